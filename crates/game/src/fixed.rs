@@ -1,11 +1,16 @@
-//! Trigonometry and randomness in integers, which give the same bits on every processor.
-//!
-//! Square roots need nothing from us: use the standard library's `isqrt`.
+//! Roots, trigonometry and randomness in integers, which give the same bits on every processor.
 
 use bytemuck::Pod;
 
 /// The number 1, for a value with 14 bits after the point.
 pub const ONE: i64 = 1 << 14;
+
+/// Exactly `value.isqrt()`, in a third of the time.
+#[inline]
+pub fn sqrt(value: u64) -> u64 {
+    // IEEE 754 rounds a root correctly on every processor, and below 2^52 never up to an integer.
+    if value < 1 << 52 { (value as i64 as f64).sqrt() as i64 as u64 } else { value.isqrt() }
+}
 
 /// The sine of an angle in 65,536ths of a turn, as a fraction of [`ONE`], to within 0.0005.
 ///
@@ -83,6 +88,15 @@ mod tests {
             let radians = f64::from(angle) / 65_536.0 * std::f64::consts::TAU;
             assert!((sin(angle) as f64 / ONE as f64 - radians.sin()).abs() < 0.0005, "{angle}");
             assert!((cos(angle) as f64 / ONE as f64 - radians.cos()).abs() < 0.0005, "{angle}");
+        }
+    }
+
+    #[test]
+    fn a_root_is_exact_on_both_sides_of_every_square() {
+        let roots =
+            (1..100_000).chain((1 << 26) - 100_000..(1 << 26) + 100).chain([u32::MAX.into()]);
+        for root in roots {
+            assert_eq!([sqrt(root * root - 1), sqrt(root * root)], [root - 1, root]);
         }
     }
 

@@ -92,12 +92,12 @@ pub(crate) struct Abilities([i32; 8]);
 impl Abilities {
     /// Adds up equipment and effects, and frees the effects that have ended.
     pub fn gather(state: &mut State) -> Abilities {
-        let mut percent = [100; 8];
-        for item in state.equipment.iter().filter(|item| item.wear < item.durability) {
-            for (total, bonus) in percent.iter_mut().zip(item.bonuses) {
-                *total += i32::from(bonus);
-            }
+        let mut worn = [100; 8];
+        for item in &state.equipment {
+            let works = i16::from(item.wear < item.durability);
+            worn = std::array::from_fn(|at| worn[at] + works * i16::from(item.bonuses[at]));
         }
+        let mut percent = worn.map(i32::from);
         for effect in state.effects.iter_mut().filter(|effect| effect.percent != 0) {
             if effect.steps_left(state.steps) < 0 {
                 *effect = Effect::zeroed();

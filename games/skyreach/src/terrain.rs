@@ -32,6 +32,7 @@ struct Noise {
 }
 
 impl Surface {
+    #[inline(always)]
     fn add(&mut self, noise: Noise, cell: u32, height: i64) {
         self.height += noise.value * height / FULL;
         let slope = |change: i64| change * height * SLOPE_ONE / (FULL * (METRE << cell));
@@ -54,9 +55,11 @@ impl Skyreach {
     #[inline(always)]
     pub(crate) fn terrain(&self, x: i64, z: i64) -> Surface {
         let mut surface = Surface::default();
-        for (cell, height) in ROLLING {
-            surface.add(self.noise(cell, x, z), cell, height);
-        }
+        // Not a loop, so that the compiler knows each divisor.
+        let [hills, knolls, bumps] = ROLLING;
+        surface.add(self.noise(hills.0, x, z), hills.0, hills.1);
+        surface.add(self.noise(knolls.0, x, z), knolls.0, knolls.1);
+        surface.add(self.noise(bumps.0, x, z), bumps.0, bumps.1);
         let plan = self.noise(MESA_CELL, x, z);
         let (value, rate) = ease(((plan.value - FULL / 2) * MESA_SHARPNESS).clamp(0, FULL));
         let change = plan.change.scaled(rate * MESA_SHARPNESS / 4);

@@ -4,7 +4,7 @@
 
 use std::ops::{Add, Sub};
 
-use surefoot_game::fixed::{ONE, cos, sin};
+use surefoot_game::fixed::{ONE, cos, sin, sqrt};
 
 /// One metre, in the unit of every length here. Speeds are in these units per step.
 pub const METRE: i64 = 1 << 14;
@@ -78,9 +78,7 @@ impl Vector {
     }
 
     pub fn length(self) -> i64 {
-        let squared = self.length_squared().unsigned_abs();
-        // Speeds fit the narrow root, which is the quicker.
-        u32::try_from(squared).map_or_else(|_| squared.isqrt() as i64, |small| small.isqrt().into())
+        sqrt(self.length_squared().unsigned_abs()) as i64
     }
 
     /// Multiplies by `fraction / ONE`. It rounds towards zero, so no direction is favoured.
