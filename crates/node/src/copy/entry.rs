@@ -78,8 +78,19 @@ impl<'a, G: Game> Entry<'a, G> {
         }
     }
 
-    /// Reads the next entry, or returns `None` if only its beginning has arrived.
+    /// Reads the next entry if it is a whole input, as nearly all are, and else nothing. It spares
+    /// the caller an `Entry`, which is too large for registers.
     #[inline(always)]
+    pub fn read_input(log: &mut Reader) -> Option<(Slot, G::Input)> {
+        let mut rest = *log;
+        let head = rest.varint::<u64>().ok().filter(|head| head & 3 == INPUT)?;
+        let slot = Slot((head >> 2).try_into().ok()?);
+        let input = pod_read_unaligned(rest.bytes(size_of::<G::Input>()).ok()?);
+        *log = rest;
+        Some((slot, input))
+    }
+
+    /// Reads the next entry, or returns `None` if only its beginning has arrived.
     pub fn read(log: &mut Reader<'a>) -> Option<Result<Self, Rejected>> {
         let head = log.varint::<u64>().ok()?;
         let (kind, number) = (head & 3, head >> 2);

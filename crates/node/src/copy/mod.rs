@@ -1,9 +1,10 @@
 //! One replica's copy of a shard: its sessions, the log that made them, and how much of that is
 //! on disk.
 //!
-//! A copy applies each entry at once, saved or not. It is never rolled back: one that has gone
-//! the wrong way is replaced by a snapshot.
+//! A copy applies each entry, saved or not. It is never rolled back: one that has gone the wrong
+//! way is replaced by a snapshot.
 
+mod backlog;
 mod clock;
 pub mod entry;
 pub mod log;
@@ -14,15 +15,16 @@ mod unstepped;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use surefoot_game::{Game, Time, prefetch};
+use surefoot_game::{Game, Time};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Rejected, ShardId};
 
+use self::backlog::Backlog;
 use self::clock::ShardClock;
 use self::entry::Entry;
 use self::log::{Log, Position};
 use self::roster::Roster;
-use self::session::{SNAPSHOT_EVERY, Session};
+use self::session::SNAPSHOT_EVERY;
 use crate::context::Context;
 use crate::disk::{BatchNumber, Recovered};
 use crate::map::Incarnation;
@@ -40,6 +42,7 @@ pub(crate) struct ShardCopy<G: Game> {
     shard: ShardId,
     pub roster: Roster<G>,
     pub log: Log,
+    backlog: Backlog,
     /// It has all that this worker confirmed from this incarnation on. Earlier ones may have
     /// confirmed more than their disk kept.
     pub unbroken_since: Incarnation,
@@ -94,6 +97,7 @@ impl<G: Game> ShardCopy<G> {
             clock: ShardClock::new(now, roster.clock),
             roster,
             log: Log::starting_at(position),
+            backlog: Backlog::default(),
             unbroken_since,
             common: 0,
             written: position.offset,
@@ -104,7 +108,8 @@ impl<G: Game> ShardCopy<G> {
     }
 
     /// `vouch` only if the reader is this worker after a restart, and will find all it confirmed.
-    pub fn write_snapshot(&self, vouch: bool, out: &mut Vec<u8>) {
+    pub fn write_snapshot(&mut self, game: &G, vouch: bool, out: &mut Vec<u8>) {
+        self.backlog.apply(&self.log.tail, &mut self.roster, game, Follow::Snapshots);
         out.put_option(vouch.then_some(self.unbroken_since.0), Writer::put_varint);
         Position::write(out, self.log.position());
         self.roster.write(out);
@@ -113,6 +118,7 @@ impl<G: Game> ShardCopy<G> {
     /// As leader: logs an entry and applies it.
     #[inline]
     pub fn record(&mut self, cx: &mut Context<G>, entry: &Entry<G>) {
+        self.catch_up(cx);
         let offset = self.log.end();
         entry.write(&mut self.log.tail);
         self.apply(cx, offset, entry).expect("a leader logs only what applies");
@@ -121,49 +127,57 @@ impl<G: Game> ShardCopy<G> {
     /// As leader: logs the time, if a tick has passed.
     #[inline]
     pub fn record_clock(&mut self, cx: &mut Context<G>) {
-        let ticks = self.clock.ticks_since(cx.now, self.roster.clock);
+        let ticks = self.clock.ticks_since(cx.now, self.logged_clock());
         if ticks > 0 {
             self.record(cx, &Entry::Clock(ticks));
         }
     }
 
-    /// As follower: logs and applies the whole entries at the start of `bytes`, and returns
-    /// their length. After an error the copy is of no more use.
+    /// As follower: logs the whole entries at the start of `bytes`, and returns their length.
+    /// After an error the copy is of no more use.
     pub fn replay(&mut self, cx: &mut Context<G>, bytes: &[u8]) -> Result<usize, Rejected> {
-        let (start, clock) = (self.log.position(), self.roster.clock);
-        let mut reader = Reader::new(bytes);
-        let mut used = 0;
-        let lazily = cx.settings.follow == Follow::Snapshots;
-        // A follower does so little for an input that it would mostly wait for memory.
-        self.for_each_stepped(reader, |session| prefetch(&session.tick));
-        self.for_each_stepped(reader, Session::prefetch_unstepped);
-        while let Some(entry) = Entry::read(&mut reader) {
-            match entry? {
-                Entry::Input(slot, input) if lazily => {
-                    self.roster.apply_later(&cx.game, slot, &input)?
-                }
-                entry => self.apply(cx, start.offset + used as u64, &entry)?,
-            }
-            used = bytes.len() - reader.rest().len();
+        let (epoch, clock) = (self.log.position().epoch, self.logged_clock());
+        let mut rest = bytes;
+        loop {
+            let (waiting, after) = rest.split_at(self.backlog.admit(&self.roster, rest));
+            self.log.tail.put(waiting);
+            rest = after;
+            let mut reader = Reader::new(rest);
+            let Some(entry) = Entry::read(&mut reader) else { break };
+            self.catch_up(cx);
+            self.apply(cx, self.log.end(), &entry?)?;
+            self.log.tail.put(&rest[..rest.len() - reader.rest().len()]);
+            rest = reader.rest();
         }
-        self.log.tail.put(&bytes[..used]);
-        if self.log.position().epoch != start.epoch {
+        if self.backlog.bytes > self.log_bytes_in(USUAL_KEPT_TICKS) {
+            self.catch_up(cx);
+        }
+        if self.log.position().epoch != epoch {
             // A new owner's clock may be behind the last one's. Were we to succeed it with our old
             // estimate, its players would be granted the difference.
-            self.clock = ShardClock::new(cx.now, self.roster.clock);
-        } else if self.roster.clock != clock {
-            self.clock.observe(cx.now, self.roster.clock);
+            self.clock = ShardClock::new(cx.now, self.logged_clock());
+        } else if self.logged_clock() != clock {
+            self.clock.observe(cx.now, self.logged_clock());
         }
-        Ok(used)
+        Ok(bytes.len() - rest.len())
     }
 
     #[inline]
-    fn for_each_stepped(&self, mut log: Reader, visit: impl Fn(&Session<G>)) {
-        while let Some(Ok(entry)) = Entry::<G>::read(&mut log) {
-            if let Entry::Input(slot, _) = entry {
-                self.roster.get(slot).into_iter().for_each(&visit);
-            }
+    fn logged_clock(&self) -> u64 {
+        self.roster.clock.saturating_add(self.backlog.ticks)
+    }
+
+    #[inline]
+    fn catch_up(&mut self, cx: &Context<G>) {
+        if self.backlog.bytes > 0 {
+            self.backlog.apply(&self.log.tail, &mut self.roster, &cx.game, cx.settings.follow);
         }
+    }
+
+    /// Makes steps that were left for later, as far as this pass allows. Returns whether none is left.
+    pub fn settle(&mut self, cx: &mut Context<G>) -> bool {
+        self.catch_up(cx);
+        self.roster.settle(&cx.game, &mut cx.settle_budget)
     }
 
     #[inline]
@@ -203,7 +217,7 @@ impl<G: Game> ShardCopy<G> {
     /// Must come before any [`ShardCopy::write_log`] of a new copy.
     pub fn checkpoint(&mut self, cx: &mut Context<G>, stopping: bool) {
         let vouch = stopping || cx.settings.saved == Saved::Disk;
-        cx.disk.checkpoint(self.shard, |out| self.write_snapshot(vouch, out));
+        cx.disk.checkpoint(self.shard, |out| self.write_snapshot(&cx.game, vouch, out));
         self.note_written(cx);
         // At random, so that copies which were made together do not fall due together.
         let early = cx.entropy.below(CHECKPOINT_EVERY.as_millis() as u64 / 2);
@@ -228,10 +242,11 @@ impl<G: Game> ShardCopy<G> {
     }
 
     /// Keeps what some follower may lack, which it would need from us if its owner died, and
-    /// whatever a stream or the disk has still to be given.
+    /// whatever a stream, the roster or the disk has still to be given.
     pub fn trim(&mut self, needed: u64) {
         let before = |ticks| self.log.end().saturating_sub(self.log_bytes_in(ticks) as u64);
         let unwanted = self.common.clamp(before(MOST_KEPT_TICKS), before(0));
+        let needed = needed.min(self.log.end() - self.backlog.bytes as u64);
         self.log.trim(unwanted.min(needed).min(self.written), self.log_bytes_in(USUAL_KEPT_TICKS));
     }
 }

@@ -64,6 +64,11 @@ impl<G: Game> Roster<G> {
         free.try_into().ok().map(Slot)
     }
 
+    /// In order of slot.
+    pub fn sessions(&self) -> impl Iterator<Item = &Session<G>> {
+        self.slots.iter().flatten().map(|session| &**session)
+    }
+
     /// In order of ID.
     pub fn iter(&self) -> impl Iterator<Item = (Slot, &Session<G>)> {
         self.by_id.values().filter_map(|slot| Some((*slot, self.get(*slot)?)))

@@ -125,7 +125,7 @@ impl<G: Game> Shard<G> {
             && cx.now - intake.heard_at > QUIET
             && self.placement.active.as_ref().and_then(|it| it.followers.first()) == Some(&cx.me)
         {
-            copy.roster.settle(&cx.game, &mut cx.settle_budget);
+            copy.settle(cx);
         }
     }
 

@@ -138,7 +138,7 @@ impl Stream {
         &mut self,
         cx: &mut Context<G>,
         (shard, epoch): (ShardId, Epoch),
-        copy: &ShardCopy<G>,
+        copy: &mut ShardCopy<G>,
     ) {
         let (now, to) = (cx.now, self.to);
         if matches!(self.phase, Phase::Log) && self.saved == copy.log.end() {

@@ -152,7 +152,7 @@ impl<G: Game> Shard<G> {
         let ready = self.streams.iter().filter(|stream| stream.saved == copy.log.end());
         let followers: Vec<Peer> =
             ready.map(|stream| stream.to).take(cx.settings.followers.into()).collect();
-        let settled = copy.roster.settle(&cx.game, &mut cx.settle_budget);
+        let settled = copy.settle(cx);
         if !settled || followers.is_empty() || copy.saved(cx) < copy.log.end() {
             return;
         }

@@ -64,14 +64,14 @@ impl Transfers {
 
 impl Outgoing {
     /// Takes the snapshot, unless too many transfers are running.
-    pub fn start<G: Game>(cx: &mut Context<G>, copy: &ShardCopy<G>) -> Option<Box<Outgoing>> {
+    pub fn start<G: Game>(cx: &mut Context<G>, copy: &mut ShardCopy<G>) -> Option<Box<Outgoing>> {
         if cx.transfers.running >= MAX_TRANSFERS {
             return None;
         }
         cx.transfers.running += 1;
         cx.transfers.started = cx.transfers.started.wrapping_add(1);
         let mut snapshot = vec![SNAPSHOT];
-        copy.write_snapshot(false, &mut snapshot);
+        copy.write_snapshot(&cx.game, false, &mut snapshot);
         let mut frames = Vec::new();
         frames.put_blob(&snapshot);
         let (id, log_offset) = (cx.transfers.started, copy.log.end());
