@@ -3,6 +3,7 @@
 //! A frame is taken only when the subscriber's connection has room for one, so a slow subscriber
 //! skips frames and costs the workers less, not more.
 
+use std::io::{self, Write};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use futures::{StreamExt, stream};
 use surefoot_node::admin::{Player, Request, Response};
 use surefoot_wire::ShardId;
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -22,13 +24,20 @@ use crate::unix_ms;
 
 /// A frame goes without the shards that take longer than this.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// Small enough to come from the heap, not from fresh pages, and to take about 0.1 ms to write.
+const PIECE_BYTES: usize = 32 << 10;
 
 struct Subscriber {
     hub: Arc<Hub>,
     wants: Subscription,
     region: [RangeInclusive<i64>; 3],
     frames: Interval,
+    /// The latest. Its memory serves again.
+    frame: Frame,
 }
+
+/// A frame as JSON, in pieces.
+struct Line(Vec<Vec<u8>>);
 
 /// A stream of the saved states of the online players in a region, one `Frame` a line.
 #[utoipa::path(get, path = "/v1/feed", tag = "play", params(Subscription),
@@ -43,12 +52,13 @@ pub async fn feed(
     let mut frames = interval(Duration::from_secs(1) / hz);
     frames.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let region = std::array::from_fn(|axis| low[axis]..=high[axis]);
-    let subscriber = Subscriber { hub, wants, region, frames };
-    let lines = futures::stream::unfold(subscriber, async |mut subscriber| {
-        let line = serde_json::to_string(&subscriber.next_frame().await).map(|json| json + "\n");
-        Some((line, subscriber))
+    let frame = Frame { unix_ms: 0, players: vec![], missing_shards: vec![] };
+    let subscriber = Subscriber { hub, wants, region, frames, frame };
+    let lines = stream::unfold(subscriber, async |mut subscriber| {
+        subscriber.take_frame().await;
+        Some((stream::iter(Line::of(&subscriber.frame)), subscriber))
     });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines.flatten())))
 }
 
 fn corner(text: &Option<String>, unbounded: i64) -> Answer<[i64; 3]> {
@@ -59,7 +69,7 @@ fn corner(text: &Option<String>, unbounded: i64) -> Answer<[i64; 3]> {
 }
 
 impl Subscriber {
-    async fn next_frame(&mut self) -> Frame {
+    async fn take_frame(&mut self) {
         self.frames.tick().await;
         let mut shards: Vec<_> = (0..self.hub.cluster.shards).map(ShardId).collect();
         if self.wants.local == Some(true) {
@@ -74,7 +84,9 @@ impl Subscriber {
             false => Request::Glance { shard, region: self.region.clone() },
         };
         let requests: Vec<_> = shards.iter().map(survey).collect();
-        let mut frame = Frame { unix_ms: unix_ms(), players: vec![], missing_shards: vec![] };
+        let mut players = std::mem::take(&mut self.frame.players);
+        players.clear();
+        let mut frame = Frame { unix_ms: unix_ms(), players, missing_shards: vec![] };
         for (shard, response) in shards.into_iter().zip(self.hub.ask(&requests, PATIENCE).await) {
             match response {
                 Response::Players(players) => {
@@ -88,7 +100,7 @@ impl Subscriber {
                 _ => frame.missing_shards.push(shard),
             }
         }
-        frame
+        self.frame = frame;
     }
 
     fn sighting(&self, Player { session, tick, state, .. }: &Player) -> Option<Sighting> {
@@ -100,5 +112,36 @@ impl Subscriber {
             view: (self.wants.view == Some(true)).then(|| rules.view(state)).flatten(),
             state: (self.wants.state == Some(true)).then(|| hex::encode(state)),
         })
+    }
+}
+
+impl Line {
+    fn of(frame: &Frame) -> Vec<io::Result<Vec<u8>>> {
+        let mut line = Line(Vec::new());
+        let written = serde_json::to_writer(&mut line, frame).map_err(io::Error::from);
+        match written.and_then(|()| line.write_all(b"\n")) {
+            Ok(()) => line.0.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        }
+    }
+}
+
+impl Write for Line {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.0.last_mut().filter(|piece| piece.len() + bytes.len() <= PIECE_BYTES) {
+            Some(piece) => piece.extend_from_slice(bytes),
+            None => {
+                // A worker may share this core, and would otherwise wait out our whole time slice.
+                std::thread::yield_now();
+                self.0.push(Vec::with_capacity(PIECE_BYTES));
+                self.0.last_mut().into_iter().for_each(|piece| piece.extend_from_slice(bytes));
+            }
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
