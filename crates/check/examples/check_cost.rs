@@ -7,7 +7,7 @@ use skyreach::{Input, Skyreach};
 use surefoot_check::{Audit, Checker, Profile, Sent};
 use surefoot_client::Event;
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, Movement, Playtest, SessionId, TICK, Tick, Time};
+use surefoot_game::{Blocks, Game, Movement, Playtest, SessionId, TICK, Tick, Time};
 use surefoot_wire::Epoch;
 use surefoot_wire::delta::Changes;
 use surefoot_wire::state::{Account, Reply};
@@ -30,7 +30,7 @@ fn main() {
             let (input, before) = (game.play(bot, state), *state);
             game.step(state, &input);
             let (mut changes, mut delta) = (Changes::default(), Vec::new());
-            changes.note(bytes_of(&before), bytes_of(state));
+            changes.note(Blocks::ALL, bytes_of(&before), bytes_of(state));
             changes.write_with(&changes, bytes_of(state), &mut delta);
             (input, delta)
         };

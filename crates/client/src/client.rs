@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_game::{Game, Tick, Time};
+use surefoot_game::{Game, Lead, Tick, Time, prefetch};
 use surefoot_wire::input::Uplink;
 use surefoot_wire::join::{Answer, GameId, Rebuff, Refusal};
 use surefoot_wire::notice::Notice;
@@ -297,12 +297,12 @@ impl<G: Game> Client<G> {
 
     /// The state after every input so far. Its tick never falls.
     pub fn predicted(&self) -> Option<(Tick, &G::State)> {
-        self.prediction.as_ref().map(|it| (it.predicted_tick(), &it.predicted))
+        self.prediction.as_ref().map(|it| (it.predicted_tick(), it.predicted.state()))
     }
 
     /// The newest state that the cluster has saved.
     pub fn confirmed(&self) -> Option<(Tick, &G::State)> {
-        self.prediction.as_ref().map(|it| (it.confirmed_tick, &it.confirmed))
+        self.prediction.as_ref().map(|it| (it.confirmed_tick, it.confirmed.state()))
     }
 
     /// Where to draw the player: the prediction, with recent corrections eased in.
@@ -320,6 +320,16 @@ impl<G: Game> Client<G> {
     /// Where inputs are being sent: the owner, or a relay.
     pub fn door(&self) -> Option<SocketAddr> {
         self.connection.as_ref()?.doors().first().copied()
+    }
+
+    /// Starts to load what the next input and reply touch, beyond the client itself. It only saves
+    /// time, in a program that runs thousands of clients.
+    #[inline]
+    pub fn prefetch(&self, lead: Lead) {
+        self.prediction.iter().for_each(|prediction| prediction.prefetch(lead));
+        if let (Some(connection), Lead::Far) = (&self.connection, lead) {
+            connection.doors().first().into_iter().for_each(prefetch);
+        }
     }
 
     /// The connection's key and counter, for sealing packets that an honest client never would.

@@ -1,10 +1,14 @@
-//! Running ahead of the server, and rolling back to each state that it confirms.
+//! Running ahead of the server, and rolling back when it confirms a state that was not predicted.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, Hasher};
 use std::time::Duration;
 
-use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Game, Tick, Time, Zeroable};
+use foldhash::fast::FixedState;
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, cast};
+use surefoot_game::{
+    BLOCK_BYTES, Blocks, Game, Lead, Tick, Time, Zeroable, prefetch, prefetch_step,
+};
 use surefoot_wire::Rejected;
 use surefoot_wire::state::Reply;
 
@@ -14,12 +18,28 @@ pub const MAX_UNCONFIRMED: usize = 200;
 
 pub(crate) struct Prediction<G: Game> {
     pub confirmed_tick: Tick,
-    pub confirmed: G::State,
-    /// The inputs for the ticks after `confirmed_tick`, and when each was made.
-    unconfirmed: VecDeque<(G::Input, Time)>,
+    pub confirmed: Digested<G>,
+    /// For the ticks after `confirmed_tick`.
+    unconfirmed: VecDeque<Unconfirmed<G>>,
     /// `confirmed`, stepped with every unconfirmed input.
-    pub predicted: G::State,
+    pub predicted: Digested<G>,
 }
+
+struct Unconfirmed<G: Game> {
+    input: G::Input,
+    made_at: Time,
+    /// Of the state that it was predicted to lead to.
+    digest: u64,
+}
+
+/// A state and its digest: the sum of its blocks' hashes, so that a change costs only its own.
+pub(crate) struct Digested<G: Game> {
+    state: Box<Aligned<G::State>>,
+    digest: u64,
+}
+
+#[repr(align(64))]
+struct Aligned<T>(T);
 
 /// What adopting a state did.
 pub(crate) struct Reconciled {
@@ -31,11 +51,14 @@ pub(crate) struct Reconciled {
 
 impl<G: Game> Prediction<G> {
     pub fn starting_from(whole: &Reply) -> Result<Self, Rejected> {
-        let mut confirmed = G::State::zeroed();
-        whole.rebuild(bytes_of_mut(&mut confirmed))?;
-        let confirmed_tick = whole.account.tick;
-        let unconfirmed = VecDeque::new();
-        Ok(Prediction { confirmed_tick, confirmed, unconfirmed, predicted: confirmed })
+        let mut state = G::State::zeroed();
+        whole.rebuild(bytes_of_mut(&mut state))?;
+        Ok(Prediction {
+            confirmed_tick: whole.account.tick,
+            confirmed: Digested::new(&state),
+            unconfirmed: VecDeque::new(),
+            predicted: Digested::new(&state),
+        })
     }
 
     pub fn predicted_tick(&self) -> Tick {
@@ -47,12 +70,17 @@ impl<G: Game> Prediction<G> {
     }
 
     pub fn unconfirmed(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.unconfirmed.iter().map(|(input, _)| bytes_of(input))
+        self.unconfirmed.iter().map(|it| bytes_of(&it.input))
     }
 
+    #[inline]
     pub fn push(&mut self, game: &G, now: Time, input: G::Input) {
-        game.step(&mut self.predicted, &input);
-        self.unconfirmed.push_back((input, now));
+        let digest = self.predicted.step(game, &input);
+        if self.unconfirmed.is_empty() {
+            // Back to the start of the ring, which is in the cache.
+            self.unconfirmed.clear();
+        }
+        self.unconfirmed.push_back(Unconfirmed { input, made_at: now, digest });
     }
 
     /// Whether `reply` is newer than the confirmed state, and can be rebuilt from it.
@@ -63,48 +91,87 @@ impl<G: Game> Prediction<G> {
 
     /// How long the oldest unconfirmed input has been waiting.
     pub fn waited(&self, now: Time) -> Duration {
-        self.unconfirmed.front().map_or(Duration::ZERO, |(_, made_at)| now - *made_at)
+        self.unconfirmed.front().map_or(Duration::ZERO, |it| now - it.made_at)
     }
 
     /// After an error the prediction is of no more use.
+    #[inline]
     pub fn reconcile(&mut self, game: &G, reply: &Reply) -> Result<Reconciled, Rejected> {
         let steps = reply.account.tick.since(self.confirmed_tick);
         let steps = usize::try_from(steps).unwrap_or(usize::MAX);
-        let input_made_at = self.unconfirmed.get(steps - 1).map(|(_, made_at)| *made_at);
-        let confirmed_inputs = steps.min(self.unconfirmed.len());
-
-        // If the server got what we predicted for that tick, a replay would change nothing. Where
-        // finding that out takes fewer steps than the replay, a slow link costs no more than a fast.
-        let agreed = if self.unconfirmed.len() - confirmed_inputs > confirmed_inputs {
-            let expected = self.replayed(game, confirmed_inputs);
-            reply.rebuild(bytes_of_mut(&mut self.confirmed))?;
-            bytes_of(&expected) == bytes_of(&self.confirmed)
-        } else {
-            reply.rebuild(bytes_of_mut(&mut self.confirmed))?;
-            confirmed_inputs == self.unconfirmed.len()
-                && bytes_of(&self.predicted) == bytes_of(&self.confirmed)
-        };
-        self.unconfirmed.drain(..confirmed_inputs);
+        self.confirmed.change(reply.blocks()?, |state| reply.rebuild(bytes_of_mut(state)))?;
         self.confirmed_tick = reply.account.tick;
+
+        // If the server got what we predicted for that tick, a replay would change nothing. So an
+        // input costs one step, however long the link. Should two digests be equal by chance, the
+        // next reply's will not be.
+        let answered = self.unconfirmed.get(steps - 1);
+        let agreed = answered.is_some_and(|it| it.digest == self.confirmed.digest);
+        let input_made_at = answered.map(|it| it.made_at);
+        self.unconfirmed.drain(..steps.min(self.unconfirmed.len()));
         let correction_mm = if agreed { None } else { self.roll_back(game) };
         Ok(Reconciled { correction_mm, input_made_at })
     }
 
     /// Predicts again from the confirmed state. Returns the jump, if any byte has changed.
+    #[cold]
     fn roll_back(&mut self, game: &G) -> Option<[i64; 3]> {
-        let state = self.replayed(game, self.unconfirmed.len());
-        (bytes_of(&state) != bytes_of(&self.predicted)).then(|| {
-            let (old, new) = (game.position(&self.predicted), game.position(&state));
-            self.predicted = state;
+        let old = std::mem::replace(&mut self.predicted.state.0, *self.confirmed.state());
+        self.predicted.digest = self.confirmed.digest;
+        self.unconfirmed.iter_mut().for_each(|it| it.digest = self.predicted.step(game, &it.input));
+        let (old, new) = (&old, self.predicted.state());
+        (bytes_of(old) != bytes_of(new)).then(|| {
+            let (old, new) = (game.position(old), game.position(new));
             std::array::from_fn(|axis| new[axis].saturating_sub(old[axis]))
         })
     }
 
-    /// The confirmed state after the first `inputs` unconfirmed inputs.
     #[inline]
-    fn replayed(&self, game: &G, inputs: usize) -> G::State {
-        let mut state = self.confirmed;
-        self.unconfirmed.iter().take(inputs).for_each(|(input, _)| game.step(&mut state, input));
-        state
+    pub fn prefetch(&self, lead: Lead) {
+        prefetch_step::<G>(self.predicted.state(), lead);
+        prefetch_step::<G>(self.confirmed.state(), lead);
+        if lead == Lead::Far {
+            prefetch(self.unconfirmed.as_slices().0);
+        }
+    }
+}
+
+impl<G: Game> Digested<G> {
+    fn new(state: &G::State) -> Self {
+        Digested { state: Box::new(Aligned(*state)), digest: Self::sum(state, Blocks::ALL) }
+    }
+
+    #[inline]
+    pub fn state(&self) -> &G::State {
+        &self.state.0
+    }
+
+    /// Returns the new digest.
+    #[inline]
+    fn step(&mut self, game: &G, input: &G::Input) -> u64 {
+        self.change(G::footprint(self.state()), |state| game.step(state, input));
+        self.digest
+    }
+
+    /// `change` must leave all other blocks alone.
+    #[inline]
+    fn change<R>(&mut self, blocks: Blocks, change: impl FnOnce(&mut G::State) -> R) -> R {
+        let rest = self.digest.wrapping_sub(Self::sum(self.state(), blocks));
+        let result = change(&mut self.state.0);
+        self.digest = rest.wrapping_add(Self::sum(self.state(), blocks));
+        result
+    }
+
+    #[inline]
+    fn sum(state: &G::State, blocks: Blocks) -> u64 {
+        let bytes = bytes_of(state);
+        let (whole, rest) = bytes.as_chunks::<BLOCK_BYTES>();
+        let padded = || std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
+        blocks.windows(bytes.len()).fold(0, |sum, (block, _)| {
+            let words: [u128; 4] = cast(whole.get(block).copied().unwrap_or_else(padded));
+            let mut hasher = FixedState::with_seed(block as u64).build_hasher();
+            words.into_iter().for_each(|word| hasher.write_u128(word));
+            sum.wrapping_add(hasher.finish())
+        })
     }
 }

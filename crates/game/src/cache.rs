@@ -1,10 +1,65 @@
-//! A hint to the processor's cache. Thousands of states do not fit in the nearest one.
+//! Hints to the processor's cache. Thousands of states do not fit in the nearest one.
+
+use crate::{Blocks, Game};
+
+/// How many turns it is until something is needed. An address can be known only once the memory
+/// that holds it has arrived, so each turn's hints follow the pointers that the last one's loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lead {
+    /// Two turns.
+    Far,
+    /// One turn.
+    Near,
+}
 
 /// Starts to load all of `value`, so that its cache misses overlap each other and other work.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     for offset in (0..size_of_val(value) + 64 - align_of_val(value).min(64)).step_by(64) {
-        branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
+        branches::prefetch_read_data::<_, 1>(start.wrapping_add(offset));
+    }
+}
+
+/// Starts to load what the next step touches. The state's first block should tell what that is.
+#[inline]
+pub fn prefetch_step<G: Game>(state: &G::State, lead: Lead) {
+    let bytes = bytemuck::bytes_of(state);
+    match lead {
+        Lead::Far => prefetch(&bytes[0]),
+        Lead::Near => prefetch_blocks(bytes, G::footprint(state)),
+    }
+}
+
+/// Starts to load some of a state, which should begin on a cache line.
+#[inline]
+pub fn prefetch_blocks(state: &[u8], blocks: Blocks) {
+    blocks.windows(state.len()).for_each(|(_, window)| prefetch(&state[window.end - 1]));
+}
+
+/// A queue whose items are each foreseen twice before their turn.
+pub struct Lookahead<I: Iterator> {
+    rest: std::iter::Fuse<I>,
+    coming: [Option<I::Item>; 2],
+}
+
+impl<I: Iterator> Lookahead<I> {
+    /// Nothing is taken from `items` yet.
+    pub fn new(items: I) -> Self {
+        Lookahead { rest: items.fuse(), coming: [None, None] }
+    }
+
+    /// The next item. By then `foresee` has seen the two that follow.
+    #[inline]
+    pub fn next(&mut self, foresee: impl Fn(&I::Item, Lead)) -> Option<I::Item> {
+        loop {
+            let far = self.rest.next().inspect(|item| foresee(item, Lead::Far));
+            let near = std::mem::replace(&mut self.coming[1], far);
+            let near = near.inspect(|item| foresee(item, Lead::Near));
+            let item = std::mem::replace(&mut self.coming[0], near);
+            if item.is_some() || self.coming.iter().all(Option::is_none) {
+                return item;
+            }
+        }
     }
 }

@@ -23,7 +23,8 @@ struct Played<G: Game> {
 ///
 /// # Panics
 ///
-/// If a replay differs in any byte, or if [`Playtest::check_limits`] objects to honest steps.
+/// If a replay differs in any byte, if a step writes outside [`Game::footprint`], or if
+/// [`Playtest::check_limits`] objects to honest steps.
 pub fn assert_deterministic<G: Playtest>() -> u64 {
     const { fits::<G>() };
     let mut hash = 0;
@@ -43,7 +44,12 @@ fn advance<G: Game>(game: &G, state: &mut G::State, played: &Played<G>) {
     if let Some(command) = &played.command {
         game.command(state, command);
     }
+    let (before, footprint) = (*state, G::footprint(state));
     game.step(state, &played.input);
+    let mut pairs = bytemuck::bytes_of(&before).iter().zip(bytemuck::bytes_of(state)).enumerate();
+    if let Some((byte, _)) = pairs.find(|(at, (old, new))| old != new && !footprint.holds(*at)) {
+        panic!("{}: a step changed byte {byte}, outside its footprint", G::identity().0);
+    }
 }
 
 /// Every second player is honest. The others hold random inputs and suffer random commands.
@@ -103,18 +109,19 @@ mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
 
     use super::*;
+    use crate::Blocks;
 
     /// Keeps a count outside the state, which a rollback does not undo.
-    struct Leaky(AtomicU32);
+    struct Leaky<const FOOTPRINT: u32>(AtomicU32);
 
-    impl Game for Leaky {
+    impl<const FOOTPRINT: u32> Game for Leaky<FOOTPRINT> {
         const NAME: &'static str = "leaky";
         const VERSION: u32 = 1;
         type State = u32;
         type Input = u8;
         type Command = ();
 
-        fn new(_: u64) -> Leaky {
+        fn new(_: u64) -> Self {
             Leaky(AtomicU32::new(0))
         }
         fn spawn(&self, _: SessionId) -> u32 {
@@ -122,6 +129,9 @@ mod tests {
         }
         fn step(&self, state: &mut u32, _: &u8) {
             *state = self.0.fetch_add(1, Ordering::Relaxed);
+        }
+        fn footprint(_: &u32) -> Blocks {
+            Blocks(FOOTPRINT)
         }
         fn filler(&self, _: &u32) -> u8 {
             0
@@ -132,7 +142,7 @@ mod tests {
         }
     }
 
-    impl Playtest for Leaky {
+    impl<const FOOTPRINT: u32> Playtest for Leaky<FOOTPRINT> {
         type Bot = ();
 
         fn bot(&self, _: u64, _: Movement) {}
@@ -148,6 +158,12 @@ mod tests {
     #[test]
     #[should_panic(expected = "the replay differs")]
     fn catches_state_kept_outside_the_state() {
-        assert_deterministic::<Leaky>();
+        assert_deterministic::<Leaky<1>>();
+    }
+
+    #[test]
+    #[should_panic(expected = "outside its footprint")]
+    fn catches_a_footprint_that_is_too_small() {
+        assert_deterministic::<Leaky<0>>();
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! This crate knows nothing of the network.
 
+mod blocks;
 mod cache;
 mod determinism;
 pub mod fixed;
@@ -11,8 +12,9 @@ mod rules;
 mod tick;
 mod time;
 
+pub use blocks::{BLOCK_BYTES, Blocks, ones};
 pub use bytemuck::{self, Pod, Zeroable};
-pub use cache::prefetch;
+pub use cache::{Lead, Lookahead, prefetch, prefetch_blocks, prefetch_step};
 pub use determinism::assert_deterministic;
 pub use playtest::{Movement, Playtest};
 pub use ration::Ration;

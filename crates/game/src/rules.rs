@@ -3,6 +3,8 @@
 use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
 
+use crate::Blocks;
+
 /// The largest state. With its headers, it still fits one datagram.
 pub const MAX_STATE_BYTES: usize = 1216;
 /// The largest input.
@@ -53,6 +55,18 @@ pub trait Game: Send + Sync + Sized + 'static {
 
     /// Moves the player on by one tick.
     fn step(&self, state: &mut Self::State, input: &Self::Input);
+
+    /// The parts of `state` that its next step might change, whatever the input. Naming fewer than
+    /// all spares the engine from fetching and comparing the rest.
+    ///
+    /// A change anywhere else would never reach the client. [`assert_deterministic`] checks this,
+    /// and so does the lab, at every step.
+    ///
+    /// [`assert_deterministic`]: crate::assert_deterministic
+    #[inline]
+    fn footprint(_state: &Self::State) -> Blocks {
+        Blocks::ALL
+    }
 
     /// The input that the server makes up for a player who has sent none for too long.
     fn filler(&self, state: &Self::State) -> Self::Input;

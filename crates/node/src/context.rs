@@ -23,7 +23,7 @@ use crate::status::Load;
 /// After an outage of the cluster's own, players get this long to resend before fillers resume.
 const FILLER_HOLD: Duration = Duration::from_secs(1);
 
-pub(crate) struct Context<G> {
+pub(crate) struct Context<G: Game> {
     pub now: Time,
     pub game: Arc<G>,
     pub me: Peer,
@@ -50,6 +50,8 @@ pub(crate) struct Context<G> {
     pub fillers_held_until: Time,
     /// How many steps that were left for later may still be made in this pass.
     pub settle_budget: usize,
+    /// Scratch space, for the blocks of a state that are about to be stepped.
+    pub before_step: G::State,
 }
 
 impl<G: Game> Context<G> {

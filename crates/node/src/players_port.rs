@@ -4,7 +4,7 @@
 
 use std::net::SocketAddr;
 
-use surefoot_game::{Game, Time};
+use surefoot_game::{Game, Lookahead, Time};
 use surefoot_wire::bundle::map::{Answer, Bearings, GROUPS, Query, digest};
 use surefoot_wire::bundle::{Bundler, Direction, Unbundler, Unopened};
 use surefoot_wire::{Entropy, Keyring, Kind, MAX_PACKET_BYTES};
@@ -87,10 +87,8 @@ impl PlayersPort {
         })?;
         bundler.open_lane(now, socket, contents.shape);
         let (mut packets, mut query) = (0, None);
-        let mut contents = contents.peekable();
-        contents.peek().iter().for_each(|(_, first)| worker.foresee(first));
-        while let Some((ticket, packet)) = contents.next() {
-            contents.peek().iter().for_each(|(_, next)| worker.foresee(next));
+        let mut contents = Lookahead::new(contents);
+        while let Some((ticket, packet)) = contents.next(|it, lead| worker.foresee(it.1, lead)) {
             packets += 1;
             match ticket {
                 Some(_) => worker.handle_player(now, PlayerAddress { socket, ticket }, packet, out),

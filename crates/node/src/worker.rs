@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_game::{Game, TICK, Time, prefetch};
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Game, Lead, TICK, Time, Zeroable};
 use surefoot_wire::input::Header;
 use surefoot_wire::notice::Route;
 use surefoot_wire::{Entropy, Kind, ShardId};
@@ -24,6 +25,7 @@ use crate::peer::message::Message;
 use crate::reception::Reception;
 use crate::settings::{Keys, Saved, Settings};
 use crate::shard::Shard;
+use crate::shard::stirred::Stirred;
 use crate::status::{Load, Status};
 
 const PLAN_EVERY: Duration = Duration::from_millis(100);
@@ -61,6 +63,7 @@ pub struct Worker<G: Game> {
     cx: Context<G>,
     /// Every shard of the cluster, by ID, though most hold only their placement.
     shards: Vec<Shard<G>>,
+    stirred: Stirred,
     reception: Reception,
     fitness: Fitness,
     passed_at: Time,
@@ -98,6 +101,7 @@ impl<G: Game> Worker<G> {
             crowded_since: None,
             fillers_held_until: now,
             settle_budget: 0,
+            before_step: Zeroable::zeroed(),
         };
         for recovered in recovered {
             let shard = shards.get_mut(usize::from(recovered.shard.0));
@@ -112,6 +116,7 @@ impl<G: Game> Worker<G> {
         }
         Worker {
             cx,
+            stirred: Stirred::all(shards.len() as u16),
             shards,
             reception: Reception::new(now, unix_ms),
             fitness: Fitness::default(),
@@ -122,16 +127,17 @@ impl<G: Game> Worker<G> {
         }
     }
 
-    /// Says which player's packet comes next, so that its session can be on its way from memory
-    /// while this one is handled. It only saves time.
+    /// Says that a player's packet is coming, so that its session can be on its way from memory
+    /// while others are handled. It only saves time.
     #[inline]
-    pub fn foresee(&self, packet: &[u8]) {
+    pub fn foresee(&self, packet: &[u8], lead: Lead) {
         if let Ok(header) = Header::read(packet)
             && let Some(shard) = self.shards.get(usize::from(header.shard.0))
             && let (Some(owner), Some(copy)) = (shard.owner(), &shard.copy)
+            && let Some(session) = copy.roster.get(header.slot)
         {
-            copy.roster.get(header.slot).into_iter().for_each(prefetch);
-            owner.prefetch_seat(header.slot);
+            session.prefetch(lead);
+            owner.prefetch_seat(header.slot, bytes_of(&session.state), lead);
         }
     }
 
@@ -190,6 +196,7 @@ impl<G: Game> Worker<G> {
                 Message::Shard { shard, epoch, word } => {
                     let shard = self.shards.get_mut(usize::from(shard.0));
                     let shard = shard.ok_or(Dropped::Malformed)?;
+                    self.stirred.add(shard.id);
                     if let Err(why) = shard.handle_word(cx, from, epoch, word, out) {
                         cx.counters.dropped[why] += 1;
                     }
@@ -218,6 +225,7 @@ impl<G: Game> Worker<G> {
     ) {
         self.cx.now = now;
         if let Some(shard) = self.shards.get_mut(usize::from(shard.0)) {
+            self.stirred.add(shard.id);
             shard.handle_placement(&mut self.cx, version, placement, out);
         }
     }
@@ -267,7 +275,10 @@ impl<G: Game> Worker<G> {
         cx.settle_budget = (gap.as_micros() as usize * SETTLE_STEPS_PER_US).clamp(500, 6_000);
         let write_log =
             cx.settings.saved == Saved::Disk || elapsed(&mut self.wrote_at, now, LAZY_WRITE_EVERY);
-        self.shards.iter_mut().for_each(|shard| shard.end_pass(cx, write_log, out));
+        self.stirred.retain(|at| {
+            self.shards[at].end_pass(cx, write_log, out);
+            !self.shards[at].is_idle()
+        });
         if write_log {
             cx.disk.hurry();
         }

@@ -3,11 +3,11 @@
 //! A delta overwrites, so one made since tick `n` is right for *any* state from `n` on. The
 //! server therefore keeps a mask of changes instead of old states, and the client one state.
 
-use surefoot_game::MAX_STATE_BYTES;
+use surefoot_game::{BLOCK_BYTES, Blocks, MAX_STATE_BYTES, ones};
+use wide::u8x16;
 
 use crate::codec::{Reader, Rejected, Writer};
 
-const BLOCK_BYTES: usize = 64;
 const BLOCKS: usize = MAX_STATE_BYTES / BLOCK_BYTES;
 /// Room for a block with all its masks.
 const GATHERED_BYTES: usize = 128;
@@ -28,28 +28,23 @@ impl Changes {
         self.blocks = 0;
     }
 
-    /// Adds the positions at which two states differ.
+    /// The blocks that hold any of them.
     #[inline]
-    pub fn note(&mut self, before: &[u8], after: &[u8]) {
-        let (before_blocks, before_rest) = before.as_chunks::<BLOCK_BYTES>();
-        let (after_blocks, after_rest) = after.as_chunks::<BLOCK_BYTES>();
-        for (block, (before, after)) in before_blocks.iter().zip(after_blocks).enumerate() {
-            self.note_block(block, before, after);
-        }
-        self.note_block(before_blocks.len(), &padded(before_rest), &padded(after_rest));
+    pub fn blocks(&self) -> Blocks {
+        Blocks(self.blocks)
     }
 
-    #[inline(always)]
-    fn note_block(&mut self, block: usize, before: &[u8; BLOCK_BYTES], after: &[u8; BLOCK_BYTES]) {
-        let word = |bytes: &[u8; BLOCK_BYTES], i: usize| u64::from_le_bytes(bytes.as_chunks().0[i]);
-        let differences: [u64; 8] = std::array::from_fn(|i| word(before, i) ^ word(after, i));
-        if differences.iter().fold(0, |any, difference| any | difference) == 0 {
-            return;
+    /// Adds the positions at which two states differ, within `blocks`. Nothing else is read.
+    #[inline]
+    pub fn note(&mut self, blocks: Blocks, before: &[u8], after: &[u8]) {
+        for (block, window) in blocks.windows(after.len()) {
+            let overlap = block * BLOCK_BYTES - window.start;
+            let mask = differences(&before[window.clone()], &after[window]) >> overlap;
+            if mask != 0 {
+                self.bytes[block] = self.block(block) | mask;
+                self.blocks |= 1 << block;
+            }
         }
-        let mask =
-            (0..8).fold(0, |mask, i| mask | u64::from(nonzero_bytes(differences[i])) << (8 * i));
-        self.bytes[block] = self.block(block) | mask;
-        self.blocks |= 1 << block;
     }
 
     #[inline]
@@ -68,10 +63,14 @@ impl Changes {
             // The masks first, then the values, gathered here to be appended in one copy.
             let mut gathered = [0; GATHERED_BYTES];
             gathered[0] = groups;
-            let mut len = gather(groups, mask.to_le_bytes(), &mut gathered, 1);
-            for group in ones(groups.into()) {
-                let values = word_at(state, block * BLOCK_BYTES + group * 8);
-                len = gather((mask >> (8 * group)) as u8, values, &mut gathered, len);
+            let mut len = 1;
+            for byte in mask.to_le_bytes() {
+                gathered[len % GATHERED_BYTES] = byte;
+                len += usize::from(byte != 0);
+            }
+            for at in ones(mask) {
+                gathered[len % GATHERED_BYTES] = state[block * BLOCK_BYTES + at];
+                len += 1;
             }
             out.put(&gathered[..len]);
         }
@@ -95,31 +94,23 @@ pub fn apply(delta: &[u8], state: &mut [u8]) -> Result<(), Rejected> {
     if reader.is_empty() { Ok(()) } else { Err(Rejected::Malformed) }
 }
 
-/// Copies the bytes that `mask` picks to `into[len..]`, and returns the new length. Which bytes
-/// change cannot be predicted, so it writes all eight and has no branch.
-#[inline(always)]
-fn gather(mask: u8, bytes: [u8; 8], into: &mut [u8; GATHERED_BYTES], mut len: usize) -> usize {
-    for (bit, byte) in bytes.into_iter().enumerate() {
-        into[len % GATHERED_BYTES] = byte;
-        len += usize::from(mask >> bit & 1);
-    }
-    len
-}
-
-/// The eight bytes from `at`, with zeros past the end.
-#[inline(always)]
-fn word_at(bytes: &[u8], at: usize) -> [u8; 8] {
-    let rest = bytes.get(at..).unwrap_or_default();
-    rest.first_chunk()
-        .copied()
-        .unwrap_or_else(|| std::array::from_fn(|i| *rest.get(i).unwrap_or(&0)))
-}
-
+/// The blocks that [`apply`] writes to.
 #[inline]
-fn padded(rest: &[u8]) -> [u8; BLOCK_BYTES] {
-    let mut block = [0; BLOCK_BYTES];
-    block[..rest.len()].copy_from_slice(rest);
-    block
+pub fn blocks(delta: &[u8]) -> Result<Blocks, Rejected> {
+    Reader::new(delta).varint().map(Blocks)
+}
+
+/// Bit `i` of the result says whether byte `i` differs. Both are at most a block long.
+#[inline(always)]
+fn differences(before: &[u8], after: &[u8]) -> u64 {
+    let lanes = |bytes: &[u8]| -> [u8x16; 4] {
+        let mut block = [0; BLOCK_BYTES];
+        block[..bytes.len()].copy_from_slice(bytes);
+        surefoot_game::bytemuck::cast(block)
+    };
+    let (before, after) = (lanes(before), lanes(after));
+    let same = |lane: usize| u64::from(before[lane].simd_eq(after[lane]).to_bitmask() as u16);
+    !(0..4).fold(0, |mask, lane| mask | same(lane) << (16 * lane))
 }
 
 /// Bit `i` of the result says whether byte `i` of `word` is not zero.
@@ -128,16 +119,6 @@ fn nonzero_bytes(word: u64) -> u8 {
     const LOW: u64 = 0x7f7f_7f7f_7f7f_7f7f;
     let high_bits = (((word & LOW) + LOW) | word) & !LOW;
     (high_bits.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u8
-}
-
-/// The positions of the bits that are set, lowest first.
-#[inline]
-fn ones(mut bits: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let at = (bits != 0).then(|| bits.trailing_zeros() as usize)?;
-        bits &= bits - 1;
-        Some(at)
-    })
 }
 
 #[cfg(test)]
@@ -157,7 +138,7 @@ mod tests {
             for (i, writes) in steps.iter().enumerate() {
                 let mut next = states[i].clone();
                 writes.iter().for_each(|(at, value)| next[at % len] = *value);
-                changes[i % 2].note(&states[i], &next);
+                changes[i % 2].note(Blocks::ALL, &states[i], &next);
                 states.push(next);
             }
             let last = states[steps.len()].clone();

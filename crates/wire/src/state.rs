@@ -1,7 +1,7 @@
 //! The owner's packets: a saved state with the account of how it came about, and the challenge
 //! that a client's new address must answer.
 
-use surefoot_game::{MAX_COMMAND_BYTES, Tick};
+use surefoot_game::{Blocks, MAX_COMMAND_BYTES, Tick};
 
 use crate::codec::{Reader, Rejected, Writer};
 use crate::delta::{self, Changes};
@@ -201,6 +201,12 @@ impl<'a> Reply<'a> {
         let marks = marks.collect::<Result<_, _>>()?;
         let since = (flags & WHOLE == 0).then(|| back(tick, body.varint()?)).transpose()?;
         Ok(Reply { epoch, number, account, marks, since, payload: body.rest() })
+    }
+
+    /// The parts of a state that [`Reply::rebuild`] writes to.
+    #[inline]
+    pub fn blocks(&self) -> Result<Blocks, Rejected> {
+        self.since.map_or(Ok(Blocks::ALL), |_| delta::blocks(self.payload))
     }
 
     /// Turns `state` into the reply's. Unless the reply is whole, `state` must be the one at some

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use surefoot_game::{Era, MAX_INPUT_BYTES, MAX_STATE_BYTES, SessionId, Tick};
+use surefoot_game::{Blocks, Era, MAX_INPUT_BYTES, MAX_STATE_BYTES, SessionId, Tick};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::delta::{self, Changes};
 use surefoot_wire::input::{Header, MAX_INPUTS_PACKET_BYTES, PROBE_BYTES, Report, Uplink};
@@ -179,7 +179,7 @@ proptest! {
     ) {
         let (mut before, mut after, mut changes) = ([0; MAX_STATE_BYTES], [0; MAX_STATE_BYTES], Changes::default());
         writes.into_iter().for_each(|(at, value)| after[at] = value);
-        changes.note(&before, &after);
+        changes.note(Blocks::ALL, &before, &after);
         let account = Account { tick: last_tick(), fillers: (1 << 34) - 1, credit, spare };
         let delta = (!whole).then_some((Tick(account.tick.0 - 3), [&changes, &changes]));
         let outgoing = Outgoing { account, marks: &marks, state: &after, delta };

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use surefoot_game::{SessionId, Tick, Time};
+use surefoot_game::{Blocks, SessionId, Tick, Time};
 use surefoot_wire::bundle::{Bundler, Direction, Shape, Ticket};
 use surefoot_wire::delta::Changes;
 use surefoot_wire::input::{Report, Uplink};
@@ -80,7 +80,7 @@ impl Vectors {
         let whole = Outgoing { account, marks: &[], state: &before, delta: None };
         self.add("whole state", |out| whole.write(downlink(1), out));
         (after[1], after[9], after[70]) = (0xaa, 0xbb, 0xcc);
-        changes.note(&before, &after);
+        changes.note(Blocks::ALL, &before, &after);
         let delta = Outgoing {
             account: Account { tick: Tick(303), fillers: 2, credit: 0, spare: Some(-1) },
             marks: &[

@@ -31,7 +31,7 @@ mod units;
 mod view;
 
 use surefoot_game::fixed::{Dice, mix};
-use surefoot_game::{Game, Movement, Playtest, SessionId};
+use surefoot_game::{Blocks, Game, Movement, Playtest, SessionId};
 
 pub use bot::Bot;
 pub use command::{Command, Order};
@@ -79,6 +79,11 @@ impl Game for Skyreach {
 
     fn step(&self, state: &mut State, input: &Input) {
         step::step(self, state, input);
+    }
+
+    #[inline]
+    fn footprint(state: &State) -> Blocks {
+        state.footprint()
     }
 
     /// Lets go of everything, so a silent glider falls.

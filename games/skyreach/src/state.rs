@@ -5,6 +5,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::Serialize;
+use surefoot_game::Blocks;
 use surefoot_game::fixed::Dice;
 
 use crate::gear::{Effect, Item};
@@ -235,8 +236,21 @@ impl State {
         self.stamps.arrived = self.steps;
     }
 
+    /// Of the trail, a step writes only one entry.
+    #[inline]
+    pub(crate) fn footprint(&self) -> Blocks {
+        const TRAIL: usize = std::mem::offset_of!(State, trail);
+        let entry = TRAIL + self.next_trail_head() * size_of::<TrailEntry>();
+        Blocks::holding(0..TRAIL) | Blocks::holding(entry..entry + size_of::<TrailEntry>())
+    }
+
+    #[inline]
+    fn next_trail_head(&self) -> usize {
+        (usize::from(self.trail_head) + 1) % TRAIL_STEPS
+    }
+
     pub(crate) fn extend_trail(&mut self, entry: TrailEntry) {
-        let head = (usize::from(self.trail_head) + 1) % TRAIL_STEPS;
+        let head = self.next_trail_head();
         self.trail[head] = entry;
         self.trail_head = head as u8;
     }

@@ -8,7 +8,9 @@ use surefoot_check::{Audit, Checker, ClientId, Findings, Profile, Promise, Sent,
 use surefoot_client::Event;
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::fixed::Dice;
-use surefoot_game::{Game, MAX_COMMAND_BYTES, Movement, Playtest, SessionId, TICK, Tick, Time};
+use surefoot_game::{
+    Blocks, Game, MAX_COMMAND_BYTES, Movement, Playtest, SessionId, TICK, Tick, Time,
+};
 use surefoot_node::admin::Player;
 use surefoot_wire::delta::Changes;
 use surefoot_wire::state::{Account, Downlink, Mark, Outgoing, Reply};
@@ -89,7 +91,7 @@ impl Rig {
         let before = self.owner.state;
         how(&self.game, &mut self.owner.state);
         if let Some((_, changes)) = &mut self.owner.base {
-            changes.note(bytes_of(&before), bytes_of(&self.owner.state));
+            changes.note(Blocks::ALL, bytes_of(&before), bytes_of(&self.owner.state));
         }
     }
 

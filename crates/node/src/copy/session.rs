@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use surefoot_game::bytemuck::{bytes_of, pod_read_unaligned};
-use surefoot_game::{Era, Game, SessionId, Tick, Time};
+use surefoot_game::{Blocks, Era, Game, Lead, SessionId, Tick, Time, prefetch, prefetch_step};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::input::{Header, Inputs};
 use surefoot_wire::join::{Attempt, Stamp};
@@ -23,8 +23,8 @@ pub(crate) const SNAPSHOT_EVERY: u64 = 200;
 /// A follower steps after all if the next state is this late.
 const MAX_UNSTEPPED: usize = SNAPSHOT_EVERY as usize + 12;
 
-/// The fields that every input touches come first, to share cache lines. The order also leaves
-/// little padding: a few bytes more can cost every copy a whole line.
+/// The fields that every input touches come first, to share cache lines. The order also starts
+/// the state on a line, and leaves no padding: a few bytes more cost every copy a whole line.
 #[repr(C, align(64))]
 pub(crate) struct Session<G: Game> {
     pub tick: Tick,
@@ -39,16 +39,16 @@ pub(crate) struct Session<G: Game> {
     unstepped: Unstepped<G::Input>,
     pub fillers: u64,
     pub connection: Option<Connection>,
-    pub state: G::State,
     pub id: SessionId,
     /// Counts the changes that are not steps. With the tick, it orders any two saved versions.
     pub revision: u32,
     pub last_login_era: Era,
-    pub last_login: Stamp,
     /// Tokens issued before this are refused.
     pub oldest_token_unix_ms: u64,
     /// The latest idempotency keys, oldest first, and the tick that each command was given.
     pub commands: Vec<(u128, Tick)>,
+    pub state: G::State,
+    pub last_login: Stamp,
 }
 
 /// A login. Followers hold it too, so a failover needs no new handshake.
@@ -148,6 +148,22 @@ impl<G: Game> Session<G> {
         }
         self.spend_tick(clock);
         self.unstepped.push(*input);
+    }
+
+    /// What an owner touches for an input.
+    #[inline]
+    pub fn prefetch(&self, lead: Lead) {
+        if lead == Lead::Far {
+            prefetch(&self.tick);
+            prefetch(&self.connection);
+        }
+        prefetch_step::<G>(&self.state, lead);
+    }
+
+    /// The parts of the state that the next step might change. A command may change any.
+    #[inline]
+    pub fn footprint(&self) -> Blocks {
+        if self.marks.is_empty() { G::footprint(&self.state) } else { Blocks::ALL }
     }
 
     #[inline]

@@ -13,7 +13,7 @@ mod vault;
 
 use std::time::Duration;
 
-use surefoot_game::{Era, Game, Time};
+use surefoot_game::{Era, Game, Lead, Time};
 use surefoot_wire::notice::Notice;
 use surefoot_wire::{Epoch, ShardId, Slot};
 
@@ -98,8 +98,8 @@ impl Owner {
     }
 
     #[inline]
-    pub fn prefetch_seat(&self, slot: Slot) {
-        self.seats.get(usize::from(slot.0)).into_iter().for_each(Seat::prefetch);
+    pub fn prefetch_seat(&self, slot: Slot, state: &[u8], lead: Lead) {
+        self.seats.get(usize::from(slot.0)).iter().for_each(|seat| seat.prefetch(state, lead));
     }
 
     pub fn fail_requests(self, out: &mut Outbox) {

@@ -100,29 +100,31 @@ impl<G: Game> Serving<'_, G> {
             return Ok(());
         }
         let first = session.tick + 1;
-        self.noting_changes(slot, |serving| {
-            let mut input = G::Input::zeroed();
-            while tick < last && inputs.unpack_next(bytes_of_mut(&mut input))? {
-                tick = tick + 1;
-                if tick >= first {
-                    serving.copy.record(serving.cx, &Entry::Input(slot, input));
-                    serving.cx.count(Count::Inputs);
-                }
+        let mut input = G::Input::zeroed();
+        while tick < last && inputs.unpack_next(bytes_of_mut(&mut input))? {
+            tick = tick + 1;
+            if tick >= first {
+                self.step(slot, &Entry::Input(slot, input));
+                self.cx.count(Count::Inputs);
             }
-            Ok(())
-        })
+        }
+        Ok(())
     }
 
-    /// Runs `step`, and adds the bytes that it changed to the session's next delta.
+    /// Records an input or a filler, and adds the bytes that it changed to the next delta.
     #[inline]
-    pub(super) fn noting_changes<R>(&mut self, slot: Slot, step: impl FnOnce(&mut Self) -> R) -> R {
-        let before = self.session(slot).state;
-        let result = step(self);
-        if let Some(session) = self.copy.roster.get(slot) {
-            let seat = &mut self.owner.seats[usize::from(slot.0)];
-            seat.newer.note(bytes_of(&before), bytes_of(&session.state));
+    pub(super) fn step(&mut self, slot: Slot, entry: &Entry<G>) {
+        let Some(session) = self.copy.roster.get(slot) else { return };
+        let (blocks, state) = (session.footprint(), bytes_of(&session.state));
+        let before = bytes_of_mut(&mut self.cx.before_step);
+        for (_, window) in blocks.windows(state.len()) {
+            before[window.clone()].copy_from_slice(&state[window]);
         }
-        result
+        self.copy.record(self.cx, entry);
+        if let Some(session) = self.copy.roster.get(slot) {
+            let changes = &mut self.owner.seats[usize::from(slot.0)].newer;
+            changes.note(blocks, bytes_of(&self.cx.before_step), bytes_of(&session.state));
+        }
     }
 
     /// Seals the session's state for its client, and holds it until the log so far is saved.

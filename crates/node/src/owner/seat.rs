@@ -1,7 +1,7 @@
 //! What an owner knows of a session beyond what is replicated: chiefly, which bytes of the state
 //! its client may lack.
 
-use surefoot_game::{Tick, Time, prefetch};
+use surefoot_game::{Lead, Tick, Time, prefetch, prefetch_blocks};
 use surefoot_wire::delta::Changes;
 
 use super::path::Doubt;
@@ -52,12 +52,13 @@ impl Seat {
         }
     }
 
-    /// All that an input on a quick link touches.
+    /// What an input touches. On a long link, a delta reads more of `state` than the step does.
     #[inline]
-    pub fn prefetch(&self) {
-        prefetch(&self.heard_at);
-        prefetch(&self.newer);
-        prefetch(&self.older_since);
+    pub fn prefetch(&self, state: &[u8], lead: Lead) {
+        match lead {
+            Lead::Far => prefetch(self),
+            Lead::Near => prefetch_blocks(state, self.older.blocks() | self.newer.blocks()),
+        }
     }
 
     /// The client holds `confirmed`, and the session is at `tick`.

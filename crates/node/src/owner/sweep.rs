@@ -95,7 +95,7 @@ impl<G: Game> Serving<'_, G> {
 
     fn record_fillers(&mut self, slot: Slot, count: u64) {
         for _ in 0..count {
-            self.copy.record(self.cx, &Entry::Filler(slot));
+            self.step(slot, &Entry::Filler(slot));
             self.cx.count(Count::Fillers);
         }
     }
@@ -119,7 +119,7 @@ impl<G: Game> Serving<'_, G> {
         let must_start = !session.playing && silence > START_WITHIN;
         let overdue = if must_start { credit.min(1) } else { credit.saturating_sub(GRACE) };
         if overdue > 0 {
-            self.noting_changes(slot, |serving| serving.record_fillers(slot, overdue));
+            self.record_fillers(slot, overdue);
             self.reply(slot, None);
             // A client that missed the takeover still writes to the old owner, and since it hears
             // these states it will not go looking.

@@ -7,6 +7,7 @@
 
 mod intake;
 mod proof;
+pub mod stirred;
 pub mod stream;
 mod takeover;
 pub mod transfer;
@@ -95,6 +96,12 @@ impl<G: Game> Shard<G> {
     /// Whether this worker owns the shard or is about to.
     pub fn is_mine(&self, now: Time) -> bool {
         if let Role::Watching(watch) = &self.role { watch.expects_shard(now) } else { true }
+    }
+
+    /// Whether [`Shard::end_pass`] has nothing to do until a word or a placement comes.
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.copy.is_none() && self.intake.is_none() && matches!(self.role, Role::Watching(_))
     }
 
     /// What the shard counts for when load is evened out.

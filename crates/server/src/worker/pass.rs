@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use surefoot_coordinator::{Coordinator, Record};
-use surefoot_game::{Game, Time};
-use surefoot_net::{BATCH, Datagram, Endpoint, Inbox, MAX_DATAGRAM_BYTES, thread, wait_readable};
+use surefoot_game::{Game, Lookahead, Time};
+use surefoot_net::{BATCH, Endpoint, Inbox, MAX_DATAGRAM_BYTES, thread, wait_readable};
 use surefoot_node::Worker;
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::counters::Durations;
@@ -121,15 +121,16 @@ impl<G: Game> Loop<G> {
     fn pass(&mut self, now: Time) -> Queue {
         self.obey_controls(now);
         let Loop { worker, port, devices, out, .. } = self;
-        let peers = receive(&mut *devices.peers, &mut self.inbox, PEER_BATCHES, |it, _| {
-            worker.handle_peer(now, it.bytes, out);
-            1
+        let peers = receive(&mut *devices.peers, &mut self.inbox, PEER_BATCHES, |inbox| {
+            inbox.iter_mut().map(|it| worker.handle_peer(now, it.bytes, out)).count()
         });
-        let players =
-            receive(&mut *devices.players, &mut self.inbox, PLAYER_BATCHES, |it, next| {
-                worker.foresee(next);
-                port.receive(worker, now, it.from, it.bytes, out)
-            });
+        let players = receive(&mut *devices.players, &mut self.inbox, PLAYER_BATCHES, |inbox| {
+            let (mut datagrams, mut packets) = (Lookahead::new(inbox.iter_mut()), 0);
+            while let Some(it) = datagrams.next(|it, lead| worker.foresee(it.bytes, lead)) {
+                packets += port.receive(worker, now, it.from, it.bytes, out);
+            }
+            packets
+        });
         self.watch_strain(now, players);
         self.take_disk_events(now);
         let requests = self.take_requests(now);
@@ -224,22 +225,17 @@ impl Devices {
     }
 }
 
-/// `handle` is also shown the next datagram. It says how many packets a datagram held, so that
-/// bundles do not make a pass longer.
+/// `handle` says how many packets a batch held, so that bundles do not make a pass longer.
 fn receive(
     endpoint: &mut dyn Endpoint,
     inbox: &mut Inbox,
     batches: usize,
-    mut handle: impl FnMut(Datagram, &[u8]) -> usize,
+    mut handle: impl FnMut(&mut Inbox) -> usize,
 ) -> Queue {
     let mut received = 0;
     for _ in 0..batches {
         endpoint.receive(inbox);
-        let mut datagrams = inbox.iter_mut().peekable();
-        while let Some(datagram) = datagrams.next() {
-            received += handle(datagram, datagrams.peek().map_or(&[], |next| next.bytes));
-        }
-        drop(datagrams);
+        received += handle(inbox);
         if !inbox.is_full() && received < BACKLOG_PACKETS {
             return if received == 0 { Queue::Idle } else { Queue::Emptied };
         }
