@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use surefoot_client::Event;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, try_pod_read_unaligned};
-use surefoot_game::{MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch};
+use surefoot_game::{Lead, MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch};
 use surefoot_node::admin::Player;
 use surefoot_wire::Epoch;
 use surefoot_wire::state::{Account, Reply};
@@ -46,15 +46,18 @@ impl<G: Playtest> Checker<G> {
         Checker { session, profile, heard: None, views: Views::default(), chain }
     }
 
-    /// Starts to load what [`Checker::input_sent`] touches, and with `reply`, what a reply does.
+    /// Starts to load what an input touches, and with `reply`, what a reply does.
     #[inline]
-    pub fn prefetch(&self, reply: bool) {
-        prefetch(&self.chain.tick);
-        prefetch(&self.chain.pending);
-        if reply {
-            prefetch(&self.heard);
-            prefetch(&self.views);
-            prefetch(&self.chain.state);
+    pub fn prefetch(&self, lead: Lead, reply: bool) {
+        match (lead, reply) {
+            (Lead::Far, true) => prefetch(self),
+            (Lead::Far, false) => {
+                prefetch(&self.chain.tick);
+                prefetch(&self.chain.pending);
+            }
+            (Lead::Near, _) => self.chain.pending.prefetch(),
+        }
+        if lead == Lead::Near && reply {
             self.chain.history.prefetch();
         }
     }

@@ -134,7 +134,7 @@ impl<G: Game> History<G> {
 
     #[inline]
     pub fn prefetch(&self) {
-        surefoot_game::prefetch(&self.open.steps);
+        surefoot_game::prefetch(&self.open.steps[self.open.steps.len()..]);
     }
 
     #[inline]

@@ -42,6 +42,11 @@ impl<I: Pod> Pending<I> {
         Pending(VecDeque::new())
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        surefoot_game::prefetch(self.0.as_slices().0);
+    }
+
     /// Returns false for a repeat.
     #[inline]
     pub fn insert(&mut self, sent: Sent, input: I) -> bool {

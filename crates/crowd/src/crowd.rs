@@ -7,17 +7,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_check::Audit;
-use surefoot_game::{Playtest, SessionId, Time, prefetch};
+use surefoot_game::{Lead, Playtest, SessionId, Time, prefetch};
 use surefoot_node::admin::{Request, RequestId, Response};
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::status::Status;
-use surefoot_wire::Keyring;
+use surefoot_wire::{Keyring, Kind};
 
 use crate::fleet::Fleet;
 use crate::ids::IdPicker;
+use crate::mail::Mail;
 use crate::player::Seat;
 use crate::scenario::Action;
-use crate::stage::{Books, Errand, RECOVERY, Stage, Strike};
+use crate::stage::{Books, Errand, RECOVERY, Socket, Stage, Strike};
 use crate::stranger::{ADDRESSES_PER_OUTSIDER, Strangers, Wiretap};
 use crate::tally::{grown_to, second_of};
 use crate::wheel::Wheel;
@@ -103,6 +104,7 @@ pub struct Crowd<G: Playtest> {
     /// In the wheel, they come after the seats.
     strangers: Vec<Strangers>,
     wheel: Wheel,
+    mail: Mail,
     seats_done: usize,
     /// Of the last `advance`.
     now: Option<Time>,
@@ -154,6 +156,7 @@ impl<G: Playtest> Crowd<G> {
         deadlines.zip(0..).for_each(|(at, number)| wheel.arm(number, at));
         Crowd {
             stage,
+            mail: Mail::new(seats.len()),
             seats,
             twins,
             strangers,
@@ -196,6 +199,9 @@ impl<G: Playtest> Crowd<G> {
         from: SocketAddr,
         packet: &mut [u8],
     ) {
+        if Kind::of(packet) == Ok(Kind::State) && self.mail.post(now, to, from, packet) {
+            return;
+        }
         let number = match (to.seat as usize).checked_sub(self.seats.len()) {
             None => to.seat,
             Some(beyond) if beyond < self.twins.len() => self.twins[beyond],
@@ -207,15 +213,57 @@ impl<G: Playtest> Crowd<G> {
                 return;
             }
         };
+        self.read_mail(number as usize);
         let seat = &mut self.seats[number as usize];
         seat.receive(now, to, from, packet, &mut self.stage);
+        self.mail.set_open(number as usize, seat.is_patient());
         self.wheel.arm(number, seat.next_deadline(&self.stage));
     }
 
-    /// Says whom the next two datagrams are for. It only saves time.
+    /// Says whom a datagram is for, a little before it is handed in. It only saves time.
     #[inline]
-    pub fn foresee(&self, next: [Option<Endpoint>; 2]) {
-        foresee(&self.seats, next.map(|to| to.map(|to| to.seat)), true);
+    pub fn foresee(&self, to: Endpoint) {
+        self.mail.prefetch(to.seat as usize);
+    }
+
+    /// Must come before anything else that involves the seat.
+    #[inline]
+    fn read_mail(&mut self, number: usize) {
+        if let Some(it) = self.mail.take(number) {
+            self.seats[number].receive(it.arrived, it.to, it.from, &mut it.packet, &mut self.stage);
+        }
+    }
+
+    /// Thousands of players do not fit in the cache, so they are fetched ahead: a seat three turns
+    /// before it is needed, and what it points to after that.
+    #[inline]
+    fn prefetch_seat(&self, lead: Option<Lead>) {
+        let skip = lead.map_or(2, |lead| usize::from(lead == Lead::Far));
+        let Some(number) = self.wheel.peek(skip).map(|number| number as usize) else { return };
+        match (self.seats.get(number), lead) {
+            (Some(seat), Some(lead)) => seat.prefetch(lead, self.mail.is_waiting(number)),
+            (Some(seat), None) => {
+                prefetch(seat);
+                self.mail.prefetch(number);
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// Returns its next deadline.
+    #[inline]
+    fn run_seat(&mut self, now: Time, number: usize, socket: &mut Socket) -> Time {
+        // A core has room for only so many loads at once, so the hints are spread out.
+        self.prefetch_seat(Some(Lead::Far));
+        self.read_mail(number);
+        self.prefetch_seat(Some(Lead::Near));
+        let seat = &mut self.seats[number];
+        let was_done = seat.is_done();
+        seat.run(now, &mut self.stage, socket);
+        self.seats_done += usize::from(seat.is_done() && !was_done);
+        self.mail.set_open(number, seat.is_patient());
+        self.prefetch_seat(None);
+        self.seats[number].next_deadline(&self.stage)
     }
 
     /// Does all that is due, and gives each datagram to `send`. Returns early when it has done
@@ -230,16 +278,12 @@ impl<G: Playtest> Crowd<G> {
         }
         for _ in 0..SEATS_PER_ADVANCE {
             let Some(number) = self.wheel.pop(now) else { break };
-            foresee(&self.seats, [self.wheel.peek(0), self.wheel.peek(1)], false);
-            let deadline = if let Some(seat) = self.seats.get_mut(number as usize) {
-                let was_done = seat.is_done();
-                seat.run(now, stage, &mut send);
-                self.seats_done += usize::from(seat.is_done() && !was_done);
-                seat.next_deadline(stage)
-            } else {
-                let strangers = &mut self.strangers[number as usize - self.seats.len()];
-                strangers.run(now, stage, &mut send);
-                strangers.next_deadline()
+            let deadline = match (number as usize).checked_sub(self.seats.len()) {
+                None => self.run_seat(now, number as usize, &mut send),
+                Some(outsider) => {
+                    self.strangers[outsider].run(now, &mut self.stage, &mut send);
+                    self.strangers[outsider].next_deadline()
+                }
             };
             self.wheel.arm(number, deadline.max(Time(now.0 + 1)));
         }
@@ -268,6 +312,7 @@ impl<G: Playtest> Crowd<G> {
         if let (Response::Commanded(tick), Request::Command { key, .. }) =
             (response, &errand.request)
         {
+            self.read_mail(errand.seat);
             self.stage.books.tally.commands_saved += 1;
             self.seats[errand.seat].command_promised(errand.session, *key, *tick, &mut self.stage);
         } else if now < self.stage.scenario.duration().into() {
@@ -279,6 +324,7 @@ impl<G: Playtest> Crowd<G> {
 
     /// The scenario's fault number `index` struck at `at`. Say so just before, or at once after.
     pub fn fault_hit(&mut self, at: Time, index: usize, hit: &Hit) {
+        (0..self.seats.len()).for_each(|number| self.read_mail(number));
         let stage = &mut self.stage;
         let Some(fault) = stage.scenario.faults.get(index) else { return };
         let action = serde_json::to_value(fault.action).unwrap_or_default();
@@ -312,6 +358,7 @@ impl<G: Playtest> Crowd<G> {
 
     /// The final count. Whatever is still unanswered or unread counts as lost.
     pub fn finish(mut self, now: Time) -> Tally {
+        (0..self.seats.len()).for_each(|number| self.read_mail(number));
         self.seats.iter_mut().for_each(|seat| seat.finish(now, &mut self.stage));
         self.write_up(true);
         self.stage.books.tally
@@ -332,13 +379,4 @@ impl<G: Playtest> Crowd<G> {
             self.record = None;
         }
     }
-}
-
-/// Thousands of players do not fit in the cache, so they are fetched ahead: a seat two turns
-/// before it is needed, and what it points to one turn before.
-#[inline]
-fn foresee<G: Playtest>(seats: &[Seat<G>], next: [Option<u32>; 2], reply: bool) {
-    let [first, second] = next.map(|number| seats.get(number? as usize));
-    first.into_iter().for_each(|seat| seat.prefetch_session(reply));
-    second.into_iter().for_each(prefetch);
 }

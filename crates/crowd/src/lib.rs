@@ -8,6 +8,7 @@ mod crowd;
 mod fleet;
 mod ids;
 mod link;
+mod mail;
 mod player;
 pub mod report;
 pub mod scenario;

@@ -63,11 +63,16 @@ impl Wheel {
                     return Some(seat);
                 }
             }
-            let present = now.0 >> SLOT_BITS;
-            let Some(slot) = self.next_slot().filter(|slot| *slot <= present) else {
-                self.cursor = self.cursor.max(present);
+            if !self.turn_to(now) {
                 return None;
-            };
+            }
+        }
+    }
+
+    /// Makes ready every slot that is due, and says whether any was.
+    fn turn_to(&mut self, now: Time) -> bool {
+        let present = now.0 >> SLOT_BITS;
+        while let Some(slot) = self.next_slot().filter(|slot| *slot <= present) {
             self.cursor = slot;
             let place = slot as usize % SLOTS;
             self.ready.extend(self.ring[place].drain(..));
@@ -77,6 +82,8 @@ impl Wheel {
                 self.distant.pop();
             }
         }
+        self.cursor = self.cursor.max(present);
+        !self.ready.is_empty()
     }
 
     /// The seat that will probably be taken after `skip` others.

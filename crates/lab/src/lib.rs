@@ -27,6 +27,11 @@ use surefoot_game::Playtest;
 use cli::Command;
 use rig::Sandbox;
 
+/// It asks for huge pages. A generator touches a dozen pages for each input, and without them
+/// spends a tenth of its time translating addresses.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the command line. The exit code is 0 for passed, 1 for failed, 2 for could not run.
 pub fn main<G: Playtest>() -> ExitCode {
     match run::<G>(Command::parse()) {

@@ -18,6 +18,9 @@ use crate::stage::{Socket, Stage};
 use crate::{Endpoint, NEVER};
 
 const PROMPT_JOIN: Duration = Duration::from_secs(2);
+/// Frames that are later than this leave in one packet, as they would from a game that had hung.
+/// Each packet repeats all earlier inputs, so a packet apiece would make a late generator later.
+const HITCH: Duration = Duration::from_millis(30);
 
 /// A lasting identity, and the judge of its states. It outlives its clients.
 pub(crate) struct Session<G: Playtest> {
@@ -83,8 +86,6 @@ pub(super) enum Answered {
     Never,
 }
 
-/// The fields that every input touches come first, and the client's two states last.
-#[repr(C)]
 pub(crate) struct Device<G: Playtest> {
     pub endpoint: Endpoint,
     pub rhythm: Rhythm,
@@ -209,7 +210,9 @@ impl<G: Playtest> Device<G> {
     ) {
         while let Some(frame) = self.rhythm.take_frame(frames_to) {
             self.make_inputs(now, frame, session, stage);
-            self.transmit(now, session, stage, socket);
+            if now - frame < HITCH {
+                self.transmit(now, session, stage, socket);
+            }
         }
         while let Some(mut parcel) = self.link.as_mut().and_then(|link| link.pop(now)) {
             match parcel.way {

@@ -86,6 +86,11 @@ impl Meter {
         self.it.population
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        surefoot_game::prefetch(self.pending.as_slices().0);
+    }
+
     pub fn is_settled(&self) -> bool {
         self.pending.is_empty()
     }
@@ -99,6 +104,10 @@ impl Meter {
     pub fn made(&mut self, tick: Tick, scheduled: Time, now: Time, wants_reply: bool) {
         let exits = if self.it.round_trip.is_some() { NEVER } else { now };
         let input = Pending { tick, scheduled, sent: now, exits, answered: NEVER, wants_reply };
+        if self.pending.is_empty() {
+            // Back to the start of the ring, which is in the cache.
+            self.pending.clear();
+        }
         self.pending.push_back(input);
     }
 

@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 
 use surefoot_client::Token;
 use surefoot_game::fixed::{Dice, mix};
-use surefoot_game::{Playtest, SessionId, Tick, Time};
+use surefoot_game::{Lead, Playtest, SessionId, Tick, Time};
 
 use crate::scenario::Behaviour;
 use crate::stage::{Socket, Stage, Strike};
@@ -87,10 +87,22 @@ impl<G: Playtest> Seat<G> {
         }
     }
 
-    /// Starts to load its session's checker. The seat itself should have been prefetched earlier.
+    /// Starts to load what it points to. The seat itself should have been prefetched earlier.
     #[inline]
-    pub fn prefetch_session(&self, reply: bool) {
-        self.sessions.get(self.current).iter().for_each(|it| it.checker.prefetch(reply));
+    pub fn prefetch(&self, lead: Lead, reply: bool) {
+        self.sessions.get(self.current).iter().for_each(|it| it.checker.prefetch(lead, reply));
+        self.device.client.iter().for_each(|client| client.prefetch(lead));
+        if lead == Lead::Far {
+            self.device.meter.prefetch();
+        }
+    }
+
+    /// Whether a state can wait for its next turn, because it would do nothing sooner for it.
+    #[inline]
+    pub fn is_patient(&self) -> bool {
+        let Device { link, cheat, .. } = &self.device;
+        let is_plain = link.is_none() && cheat.is_none() && self.twin.is_none();
+        self.phase == Phase::Playing && is_plain && !self.device.is_joining()
     }
 
     pub fn is_done(&self) -> bool {

@@ -50,13 +50,13 @@ impl<G: Playtest> Generator<G> {
         while !self.crowd.is_finished() && self.take_news(clock()) {
             let more_waiting = (0..RECEIVE_TURN).all(|_| {
                 let more = self.transport.receive(&mut |to, from, bytes| {
+                    self.crowd.foresee(to);
                     arrivals.push((to, from, payloads.len()..payloads.len() + bytes.len()));
                     payloads.extend_from_slice(bytes);
                 });
                 // Read after the batch is in hand, so that no reply looks earlier than it was.
                 let now = clock();
-                for (at, (to, from, bytes)) in arrivals.iter().enumerate() {
-                    self.crowd.foresee([1, 2].map(|ahead| Some(arrivals.get(at + ahead)?.0)));
+                for (to, from, bytes) in &arrivals {
                     self.crowd.handle_datagram(now, *to, *from, &mut payloads[bytes.clone()]);
                 }
                 arrivals.clear();
