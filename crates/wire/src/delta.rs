@@ -7,9 +7,10 @@ use surefoot_game::{BLOCK_BYTES, Blocks, MAX_STATE_BYTES, ones};
 use wide::u8x16;
 
 use crate::codec::{Reader, Rejected, Writer};
-use crate::picks::{Picks, word_at};
 
 const BLOCKS: usize = MAX_STATE_BYTES / BLOCK_BYTES;
+/// Room for a block with all its masks.
+const GATHERED_BYTES: usize = 128;
 
 /// A set of byte positions in a state.
 #[derive(Clone, Debug, Default)]
@@ -58,18 +59,20 @@ impl Changes {
         out.put_varint(blocks);
         for block in ones(blocks.into()) {
             let mask = self.block(block) | other.block(block);
-            let groups = Picks::nonzero(mask);
-            // The masks first, then the values. Each word is appended whole, and then cut short.
-            let mut put = |picks: Picks, word| {
-                out.put_u64(picks.pack(word));
-                out.truncate(out.len() - 8 + picks.count());
-            };
-            put(Picks(1), groups.0.into());
-            put(groups, mask);
-            for group in ones(groups.0.into()) {
-                let values = word_at(state, block * BLOCK_BYTES + group * 8);
-                put(Picks((mask >> (8 * group)) as u8), values);
+            let groups = nonzero_bytes(mask);
+            // The masks first, then the values, gathered here to be appended in one copy.
+            let mut gathered = [0; GATHERED_BYTES];
+            gathered[0] = groups;
+            let mut len = 1;
+            for byte in mask.to_le_bytes() {
+                gathered[len % GATHERED_BYTES] = byte;
+                len += usize::from(byte != 0);
             }
+            for at in ones(mask) {
+                gathered[len % GATHERED_BYTES] = state[block * BLOCK_BYTES + at];
+                len += 1;
+            }
+            out.put(&gathered[..len]);
         }
     }
 }
@@ -78,31 +81,17 @@ impl Changes {
 #[inline]
 pub fn apply(delta: &[u8], state: &mut [u8]) -> Result<(), Rejected> {
     let mut reader = Reader::new(delta);
-    let blocks = reader.varint::<u32>()?;
-    // Past the end it reads zeros, and the last line notices.
-    let mut at = delta.len() - reader.rest().len();
-    let mut take = |picks: Picks, word| {
-        let packed = word_at(delta, at);
-        at += picks.count();
-        picks.unpack(packed, word)
-    };
-    for block in ones(blocks.into()) {
-        let groups = Picks(take(Picks(1), 0) as u8);
-        let mask = take(groups, 0);
-        for group in ones(groups.0.into()) {
-            let picks = Picks((mask >> (8 * group)) as u8);
-            let rest = state.get_mut(block * BLOCK_BYTES + group * 8..).unwrap_or_default();
-            if let Some(word) = rest.first_chunk_mut() {
-                *word = take(picks, u64::from_le_bytes(*word)).to_le_bytes();
-            } else if picks.0 >> rest.len() == 0 {
-                let word = take(picks, word_at(rest, 0)).to_le_bytes();
-                rest.copy_from_slice(&word[..rest.len()]);
-            } else {
-                return Err(Rejected::Malformed);
-            }
+    for block in ones(reader.varint::<u32>()?.into()) {
+        let mut mask = 0;
+        for group in ones(reader.u8()?.into()) {
+            mask |= u64::from(reader.u8()?) << (8 * group);
+        }
+        let values = reader.bytes(mask.count_ones() as usize)?;
+        for (at, value) in ones(mask).zip(values) {
+            *state.get_mut(block * BLOCK_BYTES + at).ok_or(Rejected::Malformed)? = *value;
         }
     }
-    if at == delta.len() { Ok(()) } else { Err(Rejected::Malformed) }
+    if reader.is_empty() { Ok(()) } else { Err(Rejected::Malformed) }
 }
 
 /// The blocks that [`apply`] writes to.
@@ -122,6 +111,14 @@ fn differences(before: &[u8], after: &[u8]) -> u64 {
     let (before, after) = (lanes(before), lanes(after));
     let same = |lane: usize| u64::from(before[lane].simd_eq(after[lane]).to_bitmask() as u16);
     !(0..4).fold(0, |mask, lane| mask | same(lane) << (16 * lane))
+}
+
+/// Bit `i` of the result says whether byte `i` of `word` is not zero.
+#[inline]
+fn nonzero_bytes(word: u64) -> u8 {
+    const LOW: u64 = 0x7f7f_7f7f_7f7f_7f7f;
+    let high_bits = (((word & LOW) + LOW) | word) & !LOW;
+    (high_bits.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u8
 }
 
 #[cfg(test)]

@@ -3,7 +3,6 @@
 use surefoot_game::Tick;
 
 use crate::codec::{Reader, Rejected, Writer};
-use crate::picks::{Picks, word_at};
 use crate::seal::numbered_nonce;
 use crate::{Key, Kind, ShardId, Slot, TAG_BYTES};
 
@@ -134,14 +133,16 @@ impl Uplink {
 }
 
 /// Writes, for each 8 bytes of `input`, a mask of those that differ and then their new values.
-#[inline]
 fn pack(previous: &[u8], input: &[u8], out: &mut Vec<u8>) {
-    for at in (0..input.len()).step_by(8) {
-        let word = word_at(input, at);
-        let picks = Picks::nonzero(word_at(previous, at) ^ word);
-        out.put_u8(picks.0);
-        out.put_u64(picks.pack(word));
-        out.truncate(out.len() - 8 + picks.count());
+    for (previous, input) in previous.chunks(8).zip(input.chunks(8)) {
+        let mask_at = out.len();
+        out.put_u8(0);
+        for (bit, (old, new)) in previous.iter().zip(input).enumerate() {
+            if old != new {
+                out[mask_at] |= 1 << bit;
+                out.put_u8(*new);
+            }
+        }
     }
 }
 
@@ -187,11 +188,12 @@ impl Inputs<'_> {
             return Ok(true);
         }
         for group in input.chunks_mut(8) {
-            // Bits beyond a short group's end mean nothing.
-            let picks = Picks(self.packed.u8()? & u8::MAX >> (8 - group.len()));
-            let word = picks.unpack(word_at(self.packed.rest(), 0), word_at(group, 0));
-            self.packed.bytes(picks.count())?;
-            group.copy_from_slice(&word.to_le_bytes()[..group.len()]);
+            let mask = self.packed.u8()?;
+            for (bit, byte) in group.iter_mut().enumerate() {
+                if mask & (1 << bit) != 0 {
+                    *byte = self.packed.u8()?;
+                }
+            }
         }
         Ok(true)
     }

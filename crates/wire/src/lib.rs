@@ -9,7 +9,6 @@ pub mod delta;
 pub mod input;
 pub mod join;
 pub mod notice;
-mod picks;
 mod seal;
 mod secret;
 mod shard;
