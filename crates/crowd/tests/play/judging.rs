@@ -81,6 +81,14 @@ fn a_late_generator_counts_against_the_run() {
 }
 
 #[test]
+fn a_late_generator_sends_its_overdue_inputs_together_and_loses_none() {
+    let [punctual, late] = [(0.0, 0.0), (3.0, 3.3)]
+        .map(|freeze| Rig::new(STEADY).with(|rig| rig.generator_freezes_s = freeze).play().report);
+    assert_eq!(late.players.inputs_applied, punctual.players.inputs_applied);
+    assert!(late.datagrams_sent + 24 * 20 < punctual.datagrams_sent);
+}
+
+#[test]
 fn missing_replies_break_t2() {
     let mut count = 0u32;
     let lose_some = move |it: &Passing| {
