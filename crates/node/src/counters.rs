@@ -51,6 +51,8 @@ pub enum Dropped {
     NotOwner,
     /// Its shard's followers are not keeping up, so nothing more can be saved yet.
     Unsaved,
+    /// The worker is behind. The sender's next packet will be taken, and repeats this one's inputs.
+    Shed,
     /// It claims to hold a state that has not been made.
     FromTheFuture,
     /// Its inputs run far ahead of real time. Those that had credit were applied.

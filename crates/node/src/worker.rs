@@ -66,6 +66,7 @@ pub struct Worker<G: Game> {
     stirred: Stirred,
     reception: Reception,
     fitness: Fitness,
+    shedding: bool,
     passed_at: Time,
     timers_ran_at: Time,
     planned_at: Time,
@@ -120,6 +121,7 @@ impl<G: Game> Worker<G> {
             shards,
             reception: Reception::new(now, unix_ms),
             fitness: Fitness::default(),
+            shedding: false,
             passed_at: now,
             timers_ran_at: Time(0),
             planned_at: Time(0),
@@ -132,6 +134,7 @@ impl<G: Game> Worker<G> {
     #[inline]
     pub fn foresee(&self, packet: &[u8], lead: Lead) {
         if let Ok(header) = Header::read(packet)
+            && !self.sheds(header)
             && let Some(shard) = self.shards.get(usize::from(header.shard.0))
             && let (Some(owner), Some(copy)) = (shard.owner(), &shard.copy)
             && let Some(session) = copy.roster.get(header.slot)
@@ -163,10 +166,13 @@ impl<G: Game> Worker<G> {
         packet: &mut [u8],
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
-        let cx = &mut self.cx;
         match Kind::of(packet)? {
             Kind::Input | Kind::Probe => {
                 let header = Header::read(packet)?;
+                if self.sheds(header) {
+                    return Err(Dropped::Shed);
+                }
+                let cx = &mut self.cx;
                 let shard = self.shards.get_mut(usize::from(header.shard.0));
                 let shard = shard.ok_or(Dropped::UnknownSession)?;
                 match shard.serving(cx, out) {
@@ -174,9 +180,17 @@ impl<G: Game> Worker<G> {
                     None => shard.redirect(cx, from, header, packet, out),
                 }
             }
-            Kind::Join => self.reception.handle_join(cx, &mut self.shards, from, packet, out),
+            Kind::Join => {
+                self.reception.handle_join(&mut self.cx, &mut self.shards, from, packet, out)
+            }
             _ => Err(Dropped::Malformed),
         }
+    }
+
+    /// Going by its number, no client loses two packets in a row.
+    #[inline]
+    fn sheds(&self, header: Header) -> bool {
+        self.shedding && !header.probe && header.number % 2 == 1
     }
 
     /// Takes a datagram from the peers' port, and decrypts it in place.
@@ -353,6 +367,13 @@ impl<G: Game> Worker<G> {
     /// Says whether the loop has no time for more players. If so, nobody new is let in.
     pub fn set_crowded(&mut self, crowded: bool) {
         self.cx.crowded_since = crowded.then(|| self.cx.crowded_since.unwrap_or(self.cx.now));
+    }
+
+    /// Says whether a queue is building up. If so, every second packet of inputs is passed over.
+    /// Most of an input's cost is its packet and its reply, so this makes a few inputs a tick late
+    /// where the queue would make all of them later.
+    pub fn set_shedding(&mut self, shedding: bool) {
+        self.shedding = shedding;
     }
 
     /// Says whether the loop is failing to empty its receive queue. If so, no silence is held

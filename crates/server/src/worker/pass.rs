@@ -151,6 +151,7 @@ impl<G: Game> Loop<G> {
 
     fn watch_strain(&mut self, now: Time, players: Queue) {
         self.strain.note_queue(now, players == Queue::Backlogged);
+        self.worker.set_shedding(self.strain.must_shed());
         self.worker.set_strained(self.strain.is_strained());
         self.worker.set_crowded(self.strain.is_crowded());
     }

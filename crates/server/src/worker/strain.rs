@@ -3,8 +3,10 @@
 
 use std::time::Duration;
 
-use surefoot_game::Time;
+use surefoot_game::{TICK, Time};
 
+/// Every player's packet may come at the same moment. That is overload only if it outlasts a tick.
+const SHED_AFTER: Duration = TICK;
 const STRAINED_AFTER: Duration = Duration::from_millis(250);
 /// The share of time spent in passes is averaged over about this long.
 const MEMORY: Duration = Duration::from_millis(150);
@@ -42,9 +44,18 @@ impl Strain {
         self.crowded
     }
 
-    /// It does not keep up.
+    /// It does not keep up with every packet.
+    pub fn must_shed(&self) -> bool {
+        self.is_behind_for(SHED_AFTER)
+    }
+
+    /// It does not keep up even with half of them.
     pub fn is_strained(&self) -> bool {
-        self.behind_since.is_some_and(|since| self.ended_at - since >= STRAINED_AFTER)
+        self.is_behind_for(STRAINED_AFTER)
+    }
+
+    fn is_behind_for(&self, span: Duration) -> bool {
+        self.behind_since.is_some_and(|since| self.ended_at - since >= span)
     }
 }
 
