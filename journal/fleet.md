@@ -1,7 +1,8 @@
 # Many machines
 
 The aim was 200,000 sessions on a fleet. We had 12 VMs for about ten minutes; five later requests, for 12 to 87, were refused.
-So the aim is **not met and not tested**. The runs are in [capacity.md](../docs/capacity.md). This is what we learned.
+Later we had up to 59, and ran up to 60,000 sessions. So the aim is **not met and not tested**. The runs are in [capacity.md](../docs/capacity.md),
+and the later ones each have a row in [fleet-runs.csv](../reports/fleet-runs.csv). This is what we learned.
 
 ## Bundles do not fill in a large fleet
 
@@ -34,7 +35,7 @@ to players can be dealt this way only within each region.
 
 ## Where the 20 ms went
 
-No run on the VMs kept T1 at every server. The median was about 9 ms, against the bare echo's 2.9: an input makes a second round trip, to a follower,
+No run on the first 12 VMs kept T1 at every server. The median was about 9 ms, against the bare echo's 2.9: an input makes a second round trip, to a follower,
 and waits in two bundles. That leaves 11 ms for a tail in which the echo alone had a p99 of 10 ms.
 
 - **The servers were not short of CPU or dropping packets.** At 10,000 sessions a server, workers were 43% busy, no socket overflowed, and 99.1% of replies
@@ -45,10 +46,46 @@ and waits in two bundles. That leaves 11 ms for a tail in which the echo alone h
 - **Shorter waits did not clearly help.** `gather_us` 500 and a bundle wait of 1,000 µs, for 1,000 and 1,500, moved the median from 9.1 to 8.7 ms, but at a lighter load.
   The hosts' noise was far larger.
 
-Next we would have kept only the quietest VMs of a larger fleet, and tried generators and workers that never sleep. Neither was done.
+Next we would have kept only the quietest VMs of a larger fleet, and tried generators and workers that never sleep. Both were done later: see below.
 
 With `node.saved = "disk"`, only 79% of replies were released within 10 ms, and 24% at the worst server; 83.6% of inputs were on time. That run was
 also the one with the most steal time on the servers, so it is no fair price for the disk.
+
+## Steal time came from halting
+
+Direct runs missed T1 even at 100 sessions a server, with VMs that were mostly idle and yet lost up to 1.4 cores. So it was not load. Our reading: a core that
+halts between passes gives its place on the host away, and waits to get it back, a thousand times a second.
+
+| Tried | |
+| --- | --- |
+| Use the quietest VMs of a larger fleet | Not enough: none of 18 runs held. A VM that is quiet in the probe is often noisy 20 s later. |
+| A loop of the lowest priority on every core | Far worse: 68% on time, against 99.5% just before. Every VM lost about half a core, which looks like a quota that the VM's own threads on the host share. |
+| The journal on tmpfs | No clear change. |
+| **Poll for 5 ms before halting, with one core offline** | Chosen. The kernel does it: `guest_halt_poll_ns` in `/sys/module/haltpoll/parameters`, with `guest_halt_poll_allow_shrink` off. |
+
+Four fleets of 5 servers each played four settings, in rotated order: direct, 400 sessions a server, 8 timed seconds.
+
+| Poll, cores offline | At the worst server, % on time | Cores stolen from a server |
+| --- | --- | --- |
+| none, 0 | 98.3, 99.2, 99.7, 99.2 | 0.08 to 0.29 |
+| 0.2 ms, 0 | 95.8, 98.6, 99.7, 98.4 | 0.12 to 0.14 |
+| 0.5 ms, 1 | 98.9, 99.8, 98.9, 96.9 | 0.00 to 0.04 |
+| 5 ms, 1 | 99.0, 99.9, 99.2, 99.9 | 0.00 |
+
+The effect on steal time is plain; that on lateness is suggestive, from four runs. It is no cure. On VMs of 8 cores a host still sometimes takes 0.2 or 0.3 cores,
+and one such server fails T1 for the fleet: in `bundled-12`, the server that lost 0.31 cores released 89% of its replies within 10 ms, and the other eleven at least 99.6%.
+The more servers, the likelier that is. Polling keeps every online core busy, so it suits only machines that are not shared with your other work.
+
+## The shape of a bundled fleet
+
+Six servers and seven generator VMs of 8 cores, 42,000 sessions, 8 timed seconds. Noise between runs is as large as most effects: the same settings gave 93.7% and 96.4% at the worst server.
+
+- **Fewer shards, fewer lanes.** 6 shards a worker instead of 16 cut the packets into a server's VM from 47,000 a second to 32,000. With 16, none of seven runs kept T1 at every server;
+  with 6, four of eight did. Other settings varied too.
+- Two workers did as well as three, with 23,000 packets. Bundle waits of 0.5 to 2 ms, and peer datagrams of 1,400 or 16,000 bytes, made no difference that we could tell from noise.
+- **The network limits a server.** At 10,000 sessions its VM sends 100 MB/s, and three runs had 89% to 94% on time, with the process at 1.3 to 1.7 cores. At 5,000, all five short runs on six servers held, but not the long one.
+- **A generator costs three times what a server does:** 4.5 µs an input, against 1.5. One VM carried 6,000 sessions, and 8,000 with 2% sent late.
+- With real relays, a VM carried 2,200 to 2,400 players on four or five generator threads and two or three relays. At 3,000 it collapsed, as below.
 
 ## Real relays overloaded the generators
 
