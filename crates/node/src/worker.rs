@@ -187,7 +187,7 @@ impl<G: Game> Worker<G> {
         }
     }
 
-    /// Going by its number, no client loses two packets in a row.
+    /// Going by its number, no client loses two packets in a row, nor one that it will not repeat.
     #[inline]
     fn sheds(&self, header: Header) -> bool {
         self.shedding && !header.probe && header.number % 2 == 1

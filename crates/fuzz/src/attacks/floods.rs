@@ -1,8 +1,10 @@
 //! More packets than a worker has time for.
 
+use std::collections::VecDeque;
+
 use surefoot_node::counters::{Count, Dropped};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Datagram};
 
 #[test]
 fn a_worker_that_sheds_packets_still_applies_every_input_within_a_tick() {
@@ -15,4 +17,46 @@ fn a_worker_that_sheds_packets_still_applies_every_input_within_a_tick() {
     }
     let shed = cluster.servers[owner].worker.as_ref().unwrap().counters().dropped[Dropped::Shed];
     assert_eq!((shed, cluster.count(Count::Fillers)), (100 * cluster.players.len() as u64, 0));
+}
+
+/// The first player plays once in `frame` passes, and its packets take `delay` passes to arrive.
+/// It moves to another port after `moves_at`. Returns its longest wait for a new state, in passes.
+fn longest_wait_while_shedding(frame: usize, delay: usize, moves_at: usize) -> usize {
+    let mut cluster = Cluster::playing();
+    let owner = cluster.owner();
+    cluster.servers[owner].worker.as_mut().unwrap().set_shedding(true);
+    let mut player = cluster.players.remove(0);
+    let mut path = VecDeque::from(vec![Vec::new(); delay]);
+    let (mut confirmed, mut confirmed_at, mut longest) = (None, 0, 0);
+    for pass in 0..400 {
+        if pass == moves_at {
+            player.address.set_port(2);
+        }
+        cluster.run(1);
+        let (from, mut sent) = (player.address, Vec::new());
+        if pass % frame == 0 {
+            for it in cluster.to_strangers.drain(..).filter(|it| it.to == from) {
+                player.hear(cluster.now, it.from, &it.bytes);
+            }
+            player.play(cluster.now, |to, bytes| sent.push(Datagram { from, to, bytes }));
+        }
+        path.push_back(sent);
+        cluster.from_players.extend(path.pop_front().unwrap());
+        let tick = player.client.confirmed().map(|(tick, _)| tick);
+        if std::mem::replace(&mut confirmed, tick) != tick {
+            confirmed_at = pass;
+        }
+        longest = longest.max(pass - confirmed_at);
+    }
+    longest
+}
+
+#[test]
+fn shedding_starves_no_player_who_changes_address_whatever_its_frame_rate_and_link() {
+    for frame in [1, 2, 3, 6, 12] {
+        for (delay, moves_at) in [(0, 50), (0, 51), (2, 50), (6, 53), (12, 56)] {
+            let wait = longest_wait_while_shedding(frame, delay, moves_at);
+            assert!(wait < 100, "{wait} passes, with {frame} to a frame and a delay of {delay}");
+        }
+    }
 }
