@@ -6,6 +6,7 @@ use surefoot_node::counters::{Counters, Durations};
 use surefoot_node::status::Load;
 
 /// A worker's figures at one moment.
+#[derive(Clone)]
 pub struct Report {
     pub counters: Counters,
     pub load: Load,

@@ -2,8 +2,10 @@
 
 mod gauges;
 mod pass;
+mod question;
 mod strain;
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use tokio::time::timeout;
 
 pub use self::gauges::Report;
 pub use self::pass::{Devices, Loop};
+use self::question::Question;
 
 /// Requests beyond this many are turned away, to be repeated.
 const QUEUED_REQUESTS: usize = 4_096;
@@ -44,6 +47,8 @@ pub enum Control {
 pub struct Handle {
     controls: Sender<Control>,
     requests: SyncSender<Asked>,
+    status: Arc<Question<Status>>,
+    report: Arc<Question<Report>>,
 }
 
 /// The worker's end, which it reads without a lock.
@@ -54,7 +59,12 @@ pub struct Mailbox {
 
 pub fn queues() -> (Handle, Mailbox) {
     let (controls, requests) = (mpsc::channel(), mpsc::sync_channel(QUEUED_REQUESTS));
-    let handle = Handle { controls: controls.0, requests: requests.0 };
+    let handle = Handle {
+        controls: controls.0,
+        requests: requests.0,
+        status: Arc::default(),
+        report: Arc::default(),
+    };
     (handle, Mailbox { controls: controls.1, requests: requests.1 })
 }
 
@@ -65,11 +75,11 @@ impl Handle {
     }
 
     pub async fn status(&self) -> Option<Status> {
-        timeout(REPORT_WITHIN, self.query(Control::Status)).await.ok()?.ok()
+        timeout(REPORT_WITHIN, self.status.ask(|| self.query(Control::Status))).await.ok()?
     }
 
     pub async fn report(&self) -> Option<Report> {
-        timeout(REPORT_WITHIN, self.query(Control::Report)).await.ok()?.ok()
+        timeout(REPORT_WITHIN, self.report.ask(|| self.query(Control::Report))).await.ok()?
     }
 
     pub async fn stop(&self) -> Result<()> {
@@ -88,5 +98,24 @@ impl Handle {
         let (reply, answer) = oneshot::channel();
         self.tell(control(reply));
         answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{join, join_all};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flood_of_questions_costs_a_worker_few_answers_even_if_the_askers_hang_up() {
+        let (handle, mailbox) = queues();
+        let ask = |nth: u64| {
+            timeout(Duration::from_micros(50 * nth), join(handle.status(), handle.report()))
+        };
+        let began = std::time::Instant::now();
+        join_all((0..1_000).map(ask)).await;
+        let (asked, took) = (mailbox.controls.try_iter().count(), began.elapsed());
+        assert!(asked as u128 <= 2 + took.as_millis() / 5, "{asked} in {took:?}");
     }
 }
