@@ -1,5 +1,7 @@
 //! The one line of states that a session may have, and the replay that extends it.
 
+use std::iter::repeat;
+
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Playtest, Tick};
 use surefoot_wire::state::{Account, Mark};
@@ -65,10 +67,8 @@ impl<G: Playtest> Chain<G> {
         keep_all: bool,
         on_shown: &mut impl FnMut(Shown),
     ) -> Result<(), Objection> {
-        // One teleport can hide another. A cheat that confirms marks unseen leaves no way to tell,
-        // so a command whose answer is still missing may lie in these steps without showing.
-        if let Some(commands) = self.commands.as_mut().filter(|_| !claim.marks_complete) {
-            commands.excuse_unanswered(claim.account.tick);
+        if !claim.marks_complete {
+            self.excuse_hidden_commands(game, claim);
         }
         let verdict = match self.extend_plainly(game, claim, on_shown) {
             Some(verdict) => verdict,
@@ -87,6 +87,28 @@ impl<G: Playtest> Chain<G> {
             self.history.turn_page(self.tick, self.fillers, &self.state, keep_all);
         }
         verdict.and(self.commands.as_mut().map_or(Ok(()), |commands| commands.check_due(self.tick)))
+    }
+
+    /// One teleport can hide another, and a cheat that confirms marks unseen leaves no way to tell.
+    /// So a command whose answer is still missing is excused wherever it would have left no trace.
+    #[cold]
+    fn excuse_hidden_commands(&mut self, game: &G, claim: &Claim<G>) {
+        let unanswered = Vec::from_iter(self.commands.iter().flat_map(|it| it.unanswered()));
+        if unanswered.is_empty() {
+            return;
+        }
+        let Ok((mut ticks, unplaced)) = self.options(claim) else { return };
+        for (at, &bytes) in (0..ticks.len()).flat_map(|at| repeat(at).zip(&unanswered)) {
+            let leaves_no_trace = (0..=ticks[at].commands.len()).any(|place| {
+                ticks[at].commands.insert(place, bytes);
+                let path = find_path(game, &self.state, &ticks, unplaced, claim.state);
+                ticks[at].commands.remove(place);
+                !matches!(path, Path::None)
+            });
+            if leaves_no_trace {
+                self.commands.get_or_insert_default().excuse(self.tick + 1 + at as u64, bytes);
+            }
+        }
     }
 
     /// The common case, which allocates nothing: every step applied the only payload sent.

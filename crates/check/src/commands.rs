@@ -11,14 +11,14 @@ struct Issued {
     key: u128,
     bytes: CommandBytes,
     promised: Option<Tick>,
-    /// If it is promised for a tick up to this, it may have been applied without showing.
-    excused_until: Tick,
 }
 
 #[derive(Default)]
 pub(crate) struct Commands {
     issued: Vec<Issued>,
     shown: Vec<(Tick, CommandBytes)>,
+    /// Where a command may have been applied without showing.
+    excused: Vec<(Tick, CommandBytes)>,
     /// Promises that no state has been held against yet.
     due: Vec<(Tick, CommandBytes)>,
     /// What happened up to here was taken on trust.
@@ -28,7 +28,7 @@ pub(crate) struct Commands {
 impl Commands {
     pub fn issue(&mut self, key: u128, bytes: CommandBytes) {
         if self.issued.iter().all(|issued| issued.key != key) {
-            self.issued.push(Issued { key, bytes, promised: None, excused_until: Tick(0) });
+            self.issued.push(Issued { key, bytes, promised: None });
         }
     }
 
@@ -50,7 +50,7 @@ impl Commands {
                 self.due.push((tick, again.bytes));
                 self.issued.push(again);
             }
-            None if tick <= issued.excused_until => {}
+            None if self.excused.contains(&(tick, issued.bytes)) => {}
             None => self.due.push((tick, issued.bytes)),
         }
         Ok(())
@@ -85,9 +85,12 @@ impl Commands {
         Ok(())
     }
 
-    pub fn excuse_unanswered(&mut self, tick: Tick) {
-        let unanswered = self.issued.iter_mut().filter(|issued| issued.promised.is_none());
-        unanswered.for_each(|issued| issued.excused_until = tick);
+    pub fn unanswered(&self) -> impl Iterator<Item = CommandBytes> {
+        self.issued.iter().filter(|issued| issued.promised.is_none()).map(|issued| issued.bytes)
+    }
+
+    pub fn excuse(&mut self, tick: Tick, bytes: CommandBytes) {
+        self.excused.push((tick, bytes));
     }
 
     pub fn trust_until(&mut self, tick: Tick) {

@@ -68,6 +68,22 @@ fn s1_a_player_or_a_promised_command_vanishes() {
 }
 
 #[test]
+fn s1_a_cheats_command_that_is_answered_late_is_excused_only_if_another_hides_it() {
+    for is_hidden in [false, true] {
+        let mut rig = Rig::new(CHEATER);
+        rig.play(10);
+        let tick = rig.issue(1);
+        if is_hidden {
+            rig.promise(2);
+            rig.apply_command(2);
+        }
+        rig.play(1);
+        rig.checker.command_promised(&mut rig.audit, 1, tick);
+        if is_hidden { drop(rig.passes()) } else { rig.breaks(Promise::S1) }
+    }
+}
+
+#[test]
 fn s1_a_new_era_is_not_accepted_or_not_announced() {
     for accepted in [false, true] {
         let mut rig = played(10);

@@ -115,9 +115,15 @@ impl Rig {
 
     /// Issues a command and has it promised for the next tick, but does not apply it.
     pub fn promise(&mut self, key: u64) {
-        let (bytes, tick) = (self.command_bytes(key), self.owner.account.tick + 1);
-        self.checker.command_issued(&mut self.audit, self.now, key.into(), bytes);
+        let tick = self.issue(key);
         self.checker.command_promised(&mut self.audit, key.into(), tick);
+    }
+
+    /// Issues a command whose answer is still to come, and returns the tick that it will name.
+    pub fn issue(&mut self, key: u64) -> Tick {
+        let bytes = self.command_bytes(key);
+        self.checker.command_issued(&mut self.audit, self.now, key.into(), bytes);
+        self.owner.account.tick + 1
     }
 
     pub fn apply_command(&mut self, key: u64) {
