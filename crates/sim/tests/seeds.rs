@@ -37,3 +37,11 @@ fn fifty_servers_ride_out_crashes() {
     let (story, faults) = (Some(Story::Within), Some(vec![Fault::Crash]));
     check(Fixed { story, faults, servers: Some(50), seconds: Some(5) }, 0..1);
 }
+
+#[test]
+fn the_last_fit_server_has_somewhere_to_send_its_players() {
+    for servers in [3, 4] {
+        let (story, faults) = (Some(Story::Within), Some(vec![Fault::CutFromPlayers]));
+        check(Fixed { story, faults, servers: Some(servers), seconds: Some(16) }, 0..300);
+    }
+}

@@ -75,19 +75,16 @@ impl Fitness {
     fn weigh_complaints<G: Game>(&mut self, cx: &mut Context<G>, census: Census) {
         let most = census.complaining > census.content
             && (census.complaining >= MIN_COMPLAINTS || census.content == 0);
+        // Players must not be able to turn the servers out one by one. So when the last fit one
+        // steps aside, those that did so earlier come back: at once, or it would be back first.
+        if cx.now < self.exiled_until && cx.now - self.exiled_at > AT_ONCE && is_needed(cx) {
+            self.exiled_until = Time(0);
+        }
         if self.blames_players(cx, most) {
             self.complaints_since = None;
             return;
         }
-        // Players must not be able to turn the servers out one by one. So when the last fit one
-        // steps aside, those that did so earlier come back.
         let none_is = |condition| elsewhere(cx, condition).next().is_none();
-        if cx.now < self.exiled_until
-            && cx.now - self.exiled_at > AT_ONCE
-            && none_is(Condition::Fit)
-        {
-            self.exiled_until = Time(0);
-        }
         let is_last = || none_is(Condition::Fit) && none_is(Condition::CutOffFromPlayers);
         // A worker that is merely slow would only pass its overload on.
         if !most || cx.strained || cx.now < self.exiled_until || is_last() {
@@ -123,6 +120,14 @@ impl Fitness {
         }
         is_shared
     }
+}
+
+/// Whether an exile has no fit server to go to. Its own does not count: a shard moves to a follower.
+fn is_needed<G: Game>(cx: &Context<G>) -> bool {
+    let mut fit = elsewhere(cx, Condition::Fit);
+    fit.next().is_none_or(|only| {
+        fit.all(|it| it == only) && elsewhere(cx, Condition::CutOffFromPlayers).any(|it| it == only)
+    })
 }
 
 /// The other servers that have a worker in this condition.
