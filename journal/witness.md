@@ -56,3 +56,26 @@ Someone who wrote neither the system nor these changes read them at `0eb512f`, a
 The waiver for a cheat's commands has since been narrowed to the command in doubt.
 
 The last two, and the wait for a stop, were made before their code was first committed, so they were read as they stand and not as differences.
+
+## A review of the work on speed
+
+Someone who wrote none of it read every change to code from `0eb512f` to `24fa756`, and also the AF_XDP path, the gateway and the HTTP routes that need no token.
+
+| Found | Shown by | Now |
+| --- | --- | --- |
+| **Shedding starved a player whose address had changed.** A path proof is sent once, straight after the even Input that earned the challenge, so it was odd every time. | A scripted client at 100, 33 or 17 frames a second got no state in the 3.5 s that it was watched. | A proof or a goodbye takes an even number, and [the protocol](../docs/protocol.md#inputs) says so. The worst wait over 14 frame rates and 12 delays is 0.83 s. |
+| **The last fit server could find nobody to take its players.** Earlier exiles sat still for as long as it waited for them, or counted on its sibling worker. | `sim --story within --faults cut-from-players --seconds 16 --servers 3`, and 4: each sweep stopped at 20 failures of T3, with pauses up to 4.1 s. | Of seeds 0..1500, none fails with four servers, and one with three (below). |
+| **A stranger could keep a worker from its players** with `/metrics` or `/healthz`: a pass answered every request that had queued. | 1,000 askers queued 2,000 questions in 53 ms. | Askers share an answer, and a worker is asked each question once in 10 ms at most. |
+| The checker excused any command of a cheat's that was answered late. | A doctored session passed. | It is excused only at ticks where a replay with it gives the same state. Seeds 0..5000 are clean. |
+
+**Still open.** In that sweep, seed 748 with three servers pauses a player for 2.6 s. Its owner is cut off 1.1 s after another's exile, while the player's complaints have hardly
+stopped, and takes them all for trouble at the player's end. Mending that would weaken the defence against players who turn servers out. The new test stops at seed 300.
+With five servers, seed 589 cannot read its only player back: a worker with no players is cut off for good, which is not promised.
+
+Nothing was found in the follower's backlog, the footprint, the client's digests or the skipping of idle shards. The simulator never sheds; made to shed always, it broke no safety
+promise in seeds 0..8000, and its one late seed led to the second row. The gateway and AF_XDP were only read. They parse soundly; what they do not defend is now in [SECURITY.md](../SECURITY.md#not-defended).
+
+| Change to the generator | As strict? | Why |
+| --- | --- | --- |
+| Replies wait for their player's turn | Yes | Each keeps its time of arrival, and is judged before anything else happens to its player. With the waiting switched off, seeds 0..1000 print the same totals. |
+| Frames over 30 ms late leave in one packet | **The same verdicts, but a lighter load while the generator is that late** | No input is skipped, and each is timed from when it was due, so every healthy one that shares a packet is already late. A run that keeps T1 has under 1% of those, so capacity cannot be flattered by more. But a run that judges only safety and the 2 s, on starved cores, now sends fewer packets than before: it is not evidence of one datagram per input. |
