@@ -23,8 +23,9 @@ covers and replays the rest on top. So the prediction's tick never falls: a corr
 collide, so with no filler and no command the replay gives the same bytes. Any other correction is a bug, and the checker
 treats it as one (S9).
 
-**It replays every time.** Keeping each predicted state would let it skip the replay when the server agrees, at the price of up to 200
-states of 1,200 bytes. A round trip of 100 ms is ten steps, which a client does not notice. We did not build the other way.
+**It replays only when it was wrong.** At first it replayed at every reply, since keeping each predicted state would take up to 200 of 1,200 bytes.
+That [fed overload](speed.md#1-overload-fed-itself). Now it keeps a 64-bit digest of each, and replays only if the server's state has another.
+A digest is a sum over blocks, so a step or a delta costs only the blocks that it touches.
 
 **Only the drawing is smoothed.** The error halves every 60 ms, and over 8 m it is a cut. Smoothing the state itself would make the next
 prediction wrong. Both numbers are guesses that no player has judged.

@@ -23,7 +23,7 @@ With these and attack 2, the same trial had 99.87% on time. **A wrong turn:** "o
 quickest round trip. A path that had merely become longer then passed for overload for ten seconds, and a test of
 pacing caught it. It is now measured against the usual round trip.
 
-An overloaded *generator* can still fall behind for good, and did in several [trials](../docs/results.md).
+An overloaded *generator* could still fall behind for good, and did in several [trials](../docs/results.md). [That was mended later](footprint.md#a-generator-that-fell-behind-for-good).
 
 ## 2. Followers that do not step
 
@@ -56,12 +56,11 @@ time, and 7 to the game. The same trial, on the same VMs:
 We had expected 30% from looking ahead. The misses moved into the prefetch itself, which stalls once a core has too many
 lines in flight. The generator got the same treatment; its idle share went from 37% and 43% to 50% and 45%, on a machine too busy to say more.
 
-**What is left** is flat. No function has a tenth of the time. The one large idea that we have not built is to let a game say which
-parts of its state a step can write. Skyreach's step touches about 8 of its 19 lines, and the engine copies and compares all 19 only
-because it cannot know. We held back because a game that got this wrong would send wrong states.
+**What was left** was flat: no function had a tenth of the time. [footprint.md](footprint.md) takes it from there, and corrects our finding on huge pages.
 
 ## 4. Admitting by measured load: not achieved
 
 With seats set far too high, workers refuse logins once they are 88% busy. That prevents a collapse, but lets in too many for 20 ms.
 We tried scaling the busy share by the recent growth in sessions. Of 10,000 offered to 4 servers, 7,546 got in before (67% on time) and 7,958 after
-(56%), one run each, so it was dropped. Batches get cheaper as they grow, so a worker looks comfortable until it is not. Operators must set the seats.
+(56%), one run each, so it was dropped. Batches get cheaper as they grow, so a worker looks comfortable until it is not. What did work was to make
+being too full [cost far less](shedding.md).
