@@ -68,8 +68,9 @@ Someone who wrote none of it read every change to code from `0eb512f` to `24fa75
 | **A stranger could keep a worker from its players** with `/metrics` or `/healthz`: a pass answered every request that had queued. | 1,000 askers queued 2,000 questions in 53 ms. | Askers share an answer, and a worker is asked each question once in 10 ms at most. |
 | The checker excused any command of a cheat's that was answered late. | A doctored session passed. | It is excused only at ticks where a replay with it gives the same state. Seeds 0..5000 are clean. |
 
-**Still open.** In that sweep, seed 748 with three servers pauses a player for 2.6 s. Its owner is cut off 1.1 s after another's exile, while the player's complaints have hardly
-stopped, and takes them all for trouble at the player's end. Mending that would weaken the defence against players who turn servers out. The new test stops at seed 300.
+**Mended afterwards.** In that sweep, seed 748 with three servers paused a player for 2.6 s. Its owner was cut off 1.1 s after another's exile, when the player's complaints had hardly
+stopped, and took them all for trouble at the player's end. A lull of 250 ms now ends such trouble, where it took 600. Players who want to turn servers out could always wait out either.
+Seeds 0..6000 pass with three servers and with four.
 With five servers, seed 589 cannot read its only player back: a worker with no players is cut off for good, which is not promised.
 
 Nothing was found in the follower's backlog, the footprint, the client's digests or the skipping of idle shards. The simulator never sheds; made to shed always, it broke no safety

@@ -45,3 +45,9 @@ fn the_last_fit_server_has_somewhere_to_send_its_players() {
         check(Fixed { story, faults, servers: Some(servers), seconds: Some(16) }, 0..300);
     }
 }
+
+#[test]
+fn a_cut_soon_after_another_servers_exile_is_not_blamed_on_the_players() {
+    let (story, faults) = (Some(Story::Within), Some(vec![Fault::CutFromPlayers]));
+    check(Fixed { story, faults, servers: Some(3), seconds: Some(16) }, 748..749);
+}

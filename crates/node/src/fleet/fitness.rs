@@ -109,8 +109,11 @@ impl Fitness {
         let exiles = || elsewhere(cx, Condition::CutOffFromPlayers);
         let count = exiles().count();
         let is_news = std::mem::replace(&mut self.exiles_elsewhere, count) < count;
-        if is_news || complaining && cx.now < self.trouble_shared_until {
+        if is_news {
             self.trouble_shared_until = cx.now + AT_ONCE;
+        } else if complaining && cx.now < self.trouble_shared_until {
+            // Only unbroken complaints are the same trouble. After a lull, the fault may be ours.
+            self.trouble_shared_until = self.trouble_shared_until.max(cx.now + COMPLAINT_PATIENCE);
         }
         let is_shared = count > 0 && cx.now < self.trouble_shared_until;
         let yields =
