@@ -3,7 +3,6 @@
 //! A frame is taken only when the subscriber's connection has room for one, so a slow subscriber
 //! skips frames and costs the workers less, not more.
 
-use std::io::{self, Write};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +11,7 @@ use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use surefoot_node::admin::{Player, Request, Response};
 use surefoot_wire::ShardId;
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -24,8 +23,6 @@ use crate::unix_ms;
 
 /// A frame goes without the shards that take longer than this.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// Small enough to come from the heap, not from fresh pages, and to take about 0.1 ms to write.
-const PIECE_BYTES: usize = 32 << 10;
 
 struct Subscriber {
     hub: Arc<Hub>,
@@ -35,9 +32,6 @@ struct Subscriber {
     /// The latest. Its memory serves again.
     frame: Frame,
 }
-
-/// A frame as JSON, in pieces.
-struct Line(Vec<Vec<u8>>);
 
 /// A stream of the saved states of the online players in a region, one `Frame` a line.
 #[utoipa::path(get, path = "/v1/feed", tag = "play", params(Subscription),
@@ -56,9 +50,10 @@ pub async fn feed(
     let subscriber = Subscriber { hub, wants, region, frames, frame };
     let lines = stream::unfold(subscriber, async |mut subscriber| {
         subscriber.take_frame().await;
-        Some((stream::iter(Line::of(&subscriber.frame)), subscriber))
+        let pieces = super::frame::write(&subscriber.frame);
+        Some((pieces.map(|it| stream::iter(it).map(serde_json::Result::Ok)), subscriber))
     });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines.flatten())))
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines.try_flatten())))
 }
 
 fn corner(text: &Option<String>, unbounded: i64) -> Answer<[i64; 3]> {
@@ -112,36 +107,5 @@ impl Subscriber {
             view: (self.wants.view == Some(true)).then(|| rules.view(state)).flatten(),
             state: (self.wants.state == Some(true)).then(|| hex::encode(state)),
         })
-    }
-}
-
-impl Line {
-    fn of(frame: &Frame) -> Vec<io::Result<Vec<u8>>> {
-        let mut line = Line(Vec::new());
-        let written = serde_json::to_writer(&mut line, frame).map_err(io::Error::from);
-        match written.and_then(|()| line.write_all(b"\n")) {
-            Ok(()) => line.0.into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
-        }
-    }
-}
-
-impl Write for Line {
-    #[inline]
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        match self.0.last_mut().filter(|piece| piece.len() + bytes.len() <= PIECE_BYTES) {
-            Some(piece) => piece.extend_from_slice(bytes),
-            None => {
-                // A worker may share this core, and would otherwise wait out our whole time slice.
-                std::thread::yield_now();
-                self.0.push(Vec::with_capacity(PIECE_BYTES));
-                self.0.last_mut().into_iter().for_each(|piece| piece.extend_from_slice(bytes));
-            }
-        }
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 mod cluster;
 pub mod dashboard;
 mod feed;
+mod frame;
 mod metrics;
 mod players;
 pub mod problem;
