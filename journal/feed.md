@@ -33,3 +33,17 @@ With `--observers` a frame held 1,600 players.
 That is about 3% more CPU, which is less than the spread between runs. Three pairs at 5,000 sessions, before the change, told us nothing:
 the machine grew busier from run to run, from 99.99% on time to 2%, and the observed run came second, and was worse, in each pair.
 None of this is a run of `capacity --observers`, which needs a quiet machine.
+
+## On a quiet machine
+
+`capacity --observers` then came out about 11% lower: 775, 728 and 775 a core against 900 and 800. A profile by thread, on a Xeon VM with 5,000 players in a frame, showed why.
+The cost is not spread. The subscriber's server spends 5 ms on each frame, in one burst, on the core of a worker, and T1 is judged at the worst server.
+
+| Attack | The HTTP threads of the subscriber's server, ms of CPU in 3 s | |
+| --- | --- | --- |
+| Before | 135, 146, 148 | |
+| Write a frame in pieces, reuse its memory, and yield between pieces (`d6afbbd`) | 148, 168, 141 | We blamed page faults on a large buffer. Wrong: no less CPU. Kept for the yields, whose gain we did not measure alone |
+| Write the plain sightings by hand (`236428b`) | 129, 101, 115 | serde made some 30 small writes for each. The rest is HTTP, TCP and switching threads |
+
+The other servers spend about 25. With the pieces and [shedding](shedding.md), but before the last row, searches gave 1,000, 855 and 1,000 a core against 950, 1,000 and 1,100.
+The medians are equal and the means are 6% apart, which is about the precision of a search. A server that has a core to spare for its HTTP threads should not notice at all.

@@ -32,7 +32,7 @@ the determinism test checks it at every step, and the lab's checker still replay
 From 48,000 bundled sessions up, trials had pauses of 10 to 12 s. The cause was the generator. When late, it sent a packet for each overdue frame,
 and each repeated all the inputs before it, so its work grew with the square of its lateness. Packing inputs led its profile.
 Frames over 30 ms late now leave in one packet, as they would from a game that had hung. They are late already, and count as late.
-Offered 100,000, which is far beyond it, the worst pause across a kill is now 1.3 s.
+Offered 100,000, which is far beyond it, two runs now had worst pauses of 1.3 and 3.5 s.
 
 ## What failed, and wrong guesses
 

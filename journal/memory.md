@@ -3,7 +3,7 @@
 The aim: at most 12 KB of resident memory a session, its three copies included, and flat over half an hour of churn and faults.
 
 **A further session costs about 9 KB, where it cost 21. A process costs 17 MB, and a worker 0.9 MB.** So 12 KB needs about 7,000
-sessions a process. At 7,500 we measured 11.6 KB, and with one worker of 2,500 to a process, 16 to 17. The soak is not quite flat.
+sessions a process. At 7,500 we measured 11.6 KB, and with one worker of 2,500 to a process, 16 to 17. The soak is nearly flat.
 
 ## Figures
 `surefoot-lab trial FILE --servers 3 --workers W --sessions N --bundled --no-pin --rigour safety_and_pause`, 15 s, on 12 cores of a
@@ -81,7 +81,18 @@ fault, and of the last, for all four servers:
 
 The highest second was 124 MB. From minute 10 to 22 anonymous memory rose by 2 MB, and then by 5 more, while the machine grew busy
 again and it swung by 7 MB within a minute. We suspect that load, and before it the vaults' caches filling, but have shown neither.
-**A slow leak is not ruled out:** that needs a longer soak on a quiet machine.
 
 Each disk held 49 MB after half a minute, and 54 to 59 MB at the end. The journal's files are reused; the vaults grew to 21 MB in all, as
 the players ever seen grew to 4,470. The disk that was damaged held 105 MB, because its old files stay in quarantine.
+
+The third, at `24fa756`, had 4,000 sessions and cores of its own, and passed at full rigour: 676 million states, 99.99% on time, a worst pause of 657 ms.
+
+| Minute | 2 | 6 | 10 | 14 | 18 | 22 | 26 | 30 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Resident, MB | 121.6 | 128.5 | 131.0 | 131.3 | 131.6 | 133.0 | 133.5 | 134.3 |
+
+That is 2.5% in the last twenty minutes. To see whether logins leak, we then had 600 players each stay only 3 to 8 s, on three servers with no fault, for 15 minutes (`236428b`).
+That made 98,000 logins, of 39,500 players. One server's anonymous memory was 7.4 MB after a minute, 8.2 after five, 8.7 after ten and 9.1 at the end.
+So a login leaks at most about 15 bytes, and the growth slows. It may be the vault's bookkeeping, or holes in the heap; we have not shown which, nor that it stops.
+
+With 50,000 bundled sessions on three servers of four workers, three runs took 537 to 543 MB: **10.8 KB a session.**
