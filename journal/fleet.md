@@ -1,7 +1,7 @@
 # Many machines
 
 The aim was 200,000 sessions on a fleet. We had 12 VMs for about ten minutes; five later requests, for 12 to 87, were refused.
-Later we had up to 59, and ran up to 60,000 sessions. So the aim is **not met and not tested**. The runs are in [capacity.md](../docs/capacity.md),
+Later we had up to 59, and ran up to 60,000 sessions. At last 200,000 played, [on too few VMs](#200000-on-42-vms): safely, but late. So the aim is **not met**. The runs are in [capacity.md](../docs/capacity.md),
 and the later ones each have a row in [fleet-runs.csv](../reports/fleet-runs.csv). This is what we learned.
 
 ## Bundles do not fill in a large fleet
@@ -92,6 +92,20 @@ Six servers and seven generator VMs of 8 cores, 42,000 sessions, 8 timed seconds
 We guessed that a generator's core could carry 1,100 players with a datagram each. On these VMs it could not: 81% of inputs left late. Then the overload fed
 itself. Clients that are behind repeat their inputs, so an input cost 222 bytes up instead of 38, a server's VM took in 236 MB/s, and the generators' VMs dropped
 119,000 datagrams a second each at full sockets. 7.8% were on time. No safety promise broke, and every session that had got in was read back. Try 600 a core.
+
+## 200,000 on 42 VMs
+
+The plan needed about 60 VMs of 8 cores. Seven requests, for 16 to 81, were refused, and we could get no more than 42, beside etcd's three. The choice was a smaller load that might keep the 20 ms, or the full load
+that would not. Ten seconds at 140,000 had only 89% on time, so we spent the long runs on 200,000: they show safety and the 2 s at the brief's size. [The figures](../docs/capacity.md#200000-sessions) are of `236428b`.
+
+- **The servers' processes were not short of CPU:** 1.02 cores each for 8,000 sessions, or 1.3 µs an input. Each VM sent 86 MB/s, near the 100 at which the tunnel had failed before.
+- **Hosts took cores away.** Over the two minutes one server's VM lost 1.1 cores, and the worst server released 32% of its replies within 10 ms. In the first try, the four servers that
+  lost the most were among the five slowest. With every VM in use, the probe could only give the noisy ones to the generators.
+- **The generators were late too:** 8% of inputs left over 2 ms late, at 11,800 sessions a VM. At 7,700, on a small fleet, 0.1% did.
+- **That is not all of it.** At 100,000, with the seven noisiest VMs left out, servers lost 0.02 cores on average and 98.3% were on time. The median was 9.3 ms, where five servers with 4,400 sessions each had 5.9.
+  The echo's grew too, from 1.9 to 3.0 ms. So we have no evidence that 60 VMs would have kept T1.
+- Inputs were dropped at about 34 s, and from 68 s to 71 s. The busiest server ended with 9% more sessions than the mean, against 2% in the first try, which suggests that shards moved
+  although nothing was broken on purpose. We did not keep the servers' logs, so the cause is not known.
 
 ## A false alarm
 
