@@ -99,12 +99,12 @@ The plan needed about 60 VMs of 8 cores. Seven requests, for 16 to 81, were refu
 that would not. Ten seconds at 140,000 had only 89% on time, so we spent the long runs on 200,000: they show safety and the 2 s at the brief's size. [The figures](../docs/capacity.md#200000-sessions) are of `236428b`.
 
 - **The servers' processes were not short of CPU:** 1.02 cores each for 8,000 sessions, or 1.3 µs an input. Each VM sent 86 MB/s, near the 100 at which the tunnel had failed before.
-- **Hosts took cores away.** Over the two minutes one server's VM lost 1.1 cores, and the worst server released 32% of its replies within 10 ms. In the first try, the four servers that
-  lost the most were among the five slowest. With every VM in use, the probe could only give the noisy ones to the generators.
+- **Hosts took cores away.** Over the two minutes one server's VM lost 1.1 cores, and the worst server released 32% of its replies within 10 ms. In the first try, the three servers that
+  lost the most were among the four slowest. With every VM in use, the probe could only give the noisy ones to the generators.
 - **The generators were late too:** 8% of inputs left over 2 ms late, at 11,800 sessions a VM. At 7,700, on a small fleet, 0.1% did.
 - **That is not all of it.** At 100,000, with the seven noisiest VMs left out, servers lost 0.02 cores on average and 98.3% were on time. The median was 9.3 ms, where five servers with 4,400 sessions each had 5.9.
   The echo's grew too, from 1.9 to 3.0 ms. So we have no evidence that 60 VMs would have kept T1.
-- Inputs were dropped at about 34 s, and from 68 s to 71 s. The busiest server ended with 9% more sessions than the mean, against 2% in the first try, which suggests that shards moved
+- Inputs were dropped at about 34 s, and from 68 s to 71 s. The busiest server came to hold 9% more sessions than the mean, against 2% in the first try, which suggests that shards moved
   although nothing was broken on purpose. We did not keep the servers' logs, so the cause is not known.
 
 ## A false alarm
