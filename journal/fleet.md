@@ -104,8 +104,9 @@ that would not. Ten seconds at 140,000 had only 89% on time, so we spent the lon
 - **The generators were late too:** 8% of inputs left over 2 ms late, at 11,800 sessions a VM. At 7,700, on a small fleet, 0.1% did.
 - **That is not all of it.** At 100,000, with the seven noisiest VMs left out, servers lost 0.02 cores on average and 98.3% were on time. The median was 9.3 ms, where five servers with 4,400 sessions each had 5.9.
   The echo's grew too, from 1.9 to 3.0 ms. So we have no evidence that 60 VMs would have kept T1.
-- Inputs were dropped at about 34 s, and from 68 s to 71 s. The busiest server came to hold 9% more sessions than the mean, against 2% in the first try, which suggests that shards moved
-  although nothing was broken on purpose. We did not keep the servers' logs, so the cause is not known.
+- **The dropped inputs were one server's.** All but two fell from 68 s to 71 s. We did not keep the logs, but the counters show that only one server made fillers: the one whose host took 1.1 cores, and 3 at worst.
+  Its players' socket overflowed 44 times a second, it shed four times as many packets as any other, and it gave shards away. So it held a silence against its players that was probably its own.
+  Fillers are held only after 250 ms of unbroken backlog, which shedding makes rarer. Holding them also after an overflow of the socket is the next thing to try.
 
 ## A false alarm
 
