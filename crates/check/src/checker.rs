@@ -55,10 +55,11 @@ impl<G: Playtest> Checker<G> {
                 prefetch(&self.chain.tick);
                 prefetch(&self.chain.pending);
             }
-            (Lead::Near, _) => self.chain.pending.prefetch(),
-        }
-        if lead == Lead::Near && reply {
-            self.chain.history.prefetch();
+            (Lead::Near, true) => {
+                self.chain.pending.prefetch();
+                self.chain.history.prefetch();
+            }
+            (Lead::Near, false) => self.chain.pending.prefetch(),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Pod, Tick, Time};
+use surefoot_game::{Pod, Tick, Time, push_warm};
 
 /// Tells the clients of one session apart. Each new `Client` needs a new one.
 pub type ClientId = u32;
@@ -50,12 +50,8 @@ impl<I: Pod> Pending<I> {
     /// Returns false for a repeat.
     #[inline]
     pub fn insert(&mut self, sent: Sent, input: I) -> bool {
-        if self.0.is_empty() {
-            // Back to the start of the ring, which is still in the cache.
-            self.0.clear();
-        }
         if self.0.back().is_none_or(|(last, _)| last.tick < sent.tick) {
-            self.0.push_back((sent, input));
+            push_warm(&mut self.0, (sent, input));
             return true;
         }
         let is_new = self.at(sent.tick).all(|(_, other)| bytes_of(other) != bytes_of(&input));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, cast};
 use surefoot_game::{
-    BLOCK_BYTES, Blocks, Game, Lead, Tick, Time, Zeroable, prefetch, prefetch_step,
+    BLOCK_BYTES, Blocks, Game, Lead, Tick, Time, Zeroable, prefetch, prefetch_step, push_warm,
 };
 use surefoot_wire::Rejected;
 use surefoot_wire::state::Reply;
@@ -76,11 +76,7 @@ impl<G: Game> Prediction<G> {
     #[inline]
     pub fn push(&mut self, game: &G, now: Time, input: G::Input) {
         let digest = self.predicted.step(game, &input);
-        if self.unconfirmed.is_empty() {
-            // Back to the start of the ring, which is in the cache.
-            self.unconfirmed.clear();
-        }
-        self.unconfirmed.push_back(Unconfirmed { input, made_at: now, digest });
+        push_warm(&mut self.unconfirmed, Unconfirmed { input, made_at: now, digest });
     }
 
     /// Whether `reply` is newer than the confirmed state, and can be rebuilt from it.

@@ -1,5 +1,7 @@
 //! Hints to the processor's cache. Thousands of states do not fit in the nearest one.
 
+use std::collections::VecDeque;
+
 use crate::{Blocks, Game};
 
 /// How many turns it is until something is needed. An address can be known only once the memory
@@ -35,6 +37,16 @@ pub fn prefetch_step<G: Game>(state: &G::State, lead: Lead) {
 #[inline]
 pub fn prefetch_blocks(state: &[u8], blocks: Blocks) {
     blocks.windows(state.len()).for_each(|(_, window)| prefetch(&state[window.end - 1]));
+}
+
+/// Appends to a queue that is often empty. It then goes back to the start of its ring, which is
+/// still in the cache.
+#[inline]
+pub fn push_warm<T>(queue: &mut VecDeque<T>, item: T) {
+    if queue.is_empty() {
+        queue.clear();
+    }
+    queue.push_back(item);
 }
 
 /// A queue whose items are each foreseen twice before their turn.

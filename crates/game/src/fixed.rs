@@ -5,7 +5,7 @@ use bytemuck::Pod;
 /// The number 1, for a value with 14 bits after the point.
 pub const ONE: i64 = 1 << 14;
 
-/// Exactly `value.isqrt()`, in a third of the time.
+/// Exactly `value.isqrt()`, in about half the time.
 #[inline]
 pub fn sqrt(value: u64) -> u64 {
     // IEEE 754 rounds a root correctly on every processor, and below 2^52 never up to an integer.

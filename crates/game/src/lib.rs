@@ -14,7 +14,7 @@ mod time;
 
 pub use blocks::{BLOCK_BYTES, Blocks, ones};
 pub use bytemuck::{self, Pod, Zeroable};
-pub use cache::{Lead, Lookahead, prefetch, prefetch_blocks, prefetch_step};
+pub use cache::{Lead, Lookahead, prefetch, prefetch_blocks, prefetch_step, push_warm};
 pub use determinism::assert_deterministic;
 pub use playtest::{Movement, Playtest};
 pub use ration::Ration;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use surefoot_game::{Tick, Time};
+use surefoot_game::{Tick, Time, push_warm};
 use surefoot_node::map::ServerId;
 use surefoot_wire::state::{Mark, Reply};
 
@@ -104,11 +104,7 @@ impl Meter {
     pub fn made(&mut self, tick: Tick, scheduled: Time, now: Time, wants_reply: bool) {
         let exits = if self.it.round_trip.is_some() { NEVER } else { now };
         let input = Pending { tick, scheduled, sent: now, exits, answered: NEVER, wants_reply };
-        if self.pending.is_empty() {
-            // Back to the start of the ring, which is in the cache.
-            self.pending.clear();
-        }
-        self.pending.push_back(input);
+        push_warm(&mut self.pending, input);
     }
 
     /// An input was due, but the client could not take it.
