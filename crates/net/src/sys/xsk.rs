@@ -25,6 +25,7 @@ pub(crate) struct Xsk {
     tx: TxRing,
     completion: CompletionRing,
     arrived: HeapSlab,
+    visited: Vec<xdp::Packet>,
     outgoing: HeapSlab,
     /// The transmit ring may hold frames that the kernel has yet to look at.
     needs_kick: bool,
@@ -67,6 +68,7 @@ impl Xsk {
             tx,
             completion: rings.completion_ring,
             arrived: HeapSlab::with_capacity(BATCH),
+            visited: Vec::with_capacity(BATCH),
             outgoing: HeapSlab::with_capacity(BATCH),
             needs_kick: false,
             frames,
@@ -90,8 +92,11 @@ impl Xsk {
             unsafe { self.rx.recv(&self.frames, &mut Window { slab: &mut self.arrived, limit }) };
         while let Some(packet) = self.arrived.pop_back() {
             visit(&packet);
-            self.frames.free_packet(packet);
+            self.visited.push(packet);
         }
+        // The last to be freed is the first to be filled. So the frames stay in order of address
+        // for ever, and the kernel's walk through them can be foreseen.
+        self.visited.drain(..).rev().for_each(|packet| self.frames.free_packet(packet));
         // SAFETY: the frames outlive the socket and the rings.
         unsafe { self.fill.enqueue(&mut self.frames, count) };
     }
