@@ -20,6 +20,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [The baseline](baseline.md) | What all gains are measured against |
 | [Speed](speed.md) | Each attack in turn, the failed ones too |
 | [Touching less memory](footprint.md) | A step's footprint, lazier followers, and a generator that keeps up |
+| [What the load costs](generator-cost.md) | AF_XDP between generators and relays |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
 | [Trade-offs](trade-offs.md) | Snapshots or replay, one follower or two, deltas, how long to gather |
 | [One core or two](one-core-or-two.md) | A separate core for I/O lost |

@@ -213,6 +213,9 @@ pub struct Route {
     /// Starts relays on this machine, each with a core, and sends every player through them.
     #[arg(long, value_name = "R", default_value_t = 0, value_parser = value_parser!(u8).range(..255))]
     pub relays: u8,
+    /// How players' packets travel to those relays. Bundles always go by sockets.
+    #[arg(long, value_enum, default_value_t, env = "SUREFOOT_RELAY_IO")]
+    pub relay_io: Io,
     /// Each generator bundles its own players' packets, and stands in for a relay.
     #[arg(long, conflicts_with = "relays")]
     pub bundled: bool,

@@ -93,7 +93,7 @@ fn play<G: Playtest>(
         Some(workspace) => Relays::start(&RelayPlan {
             program: &rig::program(None)?,
             route: &options.route,
-            cores: &cores.relays,
+            cores: &cores,
             seeds: &status.doors(),
             secrets,
             sandbox: &Sandbox::Shared("the cluster is outside".into()),
@@ -107,7 +107,7 @@ fn play<G: Playtest>(
         start_at: options.start_at.map(Duration::from_secs),
         returning: true,
         cores: &cores.generators,
-        way: Way::of(&options.route, secrets, status.doors(), relays.doors())?,
+        way: Way::of(&options.route, secrets, status.doors(), &relays)?,
         admin,
         secrets,
         status: &status,

@@ -45,5 +45,9 @@ pub const BATCH: usize = 64;
 /// The largest UDP payload that fits an ordinary Ethernet frame over IPv4.
 pub const DEFAULT_DATAGRAM_BYTES: usize = 1472;
 
+/// [`SocketOptions::xdp_frames`] for an endpoint whose traffic may all come on a few of its queues,
+/// and whose thread may have to share a core.
+pub const PATIENT_XDP_FRAMES: usize = 8192;
+
 /// The largest datagram that an endpoint can be set up for.
 pub const MAX_DATAGRAM_BYTES: usize = 65_000;

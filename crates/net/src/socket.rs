@@ -23,6 +23,10 @@ pub struct SocketOptions {
     /// kernel then has no need to draw an ID for each packet, which saves about 5% of its time.
     /// Right for a players' port, whose datagrams fit any link.
     pub dont_fragment: bool,
+    /// AF_XDP only: frames of 2 KiB for receiving, divided among the endpoint's queues. At 3,000
+    /// sessions the default lasts 13 ms. More slow every packet a little: the rings go through them
+    /// all in turn, and they fall out of the cache (`journal/xdp.md`).
+    pub xdp_frames: usize,
 }
 
 impl Default for SocketOptions {
@@ -32,6 +36,7 @@ impl Default for SocketOptions {
             buffer_bytes: 16 << 20,
             report_destination: false,
             dont_fragment: false,
+            xdp_frames: 4096,
         }
     }
 }

@@ -10,7 +10,7 @@ use surefoot_server::Secrets;
 
 use super::{Connect, bundled, transport, xdp};
 use crate::cli::Route;
-use crate::rig::PlayerLinks;
+use crate::rig::{PlayerLinks, Relays};
 
 /// How clients are connected, and what their tokens say.
 pub struct Way {
@@ -31,7 +31,7 @@ impl Way {
         route: &Route,
         secrets: &Secrets,
         workers: Vec<SocketAddr>,
-        started: Vec<SocketAddr>,
+        started: &Relays,
     ) -> Result<Way> {
         if route.bundled {
             let keys = secrets.relay_keys()?.context("--bundled needs the `relays` secret")?;
@@ -40,7 +40,14 @@ impl Way {
             let connect = Arc::new(move |_| bundled::open(setup.clone()));
             return Ok(Way { connect, relays: vec![bundled::DOOR] });
         }
-        let door = *started.first().or(workers.first()).context("no worker takes players")?;
-        Ok(Way { connect: Arc::new(move |lane| transport::sockets(door, lane)), relays: started })
+        let relays = started.doors();
+        if let Some(street) = started.street.clone() {
+            return Ok(Way {
+                connect: Arc::new(move |lane| xdp::to_relays(&street, lane)),
+                relays,
+            });
+        }
+        let door = *relays.first().or(workers.first()).context("no worker takes players")?;
+        Ok(Way { connect: Arc::new(move |lane| transport::sockets(door, lane)), relays })
     }
 }

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use surefoot_crowd::Endpoint;
-use surefoot_net::testbed::{CLIENT_ADDRESSES, Testbed};
+use surefoot_net::testbed::{CLIENT_ADDRESSES, Street, Testbed};
 
 use super::transport::{Deliver, Lane, OwnAddresses, Transport};
 use crate::rig::PlayerLinks;
@@ -20,6 +20,12 @@ struct Xdp {
 pub fn open(testbed: &Testbed, links: PlayerLinks, lane: Lane) -> Result<Box<dyn Transport>> {
     let endpoint = Box::new(testbed.generator(lane.index.try_into()?)?);
     Ok(Box::new(Xdp { frames: OwnAddresses::new(endpoint, CLIENT_ADDRESSES, lane)?, links }))
+}
+
+/// No fault cuts a player off from a relay: a filter cuts the relay off from the servers.
+pub fn to_relays(street: &Street, lane: Lane) -> Result<Box<dyn Transport>> {
+    let endpoint = Box::new(street.generator(lane.index.try_into()?)?);
+    Ok(Box::new(OwnAddresses::new(endpoint, CLIENT_ADDRESSES, lane)?))
 }
 
 impl Transport for Xdp {

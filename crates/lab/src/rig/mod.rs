@@ -109,7 +109,7 @@ impl Rig {
         self.relays = Relays::start(&RelayPlan {
             program: &self.program,
             route: &self.blueprint.options.fleet.route,
-            cores: &self.blueprint.cores.relays,
+            cores: &self.blueprint.cores,
             seeds,
             secrets: &self.secrets,
             sandbox: &self.sandbox,

@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use surefoot_crowd::scenario::{Action, Fault, Target};
 use surefoot_crowd::{Hit, Scenario};
+use surefoot_net::testbed::Street;
 use surefoot_server::Secrets;
 
 use super::process::Process;
 use super::sandbox::{Role, Sandbox};
 use super::workspace::Workspace;
-use crate::cli::Route;
+use crate::cli::{Io, Route};
+use crate::cores::Cores;
 use crate::wait;
 
 /// UDP for players, and TCP for health checks.
@@ -26,8 +29,7 @@ const READY_LIMIT: Duration = Duration::from_secs(20);
 pub struct RelayPlan<'a> {
     pub program: &'a Path,
     pub route: &'a Route,
-    /// The cores of each relay.
-    pub cores: &'a [Vec<usize>],
+    pub cores: &'a Cores,
     /// Any workers.
     pub seeds: &'a [SocketAddr],
     pub secrets: &'a Secrets,
@@ -39,6 +41,8 @@ pub struct RelayPlan<'a> {
 #[derive(Default)]
 pub struct Relays {
     all: Vec<Relay>,
+    /// The links to them, if players use AF_XDP.
+    pub street: Option<Arc<Street>>,
     /// The relay that each fault so far has hit, by the fault's ID.
     struck: BTreeMap<String, usize>,
 }
@@ -48,6 +52,8 @@ struct Relay {
     command: Command,
     log: PathBuf,
     process: Option<Process>,
+    /// With AF_XDP it takes a tenth of a second to end, and the generators must be told sooner.
+    killed: Option<Process>,
     /// When it wakes or starts again, from the start of the run.
     back_at: Option<Duration>,
     cpu_before_s: f64,
@@ -74,17 +80,27 @@ impl Relays {
     /// Starts them, and waits until each knows the shard map.
     pub fn start(plan: &RelayPlan) -> Result<Relays> {
         let mut relays = Relays::default();
-        if plan.cores.is_empty() {
+        if plan.cores.relays.is_empty() {
             return Ok(relays);
+        }
+        if plan.route.relay_io == Io::Xdp {
+            let generators = plan.cores.generators.len().try_into();
+            let generators = generators.context("255 generators at most")?;
+            let street = Street::new(plan.route.relays, generators, PORT);
+            relays.street = Some(Arc::new(street.context("--relay-io xdp")?));
         }
         let secrets = plan.workspace.root().join("relay-secrets.toml");
         plan.secrets.for_relays().write(&secrets)?;
         let seeds: Vec<_> = plan.seeds.iter().map(ToString::to_string).collect();
         let shape = plan.route.shape()?;
-        for (number, cores) in (1..).zip(plan.cores) {
-            let door = SocketAddr::from((plan.sandbox.address(Role::Relay, number), PORT));
+        for (number, cores) in (1..).zip(&plan.cores.relays) {
+            let mut door = SocketAddr::from((plan.sandbox.address(Role::Relay, number), PORT));
             let mut command = Process::command(plan.program, cores);
             command.args(["relay", "--servers", &seeds.join(","), "--secrets"]).arg(&secrets);
+            if let Some(street) = &relays.street {
+                door = street.door(number - 1).into();
+                command.args(["--xdp-interface", &Street::interface(number - 1)]);
+            }
             command.args(["--players", &door.to_string(), "--admin", &door.to_string()]);
             command.args(["--bundle-bytes", &shape.bytes.to_string()]);
             command.args(["--bundle-wait-us", &shape.wait_us.to_string()]);
@@ -95,6 +111,7 @@ impl Relays {
                 command,
                 log,
                 process,
+                killed: None,
                 back_at: None,
                 cpu_before_s: 0.0,
             });
@@ -127,7 +144,11 @@ impl Relays {
         match &mut relay.process {
             Some(process) if fault.action == Action::Pause => process.signal(Signal::STOP),
             // A relay has nothing to hand over, so a stop is a kill.
-            _ => (relay.cpu_before_s, relay.process) = (relay.cpu_s(), None),
+            Some(_) => {
+                (relay.cpu_before_s, relay.killed) = (relay.cpu_s(), relay.process.take());
+                relay.killed.iter_mut().for_each(|process| process.signal(Signal::KILL));
+            }
+            None => {}
         }
         let at_once = (fault.action == Action::Restart).then_some(Duration::ZERO);
         relay.back_at = fault.lasts().or(at_once).map(|lasts| now + lasts);
@@ -145,7 +166,10 @@ impl Relays {
             match (relay.back_at.take_if(|at| *at <= now), &mut relay.process) {
                 (None, _) => {}
                 (_, Some(process)) => process.signal(Signal::CONT),
-                (_, None) => relay.process = Some(Process::start(&mut relay.command, &relay.log)?),
+                (_, None) => {
+                    relay.killed = None;
+                    relay.process = Some(Process::start(&mut relay.command, &relay.log)?);
+                }
             }
         }
         Ok(())

@@ -75,7 +75,7 @@ fn conduct<G: Playtest>(
     let route = &rig.blueprint.options.fleet.route;
     let way = match &rig.sandbox {
         Sandbox::Testbed(testbed) => Way::xdp(testbed.clone(), rig.filter.player_links.clone()),
-        _ => Way::of(route, &rig.secrets, status.doors(), rig.relays.doors())?,
+        _ => Way::of(route, &rig.secrets, status.doors(), &rig.relays)?,
     };
     rig.servers.iter_mut().for_each(Server::read_meters);
     let generators = Generators::start::<G>(&Plan {

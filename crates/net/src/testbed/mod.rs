@@ -12,6 +12,7 @@
 //! ever write to one ring. The machine's own network is never touched.
 
 mod namespace;
+mod street;
 
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 pub use namespace::Namespace;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use street::Street;
 
 use crate::xdp::{Hop, Hops, Redirect};
 use crate::{SocketOptions, XdpEndpoint};
@@ -136,8 +138,7 @@ impl Testbed {
             let queue = u32::from(generator) * u32::from(workers) + u32::from(worker);
             (self.redirects[usize::from(server)].clone(), queue)
         });
-        let address =
-            SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, FIRST_GENERATOR_PORT + u16::from(generator));
+        let address = generator_address(generator);
         let options = SocketOptions { report_destination: true, ..SocketOptions::default() };
         let hops = Hops::fixed((0..).zip(lanes()).map(|(lane, (server, worker))| {
             let (our_mac, next_mac) = player_link_macs(server);
@@ -183,7 +184,7 @@ impl Testbed {
                 })?;
             }
         }
-        let first = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, FIRST_GENERATOR_PORT);
+        let first = generator_address(0);
         let ports = self.shape.generators.into();
         let redirect =
             self.hub.run(|| Ok(Redirect::attach(&format!("players{server}"), first, ports)?))?;
@@ -191,6 +192,10 @@ impl Testbed {
         self.servers.push(namespace);
         Ok(())
     }
+}
+
+fn generator_address(generator: u8) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, FIRST_GENERATOR_PORT + u16::from(generator))
 }
 
 /// The hub's end, then the server's.

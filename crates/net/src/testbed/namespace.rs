@@ -24,7 +24,7 @@ impl Namespace {
         created
     }
 
-    fn current() -> io::Result<Self> {
+    pub(super) fn current() -> io::Result<Self> {
         File::open("/proc/thread-self/ns/net").map(Self)
     }
 

@@ -11,10 +11,7 @@ use crate::inbox::Envelope;
 use crate::sys::Xsk;
 use crate::{Counters, DEFAULT_DATAGRAM_BYTES, Endpoint, Inbox, SocketOptions, UdpEndpoint};
 
-/// Frames of 2 KiB, divided among an endpoint's queues. At 3,000 sessions a worker, those for
-/// receiving last 13 ms. More would slow every packet: the rings go through them all in turn, and
-/// they fall out of the cache (`journal/xdp.md`).
-const RX_FRAMES: usize = 4096;
+/// Frames of 2 KiB, divided among an endpoint's queues.
 const TX_FRAMES: usize = 2048;
 const LEAST_RX_FRAMES_PER_LANE: usize = 256;
 const LEAST_TX_FRAMES_PER_LANE: usize = 128;
@@ -49,7 +46,7 @@ impl XdpEndpoint {
             .map_err(XdpError::at("open a kernel socket"))?;
         let share =
             |total: usize, least| (total / queues.len()).max(least).next_power_of_two() as u32;
-        let rx_frames = share(RX_FRAMES, LEAST_RX_FRAMES_PER_LANE);
+        let rx_frames = share(options.xdp_frames, LEAST_RX_FRAMES_PER_LANE);
         let tx_frames = share(TX_FRAMES, LEAST_TX_FRAMES_PER_LANE);
         let lanes = queues.into_iter().map(|(redirect, queue)| {
             Ok(Lane {

@@ -18,8 +18,8 @@ use futures::future::OptionFuture;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use surefoot_game::Time;
 use surefoot_gateway::Gateway;
-use surefoot_net::SocketOptions;
 use surefoot_net::thread::pin_to_cores;
+use surefoot_net::{Endpoint, PATIENT_XDP_FRAMES, SocketOptions};
 use surefoot_relay::{Limits, Setup, Shape, Station};
 use surefoot_wire::Keyring;
 
@@ -40,6 +40,9 @@ pub struct Relay {
     /// Where players reach thread 0. Each further thread takes the next port
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7900")]
     players: SocketAddr,
+    /// Takes players' datagrams straight from this interface's driver, by AF_XDP
+    #[arg(long, value_name = "NAME")]
+    xdp_interface: Option<String>,
     /// Where /healthz and /metrics are served
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7899")]
     admin: SocketAddr,
@@ -94,7 +97,8 @@ impl Relay {
                 "a relay needs only the `relays` secrets, and should be given no others"
             );
         }
-        let boards = (0..self.threads).map(|index| self.spawn(index, setup.clone()));
+        let doors = self.open_doors()?.into_iter().zip(0..self.threads);
+        let boards = doors.map(|(players, index)| self.spawn(index, players, setup.clone()));
         let boards: Arc<[_]> = boards.collect::<Result<_>>()?;
         tracing::info!(players = %self.players, threads = self.threads, "relaying");
         // There is nothing to hand over: its players move to another relay by themselves.
@@ -136,10 +140,15 @@ impl Relay {
         })
     }
 
-    fn spawn(&self, index: u8, setup: Setup) -> Result<Arc<Board>> {
-        let door = Listen::from(self.players).nth(index).bind;
-        let players =
-            devices::bind(door, SocketOptions { dont_fragment: true, ..Default::default() })?;
+    /// The players' side of each thread.
+    fn open_doors(&self) -> Result<Vec<Box<dyn Endpoint>>> {
+        let xdp_frames = PATIENT_XDP_FRAMES;
+        let options = SocketOptions { dont_fragment: true, xdp_frames, ..Default::default() };
+        let interface = self.xdp_interface.as_deref();
+        devices::bind_each(&Listen::from(self.players), self.threads, interface, options)
+    }
+
+    fn spawn(&self, index: u8, players: Box<dyn Endpoint>, setup: Setup) -> Result<Arc<Board>> {
         let gather = Duration::from_micros(setup.shape.wait_us.into()) / 2;
         let station = Station::open(Time(0), self.source, setup, random())?;
         let board = Arc::new(Board::default());

@@ -12,7 +12,7 @@ use surefoot_store::Store;
 use surefoot_wire::bundle::MAX_BUNDLE_BYTES;
 
 use crate::Config;
-use crate::config::Io;
+use crate::config::{Io, Listen};
 use crate::worker::Devices;
 
 pub const OPENING_THREAD: &str = "open-disk";
@@ -62,19 +62,26 @@ fn player_endpoints(config: &Config) -> Result<Vec<Box<dyn Endpoint>>> {
         buffer_bytes: PLAYER_QUEUE_BYTES,
         ..SocketOptions::default()
     };
-    let workers = 0..config.workers;
-    match (config.io, &config.xdp_interface, config.players.bind) {
-        (Io::Xdp, Some(name), SocketAddr::V4(first)) => {
-            let interface = XdpInterface::attach(name, first, config.workers.into())?;
-            workers
-                .map(|index| Ok(Box::new(interface.endpoint(index.into(), options)?) as _))
-                .collect()
-        }
-        _ => workers.map(|index| bind(config.players.nth(index).bind, options)).collect(),
-    }
+    let interface = config.xdp_interface.as_deref().filter(|_| config.io == Io::Xdp);
+    bind_each(&config.players, config.workers, interface, options)
 }
 
-pub fn bind(address: SocketAddr, options: SocketOptions) -> Result<Box<dyn Endpoint>> {
+/// Opens `count` ports for players: by AF_XDP if an interface is named, and else as sockets.
+pub fn bind_each(
+    listen: &Listen,
+    count: u8,
+    xdp_interface: Option<&str>,
+    options: SocketOptions,
+) -> Result<Vec<Box<dyn Endpoint>>> {
+    let Some(name) = xdp_interface else {
+        return (0..count).map(|index| bind(listen.nth(index).bind, options)).collect();
+    };
+    let SocketAddr::V4(first) = listen.bind else { bail!("AF_XDP needs an IPv4 address") };
+    let interface = XdpInterface::attach(name, first, count.into())?;
+    (0..count).map(|index| Ok(Box::new(interface.endpoint(index.into(), options)?) as _)).collect()
+}
+
+fn bind(address: SocketAddr, options: SocketOptions) -> Result<Box<dyn Endpoint>> {
     let endpoint = UdpEndpoint::bind(address, options)?;
     let granted = endpoint.receive_buffer_bytes();
     if granted < options.buffer_bytes {
