@@ -9,6 +9,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [What "saved" means](saved.md) | Memory against disk, and what each survives |
 | [Takeover](takeover.md) | The owner, or every follower; why one disk is never proof |
 | [Placement without a planner](no-planner.md) | Gossip, circles of followers, and the receiver's last word |
+| [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
 | [The coordinator](coordinator.md) | etcd, and a file that needs no lock |
 | [The disk](disk-format.md) | A journal of our own, and a library for offline players |
 | [The cipher](cipher.md) | AEGIS-128L against AES-GCM and ChaCha20 |
@@ -22,6 +23,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Touching less memory](footprint.md) | A step's footprint, lazier followers, and a generator that keeps up |
 | [What the load costs](generator-cost.md) | AF_XDP between generators and relays |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
+| [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
 | [Trade-offs](trade-offs.md) | Snapshots or replay, one follower or two, deltas, how long to gather |
 | [One core or two](one-core-or-two.md) | A separate core for I/O lost |
 | [Sockets](sockets.md), [AF_XDP](xdp.md) | The kernel's share |

@@ -13,12 +13,13 @@ use crate::counters::{Count, Counters};
 use crate::disk_queue::DiskQueue;
 use crate::fleet::circle::Circle;
 use crate::fleet::gossip::Fleet;
-use crate::map::{Cluster, Peer, Placement, Version};
+use crate::map::{Cluster, Peer, Placement, ServerId, Version};
 use crate::peer::links::Links;
 use crate::peer::message::{Message, Word};
+use crate::pressure::{Leisure, Pressure};
 use crate::settings::{Keys, Settings};
 use crate::shard::transfer::Transfers;
-use crate::status::Load;
+use crate::status::{Condition, Load};
 
 /// After an outage of the cluster's own, players get this long to resend before fillers resume.
 const FILLER_HOLD: Duration = Duration::from_secs(1);
@@ -43,9 +44,8 @@ pub(crate) struct Context<G: Game> {
     pub load: Load,
     /// The weight of the shards that this worker owns or is about to.
     pub weight: u32,
-    /// Whether the loop around this worker is falling behind.
-    pub strained: bool,
-    /// Since when it would, with more players.
+    pub pressure: Pressure,
+    /// Since when it has had no time for more players.
     pub crowded_since: Option<Time>,
     pub fillers_held_until: Time,
     /// How many steps that were left for later may still be made in this pass.
@@ -65,8 +65,25 @@ impl<G: Game> Context<G> {
         self.links.send(to, &Message::Shard { shard, epoch, word });
     }
 
+    /// Whether work that can wait should be spread out.
+    #[inline]
+    pub fn is_busy(&self) -> bool {
+        self.pressure.leisure > Leisure::Ample
+    }
+
     pub fn is_down(&mut self, peer: Peer) -> bool {
         self.links.is_down(self.now, peer)
+    }
+
+    /// The fit workers of other servers.
+    pub fn fit_elsewhere(&self) -> impl Iterator<Item = &(Peer, Load)> {
+        self.fleet.fit().iter().filter(|(peer, _)| peer.worker.server != self.me.worker.server)
+    }
+
+    /// The server of each worker in this condition, except on this server.
+    pub fn elsewhere(&self, condition: Condition) -> impl Iterator<Item = ServerId> {
+        let such = self.fleet.alive().filter(move |(_, load)| load.condition == condition);
+        such.map(|(peer, _)| peer.worker.server).filter(|it| *it != self.me.worker.server)
     }
 
     pub fn mac(&self, of: impl Hash) -> u64 {

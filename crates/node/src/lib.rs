@@ -22,6 +22,7 @@ pub mod outbox;
 mod owner;
 mod peer;
 pub mod players_port;
+pub mod pressure;
 mod reception;
 pub mod settings;
 mod shard;

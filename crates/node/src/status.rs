@@ -36,6 +36,9 @@ pub struct Load {
     pub shards: u16,
     /// How many sessions it can carry.
     pub seats: u32,
+    /// Whether it finds no time for more, whatever its seats say.
+    #[serde(default)]
+    pub pressed: bool,
 }
 
 /// Whether a worker can take shards, and if not, why.
@@ -58,6 +61,8 @@ pub enum Condition {
     CutOffFromPeers,
     /// Its disk stalled lately but works now. It is used only if there is no other.
     DiskOnProbation,
+    /// It was too slow for its players, and the others were not. It will try again later.
+    Limping,
 }
 
 /// One shard.

@@ -22,6 +22,7 @@ use crate::outbox::{Outbox, PlayerAddress};
 use crate::owner::Census;
 use crate::peer::links::Links;
 use crate::peer::message::Message;
+use crate::pressure::{Gait, Leisure, Pressure, Queue};
 use crate::reception::Reception;
 use crate::settings::{Keys, Saved, Settings};
 use crate::shard::Shard;
@@ -33,8 +34,10 @@ const PLAN_EVERY: Duration = Duration::from_millis(100);
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
 /// A gap between passes longer than this means that the process was frozen or starved.
 const PAUSE: Duration = Duration::from_millis(80);
-/// Catching up on a dead owner's sessions gets about a third of the time, so our own go on.
-const SETTLE_STEPS_PER_US: usize = 2;
+/// Catching up on a dead owner's sessions gets about half of the time, so our own go on.
+const SETTLE_STEPS_PER_MS: usize = 2_000;
+/// Or, when they need most of it, about what those sessions will take once they are ours.
+const SPARING_SETTLE_STEPS_PER_MS: usize = 500;
 /// Checkpoints stop for this round once they have copied this many sessions.
 const CHECKPOINT_SESSIONS: usize = 128;
 
@@ -66,7 +69,6 @@ pub struct Worker<G: Game> {
     stirred: Stirred,
     reception: Reception,
     fitness: Fitness,
-    shedding: bool,
     passed_at: Time,
     timers_ran_at: Time,
     planned_at: Time,
@@ -98,7 +100,7 @@ impl<G: Game> Worker<G> {
             load: Load { seats: settings.seats_per_worker, ..Load::default() },
             settings,
             weight: 0,
-            strained: false,
+            pressure: Pressure::default(),
             crowded_since: None,
             fillers_held_until: now,
             settle_budget: 0,
@@ -121,7 +123,6 @@ impl<G: Game> Worker<G> {
             shards,
             reception: Reception::new(now, unix_ms),
             fitness: Fitness::default(),
-            shedding: false,
             passed_at: now,
             timers_ran_at: Time(0),
             planned_at: Time(0),
@@ -190,7 +191,7 @@ impl<G: Game> Worker<G> {
     /// Going by its number, no client loses two packets in a row, nor one that it will not repeat.
     #[inline]
     fn sheds(&self, header: Header) -> bool {
-        self.shedding && !header.probe && header.number % 2 == 1
+        self.cx.pressure.queue >= Queue::Shedding && !header.probe && header.number % 2 == 1
     }
 
     /// Takes a datagram from the peers' port, and decrypts it in place.
@@ -286,7 +287,8 @@ impl<G: Game> Worker<G> {
             self.run_timers(out);
         }
         let cx = &mut self.cx;
-        cx.settle_budget = (gap.as_micros() as usize * SETTLE_STEPS_PER_US).clamp(500, 6_000);
+        let rate = if cx.is_busy() { SPARING_SETTLE_STEPS_PER_MS } else { SETTLE_STEPS_PER_MS };
+        cx.settle_budget = (gap.as_micros() as usize * rate / 1_000).clamp(500, 6_000);
         let write_log =
             cx.settings.saved == Saved::Disk || elapsed(&mut self.wrote_at, now, LAZY_WRITE_EVERY);
         self.stirred.retain(|at| {
@@ -337,7 +339,8 @@ impl<G: Game> Worker<G> {
         if changed {
             tracing::info!(worker = %cx.me.worker, ?condition, "this worker's condition changed");
         }
-        cx.load = Load { condition, sessions: census.playing, shards: owned, ..cx.load };
+        let pressed = cx.crowded_since.is_some() || cx.pressure.gait > Gait::Steady;
+        cx.load = Load { condition, sessions: census.playing, shards: owned, pressed, ..cx.load };
         cx.weight = weight;
         if elapsed(&mut self.planned_at, cx.now, PLAN_EVERY) || changed {
             cx.fleet.round(cx.now, cx.load, &mut cx.entropy, &mut cx.links);
@@ -364,25 +367,14 @@ impl<G: Game> Worker<G> {
         self.cx.keys = keys;
     }
 
-    /// Says whether the loop has no time for more players. If so, nobody new is let in.
-    pub fn set_crowded(&mut self, crowded: bool) {
-        self.cx.crowded_since = crowded.then(|| self.cx.crowded_since.unwrap_or(self.cx.now));
-    }
-
-    /// Says whether a queue is building up. If so, every second packet of inputs is passed over.
-    /// Most of an input's cost is its packet and its reply, so this makes a few inputs a tick late
-    /// where the queue would make all of them later.
-    pub fn set_shedding(&mut self, shedding: bool) {
-        self.shedding = shedding;
-    }
-
-    /// Says whether the loop is failing to empty its receive queue. If so, no silence is held
-    /// against a player.
-    pub fn set_strained(&mut self, strained: bool) {
-        self.cx.strained = strained;
-        if strained {
-            // The missing inputs are probably in our own queue.
-            self.cx.fillers_held_until = self.cx.filler_hold();
+    /// Says how hard pressed the loop is. Call it in each pass, before [`Worker::end_pass`].
+    pub fn set_pressure(&mut self, pressure: Pressure) {
+        let cx = &mut self.cx;
+        cx.pressure = pressure;
+        let is_crowded = pressure.leisure == Leisure::None;
+        cx.crowded_since = is_crowded.then(|| cx.crowded_since.unwrap_or(cx.now));
+        if pressure.queue == Queue::Strained {
+            cx.fillers_held_until = cx.filler_hold();
         }
     }
 

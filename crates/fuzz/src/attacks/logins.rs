@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::SessionId;
 use surefoot_node::counters::Count;
+use surefoot_node::pressure::{Leisure, Pressure};
 use surefoot_wire::join::{Attempt, GameId, Rebuff, Refusal, Request};
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
@@ -71,17 +72,32 @@ fn forged_rebuffs_cannot_put_a_login_off_for_ever() {
     }
 }
 
-#[test]
-fn a_moment_of_crowding_delays_a_login_and_only_a_lasting_one_refuses_it() {
+/// A player asks to join while its owner, or every server, has no time for more. Half a second
+/// later it is neither in nor refused. Returns which it is after a second more.
+fn join_when_crowded(everywhere: bool) -> (bool, u64) {
     let mut cluster = Cluster::playing();
-    // With the load even, no other worker could take the newcomer either.
     cluster.players.clear();
     (0..4).for_each(|_| cluster.run(200));
     let owner = cluster.owner();
-    cluster.servers[owner].worker.as_mut().unwrap().set_crowded(true);
+    for (_, server) in
+        cluster.servers.iter_mut().enumerate().filter(|it| everywhere || it.0 == owner)
+    {
+        let pressure = Pressure { leisure: Leisure::None, ..Pressure::default() };
+        server.worker.as_mut().unwrap().set_pressure(pressure);
+    }
     cluster.players.push(Player::new(cluster.now, 2));
     cluster.run(50);
     assert_eq!((cluster.confirmed(0), cluster.count(Count::LoginsRefused)), (None, 0));
     cluster.run(100);
-    assert_eq!(cluster.count(Count::LoginsRefused), 1);
+    (cluster.confirmed(0).is_some(), cluster.count(Count::LoginsRefused))
+}
+
+#[test]
+fn a_moment_of_crowding_delays_a_login_and_only_a_lasting_one_refuses_it() {
+    assert_eq!(join_when_crowded(true), (false, 1));
+}
+
+#[test]
+fn one_crowded_worker_in_a_fleet_with_room_refuses_nobody() {
+    assert_eq!(join_when_crowded(false), (true, 0));
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use surefoot_game::Game;
+use surefoot_game::{Game, Time};
 
 use crate::context::Context;
+use crate::pressure::Gait;
 
 /// The fleet counts as full at this share of its room, because shards never divide evenly.
 const FULL_PERCENT: u64 = 90;
@@ -25,24 +26,28 @@ impl<G: Game> Context<G> {
     pub fn admission(&self) -> Admission {
         let servers = self.fleet.fit_servers().max(2) as u64;
         let room = |seats: u32| u64::from(seats) * (servers - 1) / servers;
-        if u64::from(self.load.sessions) < room(self.load.seats).max(1)
-            && self.crowded_since.is_none()
-        {
-            return Admission::Open;
+        if u64::from(self.load.sessions) < room(self.load.seats).max(1) {
+            return self.crowded_since.map_or(Admission::Open, |it| self.admission_if_crowded(it));
         }
         let fit = self.fleet.fit().iter().map(|(_, load)| load);
         let (sessions, seats) = fit.fold((0, 0), |(sessions, seats), load| {
             (sessions + u64::from(load.sessions), seats + room(load.seats))
         });
-        // A crowded worker has found its true limit, whatever its seats say.
-        let mean = sessions / self.fleet.fit().len().max(1) as u64;
-        let stays_crowded = self.crowded_since.is_some_and(|since| self.now - since > HICCUP);
-        let all_crowded =
-            stays_crowded && mean * 100 >= u64::from(self.load.sessions) * FULL_PERCENT;
-        if all_crowded || sessions * 100 >= seats * FULL_PERCENT {
-            Admission::Full
-        } else {
+        if sessions * 100 >= seats * FULL_PERCENT { Admission::Full } else { Admission::Soon }
+    }
+
+    /// One crowded worker may only be on a slow core. It is the others that tell a full fleet.
+    fn admission_if_crowded(&self, since: Time) -> Admission {
+        let others = self.fit_elsewhere().count();
+        let pressed = self.fit_elsewhere().filter(|(_, load)| load.pressed).count();
+        if self.now - since <= HICCUP {
             Admission::Soon
+        } else if 2 * pressed >= others {
+            Admission::Full
+        } else if self.pressure.gait > Gait::Steady {
+            Admission::Soon
+        } else {
+            Admission::Open
         }
     }
 }

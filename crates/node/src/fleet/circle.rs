@@ -73,7 +73,7 @@ impl<G: Game> Context<G> {
             Condition::Fit | Condition::CutOffFromPlayers | Condition::DiskOnProbation => {
                 others.is_empty() || !self.circle.shuns(*peer)
             }
-            Condition::Draining => others.is_empty(),
+            Condition::Draining | Condition::Limping => others.is_empty(),
             Condition::DiskTrouble | Condition::CutOffFromPeers | Condition::Down => false,
         };
         let candidates = self.fleet.alive().filter(usable).map(|(peer, _)| peer);

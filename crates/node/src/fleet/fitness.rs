@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use surefoot_game::{Game, Time};
 
+use super::limp::Limp;
 use crate::context::Context;
-use crate::map::ServerId;
 use crate::owner::Census;
+use crate::pressure::Queue;
 use crate::settings::Saved;
 use crate::status::Condition;
 
@@ -32,6 +33,7 @@ const AT_ONCE: Duration = Duration::from_millis(600);
 #[derive(Default)]
 pub(crate) struct Fitness {
     pub draining: bool,
+    limp: Limp,
     disk_suspect_until: Time,
     complaints_since: Option<Time>,
     disbelieved_until: Time,
@@ -53,7 +55,7 @@ impl Fitness {
         let disk_is_stuck = cx.disk.has_failed() || cx.disk.delay(cx.now) > patience;
         if disk_is_stuck {
             // If other servers' disks stalled too, the cause is shared and moving would not help.
-            let is_shared = elsewhere(cx, Condition::DiskTrouble).next().is_some();
+            let is_shared = cx.elsewhere(Condition::DiskTrouble).next().is_some();
             self.disk_suspect_until =
                 cx.now + if is_shared { patience / 8 } else { DISK_PROBATION };
         }
@@ -65,6 +67,8 @@ impl Fitness {
             Condition::Draining
         } else if cx.now < self.exiled_until {
             Condition::CutOffFromPlayers
+        } else if self.limp.must_rest(cx) {
+            Condition::Limping
         } else if cx.now < self.disk_suspect_until {
             Condition::DiskOnProbation
         } else {
@@ -84,10 +88,11 @@ impl Fitness {
             self.complaints_since = None;
             return;
         }
-        let none_is = |condition| elsewhere(cx, condition).next().is_none();
+        let none_is = |condition| cx.elsewhere(condition).next().is_none();
         let is_last = || none_is(Condition::Fit) && none_is(Condition::CutOffFromPlayers);
         // A worker that is merely slow would only pass its overload on.
-        if !most || cx.strained || cx.now < self.exiled_until || is_last() {
+        let is_slow = cx.pressure.queue == Queue::Strained;
+        if !most || is_slow || cx.now < self.exiled_until || is_last() {
             if self.complaints_since.take().is_some() {
                 self.disbelieved_until = cx.now + DISBELIEVE_FOR;
             }
@@ -106,7 +111,7 @@ impl Fitness {
     /// If the players of several servers complain at once, the trouble is at their end. One server
     /// at most steps aside for that, so that they cannot empty the fleet.
     fn blames_players<G: Game>(&mut self, cx: &Context<G>, complaining: bool) -> bool {
-        let exiles = || elsewhere(cx, Condition::CutOffFromPlayers);
+        let exiles = || cx.elsewhere(Condition::CutOffFromPlayers);
         let count = exiles().count();
         let is_news = std::mem::replace(&mut self.exiles_elsewhere, count) < count;
         if is_news {
@@ -127,14 +132,8 @@ impl Fitness {
 
 /// Whether an exile has no fit server to go to. Its own does not count: a shard moves to a follower.
 fn is_needed<G: Game>(cx: &Context<G>) -> bool {
-    let mut fit = elsewhere(cx, Condition::Fit);
+    let mut fit = cx.elsewhere(Condition::Fit);
     fit.next().is_none_or(|only| {
-        fit.all(|it| it == only) && elsewhere(cx, Condition::CutOffFromPlayers).any(|it| it == only)
+        fit.all(|it| it == only) && cx.elsewhere(Condition::CutOffFromPlayers).any(|it| it == only)
     })
-}
-
-/// The other servers that have a worker in this condition.
-fn elsewhere<G: Game>(cx: &Context<G>, condition: Condition) -> impl Iterator<Item = ServerId> {
-    let such = cx.fleet.alive().filter(move |(_, load)| load.condition == condition);
-    such.map(|(peer, _)| peer.worker.server).filter(|server| *server != cx.me.worker.server)
 }

@@ -9,3 +9,4 @@ pub mod circle;
 pub mod fitness;
 pub mod gossip;
 pub mod health;
+pub mod limp;

@@ -93,6 +93,12 @@ impl Owner {
         }
     }
 
+    /// Whether some follower keeps up, so that replies go out.
+    #[inline]
+    pub fn is_saving(&self, now: Time) -> bool {
+        now - self.saved_at <= MAX_UNSAVED
+    }
+
     pub fn playing(&self) -> u32 {
         self.census.playing
     }
@@ -165,7 +171,7 @@ impl<G: Game> Serving<'_, G> {
 
     #[inline]
     fn is_stalled(&self) -> bool {
-        self.cx.now - self.owner.saved_at > MAX_UNSAVED && self.owner.saved < self.copy.log.end()
+        !self.owner.is_saving(self.cx.now) && self.owner.saved < self.copy.log.end()
     }
 
     #[inline]

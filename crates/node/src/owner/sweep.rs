@@ -12,6 +12,7 @@ use crate::context::elapsed;
 use crate::copy::entry::{Change, Entry};
 use crate::copy::session::{HEAD_START, SNAPSHOT_EVERY};
 use crate::counters::Count;
+use crate::pressure::Queue;
 use crate::settings::Follow;
 
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -68,7 +69,7 @@ impl<G: Game> Serving<'_, G> {
             census.complaining += u32::from(complained);
             census.content += u32::from(!complained && silence < COMPLAINT_LIFE);
             self.log_state_if_due(slot);
-            if self.holds_fillers() {
+            if self.holds_fillers() || self.cx.pressure.queue > Queue::Emptied {
                 continue;
             }
             self.fill(slot, silence);

@@ -20,6 +20,8 @@ const FIRST_RESEND: Duration = Duration::from_millis(15);
 const LAST_RESEND: Duration = Duration::from_millis(60);
 /// A peer that takes nothing in for this long is stuck, even if its heartbeats go on.
 const STUCK_AFTER: Duration = Duration::from_millis(600);
+/// A shard must be able to survive another crash soon, however busy its owner is.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// The log is not kept for a peer that is further behind than this.
 const MAX_LAG_BYTES: u64 = 16 << 20;
 
@@ -42,7 +44,9 @@ pub(crate) struct Stream {
 enum Phase {
     Greeting,
     /// It needs a snapshot, and is waiting for its turn.
-    Queued,
+    Queued {
+        since: Time,
+    },
     Snapshot(Box<Outgoing>),
     Log,
 }
@@ -58,22 +62,23 @@ impl Stream {
     }
 
     pub fn is_copying(&self) -> bool {
-        matches!(self.phase, Phase::Queued | Phase::Snapshot(_))
+        matches!(self.phase, Phase::Queued { .. } | Phase::Snapshot(_))
     }
 
     /// The offset from which it still needs our log.
     pub fn needs_from(&self, end: u64) -> u64 {
         match &self.phase {
-            Phase::Greeting | Phase::Queued => end,
+            Phase::Greeting | Phase::Queued { .. } => end,
             Phase::Snapshot(transfer) => transfer.log_offset,
             Phase::Log => self.acked,
         }
         .max(end.saturating_sub(MAX_LAG_BYTES))
     }
 
-    /// This worker did not run for a while, which is not the peer's fault.
+    /// This worker did not run for a while, which is not the peer's fault. Resends are not put
+    /// off: it may stop again before the next one is due, and again.
     pub fn excuse(&mut self, now: Time) {
-        self.progressed(now);
+        self.progressed_at = now;
     }
 
     #[inline]
@@ -107,7 +112,7 @@ impl Stream {
             (Word::Stand(Some(position)), Phase::Greeting) if copy.log.extends(position) => {
                 self.enter(now, Phase::Log, position.offset);
             }
-            (Word::Stand(_), Phase::Greeting) => self.enter(now, Phase::Queued, 0),
+            (Word::Stand(_), Phase::Greeting) => self.enter(now, Phase::Queued { since: now }, 0),
             (Word::Stand(None), Phase::Log) => {
                 self.saved = 0;
                 self.enter(now, Phase::Greeting, 0);
@@ -132,13 +137,14 @@ impl Stream {
         }
     }
 
-    /// Sends whatever is new or overdue.
+    /// Sends whatever is new or overdue. A snapshot `can_wait` if no player is waiting for it.
     #[inline]
     pub fn flush<G: Game>(
         &mut self,
         cx: &mut Context<G>,
         (shard, epoch): (ShardId, Epoch),
         copy: &mut ShardCopy<G>,
+        can_wait: bool,
     ) {
         let (now, to) = (cx.now, self.to);
         if matches!(self.phase, Phase::Log) && self.saved == copy.log.end() {
@@ -160,12 +166,13 @@ impl Stream {
         match &mut self.phase {
             Phase::Greeting if overdue => cx.send(to, shard, epoch, Word::Greet),
             Phase::Greeting => {}
-            Phase::Queued => {
+            &mut Phase::Queued { since } => {
                 self.progressed(now);
-                if let Some(transfer) = Outgoing::start(cx, copy) {
+                let can_wait = can_wait && now - since < LONGEST_WAIT;
+                if let Some(transfer) = Outgoing::start(cx, copy, can_wait) {
                     cx.count(Count::SnapshotsSent);
                     self.enter(now, Phase::Snapshot(transfer), 0);
-                    self.flush(cx, (shard, epoch), copy);
+                    self.flush(cx, (shard, epoch), copy, can_wait);
                 }
             }
             // Give its turn to another, and begin again if it answers.
@@ -182,7 +189,7 @@ impl Stream {
             }
             Phase::Log => {
                 let Some(unsent) = copy.log.from(self.sent) else {
-                    return self.enter(now, Phase::Queued, 0);
+                    return self.enter(now, Phase::Queued { since: now }, 0);
                 };
                 if unsent.is_empty() && resend {
                     // It has the bytes, but we have not heard that they are saved.

@@ -63,9 +63,14 @@ impl Transfers {
 }
 
 impl Outgoing {
-    /// Takes the snapshot, unless too many transfers are running.
-    pub fn start<G: Game>(cx: &mut Context<G>, copy: &mut ShardCopy<G>) -> Option<Box<Outgoing>> {
-        if cx.transfers.running >= MAX_TRANSFERS {
+    /// Takes the snapshot, unless too many transfers are running. A busy worker sends those that
+    /// can wait one at a time: each is paced by its acks, and so by the passes at both ends.
+    pub fn start<G: Game>(
+        cx: &mut Context<G>,
+        copy: &mut ShardCopy<G>,
+        can_wait: bool,
+    ) -> Option<Box<Outgoing>> {
+        if cx.transfers.running >= if can_wait && cx.is_busy() { 1 } else { MAX_TRANSFERS } {
             return None;
         }
         cx.transfers.running += 1;

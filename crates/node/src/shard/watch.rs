@@ -67,9 +67,10 @@ impl<G: Game> Shard<G> {
         let waited = cx.now - *watch.lost_leader_at.get_or_insert(cx.now);
         let turn = match cx.load.condition {
             Condition::Fit => turn,
-            Condition::Draining | Condition::CutOffFromPlayers | Condition::DiskOnProbation => {
-                turn + 3
-            }
+            Condition::Draining
+            | Condition::CutOffFromPlayers
+            | Condition::Limping
+            | Condition::DiskOnProbation => turn + 3,
             Condition::DiskTrouble | Condition::CutOffFromPeers | Condition::Down => return,
         };
         if waited >= TURN * turn && elapsed(&mut watch.canvassed_at, cx.now, CANVASS_EVERY) {

@@ -16,6 +16,7 @@ use surefoot_node::counters::Durations;
 use surefoot_node::disk::{BatchNumber, Event};
 use surefoot_node::outbox::Outbox;
 use surefoot_node::players_port::PlayersPort;
+use surefoot_node::pressure;
 use surefoot_store::Store;
 use tokio::sync::oneshot;
 
@@ -131,7 +132,8 @@ impl<G: Game> Loop<G> {
             }
             packets
         });
-        self.watch_strain(now, players);
+        self.strain.note_queue(now, players == Queue::Backlogged);
+        self.worker.set_pressure(self.strain.pressure());
         self.take_disk_events(now);
         let requests = self.take_requests(now);
 
@@ -147,13 +149,6 @@ impl<G: Game> Loop<G> {
             self.askers.remove(&id).map(|asker| asker.send(response));
         }
         peers.max(players).max(requests)
-    }
-
-    fn watch_strain(&mut self, now: Time, players: Queue) {
-        self.strain.note_queue(now, players == Queue::Backlogged);
-        self.worker.set_shedding(self.strain.must_shed());
-        self.worker.set_strained(self.strain.is_strained());
-        self.worker.set_crowded(self.strain.is_crowded());
     }
 
     fn take_disk_events(&mut self, now: Time) {
@@ -207,7 +202,7 @@ impl<G: Game> Loop<G> {
             disk: self.devices.store.counters(),
             passes: self.passes,
             cpu_time: thread::cpu_time(),
-            strained: self.strain.is_strained(),
+            strained: self.strain.pressure().queue == pressure::Queue::Strained,
             owns_nothing: self.worker.owns_nothing(),
             drained: self.worker.is_drained(),
         }

@@ -1,0 +1,53 @@
+//! What the loop around a worker tells it of the time that it has. The worker reads no clock, so
+//! it cannot know this by itself.
+
+/// How hard pressed a worker is. The default is not at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pressure {
+    /// How it keeps up with its players' packets just now.
+    pub queue: Queue,
+    /// How much of the last few ticks it has had to spare.
+    pub leisure: Leisure,
+    /// How much of the last second its replies have been late.
+    pub gait: Gait,
+}
+
+/// The players' receive queue, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Queue {
+    /// This pass emptied it.
+    #[default]
+    Emptied,
+    /// It did not. A player who seems silent may be in there, so no filler is made in this pass.
+    Behind,
+    /// It is building up, so every second packet of inputs is passed over. Most of an input's cost
+    /// is its packet and its reply, so this makes a few inputs a tick late where the queue would
+    /// make all of them later.
+    Shedding,
+    /// Even that does not empty it. No silence is held against a player for a while.
+    Strained,
+}
+
+/// The time between passes, from most to least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Leisure {
+    /// There is enough for anything.
+    #[default]
+    Ample,
+    /// A burst would make replies late, so work that can wait is spread out.
+    Scarce,
+    /// And there is none for more players.
+    None,
+}
+
+/// How steadily passes follow each other, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Gait {
+    /// Replies are seldom late.
+    #[default]
+    Steady,
+    /// They often are, so it is no refuge for another's players.
+    Uneven,
+    /// Its own players would be better off elsewhere.
+    Limping,
+}

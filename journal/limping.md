@@ -1,0 +1,48 @@
+# A limping server steps aside
+
+**The problem.** A server that gets only a little of its CPU still sends heartbeats, so nobody deposes it. Its players wait for as long as that lasts.
+
+**How we knew.** At [200,000 sessions](fleet.md#200000-on-42-vms), every dropped input was on the one server whose host took its cores. We guessed that it had
+only made fillers too soon. To check, we put a real-time busy loop on one worker's core for 4 s: 6 servers, 20,000 sessions, bundled, on a Xeon VM.
+It was worse than we had guessed. A session paused for **3.2 s**, which breaks T3, and no fault test of ours had anything between running and frozen.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Hold fillers back for longer | Saves inputs, but the players still wait. We did add a small part: no filler is made in a pass that left packets in the queue |
+| Followers depose an owner whose log comes in bursts | They cannot tell a slow owner from a slow link or quiet players, and it would be a second failure detector. Not built |
+| Weigh shards by the worker's measured speed | Needs many moves, each with a snapshot, from the worker that has least time for them. Not built |
+| **The worker judges itself, and gives every shard to a follower** | Chosen. It is the path that a stalled disk already takes, and needs no snapshot |
+
+The loop keeps the share of the last second in which its replies were late: passes over 20 ms apart, or a queue that has lasted 50 ms. Above 35% it is *limping*.
+One stop counts for 100 ms at most, so a single long freeze does not count twice. It rests for 5 s, twice as long at each relapse, and for as long as its passes stay uneven.
+
+**It must not turn overload into a cascade.** Each worker gossips one bit, that it is *pressed*. A limping one stays if a third of the others are pressed,
+if fewer than two other servers are fit, or if a tenth of the workers are resting already. So a flood that follows a shard can turn out one server of a small fleet, and no more.
+
+## Figures
+
+One run each, at `ddcb924` and with the change. The busy loop takes the core for 20 to 75 ms at a time.
+
+| What the worker is left | | Longest pause | Inputs dropped | Seconds under 99% on time |
+| --- | --- | --- | --- | --- |
+| about 30% | before | 277 ms | 0 | 5: all that it lasted |
+| | after | 271 ms | 0 | 1 |
+| about 15% | before | 3,153 ms | 141,956 | 4, and part of the next |
+| | after | 382 ms | 0 | 1 |
+| the lab's `starve` fault, for 5 s | before | 1,500 ms | 293 | 2, after which it was taken for dead |
+| | after | 411 ms | 0 | 1 |
+
+## The simulator then found an older bug
+
+With a fault that lets a server run only for 10 ms at a time, 8 of 3,000 seeds broke T3, by up to 11 s (`sim --story within --faults limp,limp,rush,crash,pause,isolate,drain`).
+A worker that wakes from a stop of over 80 ms excuses its peers for their silence. That also put its own resends off by 15 ms, and it was stopped again before then, every time.
+So it never greeted a new follower, nor answered its heir's pull. Now only the blame is put off. 8,000 seeds pass, with a worst pause of 1.4 s.
+
+## The same bit mended admission
+
+A crowded worker used to refuse logins once it had been crowded for 0.9 s, if it had about the usual number of sessions. One slow core could so refuse players whom the fleet had room for.
+Now it refuses only if half of the others are pressed too. Otherwise it lets them in, and if that makes it limp, it steps aside.
+
+**What it does not do.** A server that is always half as fast as the rest will rest and return at growing intervals. Shards are not dealt by speed.

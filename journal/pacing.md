@@ -1,0 +1,41 @@
+# Work that can wait
+
+**The problem.** Near capacity, a kill made the *survivors'* players late. That is T4, and it failed at loads where T1 and T3 held.
+
+**How we knew.** 6 servers, bundled, on 16 cores of a Xeon VM. At 22,000 sessions, 6% to 9% of inputs were late in the second after the kill, and next to none in any other.
+A profile in slices of 50 ms showed two bursts on every survivor, each enough to fill a core that had been 65% busy:
+
+| After the kill | What | Added share of a core |
+| --- | --- | --- |
+| 50 to 150 ms | The heirs step the inputs that they had only logged | about 25% |
+| 250 to 600 ms | Snapshots for new followers: page faults, copies and sends | about 20% |
+
+The report gave it away too: every shard was protected again after 0.54 s. The promise allows 10.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Make snapshots cheaper | The profile was flat: no symbol had over 2%. Not tried |
+| Followers step every input, so that an heir has nothing to catch up on | [Costs more all the time](trade-offs.md) |
+| A budget of bytes for each pass | Six transfers would share it, and the last in line would look stuck. Not built |
+| Step only a few of a returning player's inputs for each packet | It would lengthen the victims' recovery, and was not needed after the next |
+| **A busy worker does less at once** | Chosen |
+
+A worker is busy when passes take over half of its time. Then:
+
+- It sends one snapshot at a time instead of six. Each is paced by its acks, so it slows down by itself when passes get long at *either* end.
+  That holds only for a snapshot that nobody waits for: the shard is saving with its other follower, and the worker is fit. After 3 s in line, any snapshot goes ahead.
+- It makes 500 deferred steps a millisecond instead of 2,000. That is about what those sessions will cost once they are its own, so the load rises once, to its new level, and not above it.
+
+## Figures
+
+Before (`ddcb924`) and after, in turn. 22,000 sessions, `--servers 6 --generators 9 --bundled`, a kill at 7 s of 13.
+
+| | Bystanders on time, % | p99.9 of the run, ms | Protected again, ms |
+| --- | --- | --- | --- |
+| before | 97.2, 97.9, 98.0 | 39, 34, 35 | 534, 543, 538 |
+| after | 99.4, 99.8, 99.7 | 22, 18, 19 | 937, 941, 839 |
+
+**The price** is 0.4 s more with one follower instead of two. A second crash in that time loses nothing, since owner and follower each hold all that is saved; it makes the snapshot urgent.
+An idle worker behaves as before.
