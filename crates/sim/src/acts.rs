@@ -41,6 +41,7 @@ impl<G: Playtest> World<G> {
                 process.stop_by.get_or_insert(now + STOP_PATIENCE);
             }),
             Act::Pause(id, span) => self.with_process(id, |it| it.paused_until = now + span),
+            Act::Press(id, pressure) => self.with_process(id, |it| it.pressure = pressure),
             Act::LagWatch(id, span) => self.with_process(id, |it| it.watch_held_until = now + span),
             Act::Cut(links) => links.into_iter().for_each(|link| self.network.cut(link)),
             Act::Mend(links) => links.into_iter().for_each(|link| self.network.mend(link)),
@@ -86,8 +87,13 @@ impl<G: Playtest> World<G> {
         let (threads, now) = (threads.collect(), self.now);
         let server = self.server(id);
         server.last_incarnation = incarnation;
-        server.process =
-            Some(Process { threads, paused_until: now, watch_held_until: now, stop_by: None });
+        server.process = Some(Process {
+            threads,
+            paused_until: now,
+            watch_held_until: now,
+            pressure: Default::default(),
+            stop_by: None,
+        });
         workers.for_each(|worker| self.wake(worker, now));
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use surefoot_node::map::ServerId;
+use surefoot_node::pressure::{Gait, Leisure, Pressure, Queue};
 
 use crate::dice::Dice;
 use crate::network::{End, Link, Weather};
@@ -57,6 +58,10 @@ pub enum Fault {
     CrashAll,
     /// Every server is asked to stop.
     StopAll,
+    /// A server runs only in snatches, and knows it. Drawn only if asked for.
+    Limp,
+    /// Every server is short of time, and sheds packets. Drawn only if asked for.
+    Rush,
 }
 
 /// What a server finds on its disks when it starts.
@@ -80,6 +85,7 @@ pub(crate) enum Act {
     Start(ServerId, Found),
     Drain(ServerId),
     Pause(ServerId, Duration),
+    Press(ServerId, Pressure),
     Cut(Vec<Link>),
     Mend(Vec<Link>),
     LagWatch(ServerId, Duration),
@@ -102,11 +108,15 @@ pub(crate) struct Aim {
 pub(crate) type Script = Vec<(Duration, Act)>;
 
 const AT_ONCE: Duration = Duration::ZERO;
+/// A limping server runs for this long between its stops.
+const SNATCH: Duration = Duration::from_millis(10);
+const MOST_STOPS: usize = 200;
 
 impl Fault {
     pub(crate) fn belongs_in(self, story: Story) -> bool {
         use Fault::*;
         match story {
+            _ if matches!(self, Limp | Rush) => false,
             Story::Within => !matches!(self, Split | Clog | Gale | CrashAll | StopAll),
             Story::Beyond => true,
             Story::Drift => false,
@@ -130,6 +140,12 @@ impl Fault {
                 script
             }
             Fault::Pause => vec![(AT_ONCE, Act::Pause(target, lasts))],
+            Fault::Limp => limp(aim, dice),
+            Fault::Rush => {
+                let (leisure, gait) = (Leisure::Scarce, dice.one_of([Gait::Steady, Gait::Limping]));
+                let pressure = Pressure { queue: Queue::Shedding, leisure, gait };
+                aim.everyone().flat_map(|server| press_for(lasts, server, pressure)).collect()
+            }
             Fault::Stop => vec![(AT_ONCE, Act::Stop(target)), restart],
             Fault::Drain => {
                 vec![(AT_ONCE, Act::Drain(target)), (lasts, Act::Stop(target)), restart]
@@ -212,6 +228,20 @@ impl Aim {
     fn everyone(&self) -> impl Iterator<Item = ServerId> {
         std::iter::once(self.target).chain(self.others.iter().copied())
     }
+}
+
+fn limp(aim: &Aim, dice: &mut Dice) -> Script {
+    let queue = dice.one_of([Queue::Emptied, Queue::Shedding, Queue::Strained]);
+    let pressure = Pressure { queue, leisure: Leisure::Scarce, gait: Gait::Limping };
+    let mut script = press_for(aim.lasts, aim.target, pressure);
+    let stop = dice.millis(20..=100);
+    let starts = (0..).map(|nth| (stop + SNATCH) * nth).take_while(|at| *at < aim.lasts);
+    script.extend(starts.take(MOST_STOPS).map(|at| (at, Act::Pause(aim.target, stop))));
+    script
+}
+
+fn press_for(lasts: Duration, server: ServerId, pressure: Pressure) -> Script {
+    vec![(AT_ONCE, Act::Press(server, pressure)), (lasts, Act::Press(server, Pressure::default()))]
 }
 
 fn cut_for(lasts: Duration, links: Vec<Link>) -> Script {

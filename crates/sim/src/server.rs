@@ -9,6 +9,7 @@ use surefoot_node::admin::{Request, RequestId};
 use surefoot_node::disk::Batch;
 use surefoot_node::map::{Incarnation, Peer};
 use surefoot_node::outbox::{Outbox, PlayerAddress};
+use surefoot_node::pressure::Pressure;
 
 use crate::coordinator::{News, Watch};
 use crate::dice::Dice;
@@ -39,6 +40,7 @@ pub(crate) struct Process<G: Game> {
     pub threads: Vec<Thread<G>>,
     pub paused_until: Time,
     pub watch_held_until: Time,
+    pub pressure: Pressure,
     /// Once asked to stop, when it gives up on handing its shards over.
     pub stop_by: Option<Time>,
 }

@@ -186,6 +186,7 @@ impl<G: Playtest> World<G> {
         while let Some(event) = disk.poll(now) {
             thread.worker.handle_disk(clock, event, out);
         }
+        thread.worker.set_pressure(process.pressure);
         if let Some(batch) = thread.pass(clock, out) {
             disk.submit(now, batch, self.plan.slowest_sync, &mut self.dice);
         }

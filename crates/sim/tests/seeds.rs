@@ -51,3 +51,12 @@ fn a_cut_soon_after_another_servers_exile_is_not_blamed_on_the_players() {
     let (story, faults) = (Some(Story::Within), Some(vec![Fault::CutFromPlayers]));
     check(Fixed { story, faults, servers: Some(3), seconds: Some(16) }, 748..749);
 }
+
+#[test]
+fn servers_short_of_time_keep_every_promise() {
+    use Fault::*;
+    let faults = Some(vec![Limp, Limp, Rush, Crash, Pause, Isolate, Drain]);
+    for story in [Story::Within, Story::Beyond] {
+        check(Fixed { story: Some(story), faults: faults.clone(), ..Fixed::default() }, 0..100);
+    }
+}

@@ -45,6 +45,8 @@ pub enum Action {
     Stop,
     /// The server freezes.
     Pause,
+    /// The server gets only a seventh of its time, in stops too short for anyone to miss it.
+    Starve,
     /// A new server starts.
     Add,
     /// The server starts again, after being killed if it was still running.
@@ -164,7 +166,7 @@ impl Fault {
     /// Whether it takes a machine away without warning.
     pub(super) fn is_crash(&self) -> bool {
         match self.action {
-            Action::Kill | Action::Pause | Action::Partition => true,
+            Action::Kill | Action::Pause | Action::Starve | Action::Partition => true,
             Action::Restart => !matches!(self.target, Target::Same(_)),
             _ => false,
         }

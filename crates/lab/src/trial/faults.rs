@@ -17,6 +17,8 @@ use crate::rig::{Cause, Cut, End, Life, Rig, Server};
 
 /// How soon to look again at a server that must finish stopping or dying before it can start.
 const RETRY: Duration = Duration::from_millis(2);
+const STARVED_FOR: Duration = Duration::from_millis(60);
+const FED_FOR: Duration = Duration::from_millis(10);
 const AN_HOUR_BACK_S: i64 = -3_600;
 
 /// One thing to do. Faults are named by their index in the scenario.
@@ -25,6 +27,8 @@ enum Step {
     /// Copy every disk, for a later restart with an old one.
     RememberDisks,
     Undo(usize),
+    /// Stop or wake a server that is being starved.
+    Stutter(usize, bool),
     /// Start a server again, with the disk that this fault calls for.
     Revive(usize, ServerId),
     Strike(usize),
@@ -74,6 +78,7 @@ impl<'a> Faults<'a> {
         match step {
             Step::RememberDisks => rig.servers.iter().try_for_each(|it| it.disk.remember())?,
             Step::Undo(index) => self.hold(index, rig, false)?,
+            Step::Stutter(index, stop) => self.stutter(index, stop, rig, generators.elapsed()),
             Step::Revive(index, id) => self.revive(index, id, rig, generators.elapsed())?,
             Step::Strike(index) => {
                 let outcome = self.strike(index, rig, status, generators);
@@ -126,6 +131,7 @@ impl<'a> Faults<'a> {
                 }
             }
             Action::Add => {}
+            Action::Starve => self.stutter(index, true, rig, now),
             Action::AcceptLoss => {
                 let (admin, _) = rig.status().context("no server answers")?;
                 admin.accept_loss(AcceptLoss::Stalled)?;
@@ -189,6 +195,15 @@ impl<'a> Faults<'a> {
             }
         }
         Ok(())
+    }
+
+    fn stutter(&mut self, index: usize, stop: bool, rig: &mut Rig, now: Duration) {
+        self.struck[&index].servers.iter().for_each(|&id| rig.server(id).set_paused(stop));
+        let fault = &self.list[index];
+        if stop || fault.lasts().is_none_or(|lasts| now < fault.at() + lasts) {
+            let next = now + if stop { STARVED_FOR } else { FED_FOR };
+            self.agenda.insert((next, Step::Stutter(index, !stop)));
+        }
     }
 
     fn revive(&mut self, index: usize, id: ServerId, rig: &mut Rig, now: Duration) -> Result<()> {

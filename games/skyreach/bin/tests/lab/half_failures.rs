@@ -17,6 +17,11 @@ fn a_frozen_server_wakes_harmlessly() {
 }
 
 #[test]
+fn a_starved_server_costs_only_a_pause() {
+    trial("", &lasting("action = 'starve'")).assert_played_through(0);
+}
+
+#[test]
 fn a_server_cut_off_from_the_cluster_is_replaced() {
     partition("cluster_both_ways").assert_played_through(0);
 }
