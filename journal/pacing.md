@@ -39,3 +39,20 @@ Before (`ddcb924`) and after, in turn. 22,000 sessions, `--servers 6 --generator
 
 **The price** is 0.4 s more with one follower instead of two. A second crash in that time loses nothing, since owner and follower each hold all that is saved; it makes the snapshot urgent.
 An idle worker behaves as before.
+
+## No nap after a long pass
+
+A [profile on VMs](fleet.md) showed that a reply takes about three passes: the owner's, a follower's, and the owner's again. We had thought the network was a server's limit there. It was the length of its passes.
+A worker napped for `gather_us` after every pass that emptied its queue. At 90% busy, 0.5 ms of nap must be a tenth of the time, so each round took 5 ms. Direct traffic
+hid this, since 256 datagrams count as a backlog, which skips the nap. One batch of bundles holds thousands.
+
+Steady play, 21,000 sessions, `--servers 4 --generators 11 --bundled`, in turn:
+
+| | On time at the worst server, % | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Always nap | 99.2, 99.8, 92.8 | 6.3, 7.4, 10.3 | 13.8, 13.7, 23.8 |
+| **Nap less after a pass of 1 ms, and not at all after 1.5** | 99.9, 100.0, 100.0 | 5.6, 5.3, 6.1 | 10.4, 9.0, 10.2 |
+| That, and also send acks and replies before reading the players | 99.7, 87.8, 99.9 | 4.3, 4.3, 4.9 | 10.5, 123, 11.1 |
+
+The third has the best median, but sends up to twice as many datagrams to peers, and its tail was no better. At 24,000, where the cores are full, the chosen one had 99.8% and 85.7%, against 91.5% and 97.7%.
+Direct, at 7,500 on six servers through a kill, both had over 99.8%.

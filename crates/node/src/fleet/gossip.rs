@@ -18,8 +18,6 @@ use crate::status::{Condition, Load};
 /// A worker whose news has not changed for this long is taken to be down.
 const STALE_AFTER: Duration = Duration::from_millis(1_200);
 const MAX_RUMOUR_BYTES: usize = 32;
-/// It shares a byte with the condition.
-const PRESSED: u8 = 0x80;
 
 pub(crate) struct Fleet {
     me: Peer,
@@ -112,10 +110,8 @@ impl Fleet {
         let reader = &mut Reader::new(gossip);
         while !reader.is_empty() {
             let (peer, round) = (read_peer(reader)?, reader.varint()?);
-            let state = reader.u8()?;
             let load = Load {
-                condition: Condition::from_repr(state & !PRESSED).ok_or(Rejected::Malformed)?,
-                pressed: state & PRESSED != 0,
+                condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
                 sessions: reader.varint()?,
                 shards: reader.varint()?,
                 seats: reader.varint()?,
@@ -169,7 +165,7 @@ impl Fleet {
             let mut out = messages.pop_if(has_room).unwrap_or_default();
             write_peer(&mut out, rumour.peer);
             out.put_varint(rumour.round);
-            out.put_u8(rumour.load.condition as u8 | if rumour.load.pressed { PRESSED } else { 0 });
+            out.put_u8(rumour.load.condition as u8);
             out.put_varint(rumour.load.sessions);
             out.put_varint(rumour.load.shards);
             out.put_varint(rumour.load.seats);

@@ -29,6 +29,8 @@ const PLAYER_BATCHES: usize = 4;
 /// A few bundles can hold a backlog without filling a batch.
 const BACKLOG_PACKETS: usize = 4_096;
 const SHRINK_EVERY: Duration = Duration::from_secs(5);
+/// No nap follows a pass that took this many times as long as one.
+const NAPLESS_GATHERS: u32 = 3;
 const REQUESTS: usize = 32;
 /// The worker's timers must run at least every 5 ms.
 const IDLE_WAIT: Duration = Duration::from_millis(4);
@@ -110,7 +112,9 @@ impl<G: Game> Loop<G> {
                 Queue::Idle if self.unsynced.is_none() && self.port.next_deadline().is_none() => {
                     wait_readable(&[&*self.devices.players, &*self.devices.peers], IDLE_WAIT);
                 }
-                Queue::Idle | Queue::Emptied => thread::nap(gather),
+                // A reply takes about three passes, and a long one has gathered enough by itself.
+                _ if took >= NAPLESS_GATHERS * gather => {}
+                _ => thread::nap(gather.min(NAPLESS_GATHERS * gather - took)),
             }
         };
         let last_batch = self.worker.stop(&mut self.out);
