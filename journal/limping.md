@@ -18,8 +18,11 @@ It was worse than we had guessed. A session paused for **3.2 s**, which breaks T
 The loop keeps the share of the last second in which its replies were late: passes over 20 ms apart, or a queue that has lasted 50 ms. Above 35% it is *limping*.
 One stop counts for 100 ms at most, so a single long freeze does not count twice. It rests for 5 s, twice as long at each relapse, and for as long as its passes stay uneven.
 
-**It must not turn overload into a cascade.** Each worker gossips one bit, that it is *pressed*. A limping one stays if a third of the others are pressed,
+**It must not turn overload into a cascade.** Each worker gossips how busy it is, and says 100% if it is crowded or uneven. A limping one stays if its server's share would take the others over 100%,
 if fewer than two other servers are fit, or if a tenth of the workers are resting already. So a flood that follows a shard can turn out one server of a small fleet, and no more.
+
+Our first version gossiped only whether a worker was crowded. That needs a queue, which bundles seldom show, so workers 90% busy looked like a refuge.
+One run of four servers near their limit then had a p99 of 123 ms. We did not keep its logs, but a needless evacuation is the likely cause.
 
 ## Figures
 
@@ -40,9 +43,9 @@ With a fault that lets a server run only for 10 ms at a time, 8 of 3,000 seeds b
 A worker that wakes from a stop of over 80 ms excuses its peers for their silence. That also put its own resends off by 15 ms, and it was stopped again before then, every time.
 So it never greeted a new follower, nor answered its heir's pull. Now only the blame is put off. 8,000 seeds pass, with a worst pause of 1.4 s.
 
-## The same bit mended admission
+## The same gossip mended admission
 
 A crowded worker used to refuse logins once it had been crowded for 0.9 s, if it had about the usual number of sessions. One slow core could so refuse players whom the fleet had room for.
-Now it refuses only if half of the others are pressed too. Otherwise it lets them in, and if that makes it limp, it steps aside.
+Now it refuses only if half of the others say 100% too. Otherwise it lets them in, and if that makes it limp, it steps aside.
 
 **What it does not do.** A server that is always half as fast as the rest will rest and return at growing intervals. Shards are not dealt by speed.

@@ -16,7 +16,7 @@ use crate::fleet::gossip::Fleet;
 use crate::map::{Cluster, Peer, Placement, ServerId, Version};
 use crate::peer::links::Links;
 use crate::peer::message::{Message, Word};
-use crate::pressure::{Leisure, Pressure};
+use crate::pressure::Pressure;
 use crate::settings::{Keys, Settings};
 use crate::shard::transfer::Transfers;
 use crate::status::{Condition, Load};
@@ -63,12 +63,6 @@ impl<G: Game> Context<G> {
     #[inline]
     pub fn send(&mut self, to: Peer, shard: ShardId, epoch: Epoch, word: Word) {
         self.links.send(to, &Message::Shard { shard, epoch, word });
-    }
-
-    /// Whether work that can wait should be spread out.
-    #[inline]
-    pub fn is_busy(&self) -> bool {
-        self.pressure.leisure > Leisure::Ample
     }
 
     pub fn is_down(&mut self, peer: Peer) -> bool {

@@ -36,9 +36,8 @@ pub struct Load {
     pub shards: u16,
     /// How many sessions it can carry.
     pub seats: u32,
-    /// Whether it finds no time for more, whatever its seats say.
-    #[serde(default)]
-    pub pressed: bool,
+    /// How much of its time it works. At 100 it has none for more players, whatever its seats say.
+    pub busy_percent: u8,
 }
 
 /// Whether a worker can take shards, and if not, why.

@@ -22,7 +22,7 @@ use crate::outbox::{Outbox, PlayerAddress};
 use crate::owner::Census;
 use crate::peer::links::Links;
 use crate::peer::message::Message;
-use crate::pressure::{Gait, Leisure, Pressure, Queue};
+use crate::pressure::{Pressure, Queue};
 use crate::reception::Reception;
 use crate::settings::{Keys, Saved, Settings};
 use crate::shard::Shard;
@@ -287,7 +287,8 @@ impl<G: Game> Worker<G> {
             self.run_timers(out);
         }
         let cx = &mut self.cx;
-        let rate = if cx.is_busy() { SPARING_SETTLE_STEPS_PER_MS } else { SETTLE_STEPS_PER_MS };
+        let rate =
+            if cx.pressure.is_busy() { SPARING_SETTLE_STEPS_PER_MS } else { SETTLE_STEPS_PER_MS };
         cx.settle_budget = (gap.as_micros() as usize * rate / 1_000).clamp(500, 6_000);
         let write_log =
             cx.settings.saved == Saved::Disk || elapsed(&mut self.wrote_at, now, LAZY_WRITE_EVERY);
@@ -339,8 +340,8 @@ impl<G: Game> Worker<G> {
         if changed {
             tracing::info!(worker = %cx.me.worker, ?condition, "this worker's condition changed");
         }
-        let pressed = cx.crowded_since.is_some() || cx.pressure.gait > Gait::Steady;
-        cx.load = Load { condition, sessions: census.playing, shards: owned, pressed, ..cx.load };
+        let (sessions, busy_percent) = (census.playing, cx.pressure.told_percent());
+        cx.load = Load { condition, sessions, shards: owned, busy_percent, ..cx.load };
         cx.weight = weight;
         if elapsed(&mut self.planned_at, cx.now, PLAN_EVERY) || changed {
             cx.fleet.round(cx.now, cx.load, &mut cx.entropy, &mut cx.links);
@@ -371,8 +372,7 @@ impl<G: Game> Worker<G> {
     pub fn set_pressure(&mut self, pressure: Pressure) {
         let cx = &mut self.cx;
         cx.pressure = pressure;
-        let is_crowded = pressure.leisure == Leisure::None;
-        cx.crowded_since = is_crowded.then(|| cx.crowded_since.unwrap_or(cx.now));
+        cx.crowded_since = pressure.crowded.then(|| cx.crowded_since.unwrap_or(cx.now));
         if pressure.queue == Queue::Strained {
             cx.fillers_held_until = cx.filler_hold();
         }

@@ -30,7 +30,7 @@ pub struct ClusterStatus {
     /// Whether that server can reach the coordinator. Without it, no shard can change hands.
     pub coordinator_reachable: bool,
     /// Each has `id`, `incarnation`, `zone`, `admin`, `workers` (their `players` and `peers`
-    /// addresses) and `loads` (each worker's `condition`, `sessions`, `shards`, `seats` and `pressed`).
+    /// addresses) and `loads` (each worker's `condition`, `sessions`, `shards`, `seats` and `busy_percent`).
     #[schema(value_type = Vec<Object>)]
     pub servers: Vec<ServerStatus>,
     /// Each has `id`, `epoch`, `era`, `owner`, `followers` and `health`, whose `is` says

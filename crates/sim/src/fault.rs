@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use surefoot_node::map::ServerId;
-use surefoot_node::pressure::{Gait, Leisure, Pressure, Queue};
+use surefoot_node::pressure::{Gait, Pressure, Queue};
 
 use crate::dice::Dice;
 use crate::network::{End, Link, Weather};
@@ -111,6 +111,8 @@ const AT_ONCE: Duration = Duration::ZERO;
 /// A limping server runs for this long between its stops.
 const SNATCH: Duration = Duration::from_millis(10);
 const MOST_STOPS: usize = 200;
+const BUSY: Pressure =
+    Pressure { queue: Queue::Emptied, busy_percent: 90, crowded: false, gait: Gait::Steady };
 
 impl Fault {
     pub(crate) fn belongs_in(self, story: Story) -> bool {
@@ -142,8 +144,8 @@ impl Fault {
             Fault::Pause => vec![(AT_ONCE, Act::Pause(target, lasts))],
             Fault::Limp => limp(aim, dice),
             Fault::Rush => {
-                let (leisure, gait) = (Leisure::Scarce, dice.one_of([Gait::Steady, Gait::Limping]));
-                let pressure = Pressure { queue: Queue::Shedding, leisure, gait };
+                let gait = dice.one_of([Gait::Steady, Gait::Limping]);
+                let pressure = Pressure { queue: Queue::Shedding, gait, ..BUSY };
                 aim.everyone().flat_map(|server| press_for(lasts, server, pressure)).collect()
             }
             Fault::Stop => vec![(AT_ONCE, Act::Stop(target)), restart],
@@ -232,7 +234,7 @@ impl Aim {
 
 fn limp(aim: &Aim, dice: &mut Dice) -> Script {
     let queue = dice.one_of([Queue::Emptied, Queue::Shedding, Queue::Strained]);
-    let pressure = Pressure { queue, leisure: Leisure::Scarce, gait: Gait::Limping };
+    let pressure = Pressure { queue, gait: Gait::Limping, ..BUSY };
     let mut script = press_for(aim.lasts, aim.target, pressure);
     let stop = dice.millis(20..=100);
     let starts = (0..).map(|nth| (stop + SNATCH) * nth).take_while(|at| *at < aim.lasts);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::SessionId;
 use surefoot_node::counters::Count;
-use surefoot_node::pressure::{Leisure, Pressure};
+use surefoot_node::pressure::Pressure;
 use surefoot_wire::join::{Attempt, GameId, Rebuff, Refusal, Request};
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
@@ -82,7 +82,7 @@ fn join_when_crowded(everywhere: bool) -> (bool, u64) {
     for (_, server) in
         cluster.servers.iter_mut().enumerate().filter(|it| everywhere || it.0 == owner)
     {
-        let pressure = Pressure { leisure: Leisure::None, ..Pressure::default() };
+        let pressure = Pressure { crowded: true, ..Pressure::default() };
         server.worker.as_mut().unwrap().set_pressure(pressure);
     }
     cluster.players.push(Player::new(cluster.now, 2));

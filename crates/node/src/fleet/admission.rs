@@ -5,7 +5,7 @@ use std::time::Duration;
 use surefoot_game::{Game, Time};
 
 use crate::context::Context;
-use crate::pressure::Gait;
+use crate::pressure::{Gait, PRESSED_PERCENT};
 
 /// The fleet counts as full at this share of its room, because shards never divide evenly.
 const FULL_PERCENT: u64 = 90;
@@ -39,7 +39,8 @@ impl<G: Game> Context<G> {
     /// One crowded worker may only be on a slow core. It is the others that tell a full fleet.
     fn admission_if_crowded(&self, since: Time) -> Admission {
         let others = self.fit_elsewhere().count();
-        let pressed = self.fit_elsewhere().filter(|(_, load)| load.pressed).count();
+        let pressed =
+            self.fit_elsewhere().filter(|(_, load)| load.busy_percent == PRESSED_PERCENT).count();
         if self.now - since <= HICCUP {
             Admission::Soon
         } else if 2 * pressed >= others {

@@ -17,7 +17,7 @@ use crate::status::{Condition, Load};
 
 /// A worker whose news has not changed for this long is taken to be down.
 const STALE_AFTER: Duration = Duration::from_millis(1_200);
-const MAX_RUMOUR_BYTES: usize = 32;
+const MAX_RUMOUR_BYTES: usize = 33;
 
 pub(crate) struct Fleet {
     me: Peer,
@@ -115,6 +115,7 @@ impl Fleet {
                 sessions: reader.varint()?,
                 shards: reader.varint()?,
                 seats: reader.varint()?,
+                busy_percent: reader.u8()?,
             };
             if let Some(known) = self.rumours.get_mut(&peer.worker)
                 && known.peer == peer
@@ -169,6 +170,7 @@ impl Fleet {
             out.put_varint(rumour.load.sessions);
             out.put_varint(rumour.load.shards);
             out.put_varint(rumour.load.seats);
+            out.put_u8(rumour.load.busy_percent);
             messages.push(out);
         }
         messages

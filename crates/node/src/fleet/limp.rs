@@ -48,9 +48,11 @@ fn has_relief<G: Game>(cx: &Context<G>) -> bool {
     servers.next().is_some_and(|first| servers.any(|other| other != first))
 }
 
-/// If all are overloaded, stepping aside would only make it worse for the rest.
+/// Stepping aside must not overload the rest. Every worker of this server may be about to.
 fn is_an_outlier<G: Game>(cx: &Context<G>) -> bool {
     let fit = cx.fit_elsewhere().count();
-    let pressed = cx.fit_elsewhere().filter(|(_, load)| load.pressed).count();
-    3 * pressed < fit && RESTING_ONE_IN * cx.elsewhere(Condition::Limping).count() <= fit
+    let busy: usize = cx.fit_elsewhere().map(|(_, load)| usize::from(load.busy_percent)).sum();
+    let leaving = cx.fleet.fit().len().saturating_sub(fit).max(1);
+    busy * (fit + leaving) <= 100 * fit * fit
+        && RESTING_ONE_IN * cx.elsewhere(Condition::Limping).count() <= fit
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use surefoot_game::{TICK, Time};
-use surefoot_node::pressure::{Gait, Leisure, Pressure, Queue};
+use surefoot_node::pressure::{Gait, Pressure, Queue};
 
 /// Every player's packet may come at the same moment. That is overload only if it outlasts a tick.
 const SHED_AFTER: Duration = TICK;
@@ -13,7 +13,6 @@ const STRAINED_AFTER: Duration = Duration::from_millis(250);
 const MEMORY: Duration = Duration::from_millis(150);
 /// A longer pass means that the machine stood still, which says nothing of the load.
 const LONGEST_PASS: Duration = Duration::from_millis(10);
-const BUSY_ABOVE: f32 = 0.5;
 /// The gap keeps impatient players from slipping in at every lull.
 const CROWDED_ABOVE: f32 = 0.88;
 const ROOMY_BELOW: f32 = 0.8;
@@ -61,17 +60,17 @@ impl Strain {
             _ if self.is_behind_for(SHED_AFTER) => Queue::Shedding,
             Some(_) => Queue::Behind,
         };
-        let leisure = match self.busy_share {
-            _ if self.crowded => Leisure::None,
-            BUSY_ABOVE.. => Leisure::Scarce,
-            _ => Leisure::Ample,
-        };
         let gait = match self.late_share {
             LIMPING_ABOVE.. => Gait::Limping,
             UNEVEN_ABOVE.. => Gait::Uneven,
             _ => Gait::Steady,
         };
-        Pressure { queue, leisure, gait }
+        Pressure {
+            queue,
+            busy_percent: (self.busy_share * 100.0) as u8,
+            crowded: self.crowded,
+            gait,
+        }
     }
 
     fn is_behind_for(&self, span: Duration) -> bool {
@@ -91,8 +90,8 @@ mod tests {
             strain.note_queue(began, pass % 10 < behind);
             strain.note_pass(began, percent(busy_percent));
         }
-        let Pressure { queue, leisure, .. } = strain.pressure();
-        (leisure == Leisure::None, queue == Queue::Strained)
+        let Pressure { queue, crowded, .. } = strain.pressure();
+        (crowded, queue == Queue::Strained)
     }
 
     /// Stands still for each of these spans, with a quick pass after each.
