@@ -29,10 +29,11 @@ use crate::{Ending, Event, Status};
 pub struct Client<G: Game> {
     game: Arc<G>,
     game_id: GameId,
-    token: Token,
-    entropy: Entropy,
+    /// Like all that only a login needs, it is boxed: a crowd of clients then takes less cache.
+    token: Box<Token>,
+    entropy: Box<Entropy>,
     /// Runs beside an old connection that has gone silent, until one of them succeeds.
-    login: Option<Login>,
+    login: Option<Box<Login>>,
     connection: Option<Connection>,
     prediction: Option<Prediction<G>>,
     pace: Pace,
@@ -49,11 +50,11 @@ impl<G: Game> Client<G> {
         const { surefoot_game::fits::<G>() };
         let mut entropy = Entropy::new(random_seed);
         Client {
-            login: Some(Login::new(now, token.doors.clone(), &mut entropy)),
+            login: Some(Box::new(Login::new(now, token.doors.clone(), &mut entropy))),
             game,
             game_id: GameId::of::<G>(),
-            token,
-            entropy,
+            token: Box::new(token),
+            entropy: Box::new(entropy),
             connection: None,
             prediction: None,
             pace: Pace::new(now),
@@ -71,7 +72,7 @@ impl<G: Game> Client<G> {
 
     /// Gives the client a fresh token for the same session, for its next login.
     pub fn set_token(&mut self, now: Time, token: Token) {
-        self.token = token;
+        *self.token = token;
         if self.login.is_some() {
             self.start_login(now);
         }
@@ -169,7 +170,7 @@ impl<G: Game> Client<G> {
                 // It is not sealed, so it may delay the next request, once, but never end a login.
                 let plausible = !matches!(why, Refusal::Expired | Refusal::Superseded);
                 let awaited = |login: &Login| login.attempt == attempt && login.unanswered;
-                if plausible && self.login.as_ref().is_some_and(awaited) {
+                if plausible && self.login.as_deref().is_some_and(awaited) {
                     let outcome = Outcome::Refused(why, Duration::ZERO);
                     self.handle_outcome(now, from, outcome, &mut on_event);
                 }
@@ -183,7 +184,7 @@ impl<G: Game> Client<G> {
         let known = self.connection.as_ref().map_or(&[][..], Connection::doors);
         let others = self.token.doors.iter().filter(|door| !known.contains(door));
         let doors = known.iter().chain(others).copied().collect();
-        self.login = Some(Login::new(now, doors, &mut self.entropy));
+        self.login = Some(Box::new(Login::new(now, doors, &mut self.entropy)));
     }
 
     fn handle_outcome(
@@ -222,7 +223,7 @@ impl<G: Game> Client<G> {
                 return;
             }
             // It was our own login that replaced the old connection.
-            Notice::Replaced if self.login.as_ref().is_some_and(Login::is_committed) => return,
+            Notice::Replaced if self.login.as_deref().is_some_and(Login::is_committed) => return,
             Notice::Replaced => Ending::Replaced,
             Notice::Kicked => Ending::Kicked,
         };

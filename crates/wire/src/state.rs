@@ -197,8 +197,10 @@ impl<'a> Reply<'a> {
             credit: body.u8()?,
             spare: (flags & HAS_SPARE != 0).then(|| body.u8()).transpose()?.map(u8::cast_signed),
         };
-        let marks = (0..flags & MARK_COUNT).map(|_| Mark::read(tick, &mut body));
-        let marks = marks.collect::<Result<_, _>>()?;
+        let mut marks = Vec::new();
+        for _ in 0..flags & MARK_COUNT {
+            marks.push(Mark::read(tick, &mut body)?);
+        }
         let since = (flags & WHOLE == 0).then(|| back(tick, body.varint()?)).transpose()?;
         Ok(Reply { epoch, number, account, marks, since, payload: body.rest() })
     }

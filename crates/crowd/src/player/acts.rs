@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use surefoot_check::{Checker, Profile};
+use surefoot_client::Token;
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{MAX_COMMAND_BYTES, Playtest, Time};
 use surefoot_node::admin::Request;
@@ -165,9 +166,10 @@ impl<G: Playtest> Seat<G> {
 
     fn log_in(&mut self, at: Time, stage: &mut Stage<G>) {
         let session = &mut self.sessions[self.current];
-        let token =
-            self.token.get_or_insert_with(|| stage.fleet.token(at, session.id, &mut self.dice));
-        self.device.log_in(at, token.clone(), Purpose::Play, session, stage);
+        let token = self
+            .token
+            .get_or_insert_with(|| stage.fleet.token(at, session.id, &mut self.dice).into());
+        self.device.log_in(at, Token::clone(token), Purpose::Play, session, stage);
         self.phase = Phase::Playing;
     }
 
@@ -245,7 +247,7 @@ impl<G: Playtest> Seat<G> {
             (Behaviour::TwoClients, Some(twin), Some(token)) => {
                 let session = &mut self.sessions[self.current];
                 twin.stop(now, false, session, stage);
-                twin.log_in(now, token.clone(), Purpose::Play, session, stage);
+                twin.log_in(now, Token::clone(token), Purpose::Play, session, stage);
             }
             (Behaviour::HoldThenDump, ..) => {
                 let lasts = kind.hold_s.seconds(&mut self.dice);

@@ -54,7 +54,7 @@ pub(crate) struct Seat<G: Playtest> {
     /// How many stays have begun or been cut short.
     turn: u32,
     /// The present session's credential, if it is to be used again.
-    token: Option<Token>,
+    token: Option<Box<Token>>,
     dice: Dice,
 }
 
