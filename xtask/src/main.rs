@@ -5,6 +5,7 @@ mod play;
 mod plots;
 mod tools;
 mod trials;
+mod tuned;
 mod web;
 
 use std::path::Path;
@@ -33,6 +34,8 @@ enum Task {
     PlantedBugs(planted_bugs::Args),
     /// Runs a suite of full-size trials on real processes, and prints one line for each.
     Trials(trials::Args),
+    /// Builds a faster server and lab in target/tuned, guided by a profile of short trials.
+    Tuned,
     /// Draws the plots of docs/capacity.md from the committed reports.
     Plots,
 }
@@ -45,6 +48,7 @@ fn main() -> Result<()> {
         Task::TestWeb => web::test(&shell),
         Task::Test => test(&shell),
         Task::Plots => plots::run(&shell),
+        Task::Tuned => tuned::build(&shell),
         Task::Install => tools::install(&shell),
         Task::PlantedBugs(args) => planted_bugs::run(&shell, &args),
         Task::Trials(args) => trials::run(&shell, &args),
