@@ -10,16 +10,16 @@ It was worse than we had guessed. A session paused for **3.2 s**, which breaks T
 
 | Option | |
 | --- | --- |
-| Hold fillers back for longer | Saves inputs, but the players still wait. We did add a small part: no filler is made in a pass that left packets in the queue |
+| Hold fillers back for longer | Saves inputs, but the players still wait. We did add a small part: fillers wait twice as long while packets are left in the queue |
 | Followers depose an owner whose log comes in bursts | They cannot tell a slow owner from a slow link or quiet players, and it would be a second failure detector. Not built |
 | Weigh shards by the worker's measured speed | Needs many moves, each with a snapshot, from the worker that has least time for them. Not built |
 | **The worker judges itself, and gives every shard to a follower** | Chosen. It is the path that a stalled disk already takes, and needs no snapshot |
 
 The loop keeps the share of the last second in which its replies were late: passes over 20 ms apart, or a queue that has lasted 50 ms. Above 35% it is *limping*.
-One stop counts for 100 ms at most, so a single long freeze does not count twice. It rests for 5 s, twice as long at each relapse, and for as long as its passes stay uneven.
+One stop counts for 100 ms at most, so a single long freeze does not count twice. It rests for 5 s, twice as long at each relapse up to 80 s, and for as long as its passes stay uneven.
 
 **It must not turn overload into a cascade.** Each worker gossips how busy it is, and says 100% if it is crowded or uneven. A limping one stays if its server's share would take the others over 100%,
-if fewer than two other servers are fit, or if a tenth of the workers are resting already. So a flood that follows a shard can turn out one server of a small fleet, and no more.
+if fewer than two other servers are fit, or if a tenth of the workers are resting already. Of two that begin at once, the higher ID gives way. One that has recovered comes back early if half of the others run out of time or seats.
 
 Our first version gossiped only whether a worker was crowded. That needs a queue, which bundles seldom show, so workers 90% busy looked like a refuge.
 One run of four servers near their limit then had a p99 of 123 ms. We did not keep its logs, but a needless evacuation is the likely cause.
@@ -43,9 +43,20 @@ With a fault that lets a server run only for 10 ms at a time, 8 of 3,000 seeds b
 A worker that wakes from a stop of over 80 ms excuses its peers for their silence. That also put its own resends off by 15 ms, and it was stopped again before then, every time.
 So it never greeted a new follower, nor answered its heir's pull. Now only the blame is put off. 8,000 seeds pass, with a worst pause of 1.4 s.
 
+## Asleep, it looked well
+
+The witness put eight spinning processes on one server's core. The server stepped aside, found its passes even again, took players back after 6 s, and was late for them too.
+The scheduler favours a thread that mostly sleeps. So a resting worker now never naps, and sees the gaps that it would have with players. That costs no more than a busy worker does.
+
 ## The same gossip mended admission
 
 A crowded worker used to refuse logins once it had been crowded for 0.9 s, if it had about the usual number of sessions. One slow core could so refuse players whom the fleet had room for.
-Now it refuses only if half of the others say 100% too. Otherwise it lets them in, and if that makes it limp, it steps aside.
+Now it lets them in if it is itself on time and the others are under 85% busy.
+
+## What a review found
+
+An independent reader wrote six failing tests against the first version; they are in `crates/fuzz/src/attacks/pressure.rs`. A crowded, uneven worker neither admitted nor refused, for ever.
+A crowded one admitted while the others were 99% busy. A recovered one rested for 80 s beside two that were overloaded. Two that limped at once changed their minds 31 times in 3 s.
+And a queue that was never long could put fillers off for ever. Every one was a rule with a way in and no way out.
 
 **What it does not do.** A server that is always half as fast as the rest will rest and return at growing intervals. Shards are not dealt by speed.

@@ -54,5 +54,5 @@ Steady play, 21,000 sessions, `--servers 4 --generators 11 --bundled`, in turn:
 | **Nap less after a pass of 1 ms, and not at all after 1.5** | 99.9, 100.0, 100.0 | 5.6, 5.3, 6.1 | 10.4, 9.0, 10.2 |
 | That, and also send acks and replies before reading the players | 99.7, 87.8, 99.9 | 4.3, 4.3, 4.9 | 10.5, 123, 11.1 |
 
-The third has the best median, but sends up to twice as many datagrams to peers, and its tail was no better. At 24,000, where the cores are full, the chosen one had 99.8% and 85.7%, against 91.5% and 97.7%.
+The third has the best median, but sends up to twice as many datagrams to peers, and its tail was no better. At 24,000, where the cores are full, the worst server had 99.8% and 85.7% with the second, and 91.5% and 97.7% with the first.
 Direct, at 7,500 on six servers through a kill, both had over 99.8%.

@@ -74,6 +74,13 @@ impl<G: Game> Context<G> {
         self.fleet.fit().iter().filter(|(peer, _)| peer.worker.server != self.me.worker.server)
     }
 
+    /// How busy they are, on average.
+    pub fn busy_percent_elsewhere(&self) -> usize {
+        let busy: usize =
+            self.fit_elsewhere().map(|(_, load)| usize::from(load.busy_percent)).sum();
+        busy.checked_div(self.fit_elsewhere().count()).unwrap_or(100)
+    }
+
     /// The server of each worker in this condition, except on this server.
     pub fn elsewhere(&self, condition: Condition) -> impl Iterator<Item = ServerId> {
         let such = self.fleet.alive().filter(move |(_, load)| load.condition == condition);

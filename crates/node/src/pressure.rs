@@ -1,6 +1,7 @@
 //! What the loop around a worker tells it of the time that it has. The worker reads no clock, so
 //! it cannot know this by itself.
 
+const BUSY_ABOVE_PERCENT: u8 = 50;
 /// How busy a worker says it is when it has no time for more.
 pub(crate) const PRESSED_PERCENT: u8 = 100;
 
@@ -21,7 +22,7 @@ impl Pressure {
     /// Whether a burst would make replies late, so that work which can wait should be spread out.
     #[inline]
     pub(crate) fn is_busy(self) -> bool {
-        self.busy_percent > 50
+        self.busy_percent > BUSY_ABOVE_PERCENT
     }
 
     /// What the other workers are told.
@@ -37,7 +38,7 @@ pub enum Queue {
     /// This pass emptied it.
     #[default]
     Emptied,
-    /// It did not. A player who seems silent may be in there, so no filler is made in this pass.
+    /// It did not. A player who seems silent may be in there, so fillers wait longer.
     Behind,
     /// It is building up, so every second packet of inputs is passed over. Most of an input's cost
     /// is its packet and its reply, so this makes a few inputs a tick late where the queue would
@@ -53,7 +54,7 @@ pub enum Gait {
     /// Replies are seldom late.
     #[default]
     Steady,
-    /// They often are, so it is no refuge for another's players.
+    /// They often are, so it tells the others that it has no time.
     Uneven,
     /// Its own players would be better off elsewhere.
     Limping,

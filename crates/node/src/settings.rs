@@ -3,6 +3,9 @@
 use serde::{Deserialize, Serialize};
 use surefoot_wire::{Keyring, Secret};
 
+/// It goes into the peers' key, so builds that would misread each other hear nothing instead.
+const PEER_PROTOCOL: u8 = 2;
+
 /// What must have happened to a state before a client may see it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -93,7 +96,10 @@ impl Keys {
         Ok(Keys {
             tokens: Keyring::for_tokens(tokens)?,
             // Incarnations, and so nonces, start again in each cluster.
-            peers: Keyring::new(&format!("surefoot 1 peers of cluster {cluster_id}"), peers)?,
+            peers: Keyring::new(
+                &format!("surefoot {PEER_PROTOCOL} peers of cluster {cluster_id}"),
+                peers,
+            )?,
         })
     }
 }

@@ -45,7 +45,7 @@ pub enum Action {
     Stop,
     /// The server freezes.
     Pause,
-    /// The server gets only a seventh of its time, in stops too short for anyone to miss it.
+    /// The server gets only a seventh of its time, in stops of 60 ms.
     Starve,
     /// A new server starts.
     Add,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use surefoot_node::counters::{Count, Dropped};
-use surefoot_node::pressure::{Gait, Pressure, Queue};
+use surefoot_node::pressure::{Pressure, Queue};
 
 use crate::cluster::{Cluster, Datagram};
 
@@ -78,23 +78,4 @@ fn shedding_starves_no_player_who_changes_address_whatever_its_frame_rate_and_li
             assert!(wait < 100, "{wait} passes, with {frame} to a frame and a delay of {delay}");
         }
     }
-}
-
-/// Whether an owner that limps still owns its shard a second later, if the others are this busy.
-fn limps_on(others_busy_percent: u8) -> bool {
-    let mut cluster = Cluster::playing();
-    let owner = cluster.owner();
-    let busy = Pressure { busy_percent: others_busy_percent, ..Pressure::default() };
-    cluster.servers.iter_mut().flat_map(|it| &mut it.worker).for_each(|it| it.set_pressure(busy));
-    cluster.run(50);
-    let limping = Pressure { gait: Gait::Limping, ..busy };
-    cluster.servers[owner].worker.as_mut().unwrap().set_pressure(limping);
-    cluster.run(100);
-    cluster.owner() == owner
-}
-
-#[test]
-fn a_limping_owner_steps_aside_unless_that_would_overload_the_others() {
-    assert!(!limps_on(60));
-    assert!(limps_on(90));
 }

@@ -6,6 +6,7 @@ mod floods;
 mod logins;
 mod losses;
 mod paths;
+mod pressure;
 
 use surefoot_game::Tick;
 use surefoot_node::counters::Count;

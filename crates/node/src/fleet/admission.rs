@@ -5,10 +5,13 @@ use std::time::Duration;
 use surefoot_game::{Game, Time};
 
 use crate::context::Context;
-use crate::pressure::{Gait, PRESSED_PERCENT};
+use crate::pressure::{Gait, Queue};
+use crate::status::Load;
 
 /// The fleet counts as full at this share of its room, because shards never divide evenly.
 const FULL_PERCENT: u64 = 90;
+/// Or, for a crowded worker, when the others are this busy.
+const FULL_BUSY_PERCENT: usize = 85;
 /// A machine that stood still is crowded until it has caught up. That turns nobody away.
 const HICCUP: Duration = Duration::from_millis(900);
 
@@ -23,32 +26,37 @@ pub(crate) enum Admission {
 
 impl<G: Game> Context<G> {
     /// Each worker keeps back its part of the seats that the loss of one server would need.
-    pub fn admission(&self) -> Admission {
+    fn room(&self, load: &Load) -> u64 {
         let servers = self.fleet.fit_servers().max(2) as u64;
-        let room = |seats: u32| u64::from(seats) * (servers - 1) / servers;
-        if u64::from(self.load.sessions) < room(self.load.seats).max(1) {
+        u64::from(load.seats) * (servers - 1) / servers
+    }
+
+    pub fn has_free_seats(&self, load: &Load) -> bool {
+        u64::from(load.sessions) < self.room(load).max(1)
+    }
+
+    pub fn admission(&self) -> Admission {
+        if self.has_free_seats(&self.load) {
             return self.crowded_since.map_or(Admission::Open, |it| self.admission_if_crowded(it));
         }
         let fit = self.fleet.fit().iter().map(|(_, load)| load);
         let (sessions, seats) = fit.fold((0, 0), |(sessions, seats), load| {
-            (sessions + u64::from(load.sessions), seats + room(load.seats))
+            (sessions + u64::from(load.sessions), seats + self.room(load))
         });
         if sessions * 100 >= seats * FULL_PERCENT { Admission::Full } else { Admission::Soon }
     }
 
-    /// One crowded worker may only be on a slow core. It is the others that tell a full fleet.
+    /// One crowded worker may only be on a slow core. If it is still on time, it is the others
+    /// that tell a full fleet.
     fn admission_if_crowded(&self, since: Time) -> Admission {
-        let others = self.fit_elsewhere().count();
-        let pressed =
-            self.fit_elsewhere().filter(|(_, load)| load.busy_percent == PRESSED_PERCENT).count();
+        let is_on_time =
+            self.pressure.gait == Gait::Steady && self.pressure.queue < Queue::Shedding;
         if self.now - since <= HICCUP {
             Admission::Soon
-        } else if 2 * pressed >= others {
-            Admission::Full
-        } else if self.pressure.gait > Gait::Steady {
-            Admission::Soon
-        } else {
+        } else if is_on_time && self.busy_percent_elsewhere() < FULL_BUSY_PERCENT {
             Admission::Open
+        } else {
+            Admission::Full
         }
     }
 }

@@ -48,6 +48,7 @@ pub(crate) struct Fitness {
 impl Fitness {
     pub fn judge<G: Game>(&mut self, cx: &mut Context<G>, census: Census) -> Condition {
         self.weigh_complaints(cx, census);
+        self.limp.review(cx);
         let patience = match cx.settings.saved {
             Saved::Disk => DISK_PATIENCE_WHEN_AWAITED,
             Saved::Memory => DISK_PATIENCE,
@@ -67,7 +68,7 @@ impl Fitness {
             Condition::Draining
         } else if cx.now < self.exiled_until {
             Condition::CutOffFromPlayers
-        } else if self.limp.must_rest(cx) {
+        } else if self.limp.is_resting(cx.now) {
             Condition::Limping
         } else if cx.now < self.disk_suspect_until {
             Condition::DiskOnProbation

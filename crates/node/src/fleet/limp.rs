@@ -2,20 +2,22 @@
 //!
 //! Its heartbeats go on, so nobody else would ever depose it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use surefoot_game::{Game, Time};
 
 use crate::context::Context;
-use crate::pressure::Gait;
-use crate::status::Condition;
+use crate::map::ServerId;
+use crate::pressure::{Gait, PRESSED_PERCENT};
+use crate::status::{Condition, Load};
 
 /// Only players can show whether it is quick enough for them, so each rest is twice as long as
-/// the one before, up to about five minutes.
+/// the one before.
 const FIRST_REST: Duration = Duration::from_secs(5);
-const MAX_DOUBLINGS: u32 = 6;
+const LONGEST_REST: Duration = Duration::from_secs(80);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
-/// One worker in this many may be resting when another begins to.
+/// One worker in this many may rest, beside those of one server.
 const RESTING_ONE_IN: usize = 10;
 
 #[derive(Default)]
@@ -25,34 +27,50 @@ pub(crate) struct Limp {
 }
 
 impl Limp {
-    /// Whether this worker should own no shard for now.
-    pub fn must_rest<G: Game>(&mut self, cx: &Context<G>) -> bool {
-        let (is_resting, gait) = (cx.now < self.resting_until, cx.pressure.gait);
-        if is_resting && !has_relief(cx) {
-            self.resting_until = cx.now;
-        } else if is_resting && gait > Gait::Steady {
-            self.resting_until = cx.now + self.rest;
-        } else if !is_resting && gait == Gait::Limping && has_relief(cx) && is_an_outlier(cx) {
-            let is_relapse = cx.now - self.resting_until < FORGIVEN_AFTER;
-            let rest = if is_relapse { self.rest * 2 } else { Duration::ZERO };
-            self.rest = rest.clamp(FIRST_REST, FIRST_REST * (1 << MAX_DOUBLINGS));
+    /// Begins, prolongs or ends a rest.
+    pub fn review<G: Game>(&mut self, cx: &Context<G>) {
+        let gait = cx.pressure.gait;
+        if !self.is_resting(cx.now) {
+            if gait == Gait::Limping && may_rest(cx, |_| true) && others_have_time(cx) {
+                let is_relapse = cx.now - self.resting_until < FORGIVEN_AFTER;
+                let rest = if is_relapse { self.rest * 2 } else { Duration::ZERO };
+                self.rest = rest.clamp(FIRST_REST, LONGEST_REST);
+                self.resting_until = cx.now + self.rest;
+            }
+            return;
+        }
+        // Several may have begun at once. Those with the highest IDs give way.
+        let has_right_of_way = |server| server < cx.me.worker.server;
+        if !may_rest(cx, has_right_of_way) || gait == Gait::Steady && is_missed(cx) {
+            (self.resting_until, self.rest) = (cx.now, self.rest / 2);
+        } else if gait > Gait::Steady {
             self.resting_until = cx.now + self.rest;
         }
-        cx.now < self.resting_until
+    }
+
+    pub fn is_resting(&self, now: Time) -> bool {
+        now < self.resting_until
     }
 }
 
-/// Whether two other servers are fit: one to own its shards, and one to follow.
-fn has_relief<G: Game>(cx: &Context<G>) -> bool {
-    let mut servers = cx.fit_elsewhere().map(|(peer, _)| peer.worker.server);
-    servers.next().is_some_and(|first| servers.any(|other| other != first))
+/// Whether few others rest, and two servers are left: one to own its shards, and one to follow.
+/// `stays` says which of those that rest will go on resting.
+fn may_rest<G: Game>(cx: &Context<G>, stays: impl Fn(ServerId) -> bool) -> bool {
+    let (resting, mut serving): (Vec<_>, Vec<_>) =
+        cx.elsewhere(Condition::Limping).partition(|server| stays(*server));
+    serving.extend(cx.elsewhere(Condition::Fit));
+    RESTING_ONE_IN * resting.len() <= serving.len() && BTreeSet::from_iter(serving).len() >= 2
 }
 
-/// Stepping aside must not overload the rest. Every worker of this server may be about to.
-fn is_an_outlier<G: Game>(cx: &Context<G>) -> bool {
-    let fit = cx.fit_elsewhere().count();
-    let busy: usize = cx.fit_elsewhere().map(|(_, load)| usize::from(load.busy_percent)).sum();
-    let leaving = cx.fleet.fit().len().saturating_sub(fit).max(1);
-    busy * (fit + leaving) <= 100 * fit * fit
-        && RESTING_ONE_IN * cx.elsewhere(Condition::Limping).count() <= fit
+/// Whether they could share the work of this whole server, and stay within all their time.
+fn others_have_time<G: Game>(cx: &Context<G>) -> bool {
+    let others = cx.fit_elsewhere().count();
+    let leaving = cx.fleet.fit().len().saturating_sub(others).max(1);
+    cx.busy_percent_elsewhere() * (others + leaving) <= 100 * others
+}
+
+/// Whether half of the others are out of time, or of seats.
+fn is_missed<G: Game>(cx: &Context<G>) -> bool {
+    let is_full = |load: &Load| load.busy_percent == PRESSED_PERCENT || !cx.has_free_seats(load);
+    2 * cx.fit_elsewhere().filter(|(_, load)| is_full(load)).count() >= cx.fit_elsewhere().count()
 }

@@ -32,6 +32,7 @@ use crate::map::{Peer, Placement, Version};
 use crate::outbox::Outbox;
 use crate::peer::message::Word;
 use crate::shard::stream::Stream;
+use crate::status::Condition;
 
 /// The least time between two notices or challenges to one client. It bounds a flood's cost.
 pub(crate) const NOTIFY_EVERY: Duration = Duration::from_millis(20);
@@ -93,9 +94,17 @@ impl Owner {
         }
     }
 
+    /// Whether no player is waiting for a new follower, a new owner or a seat.
+    #[inline]
+    pub fn is_at_ease<G: Game>(&self, cx: &Context<G>) -> bool {
+        self.is_saving(cx.now)
+            && cx.load.condition == Condition::Fit
+            && (self.wishes.successor.is_none() || cx.has_free_seats(&cx.load))
+    }
+
     /// Whether some follower keeps up, so that replies go out.
     #[inline]
-    pub fn is_saving(&self, now: Time) -> bool {
+    fn is_saving(&self, now: Time) -> bool {
         now - self.saved_at <= MAX_UNSAVED
     }
 

@@ -18,6 +18,8 @@ use crate::settings::Follow;
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// Unspent credit beyond this many ticks is spent on fillers, so nobody can hang in mid-air.
 const GRACE: u64 = 50;
+/// The missing inputs may be in our own queue.
+const GRACE_WHEN_BEHIND: u64 = 100;
 /// After a login from rest, time starts with the first input, or else after this long.
 const START_WITHIN: Duration = Duration::from_secs(2);
 /// A client that is silent for this long has gone.
@@ -69,7 +71,7 @@ impl<G: Game> Serving<'_, G> {
             census.complaining += u32::from(complained);
             census.content += u32::from(!complained && silence < COMPLAINT_LIFE);
             self.log_state_if_due(slot);
-            if self.holds_fillers() || self.cx.pressure.queue > Queue::Emptied {
+            if self.holds_fillers() {
                 continue;
             }
             self.fill(slot, silence);
@@ -118,7 +120,9 @@ impl<G: Game> Serving<'_, G> {
         let session = self.session(slot);
         let credit = session.credit(self.copy.roster.clock);
         let must_start = !session.playing && silence > START_WITHIN;
-        let overdue = if must_start { credit.min(1) } else { credit.saturating_sub(GRACE) };
+        let is_behind = self.cx.pressure.queue > Queue::Emptied;
+        let grace = if is_behind { GRACE_WHEN_BEHIND } else { GRACE };
+        let overdue = if must_start { credit.min(1) } else { credit.saturating_sub(grace) };
         if overdue > 0 {
             self.record_fillers(slot, overdue);
             self.reply(slot, None);

@@ -34,7 +34,6 @@ use crate::map::{Claim, Incarnation, Peer, Placement, Proposal, Version};
 use crate::outbox::{Outbox, PlayerAddress};
 use crate::owner::{NOTIFY_EVERY, Owner, Serving};
 use crate::peer::message::{Evidence, Word};
-use crate::status::Condition;
 
 pub(crate) const PROPOSE_EVERY: Duration = Duration::from_millis(100);
 /// Early in an epoch the log is kept longer: the last owner may yet come back as a follower.
@@ -296,8 +295,7 @@ impl<G: Game> Shard<G> {
         if write_log {
             copy.write_log(cx);
         }
-        let can_wait = cx.load.condition == Condition::Fit
-            && matches!(&self.role, Role::Owning(owner) if owner.is_saving(cx.now));
+        let can_wait = matches!(&self.role, Role::Owning(owner) if owner.is_at_ease(cx));
         for stream in &mut self.streams {
             stream.flush(cx, (self.id, self.promised), copy, can_wait);
         }

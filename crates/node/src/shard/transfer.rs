@@ -70,8 +70,8 @@ impl Outgoing {
         copy: &mut ShardCopy<G>,
         can_wait: bool,
     ) -> Option<Box<Outgoing>> {
-        if cx.transfers.running >= if can_wait && cx.pressure.is_busy() { 1 } else { MAX_TRANSFERS }
-        {
+        let most = if can_wait && cx.pressure.is_busy() { 1 } else { MAX_TRANSFERS };
+        if cx.transfers.running >= most {
             return None;
         }
         cx.transfers.running += 1;

@@ -16,7 +16,8 @@ use surefoot_node::counters::Durations;
 use surefoot_node::disk::{BatchNumber, Event};
 use surefoot_node::outbox::Outbox;
 use surefoot_node::players_port::PlayersPort;
-use surefoot_node::pressure;
+use surefoot_node::pressure::Queue;
+use surefoot_node::status::Condition;
 use surefoot_store::Store;
 use tokio::sync::oneshot;
 
@@ -60,7 +61,7 @@ pub struct Loop<G: Game> {
 
 /// What a pass found in a queue.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Queue {
+enum Found {
     Idle,
     Emptied,
     Backlogged,
@@ -108,8 +109,11 @@ impl<G: Game> Loop<G> {
                 break stopped;
             }
             match queue {
-                Queue::Backlogged => {}
-                Queue::Idle if self.unsynced.is_none() && self.port.next_deadline().is_none() => {
+                Found::Backlogged => {}
+                // A thread that mostly sleeps is run promptly even on a crowded core. Only by
+                // asking for all of it can this one tell whether it could have its players back.
+                _ if self.worker.load().condition == Condition::Limping => {}
+                Found::Idle if self.unsynced.is_none() && self.port.next_deadline().is_none() => {
                     wait_readable(&[&*self.devices.players, &*self.devices.peers], IDLE_WAIT);
                 }
                 // A reply takes about three passes, and a long one has gathered enough by itself.
@@ -123,7 +127,7 @@ impl<G: Game> Loop<G> {
         stopped.send(self.devices.store.close().map_err(Into::into)).ok();
     }
 
-    fn pass(&mut self, now: Time) -> Queue {
+    fn pass(&mut self, now: Time) -> Found {
         self.obey_controls(now);
         let Loop { worker, port, devices, out, .. } = self;
         let peers = receive(&mut *devices.peers, &mut self.inbox, PEER_BATCHES, |inbox| {
@@ -136,7 +140,7 @@ impl<G: Game> Loop<G> {
             }
             packets
         });
-        self.strain.note_queue(now, players == Queue::Backlogged);
+        self.strain.note_queue(now, players == Found::Backlogged);
         self.worker.set_pressure(self.strain.pressure());
         self.take_disk_events(now);
         let requests = self.take_requests(now);
@@ -166,13 +170,13 @@ impl<G: Game> Loop<G> {
         }
     }
 
-    fn take_requests(&mut self, now: Time) -> Queue {
-        let mut queue = Queue::Idle;
+    fn take_requests(&mut self, now: Time) -> Found {
+        let mut queue = Found::Idle;
         for (request, asker) in self.mailbox.requests.try_iter().take(REQUESTS).map(|it| *it) {
             self.next_request.0 += 1;
             self.askers.insert(self.next_request, asker);
             self.worker.handle_request(now, self.next_request, request, &mut self.out);
-            queue = Queue::Emptied;
+            queue = Found::Emptied;
         }
         queue
     }
@@ -206,7 +210,7 @@ impl<G: Game> Loop<G> {
             disk: self.devices.store.counters(),
             passes: self.passes,
             cpu_time: thread::cpu_time(),
-            strained: self.strain.pressure().queue == pressure::Queue::Strained,
+            strained: self.strain.pressure().queue == Queue::Strained,
             owns_nothing: self.worker.owns_nothing(),
             drained: self.worker.is_drained(),
         }
@@ -231,17 +235,17 @@ fn receive(
     inbox: &mut Inbox,
     batches: usize,
     mut handle: impl FnMut(&mut Inbox) -> usize,
-) -> Queue {
+) -> Found {
     let mut received = 0;
     for _ in 0..batches {
         endpoint.receive(inbox);
         received += handle(inbox);
         if !inbox.is_full() && received < BACKLOG_PACKETS {
-            return if received == 0 { Queue::Idle } else { Queue::Emptied };
+            return if received == 0 { Found::Idle } else { Found::Emptied };
         }
         if received >= batches * BATCH {
             break;
         }
     }
-    Queue::Backlogged
+    Found::Backlogged
 }
