@@ -23,7 +23,7 @@ pub struct Campaign {
     /// Draws the cast and the moments of faults [default: the time]
     #[arg(long)]
     seed: Option<u64>,
-    /// Report T1, T2 and T4 but do not fail for them: other work shares the cores
+    /// Report T1, T2, T4 and R1 but do not fail for them: other work shares the cores
     #[arg(long)]
     busy: bool,
     /// The one schedule that this process was started to run

@@ -65,7 +65,7 @@ struct Check {
     /// The network's round trip, which the 20 ms leave out
     #[arg(long, default_value_t = 0)]
     path_ms: u64,
-    /// Report T1, T2 and T4 but do not fail for them
+    /// Report T1, T2, T4 and R1 but do not fail for them
     #[arg(long)]
     busy: bool,
 }

@@ -24,6 +24,9 @@ pub struct Schedule {
     pub(crate) bundled: bool,
     /// When a third of the load joins, within half a second.
     pub(crate) storm_ms: Option<u64>,
+    /// How many more recorded sessions first log in with the storm.
+    #[serde(default)]
+    pub(crate) newcomers: usize,
     /// From when to when there is more than a single crash.
     #[serde(default)]
     pub(crate) beyond_ms: Vec<(u64, u64)>,
@@ -47,6 +50,11 @@ pub enum Action {
     Stop,
     Freeze,
     Thaw,
+    /// Stops it for so many milliseconds and lets it run for so many, until `Recover`.
+    Stutter(u64, u64),
+    /// Confines it to one core, beside so many threads that spin, until `Recover`.
+    Hog(usize),
+    Recover,
     /// Starts it, on whatever disk it has. One that is still stopping is waited for.
     Start,
     /// Copies its disk, for `OldDisk`.

@@ -49,6 +49,8 @@ pub enum Promise {
     T4,
     /// Storms.
     T5,
+    /// No login is refused as full while the fleet has room.
+    R1,
 }
 
 /// What the record showed.
@@ -85,7 +87,7 @@ pub fn judge<G: Playtest>(record: &Record, path_us: u64) -> Verdict {
 impl Promise {
     /// Whether it needs cores that nothing else is using.
     pub fn needs_quiet(self) -> bool {
-        matches!(self, Promise::T1 | Promise::T2 | Promise::T4)
+        matches!(self, Promise::T1 | Promise::T2 | Promise::T4 | Promise::R1)
     }
 }
 

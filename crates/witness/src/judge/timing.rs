@@ -30,6 +30,8 @@ pub struct Timing {
     recovered_us: Vec<u64>,
     answered_singly: u64,
     joins_us: Vec<u64>,
+    /// When logins were refused as full, but for those beyond a single crash.
+    refused_us: Vec<u64>,
     healthy_silence: Worst,
     pause: Worst,
     protected_after_us: Option<u64>,
@@ -90,6 +92,12 @@ impl Excuses {
 impl Timing {
     pub fn add(&mut self, record: &Record, session: u64, history: &History, path_us: u64) {
         let excuses = Excuses::of(record, history);
+        self.refused_us.extend(history.events.iter().filter_map(|event| match event {
+            Event::TurnedAway { at_us, why, .. } if why == "Full" => {
+                (!excuses.beyond.iter().any(|it| it.contains(at_us))).then_some(*at_us)
+            }
+            _ => None,
+        }));
         for event in history.events {
             let Event::Start { client, at_us, timed: true, .. } = *event else { continue };
             let end_us = history.events.iter().find_map(|event| match *event {
@@ -173,6 +181,13 @@ impl Timing {
         share(Promise::T5, &self.joins_us, PAUSE_US, "of joins within 2 s");
 
         let began_us = record.protection.first().map_or(0, |poll| poll.0);
+        if !self.joins_us.is_empty() {
+            let ms = || self.refused_us.iter().map(|us| us.saturating_sub(began_us) / MS);
+            verdict.expect(Promise::R1, self.refused_us.is_empty(), || {
+                let (first, last) = (ms().min().unwrap_or(0), ms().max().unwrap_or(0));
+                format!("{} refusals, from {first} ms to {last} ms", self.refused_us.len())
+            });
+        }
         let waits =
             [(Promise::T2, self.healthy_silence, SILENCE_US), (Promise::T3, self.pause, PAUSE_US)];
         for (promise, worst, limit_us) in waits {

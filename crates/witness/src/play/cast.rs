@@ -13,6 +13,11 @@ use crate::record::{MS, SECOND, now_us};
 
 /// How long a session gets to come back at the end.
 const READ_BACK_US: u64 = 8 * SECOND;
+/// Long enough to show a join that is late, and a first pause that is too long.
+const NEWCOMER_STAYS_US: u64 = 4 * SECOND;
+
+/// A client that has no token yet: its number, its session, whether it is relayed, and its life.
+type Part = (u32, u64, bool, (Role, Range<u64>));
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -69,6 +74,7 @@ pub struct Cast {
     pub sessions: Vec<u64>,
     pub commanded: Vec<u64>,
     pub lives: Vec<Life>,
+    dice: SmallRng,
 }
 
 impl Life {
@@ -88,35 +94,57 @@ impl Cast {
         seed: u64,
     ) -> Result<Cast> {
         let mut dice = SmallRng::seed_from_u64(seed);
-        let mut cast = Cast { duration_us, sessions: vec![], commanded: vec![], lives: vec![] };
-        let mut parts = Vec::new();
+        let (mut ids, mut commanded, mut parts) = (Vec::new(), Vec::new(), Vec::new());
         for (index, role) in ROLES.into_iter().cycle().take(sessions).enumerate() {
             let session: u64 = dice.random();
-            cast.sessions.push(session);
-            cast.commanded.extend((role == Role::Commanded).then_some(session));
+            ids.push(session);
+            commanded.extend((role == Role::Commanded).then_some(session));
             let spans = spans(role, duration_us, moments_us, &mut dice).into_iter();
-            let read_back = duration_us + 100 * MS..duration_us + READ_BACK_US;
-            let lives = spans.map(|span| (role, span)).chain([(Role::Reader, read_back)]);
+            let lives = spans.map(|span| (role, span)).chain([read_back(duration_us)]);
             let relayed = relays && index % 2 == 1;
             parts.extend((0..).zip(lives).map(|(client, life)| (client, session, relayed, life)));
         }
+        let mut cast = Cast { duration_us, sessions: ids, commanded, lives: vec![], dice };
+        cast.admit(api, parts)?;
+        Ok(cast)
+    }
+
+    /// Adds sessions that first log in within half a second of `at_us`, every other one by a relay.
+    pub fn add_newcomers(&mut self, api: &Api, count: usize, at_us: u64) -> Result<()> {
+        let mut parts = Vec::new();
+        for index in 0..count {
+            let (session, relayed) = (self.dice.random(), index % 2 == 1);
+            let start_us = at_us + self.dice.random_range(0..500 * MS);
+            let stay_us = start_us..self.duration_us.min(start_us + NEWCOMER_STAYS_US);
+            self.sessions.push(session);
+            parts.push((0, session, relayed, (Role::Steady, stay_us)));
+            parts.push((1, session, relayed, read_back(self.duration_us)));
+        }
+        self.admit(api, parts)
+    }
+
+    fn admit(&mut self, api: &Api, mut parts: Vec<Part>) -> Result<()> {
         // A token bars the older ones, so each client's is issued after its forerunner's.
         parts.sort_by_key(|part| part.0);
         for (client, session, relayed, (role, span_us)) in parts {
-            if cast.lives.last().is_some_and(|last| last.client != client) {
+            if self.lives.last().is_some_and(|last| last.client != client) {
                 std::thread::sleep(std::time::Duration::from_millis(2));
             }
-            let valid_s = duration_us / SECOND + 3600;
+            let valid_s = self.duration_us / SECOND + 3600;
             let body =
                 json!({"session": session.to_string(), "relayed": relayed, "valid_s": valid_s});
             let answer = api.insist("tokens", Some(&body), now_us() + 5 * SECOND)?;
             let token = answer["token"].as_str().and_then(|text| text.parse().ok());
             let token = token.context("the API's token does not parse")?;
-            let (says_goodbye, seed) = (dice.random_ratio(1, 3), dice.random());
-            cast.lives.push(Life { client, role, token, span_us, says_goodbye, seed });
+            let (says_goodbye, seed) = (self.dice.random_ratio(1, 3), self.dice.random());
+            self.lives.push(Life { client, role, token, span_us, says_goodbye, seed });
         }
-        Ok(cast)
+        Ok(())
     }
+}
+
+fn read_back(duration_us: u64) -> (Role, Range<u64>) {
+    (Role::Reader, duration_us + 100 * MS..duration_us + READ_BACK_US)
 }
 
 fn spans(role: Role, duration_us: u64, moments_us: &[u64], dice: &mut SmallRng) -> Vec<Range<u64>> {

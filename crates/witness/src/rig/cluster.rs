@@ -10,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::CpuSet;
 
+use super::slowdown::{Slowdown, set_a_core_aside};
 use crate::schedule::{Action, Schedule};
 
 const SERVERS: [u8; 5] = [1, 2, 3, 4, 5];
@@ -31,6 +33,8 @@ pub struct Cluster {
     directory: PathBuf,
     settings: Vec<String>,
     running: BTreeMap<Part, Child>,
+    slowed: BTreeMap<Part, Slowdown>,
+    hogs_core: Option<CpuSet>,
 }
 
 /// Each process of the witness has a block of loopback addresses of its own.
@@ -90,8 +94,15 @@ impl Cluster {
             "cluster.shards=160".into(),
         ];
         settings.extend(schedule.set.iter().cloned());
-        let (binaries, directory) = (binaries.into(), directory.into());
-        let mut cluster = Cluster { binaries, directory, settings, running: BTreeMap::new() };
+        let has_hogs = schedule.steps.iter().any(|step| matches!(step.1, Action::Hog(_)));
+        let mut cluster = Cluster {
+            binaries: binaries.into(),
+            directory: directory.into(),
+            settings,
+            running: BTreeMap::new(),
+            slowed: BTreeMap::new(),
+            hogs_core: has_hogs.then(set_a_core_aside).transpose()?,
+        };
         tool(cluster.command("surefoot").args(["secrets", "secrets.toml"]))?;
         let secrets = fs::read_to_string(cluster.directory.join("secrets.toml"))?;
         let relays = secrets.lines().find(|line| line.starts_with("relays"));
@@ -170,7 +181,15 @@ impl Cluster {
         }
     }
 
+    fn slow(&mut self, part: Part, how: impl FnOnce(Pid) -> Result<Slowdown>) -> Result<()> {
+        self.slowed.remove(&part);
+        let child = self.running.get(&part).with_context(|| format!("{part:?} is not running"))?;
+        self.slowed.insert(part, how(Pid::from_child(child))?);
+        Ok(())
+    }
+
     fn await_end(&mut self, part: Part) -> Result<()> {
+        self.slowed.remove(&part);
         self.running.remove(&part).map(|mut child| child.wait()).transpose()?;
         Ok(())
     }
@@ -192,6 +211,16 @@ impl Cluster {
             Action::Stop => self.signal(server, Signal::TERM),
             Action::Freeze => self.signal(server, Signal::STOP),
             Action::Thaw => self.signal(server, Signal::CONT),
+            Action::Stutter(stopped_ms, running_ms) => {
+                self.slow(server, |process| {
+                    Ok(Slowdown::stutter(process, stopped_ms, running_ms))
+                })?;
+            }
+            Action::Hog(hogs) => {
+                let core = self.hogs_core.context("no core was set aside")?;
+                self.slow(server, |process| Slowdown::hog(process, core, hogs))?;
+            }
+            Action::Recover => drop(self.slowed.remove(&server)),
             Action::Start => self.launch(server, &[])?,
             // As a live backup would: files may come and go under it.
             Action::CopyDisk => drop(tool(Command::new("cp").arg("-a").args([&disk, &copy]))),
@@ -229,6 +258,7 @@ impl Cluster {
 
     /// Fails if a process has given up or panicked: a fault never asks that of it.
     pub fn expect_no_failure(&mut self) -> Result<()> {
+        self.slowed.clear();
         for (part, child) in self.running.iter_mut().filter(|(part, _)| **part != Part::Load) {
             use std::os::unix::process::ExitStatusExt;
             if let Some(status) = child.try_wait()? {
@@ -242,6 +272,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        self.slowed.clear();
         self.running.values_mut().for_each(|child| drop(child.kill()));
         self.running.values_mut().for_each(|child| drop(child.wait()));
     }

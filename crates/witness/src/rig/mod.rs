@@ -1,6 +1,7 @@
 //! One run on this machine: a cluster, a load, the recording clients and a schedule of faults.
 
 mod cluster;
+mod slowdown;
 
 use std::path::Path;
 use std::process::Command;
@@ -63,8 +64,11 @@ pub fn run<G: Playtest>(
         ensure!(now_us() < deadline_us, "the cluster did not form");
         sleep_until(now_us() + 100 * MS);
     }
-    let cast =
+    let mut cast =
         Cast::draw(&api, size.witnesses, schedule.play_ms * MS, &moments, true, dice.random())?;
+    if let Some(storm_ms) = schedule.storm_ms {
+        cast.add_newcomers(&api, schedule.newcomers, storm_ms * MS)?;
+    }
     let start_us = (now_us() + 500 * MS).next_multiple_of(SECOND);
     if size.load > 0 {
         std::fs::write(directory.join("load.toml"), load_scenario(schedule))?;
@@ -105,7 +109,7 @@ fn strike(
             let at_us = now_us();
             cluster.strike(action, number, dice)?;
             done.faults.extend(match action {
-                Kill | Stop | Freeze | Isolate | Mute | Deafen | Flake => {
+                Kill | Stop | Freeze | Isolate | Mute | Deafen | Flake | Stutter(..) | Hog(_) => {
                     Some(Fault::Server { at_us, id: number.into() })
                 }
                 KillRelay => Some(Fault::Other { at_us }),

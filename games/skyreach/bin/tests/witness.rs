@@ -84,6 +84,9 @@ const FORGERIES: &[Forgery] = &[
         let first = nth_state(events, 0).clone();
         events.push(Event::State(State { tick: 1 << 34, ..first }));
     }),
+    (Promise::R1, "refused with room to spare", |events| {
+        events.push(Event::TurnedAway { client: 0, at_us: 0, why: "Full".into() });
+    }),
     (Promise::T1, "late", |events| states(events).for_each(|state| state.at_us += 21_000)),
     (Promise::T2, "unanswered", |events| {
         events.retain(|event| !matches!(event, Event::State(state) if state.tick % 2 == 1));
