@@ -83,7 +83,7 @@ Six servers and seven generator VMs of 8 cores, 42,000 sessions, 8 timed seconds
 - **Fewer shards, fewer lanes.** 6 shards a worker instead of 16 cut the packets into a server's VM from 47,000 a second to 32,000. With 16, none of seven runs kept T1 at every server;
   with 6, four of eight did. Other settings varied too.
 - Two workers did as well as three, with 23,000 packets. Bundle waits of 0.5 to 2 ms, and peer datagrams of 1,400 or 16,000 bytes, made no difference that we could tell from noise.
-- **The network limits a server.** At 10,000 sessions its VM sends 100 MB/s, and three runs had 89% to 94% on time, with the process at 1.3 to 1.7 cores. At 5,000, all five short runs on six servers held, but not the long one.
+- **We thought that the network limits a server** ([it was our long passes](fleet-profile.md#the-late-input)). At 10,000 sessions its VM sends 100 MB/s, and three runs had 89% to 94% on time, with the process at 1.3 to 1.7 cores. At 5,000, all five short runs on six servers held, but not the long one.
 - **A generator costs three times what a server does:** 4.5 µs an input, against 1.5. One VM carried 6,000 sessions, and 8,000 with 2% sent late.
 - With real relays, a VM carried 2,200 to 2,400 players on four or five generator threads and two or three relays. At 3,000 it collapsed, as below.
 
@@ -98,7 +98,7 @@ itself. Clients that are behind repeat their inputs, so an input cost 222 bytes 
 The plan needed about 60 VMs of 8 cores. Seven requests, for 16 to 81, were refused, and we could get no more than 42, beside etcd's three. The choice was a smaller load that might keep the 20 ms, or the full load
 that would not. Ten seconds at 140,000 had only 89% on time, so we spent the long runs on 200,000: they show safety and the 2 s at the brief's size. [The figures](../docs/capacity.md#200000-sessions) are of `236428b`.
 
-- **The servers' processes were not short of CPU:** 1.02 cores each for 8,000 sessions, or 1.3 µs an input. Each VM sent 86 MB/s, near the 100 at which the tunnel had failed before.
+- **The servers' processes were not short of CPU:** 1.02 cores each for 8,000 sessions, or 1.3 µs an input. Each VM sent 86 MB/s, near the 100 at which we thought that the tunnel fails. [The profile](fleet-profile.md#the-late-input) later showed that two workers were too few.
 - **Hosts took cores away.** Over the two minutes one server's VM lost 1.1 cores, and the worst server released 32% of its replies within 10 ms. In the first try, the three servers that
   lost the most were among the four slowest. With every VM in use, the probe could only give the noisy ones to the generators.
 - **The generators were late too:** 8% of inputs left over 2 ms late, at 11,800 sessions a VM. At 7,700, on a small fleet, 0.1% did.
