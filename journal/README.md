@@ -21,7 +21,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [The baseline](baseline.md) | What all gains are measured against |
 | [Speed](speed.md) | Each attack in turn, the failed ones too |
 | [Touching less memory](footprint.md) | A step's footprint, lazier followers, and a generator that keeps up |
-| [What the load costs](generator-cost.md) | AF_XDP between generators and relays |
+| [What the load costs](generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
 | [Trade-offs](trade-offs.md) | Snapshots or replay, one follower or two, deltas, how long to gather |
