@@ -87,7 +87,7 @@ Direct, sessions for each server fell as the fleet grew, while our CPU did not c
 A server's VM handled 58,000 to 60,000 datagrams a second in each. Fewer replication peers gave 2 ms, and fewer generator VMs for each server gave 7. The bare echo agrees: at 550 its median was 6.7 ms when each VM talked to 20 others, and 2.5 ms with two.
 So it is the tunnel, which has a connection for each pair of VMs; a real network card does not know how many machines its packets come from.
 
-Dealing by shard is the lab's rule for relays. To use it for direct players we built the lab with one change: without `self.relays.is_empty() ||` in `crates/crowd/src/crowd.rs`. The servers were unchanged,
+Dealing by shard is the lab's rule for relays. To use it for direct players we built the lab with one change: the one that `--by-shard` now makes. The servers were unchanged,
 and each player still had a socket and datagrams of its own. Real players are not grouped so; it only takes the tunnel's cost out of the comparison. Fewer and larger generator VMs were not tried.
 [The comparison](../docs/capacity.md#direct-on-5-10-and-20-servers) uses the last row's settings.
 

@@ -47,6 +47,8 @@ pub struct Setup {
     pub unix_ms: u64,
     /// The relays to go through. If there are none, players go direct.
     pub relays: Vec<SocketAddr>,
+    /// Deal even direct players to parts by their shards.
+    pub by_shard: bool,
 }
 
 impl Setup {
@@ -56,7 +58,7 @@ impl Setup {
         let parts = self.parts.max(1) as usize;
         let part_of = |number: usize, (population, place): (usize, u32)| {
             let (earlier, ids) = (&stage.ids[..population], &stage.ids[population]);
-            if self.relays.is_empty() || !ids.is_fixed() {
+            if self.relays.is_empty() && !self.by_shard || !ids.is_fixed() {
                 return number % parts;
             }
             self.cluster.relay_of(ids.pick(place, 0, earlier, &stage.fleet), parts)

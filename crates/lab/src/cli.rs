@@ -219,6 +219,9 @@ pub struct Route {
     /// Each generator bundles its own players' packets, and stands in for a relay.
     #[arg(long, conflicts_with = "relays")]
     pub bundled: bool,
+    /// Deals direct players on sockets to generators by shard too, so that each talks to few servers.
+    #[arg(long)]
+    pub by_shard: bool,
     /// The largest bundle, each way.
     #[arg(long, value_name = "BYTES", default_value_t = Shape::default().bytes)]
     pub bundle_bytes: u16,

@@ -36,6 +36,9 @@ pub struct Settings {
     pub saved: Saved,
     /// How many followers a shard gets: 1 or 2.
     pub followers: u8,
+    /// How many other servers this one's followers are on, at most: an even number. Fewer make
+    /// for fewer and fuller flows between machines, but each inherits more if this one dies.
+    pub neighbours: u16,
     /// How they keep up.
     pub follow: Follow,
     /// How many sessions one worker can carry. New players are refused before that, so that the
@@ -63,6 +66,7 @@ impl Default for Settings {
         Settings {
             saved: Saved::default(),
             followers: 2,
+            neighbours: 1_000,
             follow: Follow::default(),
             seats_per_worker: 2_000,
             founding_servers: 3,
@@ -78,6 +82,10 @@ impl Settings {
     pub fn check(&self) -> Result<(), &'static str> {
         let rules = [
             ((1..=2).contains(&self.followers), "followers must be 1 or 2"),
+            (
+                self.neighbours >= 2 && self.neighbours.is_multiple_of(2),
+                "neighbours must be even, and at least 2",
+            ),
             (self.seats_per_worker > 0, "seats_per_worker must be at least 1"),
             (self.founding_servers >= 2, "founding_servers must be at least 2"),
             (self.suspect_after_ms >= 100, "suspect_after_ms must be at least 100"),

@@ -49,6 +49,7 @@ impl<G: Playtest> World<G> {
             token_keys: Keyring::for_tokens(&[TOKEN_SECRET]).expect("there is one secret"),
             unix_ms: self.unix_ms(),
             relays: Vec::new(),
+            by_shard: false,
         };
         let mut crowd = Crowd::new(self.game.clone(), setup, status);
         if tracing::enabled!(tracing::Level::TRACE) {

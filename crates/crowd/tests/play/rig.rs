@@ -178,6 +178,7 @@ impl Rig {
             token_keys: Keyring::for_tokens(&SECRETS).unwrap(),
             unix_ms: UNIX_MS + world.now.millis(),
             relays: Vec::new(),
+            by_shard: false,
         };
         Crowd::new(game.clone(), setup, &world.status())
     }

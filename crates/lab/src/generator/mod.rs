@@ -171,6 +171,7 @@ impl Plan<'_> {
             token_keys: token_keys.map_err(anyhow::Error::msg).context("token secrets")?,
             unix_ms: self.start_at.unwrap_or_else(wait::unix_time).as_millis() as u64,
             relays: self.way.relays.clone(),
+            by_shard: self.way.by_shard,
         })
     }
 }

@@ -17,13 +17,14 @@ pub struct Way {
     pub connect: Connect,
     /// Empty if they go direct.
     pub relays: Vec<SocketAddr>,
+    pub by_shard: bool,
 }
 
 impl Way {
     /// Direct, over AF_XDP.
     pub fn xdp(testbed: Arc<Testbed>, links: PlayerLinks) -> Way {
         let connect = Arc::new(move |lane| xdp::open(&testbed, links.clone(), lane));
-        Way { connect, relays: Vec::new() }
+        Way { connect, relays: Vec::new(), by_shard: false }
     }
 
     /// `workers` are any of the cluster's, and `started` the relays that `--relays` asked for.
@@ -33,21 +34,23 @@ impl Way {
         workers: Vec<SocketAddr>,
         started: &Relays,
     ) -> Result<Way> {
+        let by_shard = route.by_shard;
         if route.bundled {
             let keys = secrets.relay_keys()?.context("--bundled needs the `relays` secret")?;
             let limits = Limits { players: Limits::MOST, ..Limits::default() };
             let setup = Setup { seeds: workers, keys, shape: route.shape()?, limits };
             let connect = Arc::new(move |_| bundled::open(setup.clone()));
-            return Ok(Way { connect, relays: vec![bundled::DOOR] });
+            return Ok(Way { connect, relays: vec![bundled::DOOR], by_shard });
         }
         let relays = started.doors();
         if let Some(street) = started.street.clone() {
             return Ok(Way {
                 connect: Arc::new(move |lane| xdp::to_relays(&street, lane)),
                 relays,
+                by_shard,
             });
         }
         let door = *relays.first().or(workers.first()).context("no worker takes players")?;
-        Ok(Way { connect: Arc::new(move |lane| transport::sockets(door, lane)), relays })
+        Ok(Way { connect: Arc::new(move |lane| transport::sockets(door, lane)), relays, by_shard })
     }
 }

@@ -163,7 +163,7 @@ impl<G: Game> Context<G> {
             }
         }
         ring.sort();
-        let (len, half) = (ring.len(), ring.len() / 2);
+        let (len, half) = (ring.len(), ring.len().min(self.settings.neighbours.into()) / 2);
         let Some(mine) = ring.iter().position(|(.., peer)| peer.worker.server == me.server) else {
             return Vec::new();
         };
