@@ -48,6 +48,11 @@ So it never greeted a new follower, nor answered its heir's pull. Now only the b
 The witness put eight spinning processes on one server's core. The server stepped aside, found its passes even again, took players back after 6 s, and was late for them too.
 The scheduler favours a thread that mostly sleeps. So a resting worker now never naps, and sees the gaps that it would have with players. That costs no more than a busy worker does.
 
+## Late a fifth of the time is bad enough
+
+The witness also tried the shapes of a CPU quota: stopped for 120 ms in every 500, or 30 in every 130. Those never reached 35%, so the server kept its players, and a quarter of their inputs were late.
+A lower threshold alone would evacuate a server for every hiccup and the queue that follows it. So there is a second average, over 3 s, in which one unbroken spell counts for 100 ms at most. Above 8% it limps too.
+
 ## The same gossip mended admission
 
 A crowded worker used to refuse logins once it had been crowded for 0.9 s, if it had about the usual number of sessions. One slow core could so refuse players whom the fleet had room for.

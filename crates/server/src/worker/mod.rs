@@ -1,6 +1,7 @@
 //! A worker's thread, and the queues by which the rest of the process talks to it.
 
 mod gauges;
+mod lateness;
 mod pass;
 mod question;
 mod strain;

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use surefoot_game::{TICK, Time};
-use surefoot_node::pressure::{Gait, Pressure, Queue};
+use surefoot_node::pressure::{Pressure, Queue};
+
+use super::lateness::Lateness;
 
 /// Every player's packet may come at the same moment. That is overload only if it outlasts a tick.
 const SHED_AFTER: Duration = TICK;
@@ -19,12 +21,6 @@ const ROOMY_BELOW: f32 = 0.8;
 /// Replies are late while passes are this far apart, or once the queue has lasted this long.
 const LATE_GAP: Duration = Duration::from_millis(20);
 const LATE_QUEUE: Duration = Duration::from_millis(50);
-/// The share of time in which they are is averaged over about this long.
-const LATE_MEMORY: Duration = Duration::from_secs(1);
-/// One stop counts for no more than this. A long one is over by now, or the others have noticed.
-const LONGEST_STOP: Duration = Duration::from_millis(100);
-const UNEVEN_ABOVE: f32 = 0.15;
-const LIMPING_ABOVE: f32 = 0.35;
 
 #[derive(Default)]
 pub struct Strain {
@@ -32,7 +28,7 @@ pub struct Strain {
     behind_since: Option<Time>,
     busy_share: f32,
     crowded: bool,
-    late_share: f32,
+    lateness: Lateness,
 }
 
 impl Strain {
@@ -44,8 +40,7 @@ impl Strain {
     pub fn note_pass(&mut self, began: Time, took: Duration) {
         let rested = began - std::mem::replace(&mut self.ended_at, began + took);
         let is_late = rested + took > LATE_GAP || self.is_behind_for(LATE_QUEUE);
-        let weight = (rested + took).min(LONGEST_STOP).div_duration_f32(LATE_MEMORY);
-        self.late_share += weight * (f32::from(is_late) - self.late_share);
+        self.lateness.note(rested + took, is_late);
         let [rested, took] = [rested, took].map(|it| it.min(LONGEST_PASS).div_duration_f32(MEMORY));
         self.busy_share += took - self.busy_share * (rested + took);
         // Many small passes, or a shared core, also look busy. They leave no queue.
@@ -60,11 +55,7 @@ impl Strain {
             _ if self.is_behind_for(SHED_AFTER) => Queue::Shedding,
             Some(_) => Queue::Behind,
         };
-        let gait = match self.late_share {
-            LIMPING_ABOVE.. => Gait::Limping,
-            UNEVEN_ABOVE.. => Gait::Uneven,
-            _ => Gait::Steady,
-        };
+        let gait = self.lateness.gait();
         Pressure {
             queue,
             busy_percent: (self.busy_share * 100.0) as u8,
@@ -92,26 +83,6 @@ mod tests {
         }
         let Pressure { queue, crowded, .. } = strain.pressure();
         (crowded, queue == Queue::Strained)
-    }
-
-    /// Stands still for each of these spans, with a quick pass after each.
-    fn stand_still(strain: &mut Strain, spans_ms: &[u64]) -> Gait {
-        for span in spans_ms {
-            strain.note_pass(
-                strain.ended_at + Duration::from_millis(*span),
-                Duration::from_millis(1),
-            );
-        }
-        strain.pressure().gait
-    }
-
-    #[test]
-    fn a_worker_limps_from_many_short_stops_and_not_from_one_long_one() {
-        let mut strain = Strain::default();
-        assert_eq!(stand_still(&mut strain, &[5_000]), Gait::Steady);
-        assert_eq!(stand_still(&mut strain, &[60; 4]), Gait::Uneven);
-        assert_eq!(stand_still(&mut strain, &[60; 6]), Gait::Limping);
-        assert_eq!(stand_still(&mut strain, &[4; 400]), Gait::Steady);
     }
 
     #[test]
