@@ -43,6 +43,8 @@ With a fault that lets a server run only for 10 ms at a time, 8 of 3,000 seeds b
 A worker that wakes from a stop of over 80 ms excuses its peers for their silence. That also put its own resends off by 15 ms, and it was stopped again before then, every time.
 So it never greeted a new follower, nor answered its heir's pull. Now only the blame is put off. 8,000 seeds pass, with a worst pause of 1.4 s.
 
+With drains and bad links mixed in, one seed of 10,000 found another old one: an owner swapped a follower that had failed it lately for one that was draining, dropped that, and began again, ten times a second.
+
 ## Asleep, it looked well
 
 The witness put eight spinning processes on one server's core. The server stepped aside, found its passes even again, took players back after 6 s, and was late for them too.
@@ -57,6 +59,10 @@ A lower threshold alone would evacuate a server for every hiccup and the queue t
 
 A crowded worker used to refuse logins once it had been crowded for 0.9 s, if it had about the usual number of sessions. One slow core could so refuse players whom the fleet had room for.
 Now it lets them in if it is itself on time and the others are under 85% busy.
+
+The witness then saw logins refused while those playing were 99.99% on time, with 1,750 sessions on each surviving core. So we tried refusing only once a worker sheds for 4% of its time.
+It lost. Offered 11,000 on six servers, 10,440 and 10,549 got in against 10,977 and 10,999, and the worst server was later in all four pairs of runs, there and at 20,000.
+Both rules had already let in enough to miss T2, with 75% to 95% of inputs getting a fresh state. At that load a worker is full, however punctual shedding keeps it. The attempt was not kept.
 
 ## What a review found
 

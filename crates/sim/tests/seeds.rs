@@ -60,3 +60,11 @@ fn servers_short_of_time_keep_every_promise() {
         check(Fixed { story: Some(story), faults: faults.clone(), ..Fixed::default() }, 0..100);
     }
 }
+
+#[test]
+fn a_draining_server_is_not_taken_back_in_place_of_one_that_failed_lately() {
+    use Fault::*;
+    let faults =
+        Some(vec![Limp, Limp, Rush, Crash, Pause, Isolate, Drain, Stop, DiskStall, OneLink]);
+    check(Fixed { story: Some(Story::Within), faults, ..Fixed::default() }, 7_472..7_473);
+}

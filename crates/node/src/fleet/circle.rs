@@ -121,6 +121,7 @@ impl<G: Game> Context<G> {
 
     /// Makes one change that is strictly for the better, so that tidying comes to an end.
     fn improve(&self, wishes: &mut Wishes) -> bool {
+        let is_fit = |peer| self.fleet.condition(peer) == Condition::Fit;
         for at in (0..wishes.followers.len()).rev() {
             let mut others = wishes.followers.clone();
             let present = others.remove(at);
@@ -128,7 +129,7 @@ impl<G: Game> Context<G> {
             // With nobody to take its place, it could never finish draining.
             if best.is_none()
                 && self.fleet.condition(present) == Condition::Draining
-                && others.iter().any(|other| self.fleet.condition(*other) == Condition::Fit)
+                && others.iter().any(|other| is_fit(*other))
             {
                 wishes.followers = others;
                 return true;
@@ -136,6 +137,8 @@ impl<G: Game> Context<G> {
             if let Some(best) = best
                 && self.demerits(best, &others) < self.demerits(present, &others)
                 && !self.circle.shuns(best)
+                // One that failed us lately, but is fit, is still better than one that is leaving.
+                && (is_fit(best) || !is_fit(present))
             {
                 wishes.followers[at] = best;
                 return true;
