@@ -53,7 +53,8 @@ The scheduler favours a thread that mostly sleeps. So a resting worker now never
 ## Late a fifth of the time is bad enough
 
 The witness also tried the shapes of a CPU quota: stopped for 120 ms in every 500, or 30 in every 130. Those never reached 35%, so the server kept its players, and a quarter of their inputs were late.
-A lower threshold alone would evacuate a server for every hiccup and the queue that follows it. So there is a second average, over 3 s, in which one unbroken spell counts for 100 ms at most. Above 8% it limps too.
+A lower threshold alone would evacuate a server for every hiccup and the queue that follows it. So there is a second average, over 3 s, in which a stop and its queue count for about 150 ms at most. Above 8% it limps too.
+At 100 ms, a stop of 235 ms in every 1,235 was noticed only after T3's 3 s.
 
 ## The same gossip mended admission
 

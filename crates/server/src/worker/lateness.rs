@@ -7,6 +7,8 @@ use surefoot_node::pressure::Gait;
 
 /// No stop counts for more than this. A long one is over by now, or the others have noticed.
 const LONGEST_STOP: Duration = Duration::from_millis(100);
+/// Nor a stop together with the queue that it leaves, in the chronic share.
+const LONGEST_SPELL: Duration = Duration::from_millis(150);
 
 /// A share of time, and what it means.
 struct Scale {
@@ -19,27 +21,25 @@ struct Scale {
 /// For a worker that is late nearly all the time, and must step aside well within two seconds.
 const ACUTE: Scale =
     Scale { memory: Duration::from_secs(1), uneven_above: 0.15, limping_above: 0.35 };
-/// For one that is late again and again. Here a whole spell counts as one stop.
+/// For one that is late again and again.
 const CHRONIC: Scale =
-    Scale { memory: Duration::from_secs(3), uneven_above: 0.05, limping_above: 0.08 };
+    Scale { memory: Duration::from_secs(3), uneven_above: 0.06, limping_above: 0.08 };
 
 #[derive(Default)]
 pub struct Lateness {
     acute_share: f32,
     chronic_share: f32,
-    /// How long it has been late without a break.
+    /// How much lateness has been counted, less the time since that it has been on time.
     spell: Duration,
 }
 
 impl Lateness {
     /// `span` is from the end of one pass to the end of the next.
     pub fn note(&mut self, span: Duration, is_late: bool) {
-        let span = span.min(LONGEST_STOP);
-        ACUTE.average(&mut self.acute_share, span, is_late);
-        let counted =
-            if is_late { span.min(LONGEST_STOP.saturating_sub(self.spell)) } else { span };
+        ACUTE.average(&mut self.acute_share, span.min(LONGEST_STOP), is_late);
+        let counted = if is_late { span.min(LONGEST_SPELL - self.spell) } else { span };
         CHRONIC.average(&mut self.chronic_share, counted, is_late);
-        self.spell = if is_late { self.spell + span } else { Duration::ZERO };
+        self.spell = if is_late { self.spell + counted } else { self.spell.saturating_sub(span) };
     }
 
     pub fn gait(&self) -> Gait {
@@ -84,6 +84,8 @@ mod tests {
         assert_eq!(worst_gait(60, 0, 4), Gait::Uneven);
         assert_eq!(worst_gait(25, 1_000, 100), Gait::Steady);
         assert_eq!(worst_gait(60, 0, 10), Gait::Limping);
+        assert_eq!(worst_gait(240, 50, 2), Gait::Uneven);
+        assert_eq!(worst_gait(235, 1_000, 2), Gait::Limping);
         assert_eq!(worst_gait(120, 380, 4), Gait::Limping);
         assert_eq!(worst_gait(30, 100, 14), Gait::Limping);
     }
