@@ -56,6 +56,12 @@ The witness also tried the shapes of a CPU quota: stopped for 120 ms in every 50
 A lower threshold alone would evacuate a server for every hiccup and the queue that follows it. So there is a second average, over 3 s, in which a stop and its queue count for about 150 ms at most. Above 8% it limps too.
 At 100 ms, a stop of 235 ms in every 1,235 was noticed only after T3's 3 s.
 
+## A slow network is a limp too
+
+In two minutes at 200,000 sessions, two servers' networks queued packets for seconds. Their passes stayed short, so neither limped. Followers took some of their shards; that made them the lightest
+servers, and they were offered more. The worst pause was 2.9 s, with no fault of our making. Now a worker also counts as late while most of the links that it watches, to two servers or more, have had
+no echo for 80 ms, and meanwhile it declines shards that are offered only to even out load. While it rests it goes on watching its circle. One slow path between two machines is still not acted on.
+
 ## The same gossip mended admission
 
 A crowded worker used to refuse logins once it had been crowded for 0.9 s, if it had about the usual number of sessions. One slow core could so refuse players whom the fleet had room for.

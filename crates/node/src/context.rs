@@ -47,6 +47,8 @@ pub(crate) struct Context<G: Game> {
     pub pressure: Pressure,
     /// Since when it has had no time for more players.
     pub crowded_since: Option<Time>,
+    /// What [`Links::are_slow`] said at the last round of timers.
+    pub has_slow_links: bool,
     pub fillers_held_until: Time,
     /// How many steps that were left for later may still be made in this pass.
     pub settle_budget: usize,

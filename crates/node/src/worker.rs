@@ -102,6 +102,7 @@ impl<G: Game> Worker<G> {
             weight: 0,
             pressure: Pressure::default(),
             crowded_since: None,
+            has_slow_links: false,
             fillers_held_until: now,
             settle_budget: 0,
             before_step: Zeroable::zeroed(),
@@ -335,6 +336,7 @@ impl<G: Game> Worker<G> {
                 checkpointed += 1 + copy.roster.len();
             }
         }
+        cx.has_slow_links = cx.links.are_slow(cx.now);
         let condition = self.fitness.judge(cx, census);
         let changed = condition != cx.load.condition;
         if changed {
@@ -376,6 +378,11 @@ impl<G: Game> Worker<G> {
         if pressure.queue == Queue::Strained {
             cx.fillers_held_until = cx.filler_hold();
         }
+    }
+
+    /// Whether its own network seems slow. That makes replies as late as a slow core would.
+    pub fn has_slow_links(&self) -> bool {
+        self.cx.has_slow_links
     }
 
     /// Hands every shard over, and takes no more.

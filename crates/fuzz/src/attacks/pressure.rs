@@ -1,10 +1,12 @@
 //! Workers that are short of time, in the ways that a fleet can be.
 
+use std::collections::VecDeque;
+
 use surefoot_node::counters::Count;
 use surefoot_node::pressure::{Gait, Pressure, Queue};
 use surefoot_node::status::Condition;
 
-use crate::cluster::{Cluster, SERVERS};
+use crate::cluster::{Cluster, SERVERS, ports};
 use crate::player::Player;
 
 fn press(cluster: &mut Cluster, server: usize, pressure: Pressure) {
@@ -123,4 +125,23 @@ fn a_limping_owner_steps_aside_unless_that_would_overload_the_others() {
         run_s(&mut cluster, 1);
         assert_eq!(cluster.owner() != owner, steps_aside);
     }
+}
+
+#[test]
+fn only_the_server_whose_network_is_slow_blames_itself() {
+    let mut cluster = Cluster::playing();
+    let owner = cluster.owner();
+    cluster.run(100);
+    let blames_itself = |cluster: &Cluster, it: usize| {
+        cluster.servers[it].worker.as_ref().unwrap().has_slow_links()
+    };
+    assert!((0..SERVERS).all(|it| !blames_itself(&cluster, it)));
+    let mut queue = VecDeque::from(vec![Vec::new(); 10]);
+    for _ in 0..50 {
+        cluster.run(1);
+        let its_own = cluster.to_peers.extract_if(.., |it| it.from == ports(owner).peers);
+        queue.push_back(its_own.collect());
+        cluster.to_peers.extend(queue.pop_front().unwrap());
+    }
+    assert!((0..SERVERS).all(|it| blames_itself(&cluster, it) == (it == owner)));
 }

@@ -3,7 +3,7 @@
 //! Each datagram carries the sender's time and echoes the latest that it has heard. A link is up
 //! while fresh echoes come back, so a peer that can send but not receive is as down as a dead one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ use crate::settings::Settings;
 const HEARTBEAT: Duration = Duration::from_millis(25);
 /// A link is watched for this long after the last time that somebody asked about it.
 const WATCH_FOR: Duration = Duration::from_millis(200);
+/// An echo can be two heartbeats old on a link that is well.
+const SLOW_AFTER: Duration = Duration::from_millis(80);
+/// A peer that has been silent for this long says nothing of our own network.
+const GONE_AFTER: Duration = Duration::from_millis(1_200);
 
 /// The key's ID, then the sender and its number for the datagram, which make the nonce.
 const HEADER_BYTES: usize = 2 + 7 + 6;
@@ -124,6 +128,21 @@ impl Links {
     /// How long ago a datagram of ours last made the round trip to any other server.
     pub fn isolation(&self, now: Time) -> Duration {
         self.echoed.map_or(Duration::MAX, |echoed| now - echoed)
+    }
+
+    /// Whether most of the links that are watched are slow, to more than one server. The trouble
+    /// is then likely to be at this end.
+    pub fn are_slow(&self, now: Time) -> bool {
+        let (mut slow, mut quick, mut servers) = (0, 0, BTreeSet::new());
+        for link in self.links.values().filter(|link| now < link.watched_until) {
+            if now - link.trusted_at <= SLOW_AFTER {
+                quick += 1;
+            } else if now - link.trusted_at < GONE_AFTER {
+                slow += 1;
+                servers.insert(link.peer.worker.server);
+            }
+        }
+        slow > quick && servers.len() > 1
     }
 
     /// This worker did not run for `gap`, which says nothing about its peers.

@@ -159,7 +159,7 @@ impl<G: Game> Shard<G> {
             let after = cx.weight.saturating_add(weight);
             let is_able = cx.load.condition == Condition::Fit
                 || cx.load.condition == Condition::DiskOnProbation && donor_weight.is_none();
-            if !is_able || donor_weight.is_some_and(|it| after >= it) {
+            if !is_able || donor_weight.is_some_and(|it| after >= it || cx.has_slow_links) {
                 return self.say(cx, from, Word::Decline);
             }
             (cx.weight, watch.offer_accepted_at) = (after, Some(cx.now));

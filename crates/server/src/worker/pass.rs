@@ -104,7 +104,7 @@ impl<G: Game> Loop<G> {
             }
             let took = started.elapsed();
             self.passes.record(took);
-            self.strain.note_pass(Time::from(started - origin), took);
+            self.strain.note_pass(Time::from(started - origin), took, self.worker.has_slow_links());
             if let Some(stopped) = self.stop.take() {
                 break stopped;
             }

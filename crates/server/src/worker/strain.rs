@@ -37,9 +37,9 @@ impl Strain {
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
     }
 
-    pub fn note_pass(&mut self, began: Time, took: Duration) {
+    pub fn note_pass(&mut self, began: Time, took: Duration, has_slow_links: bool) {
         let rested = began - std::mem::replace(&mut self.ended_at, began + took);
-        let is_late = rested + took > LATE_GAP || self.is_behind_for(LATE_QUEUE);
+        let is_late = has_slow_links || rested + took > LATE_GAP || self.is_behind_for(LATE_QUEUE);
         self.lateness.note(rested + took, is_late);
         let [rested, took] = [rested, took].map(|it| it.min(LONGEST_PASS).div_duration_f32(MEMORY));
         self.busy_share += took - self.busy_share * (rested + took);
@@ -79,7 +79,7 @@ mod tests {
         for pass in 0..1_000 {
             let began = strain.ended_at + percent(100 - busy_percent);
             strain.note_queue(began, pass % 10 < behind);
-            strain.note_pass(began, percent(busy_percent));
+            strain.note_pass(began, percent(busy_percent), false);
         }
         let Pressure { queue, crowded, .. } = strain.pressure();
         (crowded, queue == Queue::Strained)
