@@ -139,7 +139,7 @@ fn only_the_server_whose_network_is_slow_blames_itself() {
     let mut queue = VecDeque::from(vec![Vec::new(); 10]);
     for _ in 0..50 {
         cluster.run(1);
-        let its_own = cluster.to_peers.extract_if(.., |it| it.from == ports(owner).peers);
+        let its_own = cluster.to_peers.extract_if(.., |it| it.from.ip() == ports(owner).peers.ip());
         queue.push_back(its_own.collect());
         cluster.to_peers.extend(queue.pop_front().unwrap());
     }
