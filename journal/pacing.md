@@ -56,3 +56,8 @@ Steady play, 21,000 sessions, `--servers 4 --generators 11 --bundled`, in turn:
 
 The third has the best median, but sends up to twice as many datagrams to peers, and its tail was no better. At 24,000, where the cores are full, the worst server had 99.8% and 85.7% with the second, and 91.5% and 97.7% with the first.
 Direct, at 7,500 on six servers through a kill, both had over 99.8%.
+
+## Get ready before claiming
+
+Slower stepping had a price that we had missed. A successor in a *planned* move also made its deferred steps after its claim, while the players waited: some bystanders paused for over 100 ms when load was evened out.
+It now makes them first, while the owner still serves, and claims when it is done or after 200 ms. Draining one of six servers at 18,000 sessions, in turn, the worst pause went from 105, 104 and 104 ms to 50, 53 and 54.

@@ -6,8 +6,8 @@ use surefoot_game::{Game, Time};
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::Writer;
 
-use super::Shard;
 use super::transfer::Incoming;
+use super::{Role, Shard};
 use crate::context::Context;
 use crate::map::Peer;
 use crate::peer::message::Word;
@@ -118,12 +118,15 @@ impl<G: Game> Shard<G> {
         Err(Rejected::Malformed)
     }
 
-    /// An owner that has gone quiet may be dead. Its heir uses the time that it takes to be sure.
+    /// An owner that has gone quiet may be dead. Its heir uses the time that it takes to be sure,
+    /// as does one that has accepted an offer.
     #[inline]
     pub(super) fn prepare_to_inherit(&mut self, cx: &mut Context<G>) {
+        let is_heir =
+            || self.placement.active.as_ref().and_then(|it| it.followers.first()) == Some(&cx.me);
+        let is_invited = matches!(&self.role, Role::Watching(watch) if watch.expects_shard(cx.now));
         if let (Some(intake), Some(copy)) = (&self.intake, &mut self.copy)
-            && cx.now - intake.heard_at > QUIET
-            && self.placement.active.as_ref().and_then(|it| it.followers.first()) == Some(&cx.me)
+            && (is_invited || cx.now - intake.heard_at > QUIET && is_heir())
         {
             copy.settle(cx);
         }

@@ -28,6 +28,8 @@ const UNAWARE_PATIENCE: Duration = Duration::from_millis(500);
 const RESIGN_EVERY: Duration = Duration::from_secs(1);
 /// How long an accepted offer counts towards this worker's load before its claim is seen.
 const OFFER_LIFE: Duration = Duration::from_millis(300);
+/// The longest that a claim is put off, to get ready for it.
+const SETTLE_FOR: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -164,7 +166,9 @@ impl<G: Game> Shard<G> {
             }
             (cx.weight, watch.offer_accepted_at) = (after, Some(cx.now));
         }
-        if is_current {
+        // The owner serves until we claim, so the steps that we left for later are better made now.
+        let is_overdue = watch.offer_accepted_at.is_some_and(|at| cx.now - at > SETTLE_FOR);
+        if is_current && (is_overdue || self.copy.as_mut().is_none_or(|copy| copy.settle(cx))) {
             self.propose_claim(cx, out);
         }
     }
