@@ -60,7 +60,7 @@ At 100 ms, a stop of 235 ms in every 1,235 was noticed only after T3's 3 s.
 
 In two minutes at 200,000 sessions, two servers' networks queued packets for seconds. Their passes stayed short, so neither limped. Followers took some of their shards; that made them the lightest
 servers, and they were offered more. The worst pause was 2.9 s, with no fault of our making. Now a worker also counts as late while most of the links that it watches, to two servers or more, have had
-no echo for 80 ms, and meanwhile it declines shards that are offered only to even out load. While it rests it goes on watching its circle. One slow path between two machines is still not acted on.
+no echo for 80 ms, and meanwhile it declines shards that are offered only to even out load. Before it believes that, and while it rests, it watches eight more. One slow path between two machines is still not acted on.
 
 ## The same gossip mended admission
 
@@ -76,5 +76,8 @@ Both rules had already let in enough to miss T2, with 75% to 95% of inputs getti
 An independent reader wrote six failing tests against the first version; they are in `crates/fuzz/src/attacks/pressure.rs`. A crowded, uneven worker neither admitted nor refused, for ever.
 A crowded one admitted while the others were 99% busy. A recovered one rested for 80 s beside two that were overloaded. Two that limped at once changed their minds 31 times in 3 s.
 And a queue that was never long could put fillers off for ever. Every one was a rule with a way in and no way out.
+
+A second reader found three more. A server that was missed came back early from every rest, 60 times in a minute; now it does so only once. Two slow followers made a healthy owner blame itself,
+hence the eight more links. And with few `node.neighbours`, both the rest and the seats kept free assumed that the whole fleet would share the load.
 
 **What it does not do.** A server that is always half as fast as the rest will rest and return at growing intervals. Shards are not dealt by speed.

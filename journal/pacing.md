@@ -60,4 +60,4 @@ Direct, at 7,500 on six servers through a kill, both had over 99.8%.
 ## Get ready before claiming
 
 Slower stepping had a price that we had missed. A successor in a *planned* move also made its deferred steps after its claim, while the players waited: some bystanders paused for over 100 ms when load was evened out.
-It now makes them first, while the owner still serves, and claims when it is done or after 200 ms. Draining one of six servers at 18,000 sessions, in turn, the worst pause went from 105, 104 and 104 ms to 50, 53 and 54.
+It now makes them first, while the owner still serves, and claims when it is done, or at an offer that is repeated after 200 ms. Draining one of six servers at 18,000 sessions, in turn, the worst pause went from 105, 104 and 104 ms to 50, 53 and 54.

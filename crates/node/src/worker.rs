@@ -336,7 +336,7 @@ impl<G: Game> Worker<G> {
                 checkpointed += 1 + copy.roster.len();
             }
         }
-        cx.has_slow_links = cx.links.are_slow(cx.now);
+        cx.judge_links();
         let condition = self.fitness.judge(cx, census);
         let changed = condition != cx.load.condition;
         if changed {

@@ -145,3 +145,19 @@ fn only_the_server_whose_network_is_slow_blames_itself() {
     }
     assert!((0..SERVERS).all(|it| blames_itself(&cluster, it) == (it == owner)));
 }
+
+#[test]
+fn a_server_that_is_missed_but_too_slow_for_its_players_still_backs_off() {
+    let mut cluster = Cluster::playing();
+    let slow = cluster.owner();
+    press(&mut cluster, (slow + 1) % SERVERS, Pressure { gait: Gait::Uneven, ..busy(10) });
+    let (mut rests, mut was_fit) = (0, true);
+    for _ in 0..60 {
+        let gait = if was_fit { Gait::Limping } else { Gait::Steady };
+        press(&mut cluster, slow, Pressure { gait, ..busy(10) });
+        run_s(&mut cluster, 1);
+        let is_fit = condition(&cluster, slow) == Condition::Fit;
+        rests += u32::from(std::mem::replace(&mut was_fit, is_fit) && !is_fit);
+    }
+    assert!((1..=4).contains(&rests), "{rests} rests in a minute");
+}

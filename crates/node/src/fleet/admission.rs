@@ -27,7 +27,8 @@ pub(crate) enum Admission {
 impl<G: Game> Context<G> {
     /// Each worker keeps back its part of the seats that the loss of one server would need.
     fn room(&self, load: &Load) -> u64 {
-        let servers = self.fleet.fit_servers().max(2) as u64;
+        let servers =
+            (self.fleet.fit_servers() as u64).clamp(2, u64::from(self.settings.neighbours) + 1);
         u64::from(load.seats) * (servers - 1) / servers
     }
 

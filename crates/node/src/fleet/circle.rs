@@ -98,10 +98,6 @@ impl<G: Game> Context<G> {
         let now = self.now;
         self.circle.failed_at.retain(|_, failed_at| now - *failed_at < SHUN_FOR);
         self.circle.peers = self.draw_circle();
-        if self.load.condition == Condition::Limping {
-            // With no shards it would watch no link, and could not tell when they are quick again.
-            self.circle.peers.iter().for_each(|peer| _ = self.links.is_down(now, *peer));
-        }
         self.circle.follows.clear();
         self.circle.inherits.clear();
         let mut unsettled = 0;

@@ -19,9 +19,13 @@ const LONGEST_REST: Duration = Duration::from_secs(80);
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 /// One worker in this many may rest, beside those of one server.
 const RESTING_ONE_IN: usize = 10;
+/// A worker that doubts its network tries its links to this many others.
+const SECOND_OPINIONS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Limp {
+    /// It has come back early once, because it was missed. If it relapses, it does not do so again.
+    was_recalled: bool,
     rest: Duration,
     resting_until: Time,
 }
@@ -36,20 +40,35 @@ impl Limp {
                 let rest = if is_relapse { self.rest * 2 } else { Duration::ZERO };
                 self.rest = rest.clamp(FIRST_REST, LONGEST_REST);
                 self.resting_until = cx.now + self.rest;
+                self.was_recalled &= is_relapse;
             }
             return;
         }
         // Several may have begun at once. Those with the highest IDs give way.
-        let has_right_of_way = |server| server < cx.me.worker.server;
-        if !may_rest(cx, has_right_of_way) || gait == Gait::Steady && is_missed(cx) {
+        if !may_rest(cx, |other| other < cx.me.worker.server) {
             (self.resting_until, self.rest) = (cx.now, self.rest / 2);
         } else if gait > Gait::Steady {
             self.resting_until = cx.now + self.rest;
+        } else if !self.was_recalled && is_missed(cx) {
+            (self.resting_until, self.was_recalled) = (cx.now, true);
         }
     }
 
     pub fn is_resting(&self, now: Time) -> bool {
         now < self.resting_until
+    }
+}
+
+impl<G: Game> Context<G> {
+    /// The few links that its shards use may be slow at their far ends, and a resting worker uses
+    /// none. So it watches some more before it blames its own network.
+    pub fn judge_links(&mut self) {
+        if self.load.condition == Condition::Limping || self.links.are_slow(self.now) {
+            let others: Vec<_> =
+                self.fit_elsewhere().take(SECOND_OPINIONS).map(|it| it.0).collect();
+            others.into_iter().for_each(|peer| _ = self.is_down(peer));
+        }
+        self.has_slow_links = self.links.are_slow(self.now);
     }
 }
 
@@ -62,11 +81,12 @@ fn may_rest<G: Game>(cx: &Context<G>, stays: impl Fn(ServerId) -> bool) -> bool 
     RESTING_ONE_IN * resting.len() <= serving.len() && BTreeSet::from_iter(serving).len() >= 2
 }
 
-/// Whether they could share the work of this whole server, and stay within all their time.
+/// Whether its neighbours could share the work of this whole server, and stay within all their time.
 fn others_have_time<G: Game>(cx: &Context<G>) -> bool {
     let others = cx.fit_elsewhere().count();
     let leaving = cx.fleet.fit().len().saturating_sub(others).max(1);
-    cx.busy_percent_elsewhere() * (others + leaving) <= 100 * others
+    let heirs = others.min(leaving * usize::from(cx.settings.neighbours));
+    cx.busy_percent_elsewhere() * (heirs + leaving) <= 100 * heirs
 }
 
 /// Whether half of the others are out of time, or of seats.

@@ -166,9 +166,10 @@ impl<G: Game> Shard<G> {
             }
             (cx.weight, watch.offer_accepted_at) = (after, Some(cx.now));
         }
-        // The owner serves until we claim, so the steps that we left for later are better made now.
+        // An owner that can serve does so until we claim, so our deferred steps are better made now.
         let is_overdue = watch.offer_accepted_at.is_some_and(|at| cx.now - at > SETTLE_FOR);
-        if is_current && (is_overdue || self.copy.as_mut().is_none_or(|copy| copy.settle(cx))) {
+        let is_ready = self.copy.as_mut().is_none_or(|copy| copy.settle(cx));
+        if is_current && (is_ready || is_overdue) {
             self.propose_claim(cx, out);
         }
     }

@@ -71,6 +71,8 @@ impl Strain {
 
 #[cfg(test)]
 mod tests {
+    use surefoot_node::pressure::Gait;
+
     use super::*;
 
     /// Two seconds of passes, of which `behind` in every ten leave packets in the queue.
@@ -83,6 +85,20 @@ mod tests {
         }
         let Pressure { queue, crowded, .. } = strain.pressure();
         (crowded, queue == Queue::Strained)
+    }
+
+    #[test]
+    fn long_gaps_and_slow_links_each_make_a_limp_that_passes_with_them() {
+        for (gap_ms, has_slow_links) in [(30, false), (1, true)] {
+            let mut strain = Strain::default();
+            while strain.ended_at.millis() < 600 {
+                let began = strain.ended_at + Duration::from_millis(gap_ms);
+                strain.note_pass(began, Duration::ZERO, has_slow_links);
+            }
+            assert_eq!(strain.pressure().gait, Gait::Limping);
+            play(&mut strain, 50, 0);
+            assert_eq!(strain.pressure().gait, Gait::Steady);
+        }
     }
 
     #[test]
