@@ -5,7 +5,7 @@ Every run has a row in [fleet-runs.csv](../reports/fleet-runs.csv). The VMs are 
 
 ## How it was timed
 
-Six servers and five or six generator VMs of 8 cores, bundled, MTU 60,000, for 10 timed seconds unless it says otherwise. We asked for twice as many VMs and could not get them, so **no wide bundled fleet was profiled**.
+Six servers and five or six generator VMs of 8 cores, bundled, MTU 60,000, for 10 timed seconds unless it says otherwise. We asked for twice as many VMs and could not get them, so **no wide bundled fleet was profiled** here. [One was timed later](fleet.md#200000-on-56-vms).
 
 On every VM a packet ring kept the time of one of our datagrams in eight, chosen by its last byte, so that sender and receiver kept the same ones. Two VMs' clocks were matched by taking the fastest datagram each way as equally fast.
 The hold is the servers' `reply_hold_seconds`. The waits in bundles and sockets were not timed: they are what remains. Flights are counted by datagram, not by input.

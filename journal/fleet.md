@@ -1,7 +1,7 @@
 # Many machines
 
 The aim was 200,000 sessions on a fleet. We had 12 VMs for about ten minutes; five later requests, for 12 to 87, were refused.
-Later we had up to 59, and ran up to 60,000 sessions. At last 200,000 played, [on too few VMs](#200000-on-42-vms): safely, but late. So the aim is **not met**. The runs are in [capacity.md](../docs/capacity.md),
+Later we had up to 59, and ran up to 60,000 sessions. At last 200,000 played, [on too few VMs](#200000-on-42-vms), and then [on nearly enough](#200000-on-56-vms): safely, but at best 98.5% on time. So the aim is **not met**. The runs are in [capacity.md](../docs/capacity.md),
 and the later ones each have a row in [fleet-runs.csv](../reports/fleet-runs.csv). This is what we learned.
 
 ## Bundles do not fill in a large fleet
@@ -82,8 +82,9 @@ Six servers and seven generator VMs of 8 cores, 42,000 sessions, 8 timed seconds
 
 - **Fewer shards, fewer lanes.** 6 shards a worker instead of 16 cut the packets into a server's VM from 47,000 a second to 32,000. With 16, none of seven runs kept T1 at every server;
   with 6, four of eight did. Other settings varied too.
-- Two workers did as well as three, with 23,000 packets. Bundle waits of 0.5 to 2 ms, and peer datagrams of 1,400 or 16,000 bytes, made no difference that we could tell from noise.
-- **We thought that the network limits a server** ([it was our long passes](fleet-profile.md#the-late-input)). At 10,000 sessions its VM sends 100 MB/s, and three runs had 89% to 94% on time, with the process at 1.3 to 1.7 cores. At 5,000, all five short runs on six servers held, but not the long one.
+- We could not tell two workers from three, bundle waits of 0.5 ms from 2, or peer datagrams of 1,400 bytes from 16,000. [The profile](fleet-profile.md) could, for the first two:
+  two workers are too few from 8,000 sessions, and the longest waits add 2 ms to the median.
+- **We thought that the network limits a server** ([it was our long passes](fleet-profile.md#the-late-input)). At 10,000 sessions its VM sends 100 MB/s, and three runs had 89% to 94% on time, with the process at 1.3 to 1.7 cores. With four workers and shorter waits, 10,000 later had 99.0%. At 5,000, all five short runs on six servers held, but not the long one.
 - **A generator costs three times what a server does:** 4.5 µs an input, against 1.5. One VM carried 6,000 sessions, and 8,000 with 2% sent late.
 - With real relays, a VM carried 2,200 to 2,400 players on four or five generator threads and two or three relays. At 3,000 it collapsed, as below.
 
@@ -91,14 +92,15 @@ Six servers and seven generator VMs of 8 cores, 42,000 sessions, 8 timed seconds
 
 We guessed that a generator's core could carry 1,100 players with a datagram each. On these VMs it could not: 81% of inputs left late. Then the overload fed
 itself. Clients that are behind repeat their inputs, so an input cost 222 bytes up instead of 38, a server's VM took in 236 MB/s, and the generators' VMs dropped
-119,000 datagrams a second each at full sockets. 7.8% were on time. No safety promise broke, and every session that had got in was read back. Try 600 a core.
+119,000 datagrams a second each at full sockets. 7.8% were on time. No safety promise broke, and every session that had got in was read back. By sockets, a thread later carried about 500.
 
 ## 200,000 on 42 VMs
 
 The plan needed about 60 VMs of 8 cores. Seven requests, for 16 to 81, were refused, and we could get no more than 42, beside etcd's three. The choice was a smaller load that might keep the 20 ms, or the full load
-that would not. Ten seconds at 140,000 had only 89% on time, so we spent the long runs on 200,000: they show safety and the 2 s at the brief's size. [The figures](../docs/capacity.md#200000-sessions) are of `236428b`.
+that would not. Ten seconds at 140,000 had only 89% on time, so we spent the long runs on 200,000: they show safety and the 2 s at the brief's size. [The figures](../docs/capacity.md#earlier-on-42-vms) are of `236428b`.
 
-- **The servers' processes were not short of CPU:** 1.02 cores each for 8,000 sessions, or 1.3 µs an input. Each VM sent 86 MB/s, near the 100 at which we thought that the tunnel fails. [The profile](fleet-profile.md#the-late-input) later showed that two workers were too few.
+- **We misread the servers' CPU.** 1.02 cores each for 8,000 sessions looked like room to spare, so we blamed the 86 MB/s that each VM sent. [The profile](fleet-profile.md#the-late-input) showed that
+  two workers at that load make passes too long on the slower VMs, and that the tunnel has no fixed limit there.
 - **Hosts took cores away.** Over the two minutes one server's VM lost 1.1 cores, and the worst server released 32% of its replies within 10 ms. In the first try, the three servers that
   lost the most were among the four slowest. With every VM in use, the probe could only give the noisy ones to the generators.
 - **The generators were late too:** 8% of inputs left over 2 ms late, at 11,800 sessions a VM. At 7,700, on a small fleet, 0.1% did.
@@ -106,7 +108,41 @@ that would not. Ten seconds at 140,000 had only 89% on time, so we spent the lon
   The echo's grew too, from 1.9 to 3.0 ms. So we have no evidence that 60 VMs would have kept T1.
 - **The dropped inputs were one server's.** All but two fell from 68 s to 71 s. We did not keep the logs, but the counters show that only one server made fillers: the one whose host took 1.1 cores, and 3 at worst.
   Its players' socket overflowed 44 times a second, it shed four times as many packets as any other, and it gave shards away. So it held a silence against its players that was probably its own.
-  Fillers are held only after 250 ms of unbroken backlog, which shedding makes rarer. Holding them also after an overflow of the socket is the next thing to try.
+  Fillers are held only after 250 ms of unbroken backlog, which shedding makes rarer. That guess was too kind: [such a server must step aside](limping.md).
+
+## 200,000 on 56 VMs
+
+With the profile's settings, a cheaper build and 50 to 58 VMs, the median at 200,000 halved, to 7.8 ms. [T1 was still missed](../docs/capacity.md#200000-sessions). These are all the bundled trials at that load:
+`39e7708`, ten timed seconds, in order. After the fifth we left out one slow VM.
+
+| Servers, generator VMs | `node.neighbours` | Servers for each generator VM | p50, p99, ms | On time | At the worst server | Inputs dropped |
+| --- | --- | --- | --- | --- | --- | --- |
+| 21, 28 | all | 3 | 13.8, 223 | 80.0% | 18.9% | 1,336 |
+| 21, 28 | 4 | 3 | 8.4, 93 | 97.6% | 73.9% | 2 |
+| 20, 30, five workers | 4 | 2 | 8.4, 118 | 94.3% | 59.1% | 0 |
+| 24, 24 | 4 | 2 | 7.6, 117 | 92.1% | 0.0% | 0 |
+| 24, 24 | 4 | 4 | 8.6, 23 | 98.2% | 90.7% | 0 |
+| 24, 24 | 4 | 4 | 8.7, 98 | 95.7% | 84.1% | 0 |
+| 24, 24 | 8 | 4 | 10.2, 142 | 94.7% | 69.2% | 3 |
+| 21, 28 | 4 | 3 | 8.0, 22 | 98.6% | 89.9% | 0 |
+| **24, 32** | **4** | 3 | 8.1, 20 | 98.97% | 94.6% | 1 |
+
+- **Few neighbours help on this network.** The seven medians with four were 7.6 to 8.7 ms; the one with eight was 10.2, and the one with all 13.8. The price is that each heir takes a quarter of a dead server's players.
+- **Some VMs' networks are slow, and the probe cannot see it.** We timed the fourth run's flights. At one server 24% of those leaving took over 8 ms, with a p99 of 83 ms, though its host stole only 0.05 cores and it released
+  99% of its replies within 10 ms. At most servers it was under 1%. So the tunnel has no one limit, but a VM or a path can have its own, and it changes by the minute. That is why we used 24 servers, not 20: fewer bytes for each. CPU was not short.
+- **We feed such a queue.** A [delta](deltas.md) covers up to two round trips, so late replies are larger. Most servers sent 66 to 70 bytes a reply, and the slow ones up to 194. We have not tried to bound that.
+- **The echo does not show it.** It had over 99.9% beside the worst runs. But it lasts 8 s against 120, has one round trip and no replication, and its replies do not grow.
+- **The worst server is a lottery.** `steady-12-100k` and `steady-24-200k` have the same load on every VM. The first, on picked VMs, had 99.65% on time; the second, which needed nearly all of them, 98.46%.
+  In `steady-15-90k` one generator's host took up to a whole core, and it alone had under 99%.
+
+**The 2 s broke twice, with no fault injected.** In `steady-21-200k`, the hosts took up to 0.5 and 0.7 cores from two servers, and inputs were answered over 3 s late. We think that their tunnels queued, but did not time them.
+Followers took some of their shards, and the slow servers then took over others. That led to [a change](limping.md#a-slow-network-is-a-limp-too), `8b4a787`.
+
+**The fleet has not shown that the change helps.** With it, `relayed-16-200k` paused a session for 4.0 s. That fleet was overloaded, at 12,500 sessions and 139 MB/s a server; workers on four servers stepped aside 28 times, and play was better once they had stopped.
+In `faults-12-80k`, four workers stepped aside within 2 s of inheriting a frozen server's shards, and a session waited 1,955 ms. That fleet had been late for some seconds already, so in neither can we tell cause from effect.
+In the other seven runs of that commit, one server stepped aside, once, and nothing was dropped then. No later commit has run on a fleet.
+
+**Relays over AF_XDP** nearly doubled what a generator's VM carries. On five of them, for ten seconds each, 3,000 and 4,000 players a VM kept T1, and 5,000 had 92.8% on time. So 200,000 need about 50 such VMs and 24 servers, and we had 58 in all.
 
 ## A false alarm
 
