@@ -80,4 +80,7 @@ And a queue that was never long could put fillers off for ever. Every one was a 
 A second reader found three more. A server that was missed came back early from every rest, 60 times in a minute; now it does so only once. Two slow followers made a healthy owner blame itself,
 hence the eight more links. And with few `node.neighbours`, both the rest and the seats kept free assumed that the whole fleet would share the load.
 
+**What it costs.** Overloaded on purpose, direct, on eight servers at `39e7708`, a worker stepped aside in two runs of six. Those were the worst two: 97.9% and 98.7% on time, where the other four had 99.1% to 99.6% and `ddcb924` 98.0% to 99.1%.
+And on a fleet whose network was full, 16 servers with 200,000 relayed sessions, workers of four servers stepped aside 28 times in turn. We cannot tell whether that made it worse.
+
 **What it does not do.** A server that is always half as fast as the rest will rest and return at growing intervals. Shards are not dealt by speed.

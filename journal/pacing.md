@@ -61,3 +61,19 @@ Direct, at 7,500 on six servers through a kill, both had over 99.8%.
 
 Slower stepping had a price that we had missed. A successor in a *planned* move also made its deferred steps after its claim, while the players waited: some bystanders paused for over 100 ms when load was evened out.
 It now makes them first, while the owner still serves, and claims when it is done, or at an offer that is repeated after 200 ms. Draining one of six servers at 18,000 sessions, in turn, the worst pause went from 105, 104 and 104 ms to 50, 53 and 54.
+
+## On a quiet machine
+
+`ddcb924` against `39e7708`, which has all of this but the last section, and a cheaper client. In turn, on otherwise idle 32-core EPYC VMs, with the same fresh seed in each round.
+
+| | Before | After |
+| --- | --- | --- |
+| `trial crates/lab/src/capacity.toml --bundled --servers 6 --sessions 15300`: bystanders on time, % | 99.04, **98.85**, 99.39 | 99.97, 99.99, 99.98 |
+| Its p99, ms | 11.1, 12.4, 10.7 | 7.1, 7.2, 7.3 |
+| Its worst pause, ms | 437, 443, 438 | 358, 359, 390 |
+| Protected again, ms | 406, 408, 507 | 609, 608, 608 |
+| `capacity --bundled --servers 6 --workers 1`, one search each | 12,990 | 18,000 |
+| `capacity --bundled --servers 8 --workers 2`, where the generators are full | 31,584; 33,600; 31,200 | 36,000; 34,800; 28,800 |
+| `capacity --servers 8 --workers 1`, direct | 8,250; 8,500; 6,750 | 8,500; 8,460; 8,500 |
+
+So the gain is real where servers are the limit and traffic is bundled. Direct, there is none that we can tell from noise.

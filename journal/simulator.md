@@ -160,5 +160,9 @@ All five were in how a server learns that its players cannot reach it, the only 
 | Single crash to new owner | median 263 ms, p99 403, worst 761 |
 | A run's worst pause within the promise | median 262 ms, p99 662, worst 1,967 |
 
-After the later work on speed and [its review](witness.md#a-review-of-the-work-on-speed), the same seeds ran again at `99d575f`, the last change of behaviour in anything that the simulator runs.
+After the later work on speed and [its review](witness.md#a-review-of-the-work-on-speed), the same seeds ran again at `99d575f`.
 **None failed:** 370 hours, 268,819,745 states, 1,163,433 faults, 678,817 failovers, and a worst pause within the promise of 1,775 ms.
+
+**At `a68d523`, the last change of behaviour, none failed either:** 370 hours, 268,981,559 states, 1,163,851 faults, 680,904 failovers, and the same worst pause.
+Those seeds never make a server short of time. So 10,000 more ran for each of `--story within` and `beyond`, with `--faults limp,limp,rush,crash,pause,isolate,drain,stop,disk-stall,one-link`.
+None failed, and the worst pause within the promise was 1,698 ms. Earlier, those two faults had found [two old bugs](limping.md#the-simulator-then-found-an-older-bug).

@@ -10,7 +10,7 @@ use xshell::Shell;
 const REPORTS: &str = "reports/fleet";
 const IMAGES: &str = "docs/images";
 /// The runs that get a plot of their own, second by second.
-const TIMELINES: [&str; 2] = ["hardware", "blackout"];
+const TIMELINES: [&str; 4] = ["hardware", "blackout", "steady-24-200k", "faults-24-200k"];
 /// Told apart by most colour-blind readers too.
 const COLOURS: [RGBColor; 4] =
     [RGBColor(0, 114, 178), RGBColor(213, 94, 0), RGBColor(0, 158, 115), RGBColor(90, 90, 90)];
