@@ -80,3 +80,13 @@ promise in seeds 0..8000, and its one late seed led to the second row. The gatew
 | --- | --- | --- |
 | Replies wait for their player's turn | Yes | Each keeps its time of arrival, and is judged before anything else happens to its player. With the waiting switched off, seeds 0..1000 print the same totals. |
 | Frames over 30 ms late leave in one packet | **The same verdicts, but a lighter load while the generator is that late** | No input is skipped, and each is timed from when it was due, so every healthy one that shares a packet is already late. A run that keeps T1 has under 1% of those, so capacity cannot be flattered by more. But a run that judges only safety and the 2 s, on starved cores, now sends fewer packets than before: it is not evidence of one datagram per input. |
+
+## Two reviews of the work on slow servers
+
+Two more readers, who wrote none of it, read every change to code from `ddcb924` to `a5471da`. Neither found a way to lose data or give a wrong state. [Their eight findings](limping.md#what-a-review-found)
+about time and logins were mended in `eece68c` and `a68d523`; the last of those commits was checked by the second reader's tests, and by the witness, but not read again.
+
+| Change to a test | As strict? | Why |
+| --- | --- | --- |
+| A lasting crowding refuses a login: now only if every server is crowded | Yes | The timings are the same. The old test demanded a refusal while the fleet had room, against T5. Two tests now pin both sides. |
+| The lab tells the generators of a relay's kill before the process has ended | Yes | The signal still comes first. The same players are excused for the same 3 s, which now end about 0.1 s sooner. |
