@@ -7,7 +7,7 @@
 //! | `owner` | answering players: logins, inputs, fillers, held replies, the choice of followers |
 //! | `shard` | one replica's part in replication and takeover |
 //! | `peer` | sealed links between workers, and telling when one is down |
-//! | `fleet` | gossip, and deciding where shards should be |
+//! | `fleet` | gossip, who is fit, and deciding where shards should be |
 
 pub mod admin;
 mod context;

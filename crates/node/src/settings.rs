@@ -36,8 +36,8 @@ pub struct Settings {
     pub saved: Saved,
     /// How many followers a shard gets: 1 or 2.
     pub followers: u8,
-    /// How many other servers this one's followers are on, zones and failures allowing: an even number. Fewer make
-    /// for fewer and fuller flows between machines, but each inherits more if this one dies.
+    /// How many other servers this one's followers are on, zones and failures allowing: an even
+    /// number. With fewer, flows between machines are fuller, but each inherits more if this dies.
     pub neighbours: u16,
     /// How they keep up.
     pub follow: Follow,
