@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use surefoot_node::counters::{Count, Dropped};
 use surefoot_node::pressure::{Pressure, Queue};
 
+use super::pressure::press;
 use crate::cluster::{Cluster, Datagram};
 
 fn with(queue: Queue) -> Pressure {
@@ -17,10 +18,10 @@ fn no_filler_is_made_while_a_players_packets_may_be_waiting_in_the_queue() {
     let owner = cluster.owner();
     cluster.run(200);
     cluster.players.clear();
-    cluster.servers[owner].worker.as_mut().unwrap().set_pressure(with(Queue::Behind));
+    press(&mut cluster, owner, with(Queue::Behind));
     cluster.run(70);
     assert_eq!(cluster.count(Count::Fillers), 0);
-    cluster.servers[owner].worker.as_mut().unwrap().set_pressure(with(Queue::Emptied));
+    press(&mut cluster, owner, with(Queue::Emptied));
     cluster.run(6);
     assert!(cluster.count(Count::Fillers) > 0);
 }
@@ -29,7 +30,7 @@ fn no_filler_is_made_while_a_players_packets_may_be_waiting_in_the_queue() {
 fn a_worker_that_sheds_packets_still_applies_every_input_within_a_tick() {
     let mut cluster = Cluster::playing();
     let (owner, start) = (cluster.owner(), cluster.confirmed(0).unwrap());
-    cluster.servers[owner].worker.as_mut().unwrap().set_pressure(with(Queue::Shedding));
+    press(&mut cluster, owner, with(Queue::Shedding));
     for ticks in 1..=200 {
         cluster.run(1);
         assert!(cluster.confirmed(0).unwrap().since(start) + 1 >= ticks);
@@ -43,7 +44,7 @@ fn a_worker_that_sheds_packets_still_applies_every_input_within_a_tick() {
 fn longest_wait_while_shedding(frame: usize, delay: usize, moves_at: usize) -> usize {
     let mut cluster = Cluster::playing();
     let owner = cluster.owner();
-    cluster.servers[owner].worker.as_mut().unwrap().set_pressure(with(Queue::Shedding));
+    press(&mut cluster, owner, with(Queue::Shedding));
     let mut player = cluster.players.remove(0);
     let mut path = VecDeque::from(vec![Vec::new(); delay]);
     let (mut confirmed, mut confirmed_at, mut longest) = (None, 0, 0);

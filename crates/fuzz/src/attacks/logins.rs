@@ -8,7 +8,8 @@ use surefoot_node::pressure::Pressure;
 use surefoot_wire::join::{Attempt, GameId, Rebuff, Refusal, Request};
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
-use crate::cluster::{Cluster, Datagram, SECRET, UNIX_MS, ports};
+use super::pressure::press;
+use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, UNIX_MS, ports};
 use crate::player::Player;
 use crate::toy::Toy;
 
@@ -79,11 +80,8 @@ fn join_when_crowded(everywhere: bool) -> (bool, u64) {
     cluster.players.clear();
     (0..4).for_each(|_| cluster.run(200));
     let owner = cluster.owner();
-    for (_, server) in
-        cluster.servers.iter_mut().enumerate().filter(|it| everywhere || it.0 == owner)
-    {
-        let pressure = Pressure { crowded: true, ..Pressure::default() };
-        server.worker.as_mut().unwrap().set_pressure(pressure);
+    for server in (0..SERVERS).filter(|it| everywhere || *it == owner) {
+        press(&mut cluster, server, Pressure { crowded: true, ..Pressure::default() });
     }
     cluster.players.push(Player::new(cluster.now, 2));
     cluster.run(50);

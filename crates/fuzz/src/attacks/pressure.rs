@@ -9,7 +9,7 @@ use surefoot_node::status::Condition;
 use crate::cluster::{Cluster, SERVERS, ports};
 use crate::player::Player;
 
-fn press(cluster: &mut Cluster, server: usize, pressure: Pressure) {
+pub(super) fn press(cluster: &mut Cluster, server: usize, pressure: Pressure) {
     cluster.servers[server].worker.as_mut().unwrap().set_pressure(pressure);
 }
 
