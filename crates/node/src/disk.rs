@@ -1,8 +1,8 @@
 //! What a worker asks of its disk, and what the disk answers.
 //!
 //! Each worker has a disk of its own, with two parts. The *journal* holds, for each shard, a
-//! checkpoint and the log that follows it. The *vault* holds offline players. The disk never
-//! looks inside the bytes.
+//! checkpoint and the log that follows it. A *vault* holds a shard's offline players, and each
+//! [`Lineage`] of the shard has its own. The disk never looks inside the bytes.
 
 use std::ops::Range;
 
@@ -17,6 +17,12 @@ pub struct BatchNumber(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReadId(pub u64);
 
+/// Names one history of a shard. A takeover under an accepted loss begins another, and numbers it
+/// with its epoch. Two versions of a player can be compared only within one lineage, so vaults of
+/// different lineages are never merged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lineage(pub u32);
+
 /// One request. Ranges point into [`Batch::bytes`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
@@ -26,15 +32,23 @@ pub enum Op {
     Checkpoint { shard: ShardId, bytes: Range<usize> },
     /// Extends the log that follows the shard's checkpoint, atomically.
     Append { shard: ShardId, bytes: Range<usize> },
-    /// Removes the shard's checkpoint, log and offline players.
-    Forget { shard: ShardId },
+    /// Removes the shard's checkpoint, its log, and the vault of this lineage only.
+    Forget { shard: ShardId, lineage: Lineage },
+    /// Parks every player of the shard's vault `from` in its vault `to` as well.
+    CopyVault { shard: ShardId, from: Lineage, to: Lineage },
     /// Keeps an offline player, unless the vault has that player at the same or a higher version.
-    Park { shard: ShardId, session: SessionId, version: u128, bytes: Range<usize> },
+    Park {
+        shard: ShardId,
+        lineage: Lineage,
+        session: SessionId,
+        version: u128,
+        bytes: Range<usize>,
+    },
     /// Reads one offline player. It sees every earlier `Park`, synced or not.
-    Fetch { read: ReadId, shard: ShardId, session: SessionId },
+    Fetch { read: ReadId, shard: ShardId, lineage: Lineage, session: SessionId },
     /// Reads the shard's first `limit` offline players with an ID above `after`, in order of ID.
     /// It sees every earlier `Park`, synced or not.
-    Scan { read: ReadId, shard: ShardId, after: Option<SessionId>, limit: usize },
+    Scan { read: ReadId, shard: ShardId, lineage: Lineage, after: Option<SessionId>, limit: usize },
 }
 
 /// Requests that take effect in order. After a crash the disk holds a prefix of all the ops that

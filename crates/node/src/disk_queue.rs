@@ -8,7 +8,7 @@ use surefoot_game::{Game, SessionId, Time};
 use surefoot_wire::ShardId;
 
 use crate::copy::session::Session;
-use crate::disk::{Batch, BatchNumber, Op, ReadId};
+use crate::disk::{Batch, BatchNumber, Lineage, Op, ReadId};
 
 /// Past this many unsynced bytes, snapshots from peers must wait.
 const BACKLOG_BYTES: usize = 16 << 20;
@@ -115,22 +115,32 @@ impl DiskQueue {
         self.open.ops.push(Op::Append { shard, bytes });
     }
 
-    pub fn park<G: Game>(&mut self, shard: ShardId, session: &Session<G>) {
+    pub fn park<G: Game>(&mut self, shard: ShardId, lineage: Lineage, session: &Session<G>) {
         let bytes = self.put(|out| session.write(out));
         let (version, session) = (session.version(), session.id);
-        self.open.ops.push(Op::Park { shard, session, version, bytes });
+        self.open.ops.push(Op::Park { shard, lineage, session, version, bytes });
     }
 
-    pub fn forget(&mut self, shard: ShardId) {
-        self.open.ops.push(Op::Forget { shard });
+    pub fn copy_vault(&mut self, shard: ShardId, from: Lineage, to: Lineage) {
+        self.open.ops.push(Op::CopyVault { shard, from, to });
     }
 
-    pub fn fetch(&mut self, shard: ShardId, session: SessionId) -> ReadId {
-        self.read(shard, |read| Op::Fetch { read, shard, session })
+    pub fn forget(&mut self, shard: ShardId, lineage: Lineage) {
+        self.open.ops.push(Op::Forget { shard, lineage });
     }
 
-    pub fn scan(&mut self, shard: ShardId, after: Option<SessionId>, limit: usize) -> ReadId {
-        self.read(shard, |read| Op::Scan { read, shard, after, limit })
+    pub fn fetch(&mut self, shard: ShardId, lineage: Lineage, session: SessionId) -> ReadId {
+        self.read(shard, |read| Op::Fetch { read, shard, lineage, session })
+    }
+
+    pub fn scan(
+        &mut self,
+        shard: ShardId,
+        lineage: Lineage,
+        after: Option<SessionId>,
+        limit: usize,
+    ) -> ReadId {
+        self.read(shard, |read| Op::Scan { read, shard, lineage, after, limit })
     }
 
     fn read(&mut self, shard: ShardId, op: impl FnOnce(ReadId) -> Op) -> ReadId {

@@ -6,7 +6,7 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use surefoot_game::SessionId;
 use surefoot_wire::ShardId;
 
-use crate::disk::{Batch, Event, Op, Parked, Recovered};
+use crate::disk::{Batch, Event, Lineage, Op, Parked, Recovered};
 
 /// One shard's offline players, each with its version.
 type Vault = BTreeMap<SessionId, (u128, Vec<u8>)>;
@@ -15,7 +15,7 @@ type Vault = BTreeMap<SessionId, (u128, Vec<u8>)>;
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
     journal: BTreeMap<ShardId, Recovered>,
-    vaults: BTreeMap<ShardId, Vault>,
+    vaults: BTreeMap<(ShardId, Lineage), Vault>,
 }
 
 impl MemoryDisk {
@@ -39,23 +39,26 @@ impl MemoryDisk {
                 let kept = self.journal.get_mut(&shard).expect("an append follows a checkpoint");
                 kept.log.extend_from_slice(&data[bytes]);
             }
-            Op::Forget { shard } => {
+            Op::Forget { shard, lineage } => {
                 self.journal.remove(&shard);
-                self.vaults.remove(&shard);
+                self.vaults.remove(&(shard, lineage));
             }
-            Op::Park { shard, session, version, bytes } => {
-                let vault = self.vaults.entry(shard).or_default();
-                if vault.get(&session).is_none_or(|(kept, _)| *kept < version) {
-                    vault.insert(session, (version, data[bytes].to_vec()));
+            Op::CopyVault { shard, from, to } => {
+                let players = self.vaults.get(&(shard, from)).cloned().unwrap_or_default();
+                for (session, (version, bytes)) in players {
+                    self.park((shard, to), session, version, bytes);
                 }
             }
-            Op::Fetch { read, shard, session } => {
-                let ids = (Included(session), Included(session));
-                return Some(Event::Read(read, self.find(shard, ids, 1)));
+            Op::Park { shard, lineage, session, version, bytes } => {
+                self.park((shard, lineage), session, version, data[bytes].to_vec());
             }
-            Op::Scan { read, shard, after, limit } => {
+            Op::Fetch { read, shard, lineage, session } => {
+                let ids = (Included(session), Included(session));
+                return Some(Event::Read(read, self.find((shard, lineage), ids, 1)));
+            }
+            Op::Scan { read, shard, lineage, after, limit } => {
                 let ids = (after.map_or(Unbounded, Excluded), Unbounded);
-                return Some(Event::Read(read, self.find(shard, ids, limit)));
+                return Some(Event::Read(read, self.find((shard, lineage), ids, limit)));
             }
         }
         None
@@ -73,13 +76,26 @@ impl MemoryDisk {
         journal.chain(players.map(|(_, bytes)| bytes)).collect()
     }
 
+    fn park(
+        &mut self,
+        vault: (ShardId, Lineage),
+        session: SessionId,
+        version: u128,
+        bytes: Vec<u8>,
+    ) {
+        let vault = self.vaults.entry(vault).or_default();
+        if vault.get(&session).is_none_or(|(kept, _)| *kept < version) {
+            vault.insert(session, (version, bytes));
+        }
+    }
+
     fn find(
         &self,
-        shard: ShardId,
+        vault: (ShardId, Lineage),
         ids: (Bound<SessionId>, Bound<SessionId>),
         limit: usize,
     ) -> Vec<Parked> {
-        let found = self.vaults.get(&shard).into_iter().flat_map(|vault| vault.range(ids));
+        let found = self.vaults.get(&vault).into_iter().flat_map(|vault| vault.range(ids));
         found
             .take(limit)
             .map(|(&session, kept)| Parked { session, bytes: kept.1.clone() })

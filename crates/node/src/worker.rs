@@ -115,7 +115,8 @@ impl<G: Game> Worker<G> {
                 shard.restore(copy);
             } else {
                 tracing::error!(shard = recovered.shard.0, "discarding a copy that makes no sense");
-                cx.disk.forget(recovered.shard);
+                let lineage = ShardCopy::<G>::lineage_in(&recovered.checkpoint);
+                cx.disk.forget(recovered.shard, lineage.unwrap_or_default());
             }
         }
         Worker {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use surefoot_game::SessionId;
-use surefoot_node::disk::{BatchNumber, Event, Op};
+use surefoot_node::disk::{BatchNumber, Event, Lineage, Op};
 use surefoot_store::{Options, Store};
 use surefoot_wire::ShardId;
 
@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             batch.ops.push(Op::Append { shard, bytes: 0..BATCH_BYTES });
             batch.ops.extend((0..parks).map(|_| {
                 let session = SessionId(rand::random());
-                Op::Park { shard, session, version: 1, bytes: 0..PLAYER_BYTES }
+                Op::Park { shard, lineage: Lineage(0), session, version: 1, bytes: 0..PLAYER_BYTES }
             }));
             let started = Instant::now();
             store.submit(batch);

@@ -56,7 +56,7 @@ impl Layout {
     pub fn note(&mut self, frame: FrameNumber, op: &Op) {
         match op {
             Op::Checkpoint { shard, .. } => _ = self.checkpoints.insert(*shard, frame),
-            Op::Forget { shard } => _ = self.checkpoints.remove(shard),
+            Op::Forget { shard, .. } => _ = self.checkpoints.remove(shard),
             _ => {}
         }
         if let Some(segment) = self.live.back_mut().filter(|_| vault::is_change(op)) {

@@ -133,7 +133,7 @@ fn apply_to_shards(shards: &mut BTreeMap<ShardId, Recovered>, op: &Op, source: &
         Op::Append { shard, ref bytes } => {
             shards.entry(shard).and_modify(|held| held.log.extend(&source[bytes.clone()]));
         }
-        Op::Forget { shard } => _ = shards.remove(&shard),
-        Op::Park { .. } | Op::Fetch { .. } | Op::Scan { .. } => {}
+        Op::Forget { shard, .. } => _ = shards.remove(&shard),
+        Op::CopyVault { .. } | Op::Park { .. } | Op::Fetch { .. } | Op::Scan { .. } => {}
     }
 }

@@ -6,13 +6,15 @@
 //!
 //! ```text
 //! frame   stamp:u64 number:u64 length:u64 records_crc:u32 header_crc:u32 records.. zeros..
-//! record  kind:u8 shard:u16 length:u64 [session:u64 version:u128, for a park] bytes..
+//! record  kind:u8 shard:u16 length:u64 fields.. bytes..
+//! fields  for a park, lineage:u32 session:u64 version:u128; to forget, lineage:u32;
+//!         to copy a vault, from:u32 to:u32
 //! ```
 
 use std::io::{self, Read};
 
 use surefoot_game::SessionId;
-use surefoot_node::disk::{Batch, Op};
+use surefoot_node::disk::{Batch, Lineage, Op};
 use surefoot_wire::ShardId;
 
 /// Frames start at multiples of this.
@@ -23,6 +25,7 @@ const CHECKPOINT: u8 = 1;
 const APPEND: u8 = 2;
 const FORGET: u8 = 3;
 const PARK: u8 = 4;
+const COPY_VAULT: u8 = 6;
 
 /// Drawn at random when a directory is created. It ties the files together, and keeps bytes that
 /// a player chose from passing for a frame.
@@ -97,12 +100,17 @@ fn decode(bytes: &[u8], start: usize) -> Option<Vec<Op>> {
             let at = bytes.len() - rest.len();
             rest.split_off(..length).map(|_| at..at + length)
         };
+        let lineage = |rest: &mut &[u8]| take(rest).map(u32::from_le_bytes).map(Lineage);
         ops.push(match kind {
             CHECKPOINT => Op::Checkpoint { shard, bytes: body(&mut rest)? },
             APPEND => Op::Append { shard, bytes: body(&mut rest)? },
-            FORGET => Op::Forget { shard },
+            FORGET => Op::Forget { shard, lineage: lineage(&mut rest)? },
+            COPY_VAULT => {
+                Op::CopyVault { shard, from: lineage(&mut rest)?, to: lineage(&mut rest)? }
+            }
             PARK => Op::Park {
                 shard,
+                lineage: lineage(&mut rest)?,
                 session: SessionId(u64::from_le_bytes(take(&mut rest)?)),
                 version: u128::from_le_bytes(take(&mut rest)?),
                 bytes: body(&mut rest)?,
@@ -220,16 +228,26 @@ fn for_each_field(
             let (kind, shard, body) = match op {
                 Op::Checkpoint { shard, bytes } => (CHECKPOINT, shard, &source[bytes.clone()]),
                 Op::Append { shard, bytes } => (APPEND, shard, &source[bytes.clone()]),
-                Op::Forget { shard } => (FORGET, shard, &[][..]),
+                Op::Forget { shard, .. } => (FORGET, shard, &[][..]),
+                Op::CopyVault { shard, .. } => (COPY_VAULT, shard, &[][..]),
                 Op::Park { shard, bytes, .. } => (PARK, shard, &source[bytes.clone()]),
                 Op::Fetch { .. } | Op::Scan { .. } => continue,
             };
             visit(&[kind])?;
             visit(&shard.0.to_le_bytes())?;
             visit(&(body.len() as u64).to_le_bytes())?;
-            if let Op::Park { session, version, .. } = op {
-                visit(&session.0.to_le_bytes())?;
-                visit(&version.to_le_bytes())?;
+            match op {
+                Op::Park { lineage, session, version, .. } => {
+                    visit(&lineage.0.to_le_bytes())?;
+                    visit(&session.0.to_le_bytes())?;
+                    visit(&version.to_le_bytes())?;
+                }
+                Op::Forget { lineage, .. } => visit(&lineage.0.to_le_bytes())?,
+                Op::CopyVault { from, to, .. } => {
+                    visit(&from.0.to_le_bytes())?;
+                    visit(&to.0.to_le_bytes())?;
+                }
+                _ => {}
             }
             visit(body)?;
         }

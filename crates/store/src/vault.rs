@@ -12,16 +12,16 @@ use std::time::Instant;
 
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use surefoot_game::SessionId;
-use surefoot_node::disk::{Batch, Event, Op, Parked};
+use surefoot_node::disk::{Batch, Event, Lineage, Op, Parked};
 use surefoot_wire::ShardId;
 
 use crate::error::{Fault, damage};
 use crate::segment::{FrameNumber, Stamp, take};
 use crate::shared::Shared;
 
-type Key = (u16, u64);
+type Key = (u16, u32, u64);
 
-/// (shard, session) to `crc:u32 version:u128 bytes..`. The library checks its own checksums only
+/// (shard, lineage, session) to `crc:u32 version:u128 bytes..`. The library checks its own checksums only
 /// on opening, so ours guards against a page that goes bad while we run.
 const PLAYERS: TableDefinition<Key, &[u8]> = TableDefinition::new("players");
 /// The directory's stamp, to the last frame that is in `PLAYERS`.
@@ -37,7 +37,7 @@ pub(crate) struct Job {
 }
 
 pub(crate) fn is_change(op: &Op) -> bool {
-    matches!(op, Op::Park { .. } | Op::Forget { .. })
+    matches!(op, Op::Park { .. } | Op::Forget { .. } | Op::CopyVault { .. })
 }
 
 /// Copies out the ops that concern the vault, so that the far larger log need not wait for it.
@@ -135,20 +135,21 @@ impl<'t> Players<'t> {
     pub fn apply(&mut self, op: &Op, source: &[u8]) -> Result<Option<Event>, Fault> {
         match *op {
             Op::Checkpoint { .. } | Op::Append { .. } => {}
-            Op::Forget { shard } => {
-                let all = (shard.0, 0)..=(shard.0, u64::MAX);
+            Op::CopyVault { shard, from, to } => self.copy(shard, from, to)?,
+            Op::Forget { shard, lineage } => {
+                let all = (shard.0, lineage.0, 0)..=(shard.0, lineage.0, u64::MAX);
                 self.0.retain_in(all, |_, _| false).map_err(fault)?;
             }
-            Op::Park { shard, session, version, ref bytes } => {
-                self.park((shard.0, session.0), version, &source[bytes.clone()])?;
+            Op::Park { shard, lineage, session, version, ref bytes } => {
+                self.park((shard.0, lineage.0, session.0), version, &source[bytes.clone()])?;
             }
-            Op::Fetch { read, shard, session } => {
-                let found = self.scan(shard, Bound::Included(session), session, 1)?;
+            Op::Fetch { read, shard, lineage, session } => {
+                let found = self.scan((shard, lineage), Bound::Included(session), session, 1)?;
                 return Ok(Some(Event::Read(read, found)));
             }
-            Op::Scan { read, shard, after, limit } => {
+            Op::Scan { read, shard, lineage, after, limit } => {
                 let from = after.map_or(Bound::Included(SessionId(0)), Bound::Excluded);
-                let found = self.scan(shard, from, SessionId(u64::MAX), limit)?;
+                let found = self.scan((shard, lineage), from, SessionId(u64::MAX), limit)?;
                 return Ok(Some(Event::Read(read, found)));
             }
         }
@@ -166,27 +167,49 @@ impl<'t> Players<'t> {
         self.0.insert(key, record.as_slice()).map(drop).map_err(fault)
     }
 
+    /// One player at a time, since the table cannot be written while it is being read.
+    fn copy(&mut self, shard: ShardId, from: Lineage, to: Lineage) -> Result<(), Fault> {
+        let mut next = Bound::Included((shard.0, from.0, 0));
+        let last = Bound::Included((shard.0, from.0, u64::MAX));
+        loop {
+            let entry =
+                self.0.range((next, last)).map_err(fault)?.next().transpose().map_err(fault)?;
+            let entry = entry.map(|(key, record)| (key.value(), record.value().to_vec()));
+            let Some((key, record)) = entry else { return Ok(()) };
+            let (version, bytes) = decode(key, &record)?;
+            self.park((shard.0, to.0, key.2), version, bytes)?;
+            next = Bound::Excluded(key);
+        }
+    }
+
     fn scan(
         &self,
-        shard: ShardId,
+        (shard, lineage): (ShardId, Lineage),
         from: Bound<SessionId>,
         through: SessionId,
         limit: usize,
     ) -> Result<Vec<Parked>, Fault> {
-        let range = (from.map(|from| (shard.0, from.0)), Bound::Included((shard.0, through.0)));
+        let key = |session: SessionId| (shard.0, lineage.0, session.0);
+        let range = (from.map(key), Bound::Included(key(through)));
         let mut found = Vec::new();
         for entry in self.0.range(range).map_err(fault)?.take(limit) {
             let (key, record) = entry.map_err(fault)?;
             let (_, bytes) = decode(key.value(), record.value())?;
-            found.push(Parked { session: SessionId(key.value().1), bytes: bytes.to_vec() });
+            found.push(Parked { session: SessionId(key.value().2), bytes: bytes.to_vec() });
         }
         Ok(found)
     }
 }
 
-fn checksum((shard, session): Key, version: u128, bytes: &[u8]) -> u32 {
+fn checksum((shard, lineage, session): Key, version: u128, bytes: &[u8]) -> u32 {
     let mut crc = crc32fast::Hasher::new();
-    for part in [&shard.to_le_bytes()[..], &session.to_le_bytes(), &version.to_le_bytes(), bytes] {
+    for part in [
+        &shard.to_le_bytes()[..],
+        &lineage.to_le_bytes(),
+        &session.to_le_bytes(),
+        &version.to_le_bytes(),
+        bytes,
+    ] {
         crc.update(part);
     }
     crc.finalize()
@@ -196,7 +219,7 @@ fn decode(key: Key, mut record: &[u8]) -> Result<(u128, &[u8]), Fault> {
     let crc = take(&mut record).map(u32::from_le_bytes);
     match take(&mut record).map(u128::from_le_bytes) {
         Some(version) if crc == Some(checksum(key, version, record)) => Ok((version, record)),
-        _ => damage(format!("the vault's record of session {} fails its checksum", key.1)),
+        _ => damage(format!("the vault's record of session {} fails its checksum", key.2)),
     }
 }
 

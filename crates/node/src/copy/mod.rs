@@ -26,7 +26,7 @@ use self::log::{Log, Position};
 use self::roster::Roster;
 use self::session::SNAPSHOT_EVERY;
 use crate::context::Context;
-use crate::disk::{BatchNumber, Recovered};
+use crate::disk::{BatchNumber, Lineage, Recovered};
 use crate::map::Incarnation;
 use crate::settings::{Follow, Saved};
 
@@ -40,6 +40,8 @@ const LEAST_KEPT_BYTES: usize = 2_048;
 
 pub(crate) struct ShardCopy<G: Game> {
     shard: ShardId,
+    /// The history that it is part of, and so the vault that has its offline players.
+    pub lineage: Lineage,
     pub roster: Roster<G>,
     pub log: Log,
     backlog: Backlog,
@@ -58,9 +60,10 @@ pub(crate) struct ShardCopy<G: Game> {
 
 impl<G: Game> ShardCopy<G> {
     /// A shard that nobody has played in.
-    pub fn empty(cx: &mut Context<G>, shard: ShardId) -> Box<Self> {
+    pub fn empty(cx: &mut Context<G>, shard: ShardId, lineage: Lineage) -> Box<Self> {
         let since = cx.me.incarnation;
         let mut copy = Self::assemble(cx.now, shard, Roster::new(), Position::default(), since);
+        copy.lineage = lineage;
         copy.checkpoint(cx, false);
         copy
     }
@@ -72,9 +75,17 @@ impl<G: Game> ShardCopy<G> {
         bytes: &[u8],
     ) -> Result<Box<Self>, Rejected> {
         let reader = &mut Reader::new(bytes);
+        let lineage = Lineage(reader.varint()?);
         let since = reader.option(Reader::varint)?.map_or(cx.me.incarnation, Incarnation);
         let position = Position::read(reader)?;
-        Ok(Self::assemble(cx.now, shard, Roster::read(reader)?, position, since))
+        let mut copy = Self::assemble(cx.now, shard, Roster::read(reader)?, position, since);
+        copy.lineage = lineage;
+        Ok(copy)
+    }
+
+    /// The lineage of the copy that a snapshot holds.
+    pub fn lineage_in(snapshot: &[u8]) -> Result<Lineage, Rejected> {
+        Reader::new(snapshot).varint().map(Lineage)
     }
 
     pub fn recover(cx: &mut Context<G>, recovered: &Recovered) -> Result<Box<Self>, Rejected> {
@@ -94,6 +105,7 @@ impl<G: Game> ShardCopy<G> {
     ) -> Box<Self> {
         Box::new(ShardCopy {
             shard,
+            lineage: Lineage::default(),
             clock: ShardClock::new(now, roster.clock),
             roster,
             log: Log::starting_at(position),
@@ -110,9 +122,35 @@ impl<G: Game> ShardCopy<G> {
     /// `vouch` only if the reader is this worker after a restart, and will find all it confirmed.
     pub fn write_snapshot(&mut self, game: &G, vouch: bool, out: &mut Vec<u8>) {
         self.backlog.apply(&self.log.tail, &mut self.roster, game, Follow::Snapshots);
+        out.put_varint(self.lineage.0);
         out.put_option(vouch.then_some(self.unbroken_since.0), Writer::put_varint);
         Position::write(out, self.log.position());
         self.roster.write(out);
+    }
+
+    /// As a leader that has just logged its epoch: makes this copy the root of a new lineage. The
+    /// earlier log is dropped, so no other copy counts as a prefix of this one. Each is replaced
+    /// by a snapshot, vault and all.
+    pub fn begin_lineage(&mut self, cx: &mut Context<G>) {
+        let position = self.log.position();
+        let lineage = Lineage(position.epoch.0);
+        cx.disk.copy_vault(self.shard, self.lineage, lineage);
+        (self.lineage, self.log) = (lineage, Log::starting_at(position));
+        self.checkpoint(cx, false);
+    }
+
+    /// Gives way to a copy of another lineage, which may lack what this one has. The players in
+    /// memory join the offline ones in this lineage's vault, and that stays on the disk.
+    pub fn set_aside(&mut self, cx: &mut Context<G>) {
+        self.catch_up(cx);
+        self.roster.settle(&cx.game, &mut { usize::MAX });
+        self.roster.sessions().for_each(|it| cx.disk.park(self.shard, self.lineage, it));
+        let (shard, lineage) = (self.shard.0, self.lineage.0);
+        tracing::warn!(
+            shard,
+            lineage,
+            "keeping the players of a copy from before an accepted loss"
+        );
     }
 
     /// As leader: logs an entry and applies it.
@@ -186,7 +224,7 @@ impl<G: Game> ShardCopy<G> {
             self.log.begin_epoch(*epoch, at);
         }
         if let Some(evicted) = self.roster.apply(&cx.game, entry)? {
-            cx.disk.park(self.shard, &evicted);
+            cx.disk.park(self.shard, self.lineage, &evicted);
         }
         Ok(())
     }

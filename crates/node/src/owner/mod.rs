@@ -161,7 +161,7 @@ impl<G: Game> Serving<'_, G> {
             }
             Word::Decline => self.owner.wishes.declined_by(from),
             Word::Resign if !self.needs(from) => {
-                self.cx.send(from, self.shard, self.epoch, Word::Release);
+                self.cx.send(from, self.shard, self.epoch, Word::Release(self.copy.lineage));
             }
             _ => {}
         }

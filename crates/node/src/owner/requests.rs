@@ -116,7 +116,7 @@ impl<G: Game> Serving<'_, G> {
     fn export(&mut self, id: RequestId, after: Option<SessionId>) {
         let later = self.copy.roster.iter().filter(|(_, session)| Some(session.id) > after);
         let in_memory = later.take(EXPORT_PAGE).map(|(slot, _)| self.player_in(slot)).collect();
-        let read = self.cx.disk.scan(self.shard, after, EXPORT_PAGE);
+        let read = self.cx.disk.scan(self.shard, self.copy.lineage, after, EXPORT_PAGE);
         self.scan(id, read, in_memory);
     }
 

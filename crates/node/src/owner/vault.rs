@@ -64,7 +64,8 @@ impl<G: Game> Serving<'_, G> {
         }
         let reads = &mut self.owner.reads;
         if reads.awaited.len() < MAX_READS && !reads.fetching.contains_key(&id) {
-            reads.awaited.insert(self.cx.disk.fetch(self.shard, id), Read::Fetch(id));
+            let read = self.cx.disk.fetch(self.shard, self.copy.lineage, id);
+            reads.awaited.insert(read, Read::Fetch(id));
             reads.fetching.insert(id, Vec::new());
         }
         match reads.fetching.get_mut(&id).filter(|errands| errands.len() < MAX_ERRANDS) {

@@ -72,7 +72,7 @@ impl Links {
     /// Replaces the links to a server that has started again.
     pub fn connect(&mut self, member: &Member) {
         self.links.retain(|worker, _| worker.server != member.id);
-        for (peer, ports) in member.peers().filter(|_| member.id != self.me.worker.server) {
+        for (peer, ports) in member.peers().filter(|(peer, _)| peer.worker != self.me.worker) {
             let link = Link {
                 peer,
                 address: ports.peers,
@@ -213,7 +213,9 @@ impl Links {
         link.owes_echo |= body.bool()?;
         if let Some(echo) = echo_ms.map(|ms| now.min(Duration::from_millis(ms).into())) {
             link.trusted_at = link.trusted_at.max(echo);
-            self.echoed = self.echoed.max(Some(echo));
+            if from.worker.server != self.me.worker.server {
+                self.echoed = self.echoed.max(Some(echo));
+            }
         }
         Ok((from, body))
     }

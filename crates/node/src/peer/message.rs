@@ -6,6 +6,7 @@ use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Epoch, Rejected, ShardId, Slot};
 
 use crate::copy::log::{Position, read_offset};
+use crate::disk::Lineage;
 use crate::map::Incarnation;
 
 /// More than the fields of any message but its bytes.
@@ -55,6 +56,8 @@ pub(crate) enum Word<'a> {
     Fenced(Evidence),
     /// "You have the most. Be my source."
     Pull,
+    /// "My takeover is slow because a whole copy is on its way. Do not claim the shard."
+    Copying,
 
     /// "Take this shard over." Unless the owner must be rid of it, `donor_weight` is all that it
     /// carries, so that the receiver can check that the move evens them out.
@@ -65,8 +68,8 @@ pub(crate) enum Word<'a> {
     Decline,
     /// "Do you still need my copy?"
     Resign,
-    /// "No."
-    Release,
+    /// "No, if it is of this lineage."
+    Release(Lineage),
     /// "This player is asking me where you are."
     Complaint(Slot),
 }
@@ -153,6 +156,7 @@ impl<'a> Word<'a> {
                 10
             }
             Word::Pull => 11,
+            Word::Copying => 24,
             Word::Offer { weight, donor_weight } => {
                 out.put_varint(weight);
                 out.put_option(donor_weight, Writer::put_varint);
@@ -160,7 +164,10 @@ impl<'a> Word<'a> {
             }
             Word::Decline => 13,
             Word::Resign => 14,
-            Word::Release => 15,
+            Word::Release(lineage) => {
+                out.put_varint(lineage.0);
+                15
+            }
             Word::Complaint(slot) => {
                 out.put_varint(slot.0);
                 16
@@ -189,10 +196,11 @@ impl<'a> Word<'a> {
             9 => Word::Fence,
             10 => Word::Fenced(Evidence::read(r)?),
             11 => Word::Pull,
+            24 => Word::Copying,
             12 => Word::Offer { weight: r.varint()?, donor_weight: r.option(Reader::varint)? },
             13 => Word::Decline,
             14 => Word::Resign,
-            15 => Word::Release,
+            15 => Word::Release(Lineage(r.varint()?)),
             16 => Word::Complaint(Slot(r.varint()?)),
             17 => Word::Common(read_offset(r)?),
             _ => return Err(Rejected::Malformed),

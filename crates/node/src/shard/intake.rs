@@ -80,9 +80,10 @@ impl<G: Game> Shard<G> {
             copy.replay(cx, &intake.partial).map(|used| drop(intake.partial.drain(..used)))
         };
         intake.asked |= !intake.partial.is_empty();
+        let lineage = copy.lineage;
         replayed.inspect_err(|_| {
             tracing::error!(shard = self.id.0, "the log does not apply; dropping this copy");
-            self.forget(cx);
+            self.forget(cx, lineage);
         })
     }
 
@@ -108,6 +109,9 @@ impl<G: Game> Shard<G> {
             Ok(Some(mut copy)) if copy.log.position() >= highest => {
                 let unbroken_since = self.copy.as_ref().map(|old| old.unbroken_since);
                 copy.unbroken_since = unbroken_since.unwrap_or(cx.me.incarnation);
+                if let Some(old) = self.copy.as_mut().filter(|old| old.lineage != copy.lineage) {
+                    old.set_aside(cx);
+                }
                 copy.checkpoint(cx, false);
                 self.copy = Some(copy);
                 (intake.partial, intake.acked) = (Vec::new(), Some(0));

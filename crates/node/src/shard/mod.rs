@@ -28,7 +28,7 @@ use crate::context::{Context, elapsed};
 use crate::copy::ShardCopy;
 use crate::copy::log::Position;
 use crate::counters::{Count, Dropped};
-use crate::disk::{Parked, ReadId};
+use crate::disk::{Lineage, Parked, ReadId};
 use crate::fleet::balance::shard_weight;
 use crate::map::{Claim, Incarnation, Peer, Placement, Proposal, Version};
 use crate::outbox::{Outbox, PlayerAddress};
@@ -47,6 +47,7 @@ pub(crate) struct Shard<G: Game> {
     /// We take nothing from an earlier epoch. This needs no disk: after a restart we are another
     /// incarnation, whose acks no earlier leader counts.
     promised: Epoch,
+    /// When we made that promise, or its claimant last said that it was still copying.
     promised_at: Time,
     pub copy: Option<Box<ShardCopy<G>>>,
     /// Where the last copy that we dropped had got to.
@@ -242,7 +243,8 @@ impl<G: Game> Shard<G> {
             Word::Offer { weight, donor_weight } => {
                 self.handle_offer(cx, from, (weight, donor_weight), out);
             }
-            Word::Release if watching => self.forget(cx),
+            Word::Release(lineage) if watching => self.forget(cx, lineage),
+            Word::Copying if watching => self.promised_at = cx.now,
             _ => self.serving(cx, out).iter_mut().for_each(|it| it.handle_word(from, word)),
         }
         Ok(())
@@ -351,11 +353,15 @@ impl<G: Game> Shard<G> {
         self.evidence().position.unwrap_or(self.forgotten)
     }
 
-    fn forget(&mut self, cx: &mut Context<G>) {
+    /// Deletes what we have of `lineage`. A copy of any other is only set aside.
+    fn forget(&mut self, cx: &mut Context<G>, lineage: Lineage) {
+        if let Some(copy) = self.copy.as_mut().filter(|copy| copy.lineage != lineage) {
+            copy.set_aside(cx);
+        }
         self.forgotten = self.highest();
         (self.copy, self.intake) = (None, None);
         self.streams.clear();
-        cx.disk.forget(self.id);
+        cx.disk.forget(self.id, lineage);
     }
 
     fn say(&self, cx: &mut Context<G>, to: Peer, word: Word) {

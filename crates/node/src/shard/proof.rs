@@ -52,6 +52,10 @@ impl Testimony {
         }
     }
 
+    pub fn has_heard(&self, peer: Peer) -> bool {
+        self.0.iter().any(|(witness, _)| *witness == peer)
+    }
+
     /// Who has the most, and how much.
     pub fn best(&self) -> Option<(Position, Peer)> {
         self.0.iter().filter_map(|(peer, evidence)| Some((evidence.position?, *peer))).max()

@@ -1,5 +1,8 @@
 //! From a granted claim to ownership: fence the old crew, pull the most advanced copy, seed new
 //! followers with it, and have the coordinator name the new crew. No step relies on a clock.
+//!
+//! Once an operator has accepted a loss, the claimant needs no proof. It asks every worker that it
+//! can reach instead, and the best copy among them begins a new lineage.
 
 use std::time::Duration;
 
@@ -13,14 +16,13 @@ use crate::context::{Context, elapsed};
 use crate::copy::ShardCopy;
 use crate::copy::entry::Entry;
 use crate::copy::log::Position;
-use crate::map::{Crew, Peer, Placement};
+use crate::disk::Lineage;
+use crate::map::{Crew, Member, Peer, Placement};
 use crate::outbox::Outbox;
 use crate::peer::message::{Evidence, Word};
 use crate::status::Condition;
 
 const REPEAT_EVERY: Duration = Duration::from_millis(15);
-/// With a loss accepted, how long to wait for more copies before settling for the best so far.
-const SALVAGE_FOR: Duration = Duration::from_millis(300);
 /// A source that is silent for this long is given up.
 const PULL_PATIENCE: Duration = Duration::from_millis(600);
 /// How long the first follower to be ready waits for the second, which saves a later change.
@@ -81,13 +83,15 @@ impl<G: Game> Shard<G> {
     /// Goes as far as it can. Called in every pass, because players are waiting.
     pub(super) fn take_over(&mut self, cx: &mut Context<G>, out: &mut Outbox) {
         let mine = self.evidence();
+        let is_copying = self.is_copying();
         let Role::Claiming(takeover) = &mut self.role else { return };
         let repeat = elapsed(&mut takeover.asked_at, cx.now, REPEAT_EVERY);
+        let loss_accepted = self.placement.loss_accepted;
         match &mut takeover.stage {
             Stage::Fencing(testimony) => {
                 testimony.add(cx.me, mine);
-                let salvage =
-                    self.placement.loss_accepted && cx.now - self.promised_at > SALVAGE_FOR;
+                let awaited = if loss_accepted { yet_to_answer(cx, testimony) } else { Vec::new() };
+                let salvage = loss_accepted && awaited.is_empty();
                 if salvage || testimony.covers(self.placement.active.as_ref()) {
                     match testimony.best().filter(|(best, _)| Some(*best) > mine.position) {
                         Some((until, from)) => {
@@ -97,6 +101,8 @@ impl<G: Game> Shard<G> {
                         }
                         None => self.begin_epoch(cx),
                     }
+                } else if repeat && loss_accepted {
+                    awaited.into_iter().for_each(|peer| self.say(cx, peer, Word::Fence));
                 } else if repeat {
                     self.ask_crew(cx, self.promised, Word::Fence);
                 }
@@ -112,14 +118,26 @@ impl<G: Game> Shard<G> {
             }
             Stage::Seeding { .. } => self.seed(cx, repeat, out),
         }
+        // With no proof to gather, any heir could displace us, and would have to copy it all again.
+        if repeat && loss_accepted && is_copying {
+            self.ask_crew(cx, self.promised, Word::Copying);
+            if let Some(drawn) = self.drawn_to_salvage(cx) {
+                self.say(cx, drawn, Word::Copying);
+            }
+        }
     }
 
     fn begin_epoch(&mut self, cx: &mut Context<G>) {
         let Role::Claiming(takeover) = &mut self.role else { return };
         takeover.stage = Stage::Seeding { first_ready_at: None };
         self.intake = None;
-        let copy = self.copy.get_or_insert_with(|| ShardCopy::empty(cx, self.id));
+        // An empty copy must not inherit a vault that an earlier loss left on this disk.
+        let lineage = Lineage(if self.placement.loss_accepted { self.promised.0 } else { 0 });
+        let copy = self.copy.get_or_insert_with(|| ShardCopy::empty(cx, self.id, lineage));
         copy.record(cx, &Entry::Epoch(self.promised));
+        if self.placement.loss_accepted {
+            copy.begin_lineage(cx);
+        }
         copy.record_clock(cx);
         // What is left of the old crew needs the least to catch up.
         for member in self.crew_as_it_runs_now(cx) {
@@ -163,4 +181,13 @@ impl<G: Game> Shard<G> {
             self.propose(cx.now, Placement { active, claim: None, era, loss_accepted: false }, out);
         }
     }
+}
+
+/// The workers that can be reached and have not said what they hold. One that left the crew long
+/// ago may have the only copy.
+fn yet_to_answer<G: Game>(cx: &mut Context<G>, testimony: &Testimony) -> Vec<Peer> {
+    let everyone = cx.fleet.members().flat_map(Member::peers).map(|(peer, _)| peer);
+    let mut silent: Vec<Peer> = everyone.filter(|peer| !testimony.has_heard(*peer)).collect();
+    silent.retain(|peer| !cx.is_down(*peer));
+    silent
 }

@@ -1,7 +1,9 @@
 //! Sending a whole shard to a peer while play goes on: a snapshot of memory, then the vault.
 //!
 //! The vault is read after the snapshot is taken, so it may hold players that left later. That is
-//! harmless: only saved versions are ever parked, and the newest wins.
+//! harmless: only saved versions are ever parked, and the newest wins. The players go into the
+//! receiver's vault for the snapshot's lineage, so a copy of another lineage stays whole until it
+//! is replaced, and none of its players gets into the new one.
 
 use surefoot_game::{Game, SessionId};
 use surefoot_wire::codec::{Reader, Writer};
@@ -10,7 +12,7 @@ use surefoot_wire::{Rejected, ShardId};
 use crate::context::Context;
 use crate::copy::ShardCopy;
 use crate::copy::session::Session;
-use crate::disk::{Parked, ReadId};
+use crate::disk::{Lineage, Parked, ReadId};
 
 /// More at once would crowd out the inputs.
 const MAX_TRANSFERS: u32 = 6;
@@ -39,6 +41,7 @@ pub(crate) struct Outgoing {
     /// The frames from the offset `start` on.
     frames: Vec<u8>,
     start: u64,
+    lineage: Lineage,
     vault: Vault,
 }
 
@@ -80,8 +83,15 @@ impl Outgoing {
         copy.write_snapshot(&cx.game, false, &mut snapshot);
         let mut frames = Vec::new();
         frames.put_blob(&snapshot);
-        let (id, log_offset) = (cx.transfers.started, copy.log.end());
-        Some(Box::new(Outgoing { id, log_offset, frames, start: 0, vault: Vault::ReadUpTo(None) }))
+        let (id, log_offset, lineage) = (cx.transfers.started, copy.log.end(), copy.lineage);
+        Some(Box::new(Outgoing {
+            id,
+            log_offset,
+            frames,
+            start: 0,
+            lineage,
+            vault: Vault::ReadUpTo(None),
+        }))
     }
 
     pub fn end(&self) -> u64 {
@@ -105,7 +115,7 @@ impl Outgoing {
         {
             self.frames.drain(..(acked - self.start) as usize);
             self.start = acked;
-            self.vault = Vault::Reading(cx.disk.scan(shard, after, PAGE_PLAYERS));
+            self.vault = Vault::Reading(cx.disk.scan(shard, self.lineage, after, PAGE_PLAYERS));
         }
     }
 
@@ -147,7 +157,8 @@ impl Incoming {
             match frame {
                 [SNAPSHOT, snapshot @ ..] => self.snapshot = snapshot.to_vec(),
                 [PARKED, player @ ..] => {
-                    cx.disk.park(shard, &Session::<G>::read(&mut Reader::new(player))?);
+                    let lineage = ShardCopy::<G>::lineage_in(&self.snapshot)?;
+                    cx.disk.park(shard, lineage, &Session::<G>::read(&mut Reader::new(player))?);
                 }
                 [END] => {
                     let snapshot = std::mem::take(&mut self.snapshot);

@@ -83,13 +83,24 @@ impl<G: Game> Shard<G> {
 
     /// This worker's place in the order of succession, if it has one.
     fn turn(&self, cx: &Context<G>) -> Option<u32> {
-        let is_drawn = |quorum| cx.fleet.drawn_for(self.id, quorum) == Some(cx.me);
         let Some(crew) = &self.placement.active else {
-            return is_drawn(cx.settings.founding_servers).then_some(2);
+            let drawn = cx.fleet.drawn_for(self.id, cx.settings.founding_servers);
+            return (drawn == Some(cx.me)).then_some(2);
         };
         let heirs = crew.followers.iter().chain([&crew.owner]);
         let turn = (0..).zip(heirs).find(|(_, heir)| heir.worker == cx.me.worker);
-        turn.map(|(turn, _)| turn).or((self.placement.loss_accepted && is_drawn(2)).then_some(4))
+        turn.map(|(turn, _)| turn).or((self.drawn_to_salvage(cx) == Some(cx.me)).then_some(4))
+    }
+
+    /// Who claims the shard after an accepted loss, if nobody of its crew does.
+    pub(super) fn drawn_to_salvage(&self, cx: &Context<G>) -> Option<Peer> {
+        self.placement.loss_accepted.then(|| cx.fleet.drawn_for(self.id, 2))?
+    }
+
+    /// Whether a snapshot is on its way to this worker or from it.
+    pub(super) fn is_copying(&self) -> bool {
+        self.streams.iter().any(|stream| stream.is_copying())
+            || self.intake.as_ref().is_some_and(|intake| intake.is_copying())
     }
 
     fn leader_epoch(&self) -> Epoch {
@@ -98,10 +109,8 @@ impl<G: Game> Shard<G> {
 
     fn leader_is_lost(&self, cx: &mut Context<G>) -> bool {
         let Some(leader) = self.placement.leader() else { return true };
-        let copying = self.streams.iter().any(|stream| stream.is_copying())
-            || self.intake.as_ref().is_some_and(|intake| intake.is_copying());
         let claim_is_stuck = self.placement.claim.is_some()
-            && (cx.now - self.promised_at > CLAIM_PATIENCE && !copying
+            && (cx.now - self.promised_at > CLAIM_PATIENCE && !self.is_copying()
                 || cx.fleet.condition(leader.by) == Condition::DiskTrouble);
         // Two replicas with a bad link between them would take the claim from each other for ever.
         // So a claim that has displaced another stands, while third parties still hear its maker.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use surefoot_node::disk::{Batch, Op};
+use surefoot_node::disk::{Batch, Lineage, Op};
 use surefoot_store::segment::{BLOCK_BYTES, FrameNumber, FrameWriter, Stamp, parse};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
@@ -124,7 +124,7 @@ fn segment(first: u64, batches: &[Batch]) -> Vec<u8> {
 
 #[test]
 fn leftover_frames_in_a_reused_file_are_not_replayed() {
-    let small = vec![batch(vec![Op::Forget { shard: ShardId(0) }], 0, 0); 4];
+    let small = vec![batch(vec![Op::Forget { shard: ShardId(0), lineage: Lineage(0) }], 0, 0); 4];
     let mut bytes = segment(1, &small);
     assert_eq!(parse(&bytes, Stamp(7), FrameNumber(5)).unwrap().frames.len(), 0);
     bytes[..BLOCK_BYTES].copy_from_slice(&segment(5, &small[..1]));
@@ -134,7 +134,10 @@ fn leftover_frames_in_a_reused_file_are_not_replayed() {
 
 #[test]
 fn a_bad_frame_before_a_good_one_is_not_a_torn_tail() {
-    let mut bytes = segment(1, &vec![batch(vec![Op::Forget { shard: ShardId(0) }], 0, 0); 3]);
+    let mut bytes = segment(
+        1,
+        &vec![batch(vec![Op::Forget { shard: ShardId(0), lineage: Lineage(0) }], 0, 0); 3],
+    );
     bytes[BLOCK_BYTES + 33] ^= 1;
     assert_eq!(parse(&bytes, Stamp(7), FrameNumber(1)).unwrap_err().offset, BLOCK_BYTES);
 }

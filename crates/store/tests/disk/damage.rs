@@ -5,7 +5,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use surefoot_game::SessionId;
-use surefoot_node::disk::{Batch, Op};
+use surefoot_node::disk::{Batch, Lineage, Op};
 use surefoot_store::{Error, Store};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
@@ -19,7 +19,13 @@ fn history(seed: u8) -> Vec<Batch> {
     let (shard, bytes) = (ShardId(0), 0..6000);
     let mut batches = vec![batch(vec![Op::Checkpoint { shard, bytes: bytes.clone() }], 6000, seed)];
     batches.extend((0..12).map(|id| {
-        let park = Op::Park { shard, session: SessionId(id), version: seed.into(), bytes: 0..1200 };
+        let park = Op::Park {
+            shard,
+            lineage: Lineage(0),
+            session: SessionId(id),
+            version: seed.into(),
+            bytes: 0..1200,
+        };
         batch(vec![Op::Append { shard, bytes: bytes.clone() }, park], 6000, seed)
     }));
     batches

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use surefoot_game::SessionId;
-use surefoot_node::disk::{Batch, BatchNumber, Event, Op, ReadId};
+use surefoot_node::disk::{Batch, BatchNumber, Event, Lineage, Op, ReadId};
 use surefoot_store::Options;
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
@@ -39,14 +39,19 @@ fn disk_use_is_bounded_while_checkpoints_come() {
     play(&mut rig, &mut model, &[checkpoint(2, 10)]);
     play(&mut rig, &mut model, &vec![checkpoint(0, 30_000); 40]);
     assert!(Files::read(dir.path()).segments().len() >= 40);
-    play(&mut rig, &mut model, &[batch(vec![Op::Forget { shard: ShardId(2) }], 0, 0)]);
+    play(
+        &mut rig,
+        &mut model,
+        &[batch(vec![Op::Forget { shard: ShardId(2), lineage: Lineage(0) }], 0, 0)],
+    );
     for round in 0..600u16 {
         let (shard, session) = (ShardId(round % 2), SessionId((round % 10).into()));
-        let park = Op::Park { shard, session, version: round.into(), bytes: 0..1200 };
+        let park =
+            Op::Park { shard, lineage: Lineage(0), session, version: round.into(), bytes: 0..1200 };
         let mut next = batch(vec![Op::Append { shard, bytes: 0..6000 }, park], 6000, round as u8);
         next.ops.extend((round % 8 < 2).then_some(Op::Checkpoint { shard, bytes: 0..100 }));
         // Waiting for a read keeps the vault within a frame or two of the journal.
-        next.ops.push(Op::Fetch { read: ReadId(0), shard, session });
+        next.ops.push(Op::Fetch { read: ReadId(0), shard, lineage: Lineage(0), session });
         play(&mut rig, &mut model, &[next]);
     }
     let counters = rig.store.counters();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use surefoot_game::SessionId;
-use surefoot_node::disk::{Batch, Event, Op, Parked, ReadId, Recovered};
+use surefoot_node::disk::{Batch, Event, Lineage, Op, Parked, ReadId, Recovered};
 use surefoot_wire::ShardId;
 
 pub const SHARDS: u16 = 3;
@@ -12,10 +12,10 @@ pub const SHARDS: u16 = 3;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Model {
     shards: BTreeMap<ShardId, Recovered>,
-    players: BTreeMap<(ShardId, SessionId), (u128, Vec<u8>)>,
+    players: BTreeMap<(ShardId, Lineage, SessionId), (u128, Vec<u8>)>,
 }
 
-/// All that can be seen of a disk: its shards, and each shard's offline players.
+/// All that can be seen of a disk: its shards, and the offline players of each one's first lineage.
 pub type Contents = (Vec<Recovered>, Vec<Vec<Parked>>);
 
 impl Model {
@@ -31,21 +31,26 @@ impl Model {
                 Op::Append { shard, bytes } => {
                     self.shards.entry(shard).and_modify(|it| it.log.extend(&batch.bytes[bytes]));
                 }
-                Op::Forget { shard } => {
+                Op::Forget { shard, lineage } => {
                     self.shards.remove(&shard);
-                    self.players.retain(|key, _| key.0 != shard);
+                    self.players.retain(|key, _| (key.0, key.1) != (shard, lineage));
                 }
-                Op::Park { shard, session, version, bytes } => {
-                    if self.players.get(&(shard, session)).is_none_or(|held| held.0 < version) {
-                        self.players.insert((shard, session), (version, batch.bytes[bytes].into()));
+                Op::CopyVault { shard, from, to } => {
+                    for (key, (version, bytes)) in self.players.clone() {
+                        if (key.0, key.1) == (shard, from) {
+                            self.park((shard, to, key.2), version, bytes);
+                        }
                     }
                 }
-                Op::Fetch { read, shard, session } => {
-                    let found = self.parked(shard).filter(|it| it.session == session);
+                Op::Park { shard, lineage, session, version, bytes } => {
+                    self.park((shard, lineage, session), version, batch.bytes[bytes].into());
+                }
+                Op::Fetch { read, shard, lineage, session } => {
+                    let found = self.parked(shard, lineage).filter(|it| it.session == session);
                     answers.push(Event::Read(read, found.collect()));
                 }
-                Op::Scan { read, shard, after, limit } => {
-                    let found = self.parked(shard).filter(|it| Some(it.session) > after);
+                Op::Scan { read, shard, lineage, after, limit } => {
+                    let found = self.parked(shard, lineage).filter(|it| Some(it.session) > after);
                     answers.push(Event::Read(read, found.take(limit).collect()));
                 }
             }
@@ -54,13 +59,20 @@ impl Model {
     }
 
     pub fn contents(&self) -> Contents {
-        let players = (0..SHARDS).map(|shard| self.parked(ShardId(shard)).collect());
+        let players = (0..SHARDS).map(|shard| self.parked(ShardId(shard), Lineage(0)).collect());
         (self.shards.values().cloned().collect(), players.collect())
     }
 
-    fn parked(&self, shard: ShardId) -> impl Iterator<Item = Parked> {
-        let players = self.players.iter().filter(move |(key, _)| key.0 == shard);
-        players.map(|(key, held)| Parked { session: key.1, bytes: held.1.clone() })
+    fn park(&mut self, key: (ShardId, Lineage, SessionId), version: u128, bytes: Vec<u8>) {
+        if self.players.get(&key).is_none_or(|held| held.0 < version) {
+            self.players.insert(key, (version, bytes));
+        }
+    }
+
+    fn parked(&self, shard: ShardId, lineage: Lineage) -> impl Iterator<Item = Parked> {
+        let players =
+            self.players.iter().filter(move |(key, _)| (key.0, key.1) == (shard, lineage));
+        players.map(|(key, held)| Parked { session: key.2, bytes: held.1.clone() })
     }
 }
 
@@ -73,16 +85,24 @@ pub fn batch(ops: Vec<Op>, length: usize, seed: u8) -> Batch {
 pub fn any_batches(most: usize) -> impl Strategy<Value = Vec<Batch>> {
     const LENGTH: usize = 9000;
     let session = prop_oneof![0..4u64, Just(u64::MAX)].prop_map(SessionId);
-    let parts = (0..14u8, 0..SHARDS, session, 0..4u128, 0..LENGTH, any::<u64>());
+    let parts = (0..15u8, 0..SHARDS, session, 0..4u128, 0..LENGTH, any::<u64>());
     let op = parts.prop_map(|(kind, shard, session, version, start, read)| {
         let (shard, bytes, read) = (ShardId(shard), start..LENGTH, ReadId(read));
+        let [lineage, other] = [0, 1].map(|it| Lineage((read.0 as u32 ^ it) % 2));
         match kind {
             0..3 => Op::Checkpoint { shard, bytes },
             3..6 => Op::Append { shard, bytes },
-            6 => Op::Forget { shard },
-            7..11 => Op::Park { shard, session, version, bytes },
-            11 => Op::Fetch { read, shard, session },
-            _ => Op::Scan { read, shard, after: (kind == 12).then_some(session), limit: start % 4 },
+            6 => Op::Forget { shard, lineage },
+            7..11 => Op::Park { shard, lineage, session, version, bytes },
+            11 => Op::Fetch { read, shard, lineage, session },
+            14 => Op::CopyVault { shard, from: lineage, to: other },
+            _ => Op::Scan {
+                read,
+                shard,
+                lineage,
+                after: (kind == 12).then_some(session),
+                limit: start % 4,
+            },
         }
     });
     let one = (prop::collection::vec(op, 0..5), any::<u8>());

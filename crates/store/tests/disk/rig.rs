@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use surefoot_node::disk::{Batch, BatchNumber, Event, Op, ReadId, Recovered};
+use surefoot_node::disk::{Batch, BatchNumber, Event, Lineage, Op, ReadId, Recovered};
 use surefoot_store::{Options, Store};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
@@ -70,7 +70,13 @@ impl Rig {
 
     /// What the disk held when it was opened, if nothing has been submitted since.
     pub fn contents(&mut self) -> Contents {
-        let scan = |shard| Op::Scan { read: ReadId(0), shard, after: None, limit: usize::MAX };
+        let scan = |shard| Op::Scan {
+            read: ReadId(0),
+            shard,
+            lineage: Lineage(0),
+            after: None,
+            limit: usize::MAX,
+        };
         let answers = self.run(&[batch((0..SHARDS).map(ShardId).map(scan).collect(), 0, 0)]);
         let players = answers.into_iter().map(|answer| match answer {
             Event::Read(_, players) => players,
