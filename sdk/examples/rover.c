@@ -32,6 +32,14 @@ static void *new_world(void *context, uint64_t seed) {
     return field;
 }
 
+/* The world file is one byte: the distance to the field's edge, in metres. */
+static void *load_world(void *context, uint64_t seed, const uint8_t *file, size_t size) {
+    if (size != 1) return NULL;
+    Field *field = new_world(context, seed);
+    field->edge = file[0] * 1000;
+    return field;
+}
+
 static void spawn(const void *world, uint64_t session, void *state) {
     ((RoverState *)state)->x = inside(world, (int64_t)(session % 100) * 500);
 }
@@ -86,6 +94,7 @@ const SurefootRules *surefoot_rules(void) {
         .input_bytes = INPUT_BYTES,
         .command_bytes = sizeof(Drop),
         .new_world = new_world,
+        .load_world = load_world,
         .free_world = free,
         .spawn = spawn,
         .step = step,

@@ -68,8 +68,11 @@ impl Studio {
 
     /// Starts a cluster of `server`, and waits until it is protected.
     pub fn serve(&mut self, server: impl Fn() -> Command) -> AdminClient {
-        let secrets = Secrets::generate();
-        secrets.write(&self.path("secrets.toml")).unwrap();
+        let file = self.path("secrets.toml");
+        if !file.exists() {
+            Secrets::generate().write(&file).unwrap();
+        }
+        let secrets = Secrets::load(Some(&file)).unwrap();
         let [.., high, low] = std::process::id().to_be_bytes();
         let at = |id: u8, port| SocketAddr::from((Ipv4Addr::new(127, 140 + id, high, low), port));
         for id in 0..SERVERS {
@@ -90,6 +93,14 @@ impl Studio {
         let admin = AdminClient::new(&addresses, &secrets.admin[0]).unwrap();
         wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
         admin
+    }
+
+    /// Stops every server in good order. [`Studio::serve`] starts them again from their disks.
+    #[allow(dead_code, reason = "not every test program that includes this file stops a cluster")]
+    pub fn stop(&mut self) {
+        let ids = self.servers.iter().map(|server| server.id().to_string());
+        run(Command::new("sh").args(["-c", "kill \"$@\"", "kill"]).args(ids), 0);
+        self.servers.drain(..).for_each(|mut server| assert!(server.wait().unwrap().success()));
     }
 
     /// Runs a client for five seconds, and kills its owner after the first.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::{Playtest, SessionId, Tick, Time};
+use surefoot_game::{Loaded, Playtest, SessionId, Tick, Time};
 use surefoot_wire::Kind;
 
 use crate::record::{Entry, Line};
@@ -56,10 +56,10 @@ impl<G: Playtest> Audit<G> {
     }
 
     /// An audit that also keeps a record. Empty it often, with [`Audit::take_record`].
-    pub fn recording(game: Arc<G>, world_seed: u64) -> Self {
-        let (name, version) = G::identity();
-        let entry = Entry::Header { game: name.into(), version, world_seed };
-        Audit { record: Some(vec![Line { entry, session: None }]), ..Audit::new(game) }
+    pub fn recording(game: &Loaded<G>) -> Self {
+        let (world_seed, identity) = (game.world_seed(), game.identity());
+        let entry = Entry::Header { game: game.name().into(), world_seed, identity };
+        Audit { record: Some(vec![Line { entry, session: None }]), ..Audit::new(game.shared()) }
     }
 
     /// What has been found so far.

@@ -3,45 +3,50 @@
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_client::Event;
 use surefoot_game::bytemuck::try_pod_read_unaligned;
-use surefoot_game::{Playtest, SessionId, Time};
+use surefoot_game::{Loaded, Playtest, SessionId, Time};
 use surefoot_node::admin::Player;
 
 use crate::record::{self, Entry, Line, Saved, Unreadable};
 use crate::{Audit, Checker, Findings, Sent};
 
-/// Checks every `*.jsonl` file in a directory.
-pub fn check_directory<G: Playtest>(directory: &Path) -> Result<Findings, Unreadable> {
+/// Checks every `*.jsonl` file in a directory. `world_file` is empty if the game had none.
+pub fn check_directory<G: Playtest>(
+    directory: &Path,
+    world_file: &[u8],
+) -> Result<Findings, Unreadable> {
     let mut findings = Findings::default();
     for path in record::files(directory)? {
-        findings.merge(check_file::<G>(&path.display().to_string(), record::read(&path)?)?);
+        findings.merge(check_file::<G>(
+            &path.display().to_string(),
+            world_file,
+            record::read(&path)?,
+        )?);
     }
     Ok(findings)
 }
 
 /// Checks the lines of one file, which are already in memory.
 pub fn check_lines<G: Playtest>(lines: &[Line]) -> Result<Findings, Unreadable> {
-    check_file::<G>("record", lines.iter().cloned().map(Ok))
+    check_file::<G>("record", &[], lines.iter().cloned().map(Ok))
 }
 
 fn check_file<G: Playtest>(
     name: &str,
+    world_file: &[u8],
     mut lines: impl Iterator<Item = Result<Line, Unreadable>>,
 ) -> Result<Findings, Unreadable> {
     let first = lines.next().transpose()?.map(|line| line.entry);
-    let Some(Entry::Header { game, version, world_seed }) = first else {
+    let Some(Entry::Header { world_seed, identity, .. }) = first else {
         return Err(Unreadable::at(name, "the first line is not a header"));
     };
-    let ours = G::identity();
-    if (game.as_str(), version) != ours {
-        let problem = format!("it is of {game} {version}, not {} {}", ours.0, ours.1);
-        return Err(Unreadable::at(name, problem));
-    }
-    let mut audit = Audit::new(Arc::new(G::new(world_seed)));
+    let ours =
+        Loaded::<G>::load(world_seed, world_file).map_err(|why| Unreadable::at(name, why))?;
+    identity.check(&ours.identity()).map_err(|why| Unreadable::at(name, why.to_string()))?;
+    let mut audit = Audit::new(ours.shared());
     audit.forgets_nothing = true;
     let mut checkers = HashMap::new();
     for (line, number) in lines.zip(2u64..) {

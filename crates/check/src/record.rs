@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::{MAX_COMMAND_BYTES, SessionId, Tick, Time};
+use surefoot_game::{Identity, MAX_COMMAND_BYTES, SessionId, Tick, Time};
 use surefoot_wire::Epoch;
 use surefoot_wire::state::{Account, Mark, Reply};
 
@@ -31,7 +31,7 @@ pub struct Line {
 #[expect(missing_docs, reason = "the fields are the arguments of the call that is recorded")]
 pub enum Entry {
     /// The rules and the world.
-    Header { game: String, version: u32, world_seed: u64 },
+    Header { game: String, world_seed: u64, identity: Identity },
     /// A session's first line.
     Session(Profile),
     /// A new client set out to join.

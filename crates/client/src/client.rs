@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_game::{Game, Lead, Tick, Time, prefetch};
+use surefoot_game::{Game, Identity, Lead, Loaded, Tick, Time, prefetch};
 use surefoot_wire::input::Uplink;
-use surefoot_wire::join::{Answer, GameId, Rebuff, Refusal};
+use surefoot_wire::join::{Answer, Rebuff, Refusal};
 use surefoot_wire::notice::Notice;
 use surefoot_wire::state::{PathChallenge, Reply};
 use surefoot_wire::{Entropy, Kind, Rejected, Token};
@@ -28,9 +28,9 @@ use crate::{Ending, Event, Status};
 /// 4. draw [`Client::predicted`] at [`Client::drawn_position_mm`].
 pub struct Client<G: Game> {
     game: Arc<G>,
-    game_id: GameId,
     /// Like all that only a login needs, it is boxed: a crowd of clients then takes less cache.
     token: Box<Token>,
+    identity: Box<Identity>,
     entropy: Box<Entropy>,
     /// Runs beside an old connection that has gone silent, until one of them succeeds.
     login: Option<Box<Login>>,
@@ -46,13 +46,13 @@ pub struct Client<G: Game> {
 impl<G: Game> Client<G> {
     /// Starts to log in. `game` must be built from the token's `world_seed`, and `random_seed`
     /// must come from the operating system.
-    pub fn new(now: Time, game: Arc<G>, token: Token, random_seed: [u8; 32]) -> Self {
+    pub fn new(now: Time, game: &Loaded<G>, token: Token, random_seed: [u8; 32]) -> Self {
         const { surefoot_game::fits::<G>() };
         let mut entropy = Entropy::new(random_seed);
         Client {
             login: Some(Box::new(Login::new(now, token.doors.clone(), &mut entropy))),
-            game,
-            game_id: GameId::of::<G>(),
+            game: game.shared(),
+            identity: Box::new(game.identity()),
             token: Box::new(token),
             entropy: Box::new(entropy),
             connection: None,
@@ -63,11 +63,6 @@ impl<G: Game> Client<G> {
             refusal: None,
             ending: None,
         }
-    }
-
-    /// Logs in under this name and version, for a `G` that stands for many games.
-    pub fn playing(self, name: &str, version: u32) -> Self {
-        Client { game_id: GameId::named(name, version), ..self }
     }
 
     /// Gives the client a fresh token for the same session, for its next login.
@@ -122,7 +117,7 @@ impl<G: Game> Client<G> {
         if let Some(login) = &mut self.login
             && login.send_at.is_some_and(|at| at <= now)
         {
-            return login.poll_transmit(now, self.game_id, &self.token, &mut self.entropy, out);
+            return login.poll_transmit(now, *self.identity, &self.token, &mut self.entropy, out);
         }
         let inputs = self.prediction.iter().flat_map(Prediction::unconfirmed);
         self.connection.as_mut()?.poll_transmit(now, confirmed, inputs, out)

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use surefoot_game::Time;
+use surefoot_game::{Identity, Time};
 use surefoot_wire::input::Uplink;
-use surefoot_wire::join::{Answer, Attempt, Cookie, GameId, Refusal, Request, connection_key};
+use surefoot_wire::join::{Answer, Attempt, Cookie, Refusal, Request, connection_key};
 use surefoot_wire::notice::Route;
 use surefoot_wire::{Entropy, ShardId, Token};
 
@@ -61,7 +61,7 @@ impl Login {
     pub fn poll_transmit(
         &mut self,
         now: Time,
-        game: GameId,
+        game: Identity,
         token: &Token,
         entropy: &mut Entropy,
         out: &mut Vec<u8>,

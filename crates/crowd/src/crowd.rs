@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_check::Audit;
-use surefoot_game::{Lead, Playtest, SessionId, Time, prefetch};
+use surefoot_game::{Lead, Loaded, Playtest, SessionId, Time, prefetch};
 use surefoot_node::admin::{Request, RequestId, Response};
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::status::Status;
@@ -117,13 +117,13 @@ pub struct Crowd<G: Playtest> {
 
 impl<G: Playtest> Crowd<G> {
     /// Seats the players. `status` says where the servers are.
-    pub fn new(game: Arc<G>, setup: Setup, status: &Status) -> Self {
+    pub fn new(game: Loaded<G>, setup: Setup, status: &Status) -> Self {
         let (fleet, parts) = (Fleet::new(&setup, status), setup.parts.max(1) as usize);
         let scenario = Arc::new(setup.scenario.clone());
         let sizes = scenario.sizes(setup.sessions);
         let measure_from = scenario.measure_from().into();
         let stage = Stage {
-            audit: Audit::new(game.clone()),
+            audit: Audit::new(game.shared()),
             game,
             ids: (0..sizes.len()).map(|index| IdPicker::new(&scenario, &sizes, index)).collect(),
             seats_in_run: sizes.iter().copied().map(u64::from).sum(),
@@ -173,7 +173,7 @@ impl<G: Playtest> Crowd<G> {
 
     /// Writes the record to `sink`, one JSON event a line. Call it before the first `advance`.
     pub fn record_to(&mut self, sink: Box<dyn Write + Send>) {
-        self.stage.audit = Audit::recording(self.stage.game.clone(), self.stage.fleet.world_seed());
+        self.stage.audit = Audit::recording(&self.stage.game);
         self.record = Some(BufWriter::with_capacity(1 << 20, sink));
     }
 

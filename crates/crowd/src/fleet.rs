@@ -103,10 +103,6 @@ impl Fleet {
         (sessions as f64) < self.room as f64 * SURELY_ROOM_BELOW
     }
 
-    pub fn world_seed(&self) -> u64 {
-        self.cluster.world_seed
-    }
-
     pub fn unix_ms(&self, now: Time) -> u64 {
         self.unix_ms + now.millis()
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_check::Audit;
-use surefoot_game::{Playtest, SessionId, Time};
+use surefoot_game::{Loaded, Playtest, SessionId, Time};
 use surefoot_node::admin::Request;
 use surefoot_node::map::ServerId;
 
@@ -22,7 +22,7 @@ pub(crate) const RECOVERY: Duration = Duration::from_secs(3);
 pub(crate) type Socket<'a> = dyn FnMut(Endpoint, SocketAddr, &[u8]) + 'a;
 
 pub(crate) struct Stage<G: Playtest> {
-    pub game: Arc<G>,
+    pub game: Loaded<G>,
     pub scenario: Arc<Scenario>,
     /// By population.
     pub ids: Vec<IdPicker>,

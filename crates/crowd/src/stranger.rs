@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surefoot_game::fixed::{Dice, mix};
 use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_wire::join::{Attempt, Cookie, GameId, Request, Stamp};
+use surefoot_wire::join::{Attempt, Cookie, Request, Stamp};
 use surefoot_wire::{Entropy, Epoch, Kind, MAX_PACKET_BYTES};
 
 use crate::scenario::{Intrusion, Scenario, seconds};
@@ -205,7 +205,7 @@ impl Strangers {
         let token = stage.fleet.token(now, SessionId(dice.roll()), dice);
         let stamp = Stamp { epoch: Epoch(dice.between(0, 4) as u32), at_ns: dice.roll() };
         let cookie = dice.one_in(4).then(|| Cookie { stamp, mac: dice.roll() });
-        let request = Request::new(Attempt(dice.roll()), GameId::of::<G>(), None, token.sealed);
+        let request = Request::new(Attempt(dice.roll()), stage.game.identity(), None, token.sealed);
         request.write(cookie, &token.key, &mut self.entropy, out);
         Some((*token.doors.first()?, None))
     }

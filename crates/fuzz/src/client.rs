@@ -1,7 +1,6 @@
 //! The client, against a server that holds every key and may say anything.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
@@ -11,7 +10,7 @@ use surefoot_wire::join::Request;
 use surefoot_wire::{Key, Kind, MAX_PACKET_BYTES, SealedToken, Token};
 
 use crate::edit::nonce;
-use crate::toy::Toy;
+use crate::toy::{TOY, Toy};
 
 const TOKEN_KEY: Key = Key([1; 16]);
 
@@ -59,7 +58,7 @@ pub fn client(bytes: &[u8]) {
         relayed,
         doors,
     };
-    let mut client = Client::new(Time(0), Arc::new(Toy), token.clone(), [2; 32]);
+    let mut client = Client::new(Time(0), &TOY, token.clone(), [2; 32]);
     let (mut now, mut attempt, mut ticks) = (Time(0), [0; 8], [Tick(0); 2]);
     for (next, from) in crate::script::<(Move, u8)>(bytes, 64) {
         drain(&mut client, now, &mut attempt);

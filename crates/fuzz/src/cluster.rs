@@ -13,11 +13,10 @@ use surefoot_node::outbox::Outbox;
 use surefoot_node::players_port::PlayersPort;
 use surefoot_node::settings::{Keys, Settings};
 use surefoot_node::{MemoryDisk, Setup, Worker};
-use surefoot_wire::join::GameId;
 use surefoot_wire::{Keyring, MAX_PACKET_BYTES, Secret, ShardId};
 
 use crate::player::Player;
-use crate::toy::Toy;
+use crate::toy::{TOY, Toy};
 
 pub const SERVERS: usize = 3;
 pub const CLUSTER_ID: u64 = 1;
@@ -108,7 +107,7 @@ impl Cluster {
         let it = &mut self.servers[server];
         it.starts += 1;
         let worker = WorkerId { server: ServerId(server as u16), index: 0 };
-        let game = GameId::of::<Toy>();
+        let game = TOY.identity();
         let setup = Setup {
             me: Peer { worker, incarnation: Incarnation(it.starts) },
             cluster: map::Cluster {

@@ -1,7 +1,6 @@
 //! A real client with a checker at its side.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use surefoot_check::{Audit, Checker, ClientId, Profile, Sent};
 use surefoot_client::Client;
@@ -9,7 +8,7 @@ use surefoot_game::{Playtest, SessionId, Time};
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
 
 use crate::cluster::{SECRET, SERVERS, UNIX_MS, ports};
-use crate::toy::Toy;
+use crate::toy::{TOY, Toy};
 
 pub struct Player {
     pub address: SocketAddr,
@@ -27,17 +26,17 @@ impl Player {
         let keys = Keyring::for_tokens(&[SECRET]).expect("one secret is enough");
         let doors = (0..SERVERS).map(|server| ports(server).players).collect();
         let token = claims.issue(&keys, &mut Entropy::new([number; 32]), 0, doors, false);
-        let mut audit = Audit::new(Arc::new(Toy));
+        let mut audit = Audit::new(TOY.shared());
         let mut checker =
             Checker::new(&mut audit, session, Profile { honest: true, may_exist: false });
         checker.client_started(&mut audit, now, 0);
-        let client = Client::new(now, Arc::new(Toy), token.clone(), [0; 32]);
+        let client = Client::new(now, &TOY, token.clone(), [0; 32]);
         Player { address: ([10, 0, 0, number], 1).into(), token, client, audit, checker, id: 0 }
     }
 
     pub fn log_in_again(&mut self, now: Time) {
         self.id += 1;
-        self.client = Client::new(now, Arc::new(Toy), self.token.clone(), [self.id as u8; 32]);
+        self.client = Client::new(now, &TOY, self.token.clone(), [self.id as u8; 32]);
         self.checker.client_started(&mut self.audit, now, self.id);
     }
 

@@ -1,8 +1,13 @@
 //! A game that costs nothing and takes any state, so that all the fuzzing goes to the engine.
 
-use surefoot_game::{Game, Movement, Playtest, SessionId};
+use std::sync::LazyLock;
+
+use surefoot_game::{Game, Loaded, Movement, Playtest, SessionId};
 
 pub struct Toy;
+
+/// Loaded once, because a fuzzer starts many clients and workers.
+pub static TOY: LazyLock<Loaded<Toy>> = LazyLock::new(|| Loaded::new(0));
 
 impl Game for Toy {
     const NAME: &'static str = "toy";

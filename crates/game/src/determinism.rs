@@ -48,7 +48,7 @@ fn advance<G: Game>(game: &G, state: &mut G::State, played: &Played<G>) {
     game.step(state, &played.input);
     let mut pairs = bytemuck::bytes_of(&before).iter().zip(bytemuck::bytes_of(state)).enumerate();
     if let Some((byte, _)) = pairs.find(|(at, (old, new))| old != new && !footprint.holds(*at)) {
-        panic!("{}: a step changed byte {byte}, outside its footprint", G::identity().0);
+        panic!("{}: a step changed byte {byte}, outside its footprint", game.name());
     }
 }
 
@@ -78,7 +78,7 @@ fn play<G: Playtest>(game: &G, player: u64) -> Vec<Played<G>> {
 }
 
 fn replay<G: Playtest>(game: &G, player: u64, history: &[Played<G>]) {
-    let (name, _) = G::identity();
+    let name = game.name();
     let mut dice = Dice::new(!player);
     for done in 0..history.len() {
         let depth = if dice.one_in(50) { dice.between(2, DEEPEST_ROLLBACK) as usize } else { 1 };

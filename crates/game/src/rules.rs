@@ -3,7 +3,8 @@
 use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
 
-use crate::Blocks;
+use crate::fixed::Dice;
+use crate::{Blocks, Layout};
 
 /// The largest state. With its headers, it still fits one datagram.
 pub const MAX_STATE_BYTES: usize = 1216;
@@ -31,6 +32,7 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// Names the game in logs and backups.
     const NAME: &'static str;
     /// Raise it whenever a rule or a layout changes: a client with another version is refused.
+    /// If you forget, the rest of the [`Identity`](crate::Identity) catches most changes.
     const VERSION: u32;
 
     /// Everything about one player that movement depends on. Replies carry the bytes that
@@ -41,14 +43,41 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// What another game system does to a player: a teleport, an impulse, an effect.
     type Command: Pod + Send + Sync;
 
-    /// The name and version that the engine goes by. Only a game that is loaded at run time has
-    /// a reason to override it.
-    fn identity() -> (&'static str, u32) {
-        (Self::NAME, Self::VERSION)
+    /// The name that the engine goes by. Only a game whose rules are loaded at run time has a
+    /// reason to override this, or the next two.
+    fn name(&self) -> &str {
+        Self::NAME
     }
 
-    /// Builds the world.
+    /// The version that the engine goes by.
+    fn version(&self) -> u32 {
+        Self::VERSION
+    }
+
+    /// The sizes of the three types.
+    fn layout(&self) -> Layout {
+        Layout {
+            state: size_of::<Self::State>() as u16,
+            input: size_of::<Self::Input>() as u16,
+            command: size_of::<Self::Command>() as u16,
+        }
+    }
+
+    /// Builds the world from a seed alone. It must read no file: the engine could not tell
+    /// whether two servers had read the same one. That is what [`Game::load`] is for.
     fn new(world_seed: u64) -> Self;
+
+    /// Builds the world from the bytes of the studio's file: a level, or an archive of many. The
+    /// engine hashes them, and refuses a server or client that was given others.
+    fn load(_world_seed: u64, _world_file: &[u8]) -> Result<Self, String> {
+        Err("this game reads no world file".into())
+    }
+
+    /// An input for the run of steps that fingerprints the rules. Override it if random bytes
+    /// would seldom do anything, or might stop a program that cannot catch a panic.
+    fn sample_input(&self, dice: &mut Dice) -> Self::Input {
+        dice.any()
+    }
 
     /// The state of a player who has never played.
     fn spawn(&self, session: SessionId) -> Self::State;

@@ -25,6 +25,7 @@ pub fn run<G: Playtest>(sandbox: &Sandbox, options: &Capacity) -> Result<bool> {
         let play = Play {
             scenario: None,
             sessions,
+            world: options.world.clone(),
             seed: None,
             record,
             rigour: Rigour::Full,

@@ -39,6 +39,9 @@ pub enum Command {
         /// What `--record` wrote.
         #[arg(value_name = "DIR")]
         record: PathBuf,
+        /// The file that the game builds its world from.
+        #[arg(long, value_name = "FILE", env = "SUREFOOT_WORLD")]
+        world: Option<PathBuf>,
     },
     /// Plays, rolls back and replays the game's rules alone, and prints a hash of every state.
     Determinism,
@@ -108,6 +111,9 @@ pub struct Capacity {
     /// The sessions per core to try first.
     #[arg(long, value_name = "N", default_value_t = 800, value_parser = value_parser!(u32).range(1..=100_000))]
     pub from: u32,
+    /// The file that the game builds its world from.
+    #[arg(long, value_name = "FILE", env = "SUREFOOT_WORLD")]
+    pub world: Option<PathBuf>,
     /// The first probe's seed [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -158,6 +164,9 @@ pub struct Play {
     /// How many players the scenario's shares are fractions of.
     #[arg(long, value_name = "N", default_value_t = 200, value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub sessions: u32,
+    /// The file that the game builds its world from.
+    #[arg(long, value_name = "FILE", env = "SUREFOOT_WORLD")]
+    pub world: Option<PathBuf>,
     /// Replaces the scenario's seed.
     #[arg(long)]
     pub seed: Option<u64>,

@@ -23,6 +23,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use surefoot_game::Playtest;
+use surefoot_server::config::read_world;
 
 use cli::Command;
 use rig::Sandbox;
@@ -66,7 +67,7 @@ fn run<G: Playtest>(command: Command) -> Result<bool> {
             capacity::run::<G>(&sandbox, &capacity)
         }
         Command::Floor(floor) => floor::run(&floor),
-        Command::Check { record } => check::<G>(&record),
+        Command::Check { record, world } => check::<G>(&record, &read_world(world.as_deref())?),
         Command::Determinism => {
             let hash = std::panic::catch_unwind(surefoot_game::assert_deterministic::<G>);
             Ok(hash.inspect(|hash| println!("every replay matched; hash {hash:016x}")).is_ok())
@@ -75,8 +76,8 @@ fn run<G: Playtest>(command: Command) -> Result<bool> {
     }
 }
 
-fn check<G: Playtest>(record: &Path) -> Result<bool> {
-    let found = surefoot_check::check_directory::<G>(record)?;
+fn check<G: Playtest>(record: &Path, world_file: &[u8]) -> Result<bool> {
+    let found = surefoot_check::check_directory::<G>(record, world_file)?;
     found.violations.iter().for_each(|violation| println!("{violation}"));
     println!(
         "{} violations in {} states; {} states could not be replayed",

@@ -3,8 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::{Era, SessionId};
-use surefoot_wire::join::GameId;
+use surefoot_game::{Era, Identity, SessionId};
 use surefoot_wire::{Epoch, ShardId};
 
 /// What is fixed when a cluster is created.
@@ -16,9 +15,9 @@ pub struct Cluster {
     pub shards: u16,
     /// Random. Without it, nobody can pick IDs that share a shard.
     pub shard_key: [u8; 16],
-    /// The rules that every server must run.
-    pub game: GameId,
-    /// The world that they run in.
+    /// The rules and the world that every server and client must have.
+    pub game: Identity,
+    /// The seed of that world.
     pub world_seed: u64,
 }
 
@@ -185,8 +184,13 @@ mod tests {
     #[test]
     fn relays_get_equal_crowds_from_few_shards() {
         for (shards, relays) in [(1_600, 150), (16, 5), (4, 50), (256, 1)] {
-            let cluster =
-                Cluster { id: 1, shard_key: [7; 16], shards, game: GameId(1), world_seed: 1 };
+            let cluster = Cluster {
+                id: 1,
+                shard_key: [7; 16],
+                shards,
+                game: Identity::default(),
+                world_seed: 1,
+            };
             let mut crowds = vec![Vec::new(); relays];
             for session in (0..1_000 * relays as u64).map(SessionId) {
                 crowds[cluster.relay_of(session, relays)].push(cluster.shard_of(session));

@@ -66,10 +66,10 @@ impl Reception {
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
         let request = Request::read(packet)?;
-        let claims = match request.token.open(&cx.keys.tokens) {
+        let claims = match request.game.check(&cx.cluster.game) {
             _ if request.protocol != PROTOCOL_VERSION => Err(Refusal::WrongProtocol),
-            _ if request.game != cx.cluster.game => Err(Refusal::WrongGame),
-            opened => opened.map_err(|_| Refusal::BadToken),
+            Err(mismatch) => Err(mismatch.into()),
+            Ok(()) => request.token.open(&cx.keys.tokens).map_err(|_| Refusal::BadToken),
         };
         let claims = claims.map_err(|why| {
             if self.rebuffs.take(cx.now, REBUFF_COST) {

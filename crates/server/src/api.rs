@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::{SessionId, Tick};
+use surefoot_game::{Identity, SessionId, Tick};
 use surefoot_node::map::{ServerId, WorkerId};
 use surefoot_node::status::{Condition, Health, ServerStatus, ShardStatus};
 use surefoot_wire::ShardId;
@@ -24,6 +24,12 @@ pub struct ClusterStatus {
     pub game_version: u32,
     /// The world that it runs.
     pub world_seed: u64,
+    /// What every server, client and backup must match: the `version`, the `layout` (the sizes of
+    /// a `state`, an `input` and a `command`), and hashes of the `name`, the `world` and the `rules`.
+    #[schema(value_type = Object)]
+    pub identity: Identity,
+    /// The size of a state in this API. Those of a C game are padded.
+    pub state_bytes: usize,
     /// The server that answered.
     #[schema(value_type = u16)]
     pub seen_by: ServerId,

@@ -24,6 +24,8 @@ pub struct Config {
     pub data: PathBuf,
     /// The file of secrets. Without it, they must be in the environment.
     pub secrets: Option<PathBuf>,
+    /// The file that the game builds its world from. Every server and client needs the same bytes.
+    pub world: Option<PathBuf>,
     /// Replicas are kept in different zones where that is possible.
     pub zone: String,
     /// How many worker threads it runs.
@@ -147,6 +149,7 @@ impl Config {
             data: data.into(),
             secrets: None,
             zone: String::new(),
+            world: None,
             workers: 1,
             cores: Vec::new(),
             gather_us: 500,
@@ -218,6 +221,14 @@ impl Config {
         self.node.check().map_err(|rule| anyhow!("node.{rule}"))?;
         self.coordinator.check().map_err(|rule| anyhow!(rule))
     }
+}
+
+/// The bytes of a world file, or none if there is no file.
+pub fn read_world(file: Option<&Path>) -> Result<Vec<u8>> {
+    let Some(file) = file else { return Ok(Vec::new()) };
+    let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    ensure!(!bytes.is_empty(), "the world file {} is empty", file.display());
+    Ok(bytes)
 }
 
 fn describe(error: figment::Error) -> anyhow::Error {

@@ -12,8 +12,8 @@ pub trait Served: Game<State: Serialize, Command: DeserializeOwned> {}
 impl<G: Game<State: Serialize, Command: DeserializeOwned>> Served for G {}
 
 pub(crate) trait Rules: Send + Sync {
-    fn name(&self) -> &'static str;
-    fn version(&self) -> u32;
+    fn name(&self) -> &str;
+    fn state_bytes(&self) -> usize;
     fn command_bytes(&self) -> usize;
     fn parse_command(&self, json: Value) -> serde_json::Result<Vec<u8>>;
     fn view(&self, state: &[u8]) -> Option<Value>;
@@ -21,12 +21,12 @@ pub(crate) trait Rules: Send + Sync {
 }
 
 impl<G: Served> Rules for G {
-    fn name(&self) -> &'static str {
-        G::identity().0
+    fn name(&self) -> &str {
+        Game::name(self)
     }
 
-    fn version(&self) -> u32 {
-        G::identity().1
+    fn state_bytes(&self) -> usize {
+        size_of::<G::State>()
     }
 
     fn command_bytes(&self) -> usize {

@@ -111,7 +111,7 @@ impl<G: Playtest> World<G> {
         let (clock, disk) =
             (server.clock.read(self.now), &server.disks[usize::from(me.worker.index)]);
         let mut thread =
-            Thread::new(Worker::new(clock, self.game.clone(), setup, disk.recovered()));
+            Thread::new(Worker::new(clock, self.game.shared(), setup, disk.recovered()));
         for news in self.coordinator.everything() {
             thread.hear(clock, news, &mut self.outbox);
         }

@@ -3,9 +3,9 @@
 use std::hash::Hasher;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
-use surefoot_game::{Playtest, Time};
+use surefoot_game::{Loaded, Playtest, Time};
 use surefoot_node::map::ServerId;
 
 use crate::dice::Dice;
@@ -15,14 +15,14 @@ use crate::{Outcome, Summary};
 
 /// Runs seeds of one game.
 pub struct Simulator<G: Playtest> {
-    game: Arc<G>,
+    game: Loaded<G>,
     fixed: Fixed,
 }
 
 impl<G: Playtest> Simulator<G> {
     /// Builds the game's world. Whatever `fixed` leaves open, each seed decides.
     pub fn new(fixed: Fixed) -> Self {
-        Simulator { game: Arc::new(G::new(WORLD_SEED)), fixed }
+        Simulator { game: Loaded::new(WORLD_SEED), fixed }
     }
 
     /// Runs one seed. A panic anywhere in it is a failure like any other.

@@ -2,15 +2,13 @@
 
 use std::hash::{DefaultHasher, Hash};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_game::{Playtest, Time};
+use surefoot_game::{Loaded, Playtest, Time};
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::map::{Cluster, Proposal, ServerId, WorkerId};
 use surefoot_node::outbox::Outbox;
 use surefoot_node::settings::Keys;
-use surefoot_wire::join::GameId;
 use surefoot_wire::{Secret, ShardId, TAG_BYTES};
 
 use crate::agenda::Agenda;
@@ -54,7 +52,7 @@ pub(crate) struct World<G: Playtest> {
     pub plan: Plan,
     pub dice: Dice,
     pub agenda: Agenda<Event>,
-    pub game: Arc<G>,
+    pub game: Loaded<G>,
     pub cluster: Cluster,
     pub keys: Keys,
     pub network: Network,
@@ -71,12 +69,12 @@ pub(crate) struct World<G: Playtest> {
 }
 
 impl<G: Playtest> World<G> {
-    pub fn new(game: Arc<G>, plan: Plan, mut dice: Dice, outcome: Outcome) -> Self {
+    pub fn new(game: Loaded<G>, plan: Plan, mut dice: Dice, outcome: Outcome) -> Self {
         let cluster = Cluster {
             id: dice.number(),
             shards: plan.shards,
             shard_key: dice.bytes(),
-            game: GameId::of::<G>(),
+            game: game.identity(),
             world_seed: WORLD_SEED,
         };
         World {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::Game;
+use surefoot_game::{Digest, Identity, Layout, Mismatch};
 
 use crate::codec::{Reader, Rejected, Writer};
 use crate::notice::Route;
@@ -15,25 +15,8 @@ use crate::{Entropy, Epoch, Key, Kind, PROTOCOL_VERSION, SealedToken, ShardId, S
 pub const REQUEST_BYTES: usize = 200;
 
 const UNKNOWN_SHARD: u16 = u16::MAX;
-const NONCE_AT: usize = 1 + 2 + 8 + 8 + 2 + size_of::<SealedToken>();
-
-/// Tells games, and versions of one game, apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct GameId(pub u64);
-
-impl GameId {
-    /// The ID of `G`.
-    pub fn of<G: Game>() -> GameId {
-        let (name, version) = G::identity();
-        GameId::named(name, version)
-    }
-
-    /// The ID of the game with this name and version.
-    pub fn named(name: &str, version: u32) -> GameId {
-        let hash = blake3::hash(format!("{name} {version}").as_bytes());
-        GameId(u64::from_le_bytes(prefix(hash.as_bytes())))
-    }
-}
+const IDENTITY_BYTES: usize = 8 + 4 + 3 * 2 + 8 + 8;
+const NONCE_AT: usize = 1 + 2 + 8 + IDENTITY_BYTES + 2 + size_of::<SealedToken>();
 
 /// Drawn by the client for each login, and kept while it repeats its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +48,7 @@ pub struct Request {
     /// Echoed in every answer.
     pub attempt: Attempt,
     /// The client's game.
-    pub game: GameId,
+    pub game: Identity,
     /// The session's shard once a server has named it. Relays route by it.
     pub shard: Option<ShardId>,
     /// The credential.
@@ -94,6 +77,15 @@ pub enum Refusal {
     /// The client or the cluster needs an update.
     #[error("the cluster runs another game, or another version of it")]
     WrongGame = 6,
+    /// The client or the cluster needs an update.
+    #[error("the cluster's states, inputs or commands have another size")]
+    WrongLayout = 32,
+    /// The client needs the cluster's world file.
+    #[error("the cluster has loaded another world")]
+    WrongWorld = 33,
+    /// The client or the cluster needs an update.
+    #[error("the cluster's rules move a player differently")]
+    WrongRules = 34,
 }
 
 /// A server's answer, sealed with the token's key.
@@ -153,7 +145,12 @@ impl Cookie {
 
 impl Request {
     /// A request in this version of the protocol.
-    pub fn new(attempt: Attempt, game: GameId, shard: Option<ShardId>, token: SealedToken) -> Self {
+    pub fn new(
+        attempt: Attempt,
+        game: Identity,
+        shard: Option<ShardId>,
+        token: SealedToken,
+    ) -> Self {
         Request { protocol: PROTOCOL_VERSION, attempt, game, shard, token }
     }
 
@@ -163,7 +160,7 @@ impl Request {
         out.put_u8(Kind::Join as u8);
         out.put_u16(self.protocol);
         out.put_u64(self.attempt.0);
-        out.put_u64(self.game.0);
+        write_identity(&self.game, out);
         out.put_u16(self.shard.map_or(UNKNOWN_SHARD, |shard| shard.0));
         out.put(&self.token.0);
         key.seal_at_random(rng, out, start, |out| {
@@ -181,7 +178,7 @@ impl Request {
         Ok(Request {
             protocol: reader.u16()?,
             attempt: Attempt(reader.u64()?),
-            game: GameId(reader.u64()?),
+            game: read_identity(&mut reader)?,
             shard: Some(reader.u16()?).filter(|shard| *shard != UNKNOWN_SHARD).map(ShardId),
             token: SealedToken(reader.array()?),
         })
@@ -193,14 +190,54 @@ impl Request {
     }
 }
 
+fn write_identity(identity: &Identity, out: &mut Vec<u8>) {
+    let Identity { name, version, layout, world, rules } = identity;
+    out.put(&name.0);
+    out.put_u32(*version);
+    [layout.state, layout.input, layout.command].into_iter().for_each(|size| out.put_u16(size));
+    out.put(&world.0);
+    out.put(&rules.0);
+}
+
+fn read_identity(reader: &mut Reader) -> Result<Identity, Rejected> {
+    Ok(Identity {
+        name: Digest(reader.array()?),
+        version: reader.u32()?,
+        layout: Layout { state: reader.u16()?, input: reader.u16()?, command: reader.u16()? },
+        world: Digest(reader.array()?),
+        rules: Digest(reader.array()?),
+    })
+}
+
+impl From<Mismatch> for Refusal {
+    fn from(mismatch: Mismatch) -> Refusal {
+        match mismatch {
+            Mismatch::Name | Mismatch::Version { .. } => Refusal::WrongGame,
+            Mismatch::Layout { .. } => Refusal::WrongLayout,
+            Mismatch::World { .. } => Refusal::WrongWorld,
+            Mismatch::Rules { .. } => Refusal::WrongRules,
+        }
+    }
+}
+
 impl Refusal {
     fn read(reader: &mut Reader) -> Result<Refusal, Rejected> {
         use Refusal::*;
         let code = reader.u8()?;
-        [Full, Expired, Superseded, BadToken, WrongProtocol, WrongGame]
-            .into_iter()
-            .find(|why| *why as u8 == code)
-            .ok_or(Rejected::Malformed)
+        [
+            Full,
+            Expired,
+            Superseded,
+            BadToken,
+            WrongProtocol,
+            WrongGame,
+            WrongLayout,
+            WrongWorld,
+            WrongRules,
+        ]
+        .into_iter()
+        .find(|why| *why as u8 == code)
+        .ok_or(Rejected::Malformed)
     }
 }
 

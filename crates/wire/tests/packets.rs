@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use surefoot_game::{Blocks, Era, MAX_INPUT_BYTES, MAX_STATE_BYTES, SessionId, Tick};
+use surefoot_game::{
+    Blocks, Digest, Era, Identity, MAX_INPUT_BYTES, MAX_STATE_BYTES, SessionId, Tick,
+};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::delta::{self, Changes};
 use surefoot_wire::input::{Header, MAX_INPUTS_PACKET_BYTES, PROBE_BYTES, Report, Uplink};
 use surefoot_wire::join::{
-    Answer, Attempt, Cookie, GameId, REQUEST_BYTES, Rebuff, Refusal, Request, Stamp,
+    Answer, Attempt, Cookie, REQUEST_BYTES, Rebuff, Refusal, Request, Stamp,
 };
 use surefoot_wire::notice::{Notice, Route};
 use surefoot_wire::state::{Account, Downlink, MAX_MARKS, Mark, Outgoing, PathChallenge, Reply};
@@ -120,7 +122,7 @@ proptest! {
 
     #[test]
     fn requests(ids: (u64, u64), shard in prop::option::of(0..u16::MAX), cookie in prop::option::of(any_cookie())) {
-        let request = Request::new(Attempt(ids.0), GameId(ids.1), shard.map(ShardId), SealedToken([9; 71]));
+        let request = Request::new(Attempt(ids.0), Identity { rules: Digest(ids.1.to_le_bytes()), ..Identity::default() }, shard.map(ShardId), SealedToken([9; 71]));
         let mut packet = written(|out| request.write(cookie, &KEY, &mut entropy(), out));
         prop_assert_eq!(packet.len(), REQUEST_BYTES);
         assert_sealed(&packet, |packet| Request::open(packet, &KEY).is_ok());

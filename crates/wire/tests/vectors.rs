@@ -3,12 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use surefoot_game::{Blocks, SessionId, Tick, Time};
+use surefoot_game::{Blocks, Digest, Identity, Layout, SessionId, Tick, Time};
 use surefoot_wire::bundle::{Bundler, Direction, Shape, Ticket};
 use surefoot_wire::delta::Changes;
 use surefoot_wire::input::{Report, Uplink};
 use surefoot_wire::join::{
-    Answer, Attempt, Cookie, GameId, Rebuff, Refusal, Request, Stamp, connection_key,
+    Answer, Attempt, Cookie, Rebuff, Refusal, Request, Stamp, connection_key,
 };
 use surefoot_wire::notice::{Notice, Route};
 use surefoot_wire::state::{Account, Downlink, Mark, Outgoing, PathChallenge};
@@ -42,8 +42,13 @@ impl Vectors {
         let token = claims.issue(&keys, entropy, 7, route.doors.clone(), false);
         self.0 += &format!("{:16}{}\n", "token", token.reveal());
         self.add("sealed claims", |out| out.extend(token.sealed.0));
-        let game = GameId::named("example", 1);
-        self.add("game ID", |out| out.extend(game.0.to_le_bytes()));
+        let game = Identity {
+            name: Digest::of(&[b"example"]),
+            version: 1,
+            layout: Layout { state: 16, input: 10, command: 8 },
+            world: Digest::of(&[&7u64.to_le_bytes()]),
+            rules: Digest([0x44; 8]),
+        };
 
         let cookie = Cookie { stamp: STAMP, mac: 0x3333_3333_3333_3333 };
         let request = Request::new(ATTEMPT, game, Some(SHARD), token.sealed);

@@ -7,14 +7,16 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::fixed::{Dice, ONE, cos, sin};
 use surefoot_game::{Game, Movement, Playtest, SessionId};
 
-/// From the centre spot to the boards.
-const RINK: i32 = 30_000;
+const USUAL_RINK: i32 = 30_000;
 const FULL_THRUST: i64 = 8;
 /// Along each axis. Friction keeps a puck below it.
 const TOP_SPEED: i32 = 256;
 
-/// The rink. It is the same for every seed.
-pub struct Puck;
+/// The world. It is the same for every seed.
+pub struct Puck {
+    /// From the centre spot to the boards.
+    rink: i32,
+}
 
 /// One player's puck.
 #[derive(Clone, Copy, Debug, Pod, Zeroable, Serialize)]
@@ -53,7 +55,14 @@ impl Game for Puck {
     type Command = FaceOff;
 
     fn new(_world_seed: u64) -> Puck {
-        Puck
+        Puck { rink: USUAL_RINK }
+    }
+
+    fn load(_world_seed: u64, world_file: &[u8]) -> Result<Puck, String> {
+        match String::from_utf8_lossy(world_file).trim().parse() {
+            Ok(rink @ 1..) => Ok(Puck { rink }),
+            _ => Err("it must hold the rink's size in millimetres".into()),
+        }
     }
 
     fn spawn(&self, _session: SessionId) -> State {
@@ -66,7 +75,7 @@ impl Game for Puck {
             let push = (share * FULL_THRUST * i64::from(input.thrust) / (255 * ONE)) as i32;
             let velocity = state.velocity[axis].clamp(-TOP_SPEED, TOP_SPEED) * 31 / 32 + push;
             let wanted = state.position[axis].saturating_add(velocity);
-            state.position[axis] = wanted.clamp(-RINK, RINK);
+            state.position[axis] = wanted.clamp(-self.rink, self.rink);
             let bounced = state.position[axis] != wanted;
             state.velocity[axis] = if bounced { -velocity } else { velocity };
         }
@@ -77,7 +86,8 @@ impl Game for Puck {
     }
 
     fn command(&self, state: &mut State, face_off: &FaceOff) {
-        *state = State { position: face_off.at.map(|at| at.clamp(-RINK, RINK)), velocity: [0; 2] };
+        let position = face_off.at.map(|at| at.clamp(-self.rink, self.rink));
+        *state = State { position, velocity: [0; 2] };
     }
 
     fn position(&self, state: &State) -> [i64; 3] {
@@ -100,12 +110,12 @@ impl Playtest for Puck {
 
     fn sample_command(&self, seed: u64) -> FaceOff {
         let mut dice = Dice::new(seed);
-        FaceOff { at: [(); 2].map(|()| dice.between((-RINK).into(), RINK.into()) as i32) }
+        FaceOff { at: [(); 2].map(|()| dice.between((-self.rink).into(), self.rink.into()) as i32) }
     }
 
     fn check_limits(&self, before: &State, after: &State, steps: u64) -> Result<(), String> {
         for (from, to) in before.position.into_iter().zip(after.position) {
-            if !(-RINK..=RINK).contains(&to) {
+            if !(-self.rink..=self.rink).contains(&to) {
                 return Err(format!("bounds: at {to}"));
             }
             if u64::from(from.abs_diff(to)) > steps.saturating_mul(TOP_SPEED as u64) {

@@ -1,23 +1,31 @@
 //! A game and its client with their types erased, so that one set of C functions serves all games.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytemuck::{Zeroable, bytes_of, bytes_of_mut};
 use surefoot_client::{Client, Event, Token};
-use surefoot_game::{Game, Tick, Time};
+use surefoot_game::{Game, Loaded, Tick, Time};
 
 use crate::boundary::rules::Rules;
 use crate::types::status_and_reason;
 use crate::{ANY_INPUT, Foreign, SMALL_INPUT, SurefootView};
 
-type Start = dyn Fn(Time, Token, [u8; 32]) -> Box<dyn AnyClient> + Send + Sync;
+type Load = dyn Fn(u64, &[u8]) -> Result<Arc<dyn AnyGame>, String> + Send + Sync;
 
 /// A game's rules, ready to start clients. Any number of threads may share one.
 pub struct SurefootGame {
     pub(crate) state_bytes: usize,
     pub(crate) input_bytes: usize,
-    pub(crate) start: Box<Start>,
+    load: Box<Load>,
+    world: Mutex<World>,
+}
+
+#[derive(Default)]
+struct World {
+    file: Vec<u8>,
+    /// The last world that was built, and its seed. Clients with that seed share it.
+    built: Option<(u64, Arc<dyn AnyGame>)>,
 }
 
 impl SurefootGame {
@@ -26,9 +34,8 @@ impl SurefootGame {
         SurefootGame {
             state_bytes: size_of::<G::State>(),
             input_bytes: size_of::<G::Input>(),
-            start: Box::new(|now, token, random| {
-                Box::new(Client::new(now, Arc::new(G::new(token.world_seed)), token, random))
-            }),
+            load: Box::new(|seed, file| Ok(Arc::new(Loaded::<G>::load(seed, file)?))),
+            world: Mutex::default(),
         }
     }
 
@@ -43,13 +50,42 @@ impl SurefootGame {
         SurefootGame {
             state_bytes: rules.state_bytes(),
             input_bytes: rules.input_bytes(),
-            start: Box::new(move |now, token, random| {
-                let game = Arc::new(Foreign::<INPUT>(rules.world(token.world_seed)));
-                Box::new(
-                    Client::new(now, game, token, random).playing(&rules.name, rules.version()),
-                )
+            load: Box::new(move |seed, file| {
+                let world = if file.is_empty() {
+                    rules.world(seed)
+                } else {
+                    rules.load_world(seed, file)?
+                };
+                Ok(Arc::new(Loaded::from_built(Foreign::<INPUT>(world), seed, file)))
             }),
+            world: Mutex::default(),
         }
+    }
+
+    pub(crate) fn set_world_file(&self, file: Vec<u8>) {
+        *self.world.lock().unwrap_or_else(PoisonError::into_inner) = World { file, built: None };
+    }
+
+    /// The game in the world with this seed.
+    pub(crate) fn loaded(&self, seed: u64) -> Result<Arc<dyn AnyGame>, String> {
+        let mut world = self.world.lock().unwrap_or_else(PoisonError::into_inner);
+        let game = match world.built.take() {
+            Some((built_with, game)) if built_with == seed => game,
+            _ => (self.load)(seed, &world.file)?,
+        };
+        world.built = Some((seed, game.clone()));
+        Ok(game)
+    }
+}
+
+/// A [`Loaded`] game of any type.
+pub(crate) trait AnyGame: Send + Sync {
+    fn start(&self, now: Time, token: Token, random: [u8; 32]) -> Box<dyn AnyClient>;
+}
+
+impl<G: Game> AnyGame for Loaded<G> {
+    fn start(&self, now: Time, token: Token, random: [u8; 32]) -> Box<dyn AnyClient> {
+        Box::new(Client::new(now, self, token, random))
     }
 }
 

@@ -11,7 +11,8 @@ use bytemuck::{Pod, Zeroable};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use surefoot_game::{
-    Game, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, Movement, Playtest, SessionId,
+    Game, Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, Movement, Playtest,
+    SessionId,
 };
 
 use crate::boundary::rules::{BotMemory, Rules, World};
@@ -70,6 +71,10 @@ pub fn host(hosted: Hosted, small: fn() -> ExitCode, any: fn() -> ExitCode) -> E
     }
 }
 
+fn hosted() -> &'static Rules {
+    HOSTED.get().expect("`host` loads the game first")
+}
+
 impl<const INPUT: usize> Game for Foreign<INPUT> {
     const NAME: &'static str = "foreign";
     const VERSION: u32 = 0;
@@ -78,12 +83,24 @@ impl<const INPUT: usize> Game for Foreign<INPUT> {
     type Input = [u8; INPUT];
     type Command = Command;
 
-    fn identity() -> (&'static str, u32) {
-        HOSTED.get().map_or((Self::NAME, Self::VERSION), |rules| (&rules.name, rules.version()))
+    fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    fn version(&self) -> u32 {
+        self.0.version()
+    }
+
+    fn layout(&self) -> Layout {
+        self.0.layout()
     }
 
     fn new(world_seed: u64) -> Self {
-        Foreign(HOSTED.get().expect("`host` loads the game first").world(world_seed))
+        Foreign(hosted().world(world_seed))
+    }
+
+    fn load(world_seed: u64, world_file: &[u8]) -> Result<Self, String> {
+        hosted().load_world(world_seed, world_file).map(Foreign)
     }
 
     fn spawn(&self, session: SessionId) -> State {

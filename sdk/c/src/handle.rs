@@ -32,9 +32,10 @@ impl SurefootClient {
     pub(crate) fn new(game: &SurefootGame, now: Time, token: Token) -> Outcome<SurefootClient> {
         let mut random = [0; 32];
         getrandom::fill(&mut random).map_err(|_| SurefootResult::System)?;
+        let loaded = game.loaded(token.world_seed).map_err(|_| SurefootResult::BadWorld)?;
         Ok(SurefootClient {
             player: (token.session, token.world_seed),
-            inner: (game.start)(now, token, random),
+            inner: loaded.start(now, token, random),
             state_bytes: game.state_bytes,
             input_bytes: game.input_bytes,
             poisoned: false,

@@ -31,6 +31,8 @@ pub enum SurefootResult {
     System = -7,
     /// The library has a bug. Free the client: nothing else will work on it.
     Panicked = -8,
+    /// The game cannot build its world from the file that `surefoot_game_set_world` gave it.
+    BadWorld = -9,
 }
 
 /// How a client is doing.
@@ -73,6 +75,12 @@ pub enum SurefootReason {
     Replaced,
     /// The studio kicked the player.
     Kicked,
+    /// The cluster's states, inputs or commands have another size.
+    WrongLayout,
+    /// The cluster has loaded another world.
+    WrongWorld,
+    /// The cluster's rules move a player differently.
+    WrongRules,
 }
 
 /// What a game needs to know of its client in each frame.
@@ -125,6 +133,9 @@ pub(crate) fn status_and_reason(status: Status) -> (SurefootStatus, SurefootReas
         Status::Refused(Refusal::BadToken) => (Is::Refused, Why::BadToken),
         Status::Refused(Refusal::WrongProtocol) => (Is::Refused, Why::WrongProtocol),
         Status::Refused(Refusal::WrongGame) => (Is::Refused, Why::WrongGame),
+        Status::Refused(Refusal::WrongLayout) => (Is::Refused, Why::WrongLayout),
+        Status::Refused(Refusal::WrongWorld) => (Is::Refused, Why::WrongWorld),
+        Status::Refused(Refusal::WrongRules) => (Is::Refused, Why::WrongRules),
         Status::Ended(Ending::Left) => (Is::Ended, Why::Left),
         Status::Ended(Ending::Replaced) => (Is::Ended, Why::Replaced),
         Status::Ended(Ending::Kicked) => (Is::Ended, Why::Kicked),

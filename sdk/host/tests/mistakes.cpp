@@ -69,6 +69,17 @@ static SurefootView knock(SurefootClient *client) {
     return view;
 }
 
+static SurefootReason refusal(const SurefootRules &rules, const char *world, const char *token) {
+    SurefootGame *game;
+    SurefootClient *client;
+    EXPECT(OK, surefoot_game_new(&rules, &game));
+    EXPECT(OK, surefoot_game_set_world(game, world, strlen(world)));
+    EXPECT(OK, surefoot_client_new(game, 0, token, &client));
+    SurefootReason reason = knock(client).reason;
+    surefoot_client_free(client), surefoot_game_free(game);
+    return reason;
+}
+
 int main(int, char **tokens) {
     bad_rules();
     SurefootRules newer = *surefoot_rules();
@@ -85,6 +96,16 @@ int main(int, char **tokens) {
 
     // Two versions of the rules in one process, as after an editor's reload.
     assert(knock(newer_client).reason == SUREFOOT_REASON_WRONG_GAME);
+    SurefootRules wider = *surefoot_rules(), still = *surefoot_rules();
+    wider.state_bytes += 4;
+    still.step = [](const void *, void *, const void *) {};
+    assert(refusal(wider, "", tokens[2]) == SUREFOOT_REASON_WRONG_LAYOUT);
+    assert(refusal(still, "", tokens[2]) == SUREFOOT_REASON_WRONG_RULES);
+    assert(refusal(*surefoot_rules(), "x", tokens[2]) == SUREFOOT_REASON_WRONG_WORLD);
+    SurefootClient *none;
+    EXPECT(OK, surefoot_game_set_world(newer_game, "too long", 8));
+    EXPECT(BAD_WORLD, surefoot_client_new(newer_game, 0, tokens[2], &none));
+
     SurefootView view = knock(client);
     RoverState state;
     EXPECT(OK, surefoot_client_predicted(client, &state, sizeof state));

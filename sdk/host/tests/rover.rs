@@ -87,6 +87,66 @@ fn a_callers_mistakes_get_their_results_and_commands_are_bytes() {
     send(&[1, 2]).unwrap();
 }
 
+/// Rover with one piece of its source replaced, and its version left as it was.
+fn changed_rover(studio: &Studio, name: &str, (old, new): (&str, &str)) -> PathBuf {
+    let source = std::fs::read_to_string(studio::root().join("sdk/examples/rover.c")).unwrap();
+    assert!(source.contains(old));
+    std::fs::write(studio.path("changed.c"), source.replacen(old, new, 1)).unwrap();
+    studio.cc(name, "-shared -fPIC", &[&studio.path("changed.c")])
+}
+
+#[test]
+fn a_server_with_another_layout_rules_or_world_is_refused_and_no_player_is_lost() {
+    let mut studio = Studio::new();
+    let game = rover(&studio, 2);
+    let wider = changed_rover(&studio, "wider.so", ("sizeof(RoverState),", "12,"));
+    let faster = changed_rover(&studio, "faster.so", ("throttle / 255", "throttle / 254"));
+    std::fs::write(studio.path("level"), [50]).unwrap();
+    let admin = studio.serve(|| hosting(SERVER, &game));
+    let sessions: Vec<_> = (0..20).map(SessionId).collect();
+    let request = CommandRequest { key: "k".into(), command: Some([1, 2].into()), hex: None };
+    sessions.iter().for_each(|&session| _ = admin.send_command(session, &request).unwrap());
+    let saved = admin.players(&sessions).unwrap();
+    studio.stop();
+
+    let level = ["--world", "level"];
+    for (game, flags, reason) in [
+        (&wider, &[][..], "the layout differs: it has a state of 12 bytes"),
+        (&faster, &[], "the rules differ"),
+        (&game, &level, "the world differs"),
+    ] {
+        // A server that is wrongly let in would run for ever.
+        let mut server = hosting("timeout", game);
+        server.args(["10", SERVER, "serve", "--id", "0", "--data", "data-0"]).args(flags);
+        server.args(["--secrets", "secrets.toml", "--set", "coordinator.dir=coordinator"]);
+        server.args(["--set", "cluster.shards=32"]).current_dir(studio.path(""));
+        let error = String::from_utf8(server.output().unwrap().stderr).unwrap();
+        assert!(error.contains(reason), "expected `{reason}` in: {error}");
+    }
+    assert_eq!(studio.serve(|| hosting(SERVER, &game)).players(&sessions).unwrap(), saved);
+}
+
+#[test]
+fn a_backup_is_refused_by_a_cluster_with_other_rules() {
+    let mut studio = Studio::new();
+    let game = rover(&studio, 2);
+    let faster = changed_rover(&studio, "faster.so", ("throttle / 255", "throttle / 254"));
+    let mut run_in_new_cluster = |game: &Path, command, code| {
+        let address =
+            studio.serve(|| hosting(SERVER, game)).status().unwrap().servers[0].member.admin;
+        let mut cli = hosting(SERVER, game);
+        cli.arg(command).arg(studio.path("backup")).args(["--cluster", &address.to_string()]);
+        let printed = run(cli.arg("--secrets").arg(studio.path("secrets.toml")), code);
+        studio.stop();
+        for entry in std::fs::read_dir(studio.path("")).unwrap().map(|it| it.unwrap().path()) {
+            entry.is_dir().then(|| std::fs::remove_dir_all(entry).unwrap());
+        }
+        printed
+    };
+    run_in_new_cluster(&game, "backup", 0);
+    assert!(run_in_new_cluster(&faster, "restore", 1).contains("the rules differ"));
+}
+
 #[test]
 fn a_bad_library_is_refused_with_the_reason() {
     let studio = Studio::new();

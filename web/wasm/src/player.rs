@@ -1,19 +1,18 @@
 //! One player's [`Client`]. Times are milliseconds of `performance.now()`.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
 use skyreach::{Input, Skyreach, State, View};
 use surefoot_client::{Client, Ending, Event, Status, Token};
-use surefoot_game::{Game, Tick, Time};
+use surefoot_game::{Game, Loaded, Tick, Time};
 use wasm_bindgen::prelude::{JsError, wasm_bindgen};
 
 /// A connection, a prediction and a clock. Call it in the order that [`Client`] describes.
 #[wasm_bindgen]
 pub struct Player {
     client: Client<Skyreach>,
-    world: Arc<Skyreach>,
+    world: Loaded<Skyreach>,
     tally: Tally,
     needs_token: bool,
 }
@@ -79,8 +78,8 @@ impl Player {
     #[wasm_bindgen(constructor)]
     pub fn new(now_ms: f64, token: &str, random: &[u8]) -> Result<Player, JsError> {
         let token = parse(token)?;
-        let world = Arc::new(Skyreach::new(token.world_seed));
-        let client = Client::new(time(now_ms), world.clone(), token, random.try_into()?);
+        let world = Loaded::new(token.world_seed);
+        let client = Client::new(time(now_ms), &world, token, random.try_into()?);
         Ok(Player { client, world, tally: Tally::default(), needs_token: false })
     }
 

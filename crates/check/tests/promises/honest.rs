@@ -27,15 +27,15 @@ fn rough_runs_pass_and_every_step_is_shown_once() {
 fn a_record_survives_its_files_and_a_bad_line_is_named() {
     let (findings, lines) = rough_run(0).finish();
     let directory = tempfile::tempdir().unwrap();
-    assert!(check_directory::<Skyreach>(directory.path()).is_err());
+    assert!(check_directory::<Skyreach>(directory.path(), &[]).is_err());
     let mut writer = record::Writer::create(directory.path(), "0").unwrap();
     writer.write(&lines).unwrap();
     writer.finish().unwrap();
-    assert_eq!(check_directory::<Skyreach>(directory.path()).unwrap(), findings);
+    assert_eq!(check_directory::<Skyreach>(directory.path(), &[]).unwrap(), findings);
 
     let header = serde_json::to_string(&lines[0]).unwrap();
     std::fs::write(directory.path().join("1.jsonl"), header + "\n{}\n").unwrap();
-    let error = check_directory::<Skyreach>(directory.path()).unwrap_err();
+    let error = check_directory::<Skyreach>(directory.path(), &[]).unwrap_err();
     assert!(error.place.ends_with("1.jsonl:2"), "{error}");
 }
 

@@ -9,7 +9,7 @@ use surefoot_client::Event;
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::fixed::Dice;
 use surefoot_game::{
-    Blocks, Game, MAX_COMMAND_BYTES, Movement, Playtest, SessionId, TICK, Tick, Time,
+    Blocks, Game, Loaded, MAX_COMMAND_BYTES, Movement, Playtest, SessionId, TICK, Tick, Time,
 };
 use surefoot_node::admin::Player;
 use surefoot_wire::delta::Changes;
@@ -49,7 +49,7 @@ pub struct Rig {
 impl Rig {
     pub fn new(profile: Profile) -> Rig {
         let game = Arc::new(Skyreach::new(WORLD));
-        let mut audit = Audit::recording(game.clone(), WORLD);
+        let mut audit = Audit::recording(&Loaded::new(WORLD));
         let checker = Checker::new(&mut audit, SESSION, profile);
         let (account, state) = (Account::default(), game.spawn(SESSION));
         let owner = Owner { account, state, epoch: Epoch(1), marks: Vec::new(), base: None };

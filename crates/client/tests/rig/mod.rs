@@ -2,11 +2,10 @@
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::sync::Arc;
 
 use surefoot_client::{Client, Event, Status, Token};
 use surefoot_game::fixed::Dice;
-use surefoot_game::{Game, SessionId, Tick, Time};
+use surefoot_game::{Game, Loaded, SessionId, Tick, Time};
 use surefoot_wire::input::{Header, Inputs};
 use surefoot_wire::join::{Answer, Cookie, Request, Stamp, connection_key};
 use surefoot_wire::notice::{Notice, Route};
@@ -155,7 +154,7 @@ impl Rig {
             entropy: Entropy::new([2; 32]),
         };
         let mut rig = Rig {
-            client: Client::new(Time(0), Arc::new(Sum), token, [3; 32]),
+            client: Client::new(Time(0), &Loaded::new(0), token, [3; 32]),
             owner,
             clock_error_ppm: 0,
             delay_ms: 1,

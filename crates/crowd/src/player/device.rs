@@ -151,7 +151,7 @@ impl<G: Playtest> Device<G> {
         self.client_id = session.clients;
         session.checker.client_started(&mut stage.audit, since, self.client_id);
         let (local, seed) = (self.rhythm.local(since), stage.fleet.random_seed());
-        self.client = Some(Client::new(local, stage.game.clone(), token, seed));
+        self.client = Some(Client::new(local, &stage.game, token, seed));
         self.joining = Some(Box::new(Joining::new(purpose, since)));
         self.meter.server = stage.fleet.owner_of(session.id);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use skyreach::Skyreach;
 use surefoot_check::record::Line;
 use surefoot_crowd::{Crowd, Endpoint, Hit, Report, Rigour, Scenario, ServerSide, Setup, Tally};
-use surefoot_game::{Game, Time};
+use surefoot_game::{Loaded, Time};
 use surefoot_node::admin::{Failure, Response};
 use surefoot_node::disk::Batch;
 use surefoot_node::map::*;
@@ -16,7 +16,6 @@ use surefoot_node::outbox::Outbox;
 use surefoot_node::settings::{Keys, Settings};
 use surefoot_node::status::Status;
 use surefoot_node::{MemoryDisk, Setup as WorkerSetup, Worker};
-use surefoot_wire::join::GameId;
 use surefoot_wire::{Keyring, Secret, ShardId};
 
 const SERVERS: u16 = 4;
@@ -129,7 +128,7 @@ impl Rig {
     }
 
     pub fn play(mut self) -> Outcome {
-        let game = Arc::new(Skyreach::new(1));
+        let game = Loaded::<Skyreach>::new(1);
         let mut world = World::new(&game, self.seats_per_worker);
         while world.now < WARM_UP.into() {
             world.pass();
@@ -168,7 +167,7 @@ impl Rig {
         Outcome { report, tally, record }
     }
 
-    fn crowd(&self, part: u32, game: &Arc<Skyreach>, world: &World) -> Crowd<Skyreach> {
+    fn crowd(&self, part: u32, game: &Loaded<Skyreach>, world: &World) -> Crowd<Skyreach> {
         let setup = Setup {
             scenario: self.scenario.clone(),
             sessions: self.sessions,
@@ -239,8 +238,8 @@ impl Rig {
 }
 
 impl World {
-    fn new(game: &Arc<Skyreach>, seats_per_worker: u32) -> World {
-        let id = GameId::of::<Skyreach>();
+    fn new(game: &Loaded<Skyreach>, seats_per_worker: u32) -> World {
+        let id = game.identity();
         let cluster = Cluster { id: 1, shards: 32, shard_key: [3; 16], game: id, world_seed: 1 };
         let incarnation = Incarnation(1);
         let start = |server: u16| {
@@ -252,7 +251,7 @@ impl World {
                 random_seed: [server as u8; 32],
                 unix_ms: UNIX_MS,
             };
-            let mut worker = Worker::new(Time(0), game.clone(), setup, Vec::new());
+            let mut worker = Worker::new(Time(0), game.shared(), setup, Vec::new());
             for id in 0..SERVERS {
                 let workers = vec![Ports { players: door(id), peers: door(id) }];
                 let (admin, id, zone) = (door(id), ServerId(id), String::new());

@@ -5,13 +5,13 @@ use std::time::Duration;
 use surefoot_game::SessionId;
 use surefoot_node::counters::Count;
 use surefoot_node::pressure::Pressure;
-use surefoot_wire::join::{Attempt, GameId, Rebuff, Refusal, Request};
+use surefoot_wire::join::{Attempt, Rebuff, Refusal, Request};
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
 use super::pressure::press;
 use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, UNIX_MS, ports};
 use crate::player::Player;
-use crate::toy::Toy;
+use crate::toy::TOY;
 
 fn join(session: u64, attempt: u64, expires_unix_ms: u64) -> Vec<u8> {
     let (session, key, entropy) = (SessionId(session), Key([9; 16]), &mut Entropy::new([9; 32]));
@@ -19,7 +19,7 @@ fn join(session: u64, attempt: u64, expires_unix_ms: u64) -> Vec<u8> {
     let keys = Keyring::for_tokens(&[SECRET]).unwrap();
     let token = claims.issue(&keys, entropy, 0, Vec::new(), false);
     let (request, mut bytes) =
-        (Request::new(Attempt(attempt), GameId::of::<Toy>(), None, token.sealed), Vec::new());
+        (Request::new(Attempt(attempt), TOY.identity(), None, token.sealed), Vec::new());
     request.write(None, &key, entropy, &mut bytes);
     bytes
 }

@@ -16,10 +16,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use crossbeam_channel::{Sender, bounded, unbounded};
 use surefoot_crowd::{Crowd, Hit, Scenario, Setup, Tally};
-use surefoot_game::Playtest;
+use surefoot_game::{Loaded, Playtest};
 use surefoot_net::thread::pin_to_cores;
 use surefoot_node::status::Status;
 use surefoot_server::api::ClusterStatus;
+use surefoot_server::config::read_world;
 use surefoot_server::{AdminClient, Secrets};
 use surefoot_wire::Keyring;
 
@@ -62,8 +63,8 @@ pub struct Generators {
 impl Generators {
     /// Returns at the moment that the run begins.
     pub fn start<G: Playtest>(plan: &Plan) -> Result<Generators> {
-        let (setup, status) = (plan.setup::<G>()?, Arc::new(node_status(plan.status)));
-        let game = Arc::new(G::new(setup.cluster.world_seed));
+        let (setup, status) = (plan.setup()?, Arc::new(node_status(plan.status)));
+        let game = plan.load_game::<G>()?;
         let couriers = Couriers::start::<G>(plan.admin.clone());
         let mut all = Generators { start: Instant::now(), threads: Vec::new(), couriers, status };
         let count = plan.cores.len() as u32;
@@ -154,13 +155,18 @@ impl Drop for Generators {
 }
 
 impl Plan<'_> {
+    fn load_game<G: Playtest>(&self) -> Result<Loaded<G>> {
+        let game =
+            Loaded::<G>::load(self.status.world_seed, &read_world(self.play.world.as_deref())?)
+                .map_err(|why| anyhow::anyhow!("cannot load the world file: {why}"))?;
+        game.identity()
+            .check(&self.status.identity)
+            .context("this lab does not match the cluster")?;
+        Ok(game)
+    }
+
     /// The setup of this machine's first thread.
-    fn setup<G: Playtest>(&self) -> Result<Setup> {
-        let ClusterStatus { game, game_version, .. } = self.status;
-        anyhow::ensure!(
-            (game.as_str(), *game_version) == G::identity(),
-            "the cluster runs {game} version {game_version}, which this lab cannot play"
-        );
+    fn setup(&self) -> Result<Setup> {
         let token_keys = Keyring::for_tokens(&self.secrets.tokens);
         Ok(Setup {
             scenario: self.scenario.clone(),

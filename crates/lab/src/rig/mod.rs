@@ -50,6 +50,8 @@ pub struct Blueprint {
     pub clock_library: Option<PathBuf>,
     /// The sessions that the scenario offers.
     pub offered: u32,
+    /// The file that the servers build their world from.
+    pub world: Option<PathBuf>,
 }
 
 /// The processes and what they stand on. Fields are dropped in order, the directory last.
@@ -209,6 +211,7 @@ impl Rig {
             (config.io, config.xdp_interface) = (Io::Xdp, Some(PLAYER_INTERFACE.into()));
         }
         config.secrets = Some(self.workspace.root().join("secrets.toml"));
+        config.world.clone_from(&self.blueprint.world);
         config.workers = options.fleet.workers;
         if cores.separate {
             config.cores.clone_from(&cores.servers[usize::from(number) - 1]);

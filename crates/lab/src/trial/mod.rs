@@ -39,8 +39,7 @@ pub fn run<G: Playtest>(
     play: &Play,
     scenario: Scenario,
 ) -> Result<Findings> {
-    let Needs { blueprint, can_filter, notes } =
-        Needs::of(&scenario, play.sessions, options, sandbox)?;
+    let Needs { blueprint, can_filter, notes } = Needs::of(&scenario, play, options, sandbox)?;
     play.record.as_deref().map_or(Ok(()), generator::clear_record)?;
     let sandbox = match options.fleet.testbed(&blueprint.cores)? {
         Some(shape) => &sandbox.with_testbed(shape)?,

@@ -22,7 +22,7 @@ impl Needs {
     /// Fails, saying what is missing, if the scenario cannot be played here.
     pub fn of(
         scenario: &Scenario,
-        sessions: u32,
+        play: &cli::Play,
         options: &cli::Cluster,
         sandbox: &Sandbox,
     ) -> Result<Needs> {
@@ -55,7 +55,7 @@ impl Needs {
             sandbox.require_private("a fault in a disk")?;
         }
 
-        let offered = scenario.sizes(sessions).iter().sum();
+        let offered = scenario.sizes(play.sessions).iter().sum();
         let demand = options.fleet.demand(count(Action::Add), offered);
         let cores = Cores::divide(&allowed_cores()?, demand);
         let caveats = [
@@ -72,8 +72,10 @@ impl Needs {
         ];
         let notes = caveats.iter().filter(|(applies, _)| *applies).map(|it| it.1.into()).collect();
         let clock_library = has(Action::ClockStep).then(WallClock::library).transpose()?;
+        let world = play.world.as_deref().map(std::path::absolute).transpose()?;
         let options = options.clone();
-        let blueprint = Blueprint { options, coordinator, cores, medium, clock_library, offered };
+        let blueprint =
+            Blueprint { options, coordinator, cores, medium, clock_library, offered, world };
         Ok(Needs { blueprint, can_filter, notes })
     }
 }

@@ -1,11 +1,10 @@
 //! One relay, and three servers that share a worker's view of the map.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use puck::Puck;
-use surefoot_game::Time;
+use surefoot_game::{Loaded, Time};
 use surefoot_node::Worker;
 use surefoot_node::map::{Cluster, Crew, Incarnation, Member, Placement, Ports, ServerId, Version};
 use surefoot_node::outbox::Outbox;
@@ -14,7 +13,6 @@ use surefoot_node::settings::{Keys, Settings};
 use surefoot_relay::counters::Dropped;
 use surefoot_relay::{Limits, Relay, Setup, Shape};
 use surefoot_wire::bundle::{Bundler, Direction, Ticket, Unbundler};
-use surefoot_wire::join::GameId;
 use surefoot_wire::{Entropy, Epoch, Keyring, Kind, Secret, ShardId};
 
 pub const SHARDS: u16 = 1_000;
@@ -80,7 +78,7 @@ impl Rig {
     }
 
     fn worker(id: u64) -> Worker<Puck> {
-        let game = GameId::of::<Puck>();
+        let game = Loaded::<Puck>::new(0).identity();
         let setup = surefoot_node::Setup {
             me: member(9).peers().next().unwrap().0,
             cluster: Cluster { id, shards: SHARDS, shard_key: [0; 16], game, world_seed: 0 },
@@ -89,7 +87,7 @@ impl Rig {
             random_seed: [6; 32],
             unix_ms: 0,
         };
-        let mut worker = Worker::new(Time(0), Arc::new(Puck), setup, Vec::new());
+        let mut worker = Worker::new(Time(0), Loaded::<Puck>::new(0).shared(), setup, Vec::new());
         (0..3).for_each(|id| worker.handle_member(Time(0), member(id)));
         worker
     }

@@ -1,11 +1,13 @@
 //! Backups: a file of JSON lines with a header, every player, and a checksum of all before it.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, IsTerminal, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use surefoot_game::Identity;
 
 use super::say;
 use crate::api::{AcceptLoss, ClusterStatus, Imported, Player};
@@ -22,16 +24,36 @@ enum Line {
 }
 
 /// What a state's bytes mean.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct World {
     game: String,
     version: u32,
     seed: u64,
+    /// The first backups had none.
+    identity: Option<Identity>,
 }
 
 impl From<&ClusterStatus> for World {
     fn from(status: &ClusterStatus) -> World {
-        World { game: status.game.clone(), version: status.game_version, seed: status.world_seed }
+        let (game, identity) = (status.game.clone(), Some(status.identity));
+        World { game, version: status.game_version, seed: status.world_seed, identity }
+    }
+}
+
+impl World {
+    /// Checks that states of these sizes, from this world, mean the same in the running cluster.
+    fn check(&self, state_sizes: &BTreeSet<usize>, status: &ClusterStatus) -> Result<()> {
+        let ours = (&self.game, self.version, self.seed);
+        let theirs = (&status.game, status.game_version, status.world_seed);
+        ensure!(ours == theirs, "its game, version and seed are {ours:?}, not {theirs:?}");
+        if let Some(identity) = self.identity {
+            return Ok(identity.check(&status.identity)?);
+        }
+        let wanted = status.state_bytes;
+        if let Some(size) = state_sizes.iter().find(|size| **size != wanted) {
+            bail!("the layout differs: it has a state of {size} bytes, not {wanted}");
+        }
+        say("This backup is too old to name its rules and world file, so those are not checked.")
     }
 }
 
@@ -75,15 +97,15 @@ pub fn backup(client: &AdminClient, file: &Path) -> Result<()> {
 }
 
 pub fn restore(client: &AdminClient, file: &Path, while_online: bool) -> Result<()> {
-    let mut total = 0;
-    let world = read(file, |_| {
+    let (mut total, mut state_sizes) = (0, BTreeSet::new());
+    let world = read(file, |player| {
+        state_sizes.insert(player.state.len());
         total += 1;
         Ok(())
     });
     let world = world.with_context(|| format!("cannot restore {}", file.display()))?;
     let status = client.status()?;
-    let running = World::from(&status);
-    ensure!(world == running, "the backup is of {world:?}, but the cluster runs {running:?}");
+    world.check(&state_sizes, &status).context("the backup does not match the cluster")?;
     let online = status.sessions();
     ensure!(
         online == 0 || while_online,

@@ -100,6 +100,9 @@ struct Serve {
     /// Its data directory
     #[arg(long, value_name = "DIR")]
     data: Option<String>,
+    /// The file that the game builds its world from
+    #[arg(long, value_name = "FILE")]
+    world: Option<String>,
     /// How many worker threads to run
     #[arg(long)]
     workers: Option<u8>,
@@ -164,6 +167,7 @@ impl Serve {
         let short_forms = [
             self.id.map(|id| format!("id={id}")),
             self.data.map(|data| format!("data={data:?}")),
+            self.world.map(|world| format!("world={world:?}")),
             self.workers.map(|workers| format!("workers={workers}")),
             self.io.map(|io| format!("io={io}")),
             self.xdp_interface.map(|name| format!("xdp_interface={name:?}")),

@@ -47,7 +47,9 @@ pub async fn status(State(hub): Shared) -> Answer<Json<ClusterStatus>> {
     let seen = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
     Ok(Json(ClusterStatus {
         game: hub.rules.name().into(),
-        game_version: hub.rules.version(),
+        game_version: hub.cluster.game.version,
+        identity: hub.cluster.game,
+        state_bytes: hub.rules.state_bytes(),
         world_seed: hub.cluster.world_seed,
         seen_by: hub.me.id,
         coordinator_reachable: hub.coordinator.is_reachable(),

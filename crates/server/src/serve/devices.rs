@@ -95,7 +95,10 @@ fn open_disks(config: &Config, cluster: &Cluster) -> Result<Vec<(Store, Vec<Reco
     let mut threads = Vec::new();
     for index in 0..config.workers {
         let dir = config.data.join(format!("worker-{index}"));
-        let identity = format!("worker {}.{index} of cluster {:016x}", config.id.0, cluster.id);
+        let identity = format!(
+            "worker {}.{index} of cluster {:016x}, {}",
+            config.id.0, cluster.id, cluster.game
+        );
         let thread = std::thread::Builder::new().name(OPENING_THREAD.into());
         threads.push(thread.spawn(move || open_disk(&dir, &identity))?);
     }

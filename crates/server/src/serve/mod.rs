@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use surefoot_coordinator::{Coordinator, Record};
-use surefoot_game::Time;
+use surefoot_game::{Identity, Loaded, Time};
 use surefoot_net::heap;
 use surefoot_net::thread::pin_to_cores;
 use surefoot_node::disk::Recovered;
@@ -17,11 +17,11 @@ use surefoot_node::map::{Cluster, Incarnation, Member, Peer, WorkerId};
 use surefoot_node::players_port::PlayersPort;
 use surefoot_node::settings::Keys;
 use surefoot_node::{Setup, Worker};
-use surefoot_wire::join::GameId;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
 
 pub use self::shutdown::StopSignals;
+use crate::config::read_world;
 use crate::hub::Hub;
 use crate::worker::{self, Control, Devices, Loop, Mailbox};
 use crate::{Config, Secrets, Served, failovers, http, random, unix_ms};
@@ -31,6 +31,9 @@ const REREAD_SECRETS_EVERY: Duration = Duration::from_secs(1);
 
 pub fn run<G: Served>(config: Config) -> Result<()> {
     let _logging = process::start_logging(&config.log)?;
+    // This comes first because the fingerprint's run must be able to catch a panic of the game's.
+    let game = Loaded::<G>::load(config.cluster.world_seed, &read_world(config.world.as_deref())?)
+        .map_err(|why| anyhow!("cannot load the world file: {why}"))?;
     process::abort_on_panic();
     heap::return_large_buffers();
     let secrets = Secrets::load(config.secrets.as_deref())?;
@@ -38,7 +41,7 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
     secrets.relay_keys()?;
     devices::check_cores(&config.cores)?;
     let coordinator = Coordinator::connect(&config.coordinator, secrets.etcd_password.as_deref())?;
-    let cluster = found_or_join::<G>(&config, &coordinator)?;
+    let cluster = found_or_join(&config, &coordinator, game.identity())?;
 
     // All that can fail comes before registering, which would end a server that has this ID.
     let listener = http::Listener::bind(&config)?;
@@ -55,7 +58,7 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
         workers: config.advertised_ports(),
     })?;
 
-    let game = Arc::new(G::new(cluster.world_seed));
+    let game = game.shared();
     let (workers, mailboxes): (_, Vec<_>) = opened.iter().map(|_| worker::queues()).unzip();
     let hub = Arc::new(Hub {
         config,
@@ -90,23 +93,22 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
     })
 }
 
-fn found_or_join<G: Served>(config: &Config, coordinator: &Coordinator) -> Result<Cluster> {
+fn found_or_join(config: &Config, coordinator: &Coordinator, game: Identity) -> Result<Cluster> {
     let ours = Cluster {
         id: u64::from_le_bytes(random()),
         shards: config.cluster.shards,
         shard_key: random(),
-        game: GameId::of::<G>(),
+        game,
         world_seed: config.cluster.world_seed,
     };
     let found = coordinator.found(&ours)?;
-    let (name, version) = G::identity();
-    ensure!(found.game == ours.game, "the cluster runs another game than {name} version {version}");
     for (key, theirs, ours) in [
         ("shards", found.shards.into(), ours.shards.into()),
         ("world_seed", found.world_seed, ours.world_seed),
     ] {
         ensure!(theirs == ours, "cluster.{key} is {ours}, but the cluster was made with {theirs}");
     }
+    game.check(&found.game).context("this server does not match the cluster")?;
     Ok(found)
 }
 

@@ -5,12 +5,11 @@ mod cast;
 mod player;
 mod stranger;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use mio::{Events, Poll};
-use surefoot_game::Playtest;
+use surefoot_game::{Loaded, Playtest};
 
 pub use self::cast::Cast;
 use self::cast::Life;
@@ -25,7 +24,7 @@ type Log = Vec<(u64, Event)>;
 /// Plays from `start_us` until the cast's time is up and every session has been read back.
 pub fn record<G: Playtest>(api: &Api, cast: &Cast, start_us: u64) -> Result<Record> {
     let world_seed = cast.lives.first().context("nobody plays")?.token.world_seed;
-    let game = &Arc::new(G::new(world_seed));
+    let game = &Loaded::<G>::new(world_seed);
     let span = &(start_us..start_us + cast.duration_us);
     std::thread::scope(|scope| {
         let threads = cast.lives.len().div_ceil(LIVES_PER_THREAD) as u64;
@@ -46,7 +45,7 @@ pub fn record<G: Playtest>(api: &Api, cast: &Cast, start_us: u64) -> Result<Reco
     })
 }
 
-fn play<G: Playtest>(game: &Arc<G>, mut waiting: Vec<&Life>, start_us: u64) -> Result<Log> {
+fn play<G: Playtest>(game: &Loaded<G>, mut waiting: Vec<&Life>, start_us: u64) -> Result<Log> {
     waiting.sort_by_key(|life| std::cmp::Reverse(life.span_us.start));
     let (mut poll, mut ready) = (Poll::new()?, Events::with_capacity(1024));
     let (mut players, mut log) = (Vec::<Option<Player<G>>>::new(), Log::new());

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use anyhow::Result;
 use mio::net::UdpSocket;
@@ -10,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use surefoot_client::{Client, Status};
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Movement, Playtest, Time};
+use surefoot_game::{Loaded, Movement, Playtest, Time};
 use surefoot_wire::input::Report;
 use surefoot_wire::state::{self, Reply};
 
@@ -23,7 +22,7 @@ const RIVAL_EVERY_TICKS: u64 = 40;
 
 pub struct Player<'a, G: Playtest> {
     life: &'a Life,
-    game: Arc<G>,
+    game: Loaded<G>,
     client: Client<G>,
     bot: G::Bot,
     socket: UdpSocket,
@@ -38,7 +37,7 @@ pub struct Player<'a, G: Playtest> {
 }
 
 impl<'a, G: Playtest> Player<'a, G> {
-    pub fn new(game: &Arc<G>, life: &'a Life, play_began_us: u64) -> Result<Self> {
+    pub fn new(game: &Loaded<G>, life: &'a Life, play_began_us: u64) -> Result<Self> {
         let started_us = now_us();
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
@@ -48,7 +47,7 @@ impl<'a, G: Playtest> Player<'a, G> {
         Ok(Player {
             life,
             game: game.clone(),
-            client: Client::new(time(started_us), game.clone(), life.token.clone(), secret),
+            client: Client::new(time(started_us), game, life.token.clone(), secret),
             bot: game.bot(life.seed, Movement::Active),
             socket: UdpSocket::bind(any)?,
             stranger: (life.role == Role::Copied).then(|| Stranger::new(any)).transpose()?,

@@ -7,13 +7,44 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use studio::{Studio, root, trial};
+use studio::{Studio, root, run, token, trial};
+use surefoot_game::SessionId;
 
 const SERVER: &str = env!("CARGO_BIN_EXE_puck");
 
 #[test]
 fn the_lab_plays_through_a_kill() {
     trial(&Studio::new(), Command::new(env!("CARGO_BIN_EXE_puck-lab")));
+}
+
+#[test]
+fn the_lab_plays_in_a_world_from_a_file() {
+    let studio = Studio::new();
+    fs::write(studio.path("rink.txt"), "5000\n").unwrap();
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_puck-lab"));
+    lab.env("SUREFOOT_WORLD", studio.path("rink.txt"));
+    trial(&studio, lab);
+}
+
+#[test]
+fn only_a_client_with_the_clusters_world_file_gets_in() {
+    let mut studio = Studio::new();
+    // These two rinks are so large that the fingerprint's run cannot tell them apart.
+    fs::write(studio.path("ours"), "9000000").unwrap();
+    fs::write(studio.path("other"), "9000001").unwrap();
+    let admin = studio.serve(|| {
+        let mut server = Command::new(SERVER);
+        server.env("SUREFOOT__WORLD", "ours");
+        server
+    });
+    let play = |world, code| {
+        let mut client = Command::new(env!("CARGO_BIN_EXE_puck-client"));
+        client.env("SUREFOOT_TOKEN", token(&admin, SessionId(1)));
+        run(client.arg("2").arg(studio.path(world)), code)
+    };
+    assert!(play("other", 1).contains("WrongWorld"));
+    assert!(admin.player(SessionId(1)).unwrap().is_none());
+    play("ours", 0);
 }
 
 #[test]

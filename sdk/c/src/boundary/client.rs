@@ -209,7 +209,7 @@ unsafe fn parse(token: *const c_char) -> Outcome<Token> {
 }
 
 /// `start` must be null, or readable for `size` bytes while the result lives.
-unsafe fn bytes<'a>(start: *const c_void, size: usize) -> Outcome<&'a [u8]> {
+pub(super) unsafe fn bytes<'a>(start: *const c_void, size: usize) -> Outcome<&'a [u8]> {
     let start = given(NonNull::new(start.cast_mut()))?;
     // The -1 of a failed `recvfrom`, passed on unchecked.
     require(isize::try_from(size).is_ok())?;

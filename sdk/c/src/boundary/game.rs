@@ -1,9 +1,10 @@
 //! The C functions that are not about one client.
 
-use std::ffi::c_char;
+use std::ffi::{c_char, c_void};
 
+use super::client::bytes;
 use super::rules::{Rules, SUREFOOT_ABI_VERSION, SurefootRules};
-use super::{create, destroy, given};
+use super::{create, destroy, given, guard};
 use crate::{SurefootGame, SurefootResult};
 
 /// Exports a Rust game to C, as `SurefootGame *NAME(void)`. Use it in a `cdylib` or `staticlib`,
@@ -42,6 +43,7 @@ pub extern "C" fn surefoot_result_text(result: i32) -> *const c_char {
         (SurefootResult::BadAddress, c"an address is neither IPv4 nor IPv6"),
         (SurefootResult::Rejected, c"the datagram is malformed or forged"),
         (SurefootResult::System, c"the system refused a socket or random bytes"),
+        (SurefootResult::BadWorld, c"the game cannot load the world file"),
         (SurefootResult::Panicked, c"the library has a bug"),
     ];
     let found = texts.into_iter().find(|(known, _)| *known as i32 == result);
@@ -62,6 +64,22 @@ pub unsafe extern "C" fn surefoot_game_new(
     };
     // SAFETY: the header's terms.
     unsafe { create(game, make) }
+}
+
+/// Copies the file that later clients build their world from. It must be the servers' file, byte
+/// for byte. `surefoot_client_new` says whether the game could load it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn surefoot_game_set_world(
+    game: Option<&SurefootGame>,
+    file: *const c_void,
+    size: usize,
+) -> SurefootResult {
+    guard(|| {
+        // SAFETY: the header's terms.
+        let file = unsafe { bytes(file, size) }?;
+        given(game)?.set_world_file(file.to_vec());
+        Ok(())
+    })
 }
 
 /// Frees a game. Its clients do not need it. Null is allowed.

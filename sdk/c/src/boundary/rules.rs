@@ -6,13 +6,13 @@ use std::ffi::{c_char, c_void};
 use std::path::Path;
 
 use bytemuck::{Zeroable, bytes_of, bytes_of_mut};
-use surefoot_game::{MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES};
+use surefoot_game::{Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES};
 
 use super::text;
 use crate::foreign::State;
 
 /// Rises whenever a function or a layout in this header changes.
-pub const SUREFOOT_ABI_VERSION: u32 = 1;
+pub const SUREFOOT_ABI_VERSION: u32 = 2;
 /// How much a bot may remember.
 pub const SUREFOOT_BOT_BYTES: usize = 256;
 
@@ -47,7 +47,7 @@ pub struct SurefootRules {
     pub context: *mut c_void,
     /// Optional. Builds the world, which nothing may change afterwards.
     pub new_world: Option<unsafe extern "C" fn(context: *mut c_void, seed: u64) -> *mut c_void>,
-    /// Optional. Frees what `new_world` built.
+    /// Optional. Frees what `new_world` or `load_world` built.
     pub free_world: Option<unsafe extern "C" fn(world: *mut c_void)>,
     /// Fills in the state of a player who has never played.
     pub spawn: Option<unsafe extern "C" fn(world: *const c_void, session: u64, state: *mut c_void)>,
@@ -91,6 +91,16 @@ pub struct SurefootRules {
             steps: u64,
         ) -> *const c_char,
     >,
+    /// Optional. Builds the world in place of `new_world` when there is a world file, or gives
+    /// null if the file is bad. The file's bytes last only for this call, and need not be aligned.
+    pub load_world: Option<
+        unsafe extern "C" fn(
+            context: *mut c_void,
+            seed: u64,
+            file: *const u8,
+            size: usize,
+        ) -> *mut c_void,
+    >,
 }
 
 /// A table that has been checked, and that C has vouched for.
@@ -102,7 +112,10 @@ pub struct Rules {
 /// A world, and the callbacks that take it.
 pub struct World {
     table: SurefootRules,
+    pub name: String,
     world: *mut c_void,
+    /// Whether a callback built it. Otherwise it is the table's context.
+    is_built: bool,
 }
 
 // SAFETY: the table's terms: its callbacks may run on any threads at once, and change no world.
@@ -164,10 +177,6 @@ impl Rules {
         }
     }
 
-    pub fn version(&self) -> u32 {
-        self.table.version
-    }
-
     pub fn state_bytes(&self) -> usize {
         self.table.state_bytes as usize
     }
@@ -185,11 +194,34 @@ impl Rules {
         let SurefootRules { new_world, context, .. } = self.table;
         // SAFETY: the table's terms.
         let world = new_world.map_or(context, |build| unsafe { build(context, seed) });
-        World { table: self.table, world }
+        World { table: self.table, name: self.name.clone(), world, is_built: new_world.is_some() }
+    }
+
+    pub fn load_world(&self, seed: u64, file: &[u8]) -> Result<World, String> {
+        let load = self.table.load_world.ok_or("the rules have no `load_world`")?;
+        // SAFETY: the table's terms, and `file` outlives the call.
+        let world = unsafe { load(self.table.context, seed, file.as_ptr(), file.len()) };
+        if world.is_null() {
+            return Err("`load_world` refused it".into());
+        }
+        Ok(World { table: self.table, name: self.name.clone(), world, is_built: true })
     }
 }
 
 impl World {
+    pub fn version(&self) -> u32 {
+        self.table.version
+    }
+
+    pub fn layout(&self) -> Layout {
+        let SurefootRules { state_bytes, input_bytes, command_bytes, .. } = self.table;
+        Layout {
+            state: state_bytes as u16,
+            input: input_bytes as u16,
+            command: command_bytes as u16,
+        }
+    }
+
     pub fn spawn(&self, session: u64) -> State {
         let mut state = State::zeroed();
         if let Some(spawn) = self.table.spawn {
@@ -258,8 +290,8 @@ impl World {
 
 impl Drop for World {
     fn drop(&mut self) {
-        if let (Some(_), Some(free)) = (self.table.new_world, self.table.free_world) {
-            // SAFETY: `new_world` built it, and nothing else holds it.
+        if let (true, Some(free)) = (self.is_built, self.table.free_world) {
+            // SAFETY: a callback built it, and nothing else holds it.
             unsafe { free(self.world) };
         }
     }

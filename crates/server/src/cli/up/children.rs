@@ -162,7 +162,7 @@ impl Relay {
 }
 
 impl Bots {
-    pub fn new(dir: &Path, cluster: &str, count: u32) -> Result<Bots> {
+    pub fn new(dir: &Path, cluster: &str, count: u32, world: Option<&Path>) -> Result<Bots> {
         if count == 0 {
             return Ok(Bots(None));
         }
@@ -177,6 +177,9 @@ impl Bots {
             .args(["--sessions", &count.to_string()])
             .arg("--secrets")
             .arg(dir.join(SECRETS_FILE));
+        if let Some(world) = world {
+            command.arg("--world").arg(world);
+        }
         Ok(Bots(Some(Process::new(command, dir.join("bots.log"))?)))
     }
 

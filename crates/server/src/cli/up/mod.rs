@@ -48,6 +48,9 @@ pub struct Up {
     /// Serve a game's web page from this directory, as `cargo xtask play` does
     #[arg(long, value_name = "DIR")]
     page: Option<PathBuf>,
+    /// The file that the game builds its world from
+    #[arg(long, value_name = "FILE")]
+    world: Option<PathBuf>,
     /// Override a key of every server's configuration, such as node.saved=disk
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
@@ -75,7 +78,7 @@ impl Up {
         let (kills, doomed) = mpsc::channel();
         Backend { cluster: client.clone(), gateway, kills }.start(site, self.page.as_deref())?;
 
-        let mut bots = Bots::new(&dir, &listed, self.bots)?;
+        let mut bots = Bots::new(&dir, &listed, self.bots, self.world.as_deref())?;
         let servers = configs.iter().map(|config| Server::start(&dir, config, &self.set, token));
         let mut servers = servers.collect::<Result<Vec<_>>>()?;
         let mut relay = Relay::start(&dir, door, gateway, &configs, &secrets)?;
@@ -122,6 +125,7 @@ impl Up {
         for id in 1..=self.servers {
             let mut config = Config::new(ServerId(id), dir.join(format!("server-{id}")));
             config.workers = self.workers;
+            config.world = self.world.as_deref().map(std::path::absolute).transpose()?;
             config.secrets = Some(dir.join(SECRETS_FILE));
             config.coordinator = CoordinatorConfig::embedded(dir.join("coordinator"));
             config.node.founding_servers = self.servers;

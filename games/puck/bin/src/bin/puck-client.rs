@@ -2,25 +2,25 @@
 
 use std::error::Error;
 use std::net::UdpSocket;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use puck::{Input, Puck};
 use surefoot_client::{Client, Event, Token};
-use surefoot_game::{Game, Time};
+use surefoot_game::{Loaded, Time};
 
-const USAGE: &str = "usage: SUREFOOT_TOKEN=... puck-client SECONDS";
+const USAGE: &str = "usage: SUREFOOT_TOKEN=... puck-client SECONDS [WORLD_FILE]";
 
 fn main() -> Result<(), Box<dyn Error>> {
     let seconds = std::env::args().nth(1).ok_or(USAGE)?.parse()?;
     let token: Token = std::env::var("SUREFOOT_TOKEN").map_err(|_| USAGE)?.parse()?;
+    let world_file = std::env::args().nth(2).map_or(Ok(Vec::new()), std::fs::read)?;
+    let game = Loaded::<Puck>::load(token.world_seed, &world_file)?;
     let socket = UdpSocket::bind("0.0.0.0:0")?;
     socket.set_nonblocking(true)?;
     let mut random_seed = [0; 32];
     getrandom::fill(&mut random_seed)?;
     let started = Instant::now();
-    let mut client =
-        Client::new(Time(0), Arc::new(Puck::new(token.world_seed)), token, random_seed);
+    let mut client = Client::new(Time(0), &game, token, random_seed);
 
     let (mut corrections, mut confirmed_at, mut longest_pause) = (0, Time(0), Duration::ZERO);
     let mut buffer = [0; 1500];

@@ -94,6 +94,22 @@ fn a_backup_restores_in_place_and_into_a_new_cluster() {
 }
 
 #[test]
+fn a_backup_from_before_backups_had_an_identity_restores() {
+    let rig = Rig::started(2);
+    let sample = include_str!("samples/backup-087c4b6.jsonl");
+    fs::write(rig.file("sample"), sample).unwrap();
+    let printed = rig.cli(&["restore", "sample"]).unwrap();
+    assert!(printed.contains("not checked") && printed.contains("4 of 4 players"), "{printed}");
+    for line in sample.lines().filter(|line| line.starts_with("{\"player\"")) {
+        let saved = &serde_json::from_str::<serde_json::Value>(line).unwrap()["player"];
+        let session = serde_json::from_value(saved["session"].clone()).unwrap();
+        let restored = serde_json::to_value(rig.admin(0).player(session).unwrap()).unwrap();
+        assert_eq!(restored["state"], saved["state"]);
+        Player::playing(&rig.admin(0), session);
+    }
+}
+
+#[test]
 fn a_backup_has_every_page_of_a_large_shard() {
     let mut rig = Rig::new(2);
     rig.configs.iter_mut().for_each(|config| config.cluster.shards = 2);

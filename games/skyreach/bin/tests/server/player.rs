@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use skyreach::{Input, Skyreach};
 use surefoot_client::{Client, Event, Status, Token};
-use surefoot_game::{Game, SessionId, Tick, Time, bytemuck};
+use surefoot_game::{Game, Loaded, SessionId, Tick, Time, bytemuck};
 use surefoot_server::AdminClient;
 use surefoot_server::api::TokenRequest;
 
@@ -49,7 +49,7 @@ impl Player {
         socket.set_nonblocking(true).unwrap();
         let (started, seed) = (Instant::now(), std::array::from_fn(|it| token.sealed.0[it]));
         let mut client =
-            Client::new(Time(0), Arc::new(Skyreach::new(token.world_seed)), token, seed);
+            Client::new(Time(0), &Loaded::<Skyreach>::new(token.world_seed), token, seed);
         thread::spawn(move || {
             while let Some(seen) = watched.upgrade() {
                 frame(started.elapsed().into(), &mut client, &socket, &mut seen.lock().unwrap());

@@ -1,0 +1,67 @@
+//! A game whose world has been built, together with its identity.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use crate::{Game, Identity};
+
+/// A [`Game`] that is ready to play, and its [`Identity`].
+///
+/// Making one hashes the world's file and runs a few thousand steps. A clone shares that work, so
+/// a program with many clients makes one and lends it to all of them.
+pub struct Loaded<G> {
+    game: Arc<G>,
+    world_seed: u64,
+    identity: Identity,
+}
+
+impl<G: Game> Loaded<G> {
+    /// Builds the world from its seed alone, with [`Game::new`].
+    pub fn new(world_seed: u64) -> Self {
+        Loaded::from_built(G::new(world_seed), world_seed, &[])
+    }
+
+    /// Builds the world from the bytes of the studio's file, with [`Game::load`]. No bytes mean
+    /// that there is no file.
+    pub fn load(world_seed: u64, world_file: &[u8]) -> Result<Self, String> {
+        if world_file.is_empty() {
+            return Ok(Loaded::new(world_seed));
+        }
+        Ok(Loaded::from_built(G::load(world_seed, world_file)?, world_seed, world_file))
+    }
+
+    /// Takes a game that the caller has built from this seed and this file.
+    pub fn from_built(game: G, world_seed: u64, world_file: &[u8]) -> Self {
+        let identity = Identity::of(&game, world_seed, world_file);
+        Loaded { game: Arc::new(game), world_seed, identity }
+    }
+
+    /// The game alone.
+    pub fn shared(&self) -> Arc<G> {
+        self.game.clone()
+    }
+
+    /// The seed that the world was built from.
+    pub fn world_seed(&self) -> u64 {
+        self.world_seed
+    }
+
+    /// What must match the cluster's.
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+}
+
+impl<G> Clone for Loaded<G> {
+    fn clone(&self) -> Self {
+        Loaded { game: self.game.clone(), ..*self }
+    }
+}
+
+impl<G> Deref for Loaded<G> {
+    type Target = G;
+
+    fn deref(&self) -> &G {
+        &self.game
+    }
+}
