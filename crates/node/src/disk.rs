@@ -36,6 +36,9 @@ pub enum Op {
     Forget { shard: ShardId, lineage: Lineage },
     /// Parks every player of the shard's vault `from` in its vault `to` as well.
     CopyVault { shard: ShardId, from: Lineage, to: Lineage },
+    /// Removes a copy that the worker cannot use, with the vaults of every lineage of its shard.
+    /// First the disk keeps those vaults and `bytes`, which are the rest of the copy, for an operator.
+    Quarantine { shard: ShardId, bytes: Range<usize> },
     /// Keeps an offline player, unless the vault has that player at the same or a higher version.
     Park {
         shard: ShardId,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use surefoot_game::{Game, SessionId, Time};
 use surefoot_wire::ShardId;
+use surefoot_wire::codec::Writer;
 
 use crate::copy::session::Session;
 use crate::disk::{Batch, BatchNumber, Lineage, Op, ReadId};
@@ -127,6 +128,16 @@ impl DiskQueue {
 
     pub fn forget(&mut self, shard: ShardId, lineage: Lineage) {
         self.open.ops.push(Op::Forget { shard, lineage });
+    }
+
+    /// Sets a shard aside, with the state that a log was to be applied to, and that log.
+    pub fn quarantine(&mut self, shard: ShardId, checkpoint: &[u8], log: &[u8]) {
+        let bytes = self.put(|out| {
+            out.put_blob(checkpoint);
+            out.put(log);
+        });
+        self.open.ops.push(Op::Quarantine { shard, bytes });
+        self.urgent = true;
     }
 
     pub fn fetch(&mut self, shard: ShardId, lineage: Lineage, session: SessionId) -> ReadId {

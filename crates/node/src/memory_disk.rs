@@ -16,6 +16,8 @@ type Vault = BTreeMap<SessionId, (u128, Vec<u8>)>;
 pub struct MemoryDisk {
     journal: BTreeMap<ShardId, Recovered>,
     vaults: BTreeMap<(ShardId, Lineage), Vault>,
+    /// The bytes of each [`Op::Quarantine`].
+    pub quarantined: Vec<Vec<u8>>,
 }
 
 impl MemoryDisk {
@@ -42,6 +44,11 @@ impl MemoryDisk {
             Op::Forget { shard, lineage } => {
                 self.journal.remove(&shard);
                 self.vaults.remove(&(shard, lineage));
+            }
+            Op::Quarantine { shard, bytes } => {
+                self.journal.remove(&shard);
+                self.vaults.retain(|(of, _), _| *of != shard);
+                self.quarantined.push(data[bytes].to_vec());
             }
             Op::CopyVault { shard, from, to } => {
                 let players = self.vaults.get(&(shard, from)).cloned().unwrap_or_default();

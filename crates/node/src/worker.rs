@@ -114,9 +114,8 @@ impl<G: Game> Worker<G> {
                 copy.trim(u64::MAX);
                 shard.restore(copy);
             } else {
-                tracing::error!(shard = recovered.shard.0, "discarding a copy that makes no sense");
-                let lineage = ShardCopy::<G>::lineage_in(&recovered.checkpoint);
-                cx.disk.forget(recovered.shard, lineage.unwrap_or_default());
+                tracing::error!(shard = recovered.shard.0, "setting aside an unreadable copy");
+                cx.disk.quarantine(recovered.shard, &recovered.checkpoint, &recovered.log);
             }
         }
         Worker {

@@ -3,6 +3,8 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::error::{Error, Fault, damage};
 use crate::segment::FrameNumber;
@@ -21,6 +23,7 @@ const FORMAT: &str = "surefoot disk format 1";
 pub(crate) struct Directory {
     path: PathBuf,
     handle: File,
+    has_quarantined: AtomicBool,
 }
 
 impl Directory {
@@ -29,7 +32,7 @@ impl Directory {
         create_durably(&std::path::absolute(path).map_err(failed)?).map_err(failed)?;
         let handle = File::open(path).map_err(failed)?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), handle }),
+            Ok(()) => Ok(Self { path: path.into(), handle, has_quarantined: false.into() }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse { dir: path.into() }),
             Err(TryLockError::Error(error)) => Err(failed(error)),
         }
@@ -101,23 +104,40 @@ impl Directory {
         Ok(segments)
     }
 
-    /// Whether anything was ever stored. The head is created last, and before any segment, so a
-    /// crash during creation leaves an unused directory rather than a damaged one.
+    /// Whether nothing was ever stored. A vault with no journal counts as damage, because it may
+    /// hold players, even though a crash during creation leaves the same.
     pub fn is_unused(&self) -> io::Result<bool> {
-        Ok(!self.path.join(HEAD).try_exists()? && self.segments()?.is_empty())
+        let exists = |name| self.path.join(name).try_exists();
+        Ok(!exists(HEAD)? && !exists(VAULT)? && self.segments()?.is_empty())
     }
 
-    /// Moves our files, and only ours, to where an operator can look at them. It replaces the
-    /// files set aside last time, so a disk that keeps failing does not also fill up.
+    /// Makes an empty, numbered directory for data that cannot be read. Only an operator removes
+    /// one: an earlier one may hold the last copy of a player.
+    pub fn new_quarantine(&self) -> io::Result<PathBuf> {
+        let numbered = |number: u32| self.path.join(QUARANTINE).join(number.to_string());
+        let mut number = 1;
+        while numbered(number).try_exists()? {
+            number += 1;
+        }
+        create_durably(&std::path::absolute(numbered(number))?)?;
+        self.has_quarantined.store(true, Relaxed);
+        Ok(numbered(number))
+    }
+
+    /// Whether anything has been set aside since the directory was locked.
+    pub fn has_quarantined(&self) -> bool {
+        self.has_quarantined.load(Relaxed)
+    }
+
+    /// Moves our files, and only ours, to where an operator can look at them.
     pub fn quarantine(&self) -> io::Result<PathBuf> {
-        let quarantine = self.path.join(QUARANTINE);
-        ignore_absence(fs::remove_dir_all(&quarantine))?;
-        fs::create_dir(&quarantine)?;
+        let quarantine = self.new_quarantine()?;
         // The head goes first, so that what a crash leaves behind cannot pass for whole.
         let segments = self.segments()?.into_iter().map(segment_name);
         for name in [HEAD, VAULT, IDENTITY].map(String::from).into_iter().chain(segments) {
             ignore_absence(fs::rename(self.path.join(&name), quarantine.join(&name)))?;
         }
+        File::open(&quarantine)?.sync_all()?;
         self.sync()?;
         Ok(quarantine)
     }
@@ -131,7 +151,7 @@ pub(crate) fn segment_name(first: FrameNumber) -> String {
     format!("{SEGMENT_PREFIX}{:020}", first.0)
 }
 
-pub(crate) fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
+fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 

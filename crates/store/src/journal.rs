@@ -56,7 +56,9 @@ impl Layout {
     pub fn note(&mut self, frame: FrameNumber, op: &Op) {
         match op {
             Op::Checkpoint { shard, .. } => _ = self.checkpoints.insert(*shard, frame),
-            Op::Forget { shard, .. } => _ = self.checkpoints.remove(shard),
+            Op::Forget { shard, .. } | Op::Quarantine { shard, .. } => {
+                _ = self.checkpoints.remove(shard)
+            }
             _ => {}
         }
         if let Some(segment) = self.live.back_mut().filter(|_| vault::is_change(op)) {
@@ -212,7 +214,10 @@ fn open_segment(path: &Path) -> io::Result<File> {
 
 fn check_ranges(batch: &Batch) -> io::Result<()> {
     for op in &batch.ops {
-        if let Op::Checkpoint { bytes, .. } | Op::Append { bytes, .. } | Op::Park { bytes, .. } = op
+        if let Op::Checkpoint { bytes, .. }
+        | Op::Append { bytes, .. }
+        | Op::Park { bytes, .. }
+        | Op::Quarantine { bytes, .. } = op
             && batch.bytes.get(bytes.clone()).is_none()
         {
             return Err(io::Error::other(format!("{op:?} points outside its batch")));

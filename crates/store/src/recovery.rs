@@ -1,12 +1,12 @@
 //! Opening a directory: replay what is whole, and trust nothing in one that is not.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 
 use surefoot_node::disk::{Op, Recovered};
 use surefoot_wire::ShardId;
 
-use crate::directory::{Directory, HEAD, VAULT, identity_line, ignore_absence, segment_name};
+use crate::directory::{Directory, HEAD, VAULT, identity_line, segment_name};
 use crate::error::{Error, Fault, contain, damage};
 use crate::head::Head;
 use crate::journal::{Journal, Layout};
@@ -21,8 +21,8 @@ pub(crate) struct Loaded {
     pub shards: Vec<Recovered>,
 }
 
-/// Loads the directory, and says whether it had to be emptied first because of damage.
-pub(crate) fn open(directory: &Directory, identity: &str) -> Result<(Loaded, bool), Error> {
+/// Loads the directory. If it is damaged, its files are set aside and it starts empty.
+pub(crate) fn open(directory: &Directory, identity: &str) -> Result<Loaded, Error> {
     let owner = directory.read_identity();
     let expected = identity_line(identity);
     let loaded = match owner {
@@ -35,21 +35,18 @@ pub(crate) fn open(directory: &Directory, identity: &str) -> Result<(Loaded, boo
         }
         owner => owner.and_then(|_| contain(|| load(directory))),
     };
-    let quarantined = matches!(loaded, Err(Fault::Damage(_)));
     let loaded = loaded.or_else(|fault| {
         let Fault::Damage(damage) = fault else { return Err(fault) };
         let kept_in = directory.quarantine()?;
         tracing::error!(%damage, kept_in = %kept_in.display(), "the disk is damaged; starting empty");
         create(directory, identity)
     });
-    loaded.map(|loaded| (loaded, quarantined)).map_err(|fault| directory.error(fault))
+    loaded.map_err(|fault| directory.error(fault))
 }
 
 fn create(directory: &Directory, identity: &str) -> Result<Loaded, Fault> {
     let stamp = Stamp(rand::random());
-    let vault_path = directory.path().join(VAULT);
-    ignore_absence(fs::remove_file(&vault_path))?;
-    Vault::create(&vault_path, stamp)?;
+    Vault::create(&directory.path().join(VAULT), stamp)?;
     directory.write_identity(identity)?;
     directory.create(HEAD, &Head::new(stamp).encode())?;
     load(directory)
@@ -65,7 +62,7 @@ fn load(directory: &Directory) -> Result<Loaded, Fault> {
     }
 
     let transaction = vault.begin()?;
-    let mut players = Players::open(&transaction)?;
+    let mut players = Players::open(&transaction, directory)?;
     let mut shards = BTreeMap::new();
     let (layout, last) = replay(directory, &head, |frame, op, source| {
         apply_to_shards(&mut shards, op, source);
@@ -133,7 +130,7 @@ fn apply_to_shards(shards: &mut BTreeMap<ShardId, Recovered>, op: &Op, source: &
         Op::Append { shard, ref bytes } => {
             shards.entry(shard).and_modify(|held| held.log.extend(&source[bytes.clone()]));
         }
-        Op::Forget { shard, .. } => _ = shards.remove(&shard),
+        Op::Forget { shard, .. } | Op::Quarantine { shard, .. } => _ = shards.remove(&shard),
         Op::CopyVault { .. } | Op::Park { .. } | Op::Fetch { .. } | Op::Scan { .. } => {}
     }
 }

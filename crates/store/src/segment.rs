@@ -25,6 +25,7 @@ const CHECKPOINT: u8 = 1;
 const APPEND: u8 = 2;
 const FORGET: u8 = 3;
 const PARK: u8 = 4;
+const QUARANTINE: u8 = 5;
 const COPY_VAULT: u8 = 6;
 
 /// Drawn at random when a directory is created. It ties the files together, and keeps bytes that
@@ -108,6 +109,7 @@ fn decode(bytes: &[u8], start: usize) -> Option<Vec<Op>> {
             COPY_VAULT => {
                 Op::CopyVault { shard, from: lineage(&mut rest)?, to: lineage(&mut rest)? }
             }
+            QUARANTINE => Op::Quarantine { shard, bytes: body(&mut rest)? },
             PARK => Op::Park {
                 shard,
                 lineage: lineage(&mut rest)?,
@@ -230,6 +232,7 @@ fn for_each_field(
                 Op::Append { shard, bytes } => (APPEND, shard, &source[bytes.clone()]),
                 Op::Forget { shard, .. } => (FORGET, shard, &[][..]),
                 Op::CopyVault { shard, .. } => (COPY_VAULT, shard, &[][..]),
+                Op::Quarantine { shard, bytes } => (QUARANTINE, shard, &source[bytes.clone()]),
                 Op::Park { shard, bytes, .. } => (PARK, shard, &source[bytes.clone()]),
                 Op::Fetch { .. } | Op::Scan { .. } => continue,
             };

@@ -49,7 +49,7 @@ pub struct Counters {
     pub slowest_sync: Duration,
     /// Submitted, and not yet done with.
     pub backlog_bytes: usize,
-    /// Whether it found damage on opening, and so started empty.
+    /// Whether it has set anything aside: a damaged directory, or one shard.
     pub quarantined: bool,
 }
 
@@ -59,14 +59,13 @@ pub struct Store {
     events: mpsc::Receiver<Event>,
     journal: thread::Thread,
     threads: Vec<JoinHandle<()>>,
-    quarantined: bool,
     failure_reported: bool,
 }
 
 impl Store {
     /// Opens `dir`, or creates it, and returns the shards that it held, in order.
     ///
-    /// If anything in it is damaged, all of it moves to `dir/quarantine` and the store starts
+    /// If anything in it is damaged, all of it moves to `dir/quarantine/N` and the store starts
     /// empty. The store's threads inherit the caller's CPU affinity.
     ///
     /// # Errors
@@ -82,8 +81,7 @@ impl Store {
         options: Options,
     ) -> Result<(Self, Vec<Recovered>), Error> {
         let directory = Directory::lock(dir)?;
-        let (Loaded { journal, vault, vaulted, shards }, quarantined) =
-            recovery::open(&directory, identity)?;
+        let Loaded { journal, vault, vaulted, shards } = recovery::open(&directory, identity)?;
         let (event_sender, events) = mpsc::channel();
         let (job_sender, jobs) = mpsc::channel();
         let shared = Arc::new(Shared::new(directory, options, event_sender));
@@ -95,7 +93,6 @@ impl Store {
             events,
             journal: journal.thread().clone(),
             threads: vec![journal, vault],
-            quarantined,
             failure_reported: false,
         };
         Ok((store, shards))
@@ -135,7 +132,7 @@ impl Store {
             syncs: self.shared.syncs.load(Relaxed),
             slowest_sync: Duration::from_micros(self.shared.slowest_sync_us.load(Relaxed)),
             backlog_bytes: self.shared.backlog_bytes.load(Relaxed),
-            quarantined: self.quarantined,
+            quarantined: self.shared.directory.has_quarantined(),
         }
     }
 

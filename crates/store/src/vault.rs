@@ -3,8 +3,9 @@
 //! It is given only frames that the journal has synced. It commits whole frames, now and then,
 //! together with the number of the last one; after a crash the journal replays the rest.
 
-use std::io::ErrorKind;
-use std::ops::Bound;
+use std::fs::File;
+use std::io::{BufWriter, ErrorKind, Write};
+use std::ops::{Bound, RangeInclusive};
 use std::path::Path;
 use std::sync::atomic::Ordering::Release;
 use std::sync::mpsc::Receiver;
@@ -15,6 +16,7 @@ use surefoot_game::SessionId;
 use surefoot_node::disk::{Batch, Event, Lineage, Op, Parked};
 use surefoot_wire::ShardId;
 
+use crate::directory::Directory;
 use crate::error::{Fault, damage};
 use crate::segment::{FrameNumber, Stamp, take};
 use crate::shared::Shared;
@@ -37,7 +39,7 @@ pub(crate) struct Job {
 }
 
 pub(crate) fn is_change(op: &Op) -> bool {
-    matches!(op, Op::Park { .. } | Op::Forget { .. } | Op::CopyVault { .. })
+    matches!(op, Op::Park { .. } | Op::Forget { .. } | Op::CopyVault { .. } | Op::Quarantine { .. })
 }
 
 /// Copies out the ops that concern the vault, so that the far larger log need not wait for it.
@@ -46,7 +48,7 @@ pub(crate) fn excerpt(batches: &[Batch]) -> Batch {
     for Batch { ops, bytes: source, .. } in batches {
         for op in ops.iter().filter(|op| !matches!(op, Op::Checkpoint { .. } | Op::Append { .. })) {
             let mut op = op.clone();
-            if let Op::Park { bytes, .. } = &mut op {
+            if let Op::Park { bytes, .. } | Op::Quarantine { bytes, .. } = &mut op {
                 let start = excerpt.bytes.len();
                 excerpt.bytes.extend_from_slice(&source[bytes.clone()]);
                 *bytes = start..excerpt.bytes.len();
@@ -99,7 +101,7 @@ impl Vault {
         while let Ok(first) = jobs.recv() {
             let began = Instant::now();
             let transaction = self.begin()?;
-            let mut players = Players::open(&transaction)?;
+            let mut players = Players::open(&transaction, &shared.directory)?;
             let mut changed = None;
             let mut next = Some(first);
             while let Some(Job { frame, batch }) = next {
@@ -124,11 +126,17 @@ impl Vault {
 }
 
 /// The table of players, within one transaction.
-pub(crate) struct Players<'t>(redb::Table<'t, Key, &'static [u8]>);
+pub(crate) struct Players<'t> {
+    table: redb::Table<'t, Key, &'static [u8]>,
+    directory: &'t Directory,
+}
 
 impl<'t> Players<'t> {
-    pub fn open(transaction: &'t WriteTransaction) -> Result<Self, Fault> {
-        transaction.open_table(PLAYERS).map(Self).map_err(fault)
+    pub fn open(
+        transaction: &'t WriteTransaction,
+        directory: &'t Directory,
+    ) -> Result<Self, Fault> {
+        Ok(Self { table: transaction.open_table(PLAYERS).map_err(fault)?, directory })
     }
 
     /// Carries out an op whose range lies in `source`, and returns the answer if it was a read.
@@ -138,7 +146,11 @@ impl<'t> Players<'t> {
             Op::CopyVault { shard, from, to } => self.copy(shard, from, to)?,
             Op::Forget { shard, lineage } => {
                 let all = (shard.0, lineage.0, 0)..=(shard.0, lineage.0, u64::MAX);
-                self.0.retain_in(all, |_, _| false).map_err(fault)?;
+                self.table.retain_in(all, |_, _| false).map_err(fault)?;
+            }
+            Op::Quarantine { shard, ref bytes } => {
+                self.quarantine(shard, &source[bytes.clone()])?;
+                self.table.retain_in(keys_of(shard), |_, _| false).map_err(fault)?;
             }
             Op::Park { shard, lineage, session, version, ref bytes } => {
                 self.park((shard.0, lineage.0, session.0), version, &source[bytes.clone()])?;
@@ -156,15 +168,38 @@ impl<'t> Players<'t> {
         Ok(None)
     }
 
+    /// Writes `copy`, and each of the shard's players as `lineage:u32 session:u64 length:u32 record..`.
+    /// If a crash comes before the vault commits, the journal's replay writes them once more.
+    fn quarantine(&self, shard: ShardId, copy: &[u8]) -> Result<(), Fault> {
+        let kept_in = self.directory.new_quarantine()?;
+        let create = |kind| File::create(kept_in.join(format!("shard-{}.{kind}", shard.0)));
+        let (mut copy_file, mut players) = (create("copy")?, BufWriter::new(create("players")?));
+        copy_file.write_all(copy)?;
+        for entry in self.table.range(keys_of(shard)).map_err(fault)? {
+            let (key, record) = entry.map_err(fault)?;
+            let (_, lineage, session) = key.value();
+            players.write_all(&lineage.to_le_bytes())?;
+            players.write_all(&session.to_le_bytes())?;
+            players.write_all(&(record.value().len() as u32).to_le_bytes())?;
+            players.write_all(record.value())?;
+        }
+        players.flush()?;
+        for file in [&copy_file, players.get_ref(), &File::open(&kept_in)?] {
+            file.sync_all()?;
+        }
+        tracing::error!(shard = shard.0, kept_in = %kept_in.display(), "set a copy aside");
+        Ok(())
+    }
+
     fn park(&mut self, key: Key, version: u128, bytes: &[u8]) -> Result<(), Fault> {
-        if let Some(held) = self.0.get(key).map_err(fault)?
+        if let Some(held) = self.table.get(key).map_err(fault)?
             && decode(key, held.value())?.0 >= version
         {
             return Ok(());
         }
         let crc = checksum(key, version, bytes);
         let record = [&crc.to_le_bytes()[..], &version.to_le_bytes(), bytes].concat();
-        self.0.insert(key, record.as_slice()).map(drop).map_err(fault)
+        self.table.insert(key, record.as_slice()).map(drop).map_err(fault)
     }
 
     /// One player at a time, since the table cannot be written while it is being read.
@@ -173,7 +208,7 @@ impl<'t> Players<'t> {
         let last = Bound::Included((shard.0, from.0, u64::MAX));
         loop {
             let entry =
-                self.0.range((next, last)).map_err(fault)?.next().transpose().map_err(fault)?;
+                self.table.range((next, last)).map_err(fault)?.next().transpose().map_err(fault)?;
             let entry = entry.map(|(key, record)| (key.value(), record.value().to_vec()));
             let Some((key, record)) = entry else { return Ok(()) };
             let (version, bytes) = decode(key, &record)?;
@@ -192,13 +227,17 @@ impl<'t> Players<'t> {
         let key = |session: SessionId| (shard.0, lineage.0, session.0);
         let range = (from.map(key), Bound::Included(key(through)));
         let mut found = Vec::new();
-        for entry in self.0.range(range).map_err(fault)?.take(limit) {
+        for entry in self.table.range(range).map_err(fault)?.take(limit) {
             let (key, record) = entry.map_err(fault)?;
             let (_, bytes) = decode(key.value(), record.value())?;
             found.push(Parked { session: SessionId(key.value().2), bytes: bytes.to_vec() });
         }
         Ok(found)
     }
+}
+
+fn keys_of(shard: ShardId) -> RangeInclusive<Key> {
+    (shard.0, 0, 0)..=(shard.0, u32::MAX, u64::MAX)
 }
 
 fn checksum((shard, lineage, session): Key, version: u128, bytes: &[u8]) -> u32 {

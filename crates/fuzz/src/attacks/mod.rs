@@ -2,6 +2,7 @@
 //! purpose than a fuzzer or the simulator has.
 
 mod cheats;
+mod damage;
 mod floods;
 mod logins;
 mod losses;

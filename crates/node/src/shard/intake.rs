@@ -80,11 +80,15 @@ impl<G: Game> Shard<G> {
             copy.replay(cx, &intake.partial).map(|used| drop(intake.partial.drain(..used)))
         };
         intake.asked |= !intake.partial.is_empty();
-        let lineage = copy.lineage;
-        replayed.inspect_err(|_| {
-            tracing::error!(shard = self.id.0, "the log does not apply; dropping this copy");
-            self.forget(cx, lineage);
-        })
+        if replayed.is_err() {
+            tracing::error!(shard = self.id.0, "the log does not apply; setting this copy aside");
+            let mut snapshot = Vec::new();
+            copy.write_snapshot(&cx.game, false, &mut snapshot);
+            let log = if intake.partial.is_empty() { new } else { &intake.partial };
+            cx.disk.quarantine(self.id, &snapshot, log);
+            self.drop_copy();
+        }
+        replayed
     }
 
     pub(super) fn handle_chunk(

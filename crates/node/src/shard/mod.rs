@@ -358,10 +358,15 @@ impl<G: Game> Shard<G> {
         if let Some(copy) = self.copy.as_mut().filter(|copy| copy.lineage != lineage) {
             copy.set_aside(cx);
         }
+        self.drop_copy();
+        cx.disk.forget(self.id, lineage);
+    }
+
+    /// Drops the copy from memory. The caller tells the disk what to do with its own.
+    fn drop_copy(&mut self) {
         self.forgotten = self.highest();
         (self.copy, self.intake) = (None, None);
         self.streams.clear();
-        cx.disk.forget(self.id, lineage);
     }
 
     fn say(&self, cx: &mut Context<G>, to: Peer, word: Word) {

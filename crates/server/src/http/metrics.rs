@@ -104,7 +104,11 @@ impl Scrape {
             ("disk_syncs_total", "Syncs of the journal.", disk.syncs as f64),
             ("disk_backlog_bytes", "Waiting to be written.", disk.backlog_bytes as f64),
             ("disk_slowest_sync_seconds", "Since the start.", disk.slowest_sync.as_secs_f64()),
-            ("disk_quarantined", "Whether it was found damaged.", disk.quarantined.into()),
+            (
+                "disk_quarantined",
+                "Whether it has set unreadable data aside.",
+                disk.quarantined.into(),
+            ),
         ] {
             self.add(name, help, &[], value);
         }

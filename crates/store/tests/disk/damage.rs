@@ -44,7 +44,7 @@ fn assert_quarantined(files: &Files) {
     let mut rig = Rig::open(dir.path(), NEVER);
     assert!(rig.store.counters().quarantined);
     assert_eq!(rig.contents(), Model::default().contents());
-    assert!(Files::read(&dir.path().join("quarantine")).0.keys().eq(files.0.keys()));
+    assert!(Files::read(&dir.path().join("quarantine/1")).0.keys().eq(files.0.keys()));
 
     let mut model = Model::default();
     play(&mut rig, &mut model, &history(9)[..2]);
@@ -87,16 +87,46 @@ fn a_vault_from_another_time_or_directory_is_noticed() {
 }
 
 #[test]
-fn only_the_latest_quarantine_and_only_our_files_are_set_aside() {
+fn every_quarantine_is_kept_and_only_our_files_are_set_aside() {
     let dir = TempDir::new().unwrap();
     std::fs::write(dir.path().join("notes"), "an operator's").unwrap();
-    for batches in [13, 1] {
+    let damaged = [("quarantine/1", 13), ("quarantine/2", 1)].map(|(kept_in, batches)| {
         let segments = files_after(&dir, &history(1)[..batches]).segments();
         std::fs::write(dir.path().join("head"), "junk").unwrap();
         drop(Rig::open(dir.path(), NEVER));
-        assert_eq!(Files::read(&dir.path().join("quarantine")).segments(), segments);
+        (kept_in, segments)
+    });
+    for (kept_in, segments) in damaged {
+        assert_eq!(Files::read(&dir.path().join(kept_in)).segments(), segments);
     }
     assert!(dir.path().join("notes").exists());
+}
+
+#[test]
+fn a_vault_that_has_lost_its_whole_journal_is_kept() {
+    let mut files = files_after(&TempDir::new().unwrap(), &history(1));
+    files.0.retain(|name, _| name == "vault.redb");
+    assert_quarantined(&files);
+}
+
+#[test]
+fn a_shard_that_is_set_aside_keeps_its_copy_and_its_offline_players() {
+    let dir = TempDir::new().unwrap();
+    let mut rig = Rig::open(dir.path(), NEVER);
+    let set_aside = batch(vec![Op::Quarantine { shard: ShardId(0), bytes: 0..100 }], 100, 7);
+    rig.run(&history(1));
+    rig.run(std::slice::from_ref(&set_aside));
+    assert_eq!(rig.contents(), Model::default().contents());
+    assert!(rig.store.counters().quarantined);
+
+    // A crash now leaves the journal's record, and a vault that has committed nothing.
+    let crashed = Files::read(dir.path()).restore();
+    assert_eq!(Rig::open(crashed.path(), NEVER).contents(), Model::default().contents());
+    for dir in [&dir, &crashed] {
+        let kept = Files::read(&dir.path().join("quarantine/1")).0;
+        assert_eq!(kept["shard-0.copy"], set_aside.bytes);
+        assert_eq!(kept["shard-0.players"].len(), 12 * (16 + 20 + 1200));
+    }
 }
 
 #[test]

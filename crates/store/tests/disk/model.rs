@@ -31,6 +31,10 @@ impl Model {
                 Op::Append { shard, bytes } => {
                     self.shards.entry(shard).and_modify(|it| it.log.extend(&batch.bytes[bytes]));
                 }
+                Op::Quarantine { shard, .. } => {
+                    self.shards.remove(&shard);
+                    self.players.retain(|key, _| key.0 != shard);
+                }
                 Op::Forget { shard, lineage } => {
                     self.shards.remove(&shard);
                     self.players.retain(|key, _| (key.0, key.1) != (shard, lineage));

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use skyreach::{Input, Skyreach};
 use surefoot_client::{Client, Event, Status, Token};
-use surefoot_game::{Game, Loaded, SessionId, Tick, Time, bytemuck};
+use surefoot_game::{Loaded, SessionId, Tick, Time, bytemuck};
 use surefoot_server::AdminClient;
 use surefoot_server::api::TokenRequest;
 
