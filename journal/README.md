@@ -12,6 +12,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
 | [The coordinator](coordinator.md) | etcd, and a file that needs no lock |
 | [The disk](disk-format.md) | A journal of our own, and a library for offline players |
+| [Identity](identity.md) | Refusing other rules, layouts and worlds; never deleting what cannot be read |
 | [The cipher](cipher.md) | AEGIS-128L against AES-GCM and ChaCha20 |
 | [Deltas](deltas.md) | Deltas that need no old states |
 | [Skyreach](skyreach.md) | A step worth measuring |

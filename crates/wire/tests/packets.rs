@@ -208,7 +208,7 @@ proptest! {
     #[test]
     fn nothing_panics(kind in 1..=8u8, body in vec(prop_oneof![0..5u8, any::<u8>()], 0..250), sealed: bool) {
         let header_len = match Kind::of(&[kind]).unwrap() {
-            Kind::Join => 104,
+            Kind::Join => 130,
             Kind::Input | Kind::Probe => 9,
             Kind::State | Kind::PathChallenge => 3,
             _ => 13,

@@ -15,7 +15,7 @@
 #include <stdint.h>
 
 // Rises whenever a function or a layout in this header changes.
-#define SUREFOOT_ABI_VERSION 1
+#define SUREFOOT_ABI_VERSION 2
 
 // How much a bot may remember.
 #define SUREFOOT_BOT_BYTES 256
@@ -49,6 +49,8 @@ enum SurefootResult
   SUREFOOT_RESULT_SYSTEM = -7,
   // The library has a bug. Free the client: nothing else will work on it.
   SUREFOOT_RESULT_PANICKED = -8,
+  // The game cannot build its world from the file that `surefoot_game_set_world` gave it.
+  SUREFOOT_RESULT_BAD_WORLD = -9,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -109,6 +111,12 @@ enum SurefootReason
   SUREFOOT_REASON_REPLACED,
   // The studio kicked the player.
   SUREFOOT_REASON_KICKED,
+  // The cluster's states, inputs or commands have another size.
+  SUREFOOT_REASON_WRONG_LAYOUT,
+  // The cluster has loaded another world.
+  SUREFOOT_REASON_WRONG_WORLD,
+  // The cluster's rules move a player differently.
+  SUREFOOT_REASON_WRONG_RULES,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -183,7 +191,7 @@ typedef struct SurefootRules {
   void *context;
   // Optional. Builds the world, which nothing may change afterwards.
   void *(*new_world)(void *context, uint64_t seed);
-  // Optional. Frees what `new_world` built.
+  // Optional. Frees what `new_world` or `load_world` built.
   void (*free_world)(void *world);
   // Fills in the state of a player who has never played.
   void (*spawn)(const void *world, uint64_t session, void *state);
@@ -211,6 +219,9 @@ typedef struct SurefootRules {
                               const void *before,
                               const void *after,
                               uint64_t steps);
+  // Optional. Builds the world in place of `new_world` when there is a world file, or gives
+  // null if the file is bad. The file's bytes last only for this call, and need not be aligned.
+  void *(*load_world)(void *context, uint64_t seed, const uint8_t *file, size_t size);
 } SurefootRules;
 
 #ifdef __cplusplus
@@ -288,6 +299,12 @@ const char *surefoot_result_text(int32_t result);
 
 // Checks and copies `rules`. Their callbacks and context must last as long as any client.
 SurefootResult surefoot_game_new(const struct SurefootRules *rules, struct SurefootGame **game);
+
+// Copies the file that later clients build their world from. It must be the servers' file, byte
+// for byte. `surefoot_client_new` says whether the game could load it.
+SurefootResult surefoot_game_set_world(const struct SurefootGame *game,
+                                       const void *file,
+                                       size_t size);
 
 // Frees a game. Its clients do not need it. Null is allowed.
 void surefoot_game_free(struct SurefootGame *game);

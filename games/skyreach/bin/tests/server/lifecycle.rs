@@ -102,7 +102,7 @@ fn a_backup_from_before_backups_had_an_identity_restores() {
     assert!(printed.contains("not checked") && printed.contains("4 of 4 players"), "{printed}");
     for line in sample.lines().filter(|line| line.starts_with("{\"player\"")) {
         let saved = &serde_json::from_str::<serde_json::Value>(line).unwrap()["player"];
-        let session = serde_json::from_value(saved["session"].clone()).unwrap();
+        let session = SessionId(saved["session"].as_str().unwrap().parse().unwrap());
         let restored = serde_json::to_value(rig.admin(0).player(session).unwrap()).unwrap();
         assert_eq!(restored["state"], saved["state"]);
         Player::playing(&rig.admin(0), session);
