@@ -1,5 +1,6 @@
 //! The one line of states that a session may have, and the replay that extends it.
 
+use std::collections::BTreeMap;
 use std::iter::repeat;
 
 use surefoot_game::bytemuck::bytes_of;
@@ -7,7 +8,7 @@ use surefoot_game::{Game, Playtest, Tick};
 use surefoot_wire::state::{Account, Mark};
 
 use crate::allowance::Allowance;
-use crate::commands::Commands;
+use crate::commands::{CommandBytes, Commands, listed_from};
 use crate::history::History;
 use crate::search::{Options, Path, Step, apply_command, find_path, same};
 use crate::sent::Pending;
@@ -186,6 +187,39 @@ impl<G: Playtest> Chain<G> {
         verdict
     }
 
+    /// Notes what the first state of a new era tells of the commands that were due in the last.
+    #[cold]
+    pub fn end_era(&mut self, game: &G, account: &Account, state: &G::State) {
+        let start = account.tick.era().first_tick();
+        let next = self.commands.as_ref().and_then(|commands| commands.next_due_before(start));
+        let unreached = next.filter(|(tick, bytes)| {
+            let mut commanded = *state;
+            apply_command(game, &mut commanded, bytes);
+            !same::<G>(&commanded, state) && self.rests_before(game, *tick, state)
+        });
+        if let Some(commands) = &mut self.commands {
+            commands.begin_era(start, unreached.map(|(tick, _)| tick));
+        }
+    }
+
+    /// Whether some of the inputs that were sent, and then fillers, give `state` just before `tick`.
+    fn rests_before(&self, game: &G, tick: Tick, state: &G::State) -> bool {
+        let (steps, mut played) = (tick.since(self.tick + 1), self.state);
+        for inputs in (0..=steps).take_while(|_| steps <= MAX_UNSEEN_STEPS) {
+            let mut filled = played;
+            for _ in inputs..steps {
+                let filler = game.filler(&filled);
+                game.step(&mut filled, &filler);
+            }
+            if same::<G>(&filled, state) {
+                return true;
+            }
+            let Some((_, input)) = self.pending.at(self.tick + inputs + 1).next() else { break };
+            game.step(&mut played, input);
+        }
+        false
+    }
+
     /// Takes a state on trust.
     #[cold]
     pub fn jump(
@@ -214,8 +248,8 @@ impl<G: Playtest> Chain<G> {
         if let Path::Found(steps) = outcome {
             return Ok(ticks.into_iter().zip(steps).collect());
         }
-        let hidden_command =
-            !claim.marks_complete && self.commands.as_ref().is_some_and(|it| it.in_doubt());
+        let hidden_command = (!claim.marks_complete || listed_from(claim.marks).is_some())
+            && self.commands.as_ref().is_some_and(|it| it.in_doubt(self.tick));
         if hidden_command || matches!(outcome, Path::TooMany) {
             if !hidden_command && ticks.iter().all(|options| options.commands.is_empty()) {
                 check_limits(game, &self.state, claim.state, ticks.len() as u64)?;
@@ -228,6 +262,26 @@ impl<G: Playtest> Chain<G> {
             return broken(Promise::S1, format!("a new owner's state does not extend tick {head}"));
         }
         broken(Promise::S5, format!("no inputs that were sent lead here from tick {head}"))
+    }
+
+    /// The commands before the step for `tick`, in order: those that are marked, and by their
+    /// receipts those whose marks may be missing.
+    fn commands_at(&self, tick: Tick, claim: &Claim<G>) -> Vec<CommandBytes> {
+        let unlisted = listed_from(claim.marks);
+        let promised =
+            self.commands.iter().flat_map(|it| it.promised_for(tick, unlisted.is_some()));
+        let mut by_number = BTreeMap::new();
+        for (number, bytes) in promised {
+            if !claim.marks_complete || Some(number) < unlisted {
+                by_number.entry(number).or_insert(bytes);
+            }
+        }
+        for mark in claim.marks.iter().filter(|mark| mark.last() == tick) {
+            if let Mark::Command { number, bytes, .. } = *mark {
+                by_number.insert(number, bytes);
+            }
+        }
+        by_number.into_values().collect()
     }
 
     /// What each tick may have been, and how many fillers neither marks nor silence have placed.
@@ -247,19 +301,11 @@ impl<G: Playtest> Chain<G> {
         }
         let mut ticks = Vec::new();
         for tick in (1..=steps).map(|nth| head + nth) {
-            let mut options = Options::<G> { commands: Vec::new(), payloads: Vec::new() };
-            let mut marked = false;
-            for mark in
-                claim.marks.iter().filter(|mark| (mark.first()..=mark.last()).contains(&tick))
-            {
-                match mark {
-                    Mark::Fillers { .. } => marked = true,
-                    Mark::Command { bytes, .. } => options.commands.push(*bytes),
-                }
-            }
-            if !claim.marks_complete && options.commands.is_empty() {
-                options.commands.extend(self.commands.iter().flat_map(|it| it.promised_for(tick)));
-            }
+            let commands = self.commands_at(tick, claim);
+            let mut options = Options::<G> { commands, payloads: Vec::new() };
+            let marked = claim.marks.iter().any(
+                |mark| matches!(*mark, Mark::Fillers { first, last } if (first..=last).contains(&tick)),
+            );
             if !marked {
                 options.payloads.extend(self.pending.at(tick).map(|(_, input)| *input));
             }

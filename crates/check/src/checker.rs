@@ -7,6 +7,7 @@ use surefoot_client::Event;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, try_pod_read_unaligned};
 use surefoot_game::{Lead, MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch};
 use surefoot_node::admin::Player;
+use surefoot_node::commands::Receipt;
 use surefoot_wire::Epoch;
 use surefoot_wire::state::{Account, Reply};
 
@@ -163,13 +164,30 @@ impl<G: Playtest> Checker<G> {
         self.chain.commands.get_or_insert_default().issue(key, command);
     }
 
-    /// The admin API said that the command is saved, and will show first at `tick`.
-    pub fn command_promised(&mut self, audit: &mut Audit<G>, key: u128, tick: Tick) {
-        audit.note(Some(self.session), || Entry::CommandSaved { key: key.to_be_bytes(), tick });
+    /// The admin API said that the command is saved, and where it will show.
+    pub fn command_promised(&mut self, audit: &mut Audit<G>, key: u128, receipt: Receipt) {
+        let Receipt { tick, number } = receipt;
+        audit.note(Some(self.session), || Entry::CommandSaved {
+            key: key.to_be_bytes(),
+            tick,
+            number,
+        });
         let commands = self.chain.commands.get_or_insert_default();
         let verdict =
-            commands.promise(key, tick).and_then(|()| commands.check_due(self.chain.tick));
+            commands.promise(key, receipt).and_then(|()| commands.check_due(self.chain.tick));
         audit.judge(self.session, tick, verdict);
+    }
+
+    /// The admin API refused the command, because too many are waiting.
+    pub fn command_refused(&mut self, audit: &mut Audit<G>, key: u128) {
+        audit.note(Some(self.session), || Entry::CommandRefused { key: key.to_be_bytes() });
+        let verdict = self.chain.commands.get_or_insert_default().refuse();
+        audit.judge(self.session, self.chain.tick, verdict);
+    }
+
+    /// The keys and bytes of the commands that were promised, and that no state has shown.
+    pub fn unshown_commands(&self) -> Vec<(u128, [u8; MAX_COMMAND_BYTES])> {
+        self.chain.commands.iter().flat_map(|commands| commands.unshown()).collect()
     }
 
     /// The admin API's answer to a read that was sent at `asked` and answered by `now`.
@@ -244,6 +262,7 @@ impl<G: Playtest> Checker<G> {
         let (account, head) = (&reply.account, self.chain.tick);
         if self.is_unknown() || account.tick.era() > head.era() {
             let verdict = self.judge_new_era(audit);
+            self.chain.end_era(&audit.game, account, state);
             self.chain.jump(account, state, audit.forgets_nothing, on_shown);
             self.chain.allowance = Allowance::UNKNOWN;
             self.heard = Some((reply.epoch, now));

@@ -1,6 +1,8 @@
-//! A session's commands: each shows at most once, only if issued, and where it was promised.
+//! A session's commands: each shows once, only if issued, and where it was promised.
 
 use surefoot_game::{MAX_COMMAND_BYTES, Tick};
+use surefoot_node::commands::{MAX_PENDING_COMMANDS, Receipt};
+use surefoot_wire::state::{MAX_COMMAND_MARKS, Mark};
 
 use crate::Promise;
 use crate::violation::{Objection, broken};
@@ -11,6 +13,8 @@ struct Issued {
     key: u128,
     bytes: CommandBytes,
     promised: Option<Tick>,
+    /// Whether it was issued again once its era was known to have ended without it.
+    repeated_after_its_era: bool,
 }
 
 #[derive(Default)]
@@ -20,40 +24,75 @@ pub(crate) struct Commands {
     /// Where a command may have been applied without showing.
     excused: Vec<(Tick, CommandBytes)>,
     /// Promises that no state has been held against yet.
-    due: Vec<(Tick, CommandBytes)>,
+    due: Vec<(Receipt, CommandBytes)>,
+    /// What was due when the last era ended. It is due at this era's first step, unless it was lost.
+    carried: Vec<(Receipt, CommandBytes)>,
+    /// Ticks that were promised, and whose era is known to have ended before them.
+    never_reached: Vec<Tick>,
     /// What happened up to here was taken on trust.
     unknown_until: Tick,
 }
 
+/// The number of the oldest command in `marks`, if older ones may have been left out for room.
+pub(crate) fn listed_from(marks: &[Mark]) -> Option<u64> {
+    let mut numbers = marks.iter().filter_map(|mark| match mark {
+        Mark::Command { number, .. } => Some(*number),
+        Mark::Fillers { .. } => None,
+    });
+    let is_full = numbers.clone().count() >= MAX_COMMAND_MARKS;
+    numbers.next().filter(|_| is_full)
+}
+
 impl Commands {
     pub fn issue(&mut self, key: u128, bytes: CommandBytes) {
-        if self.issued.iter().all(|issued| issued.key != key) {
-            self.issued.push(Issued { key, bytes, promised: None });
+        match self.issued.iter_mut().find(|issued| issued.key == key) {
+            Some(issued) => {
+                issued.repeated_after_its_era =
+                    issued.promised.is_some_and(|tick| self.never_reached.contains(&tick));
+            }
+            None => self.issued.push(Issued {
+                key,
+                bytes,
+                promised: None,
+                repeated_after_its_era: false,
+            }),
         }
     }
 
-    pub fn promise(&mut self, key: u128, tick: Tick) -> Result<(), Objection> {
+    pub fn promise(&mut self, key: u128, receipt: Receipt) -> Result<(), Objection> {
         let Some(issued) = self.issued.iter_mut().find(|issued| issued.key == key) else {
             return broken(Promise::S6, "a command was promised that nobody issued");
         };
+        let tick = receipt.tick;
         match issued.promised.replace(tick) {
+            Some(earlier) if earlier == tick && issued.repeated_after_its_era => {
+                return broken(
+                    Promise::S10,
+                    "a command is still confirmed, but a new era dropped it",
+                );
+            }
             Some(earlier) if earlier == tick => {}
             Some(earlier) if earlier.era() == tick.era() => {
                 return broken(
-                    Promise::S2,
+                    Promise::S10,
                     format!("the command was also promised for tick {earlier}"),
                 );
             }
-            // After a loss, a repeat is a new command.
-            Some(_) => {
-                let again = Issued { promised: Some(tick), ..*issued };
-                self.due.push((tick, again.bytes));
-                self.issued.push(again);
-            }
-            None if self.excused.contains(&(tick, issued.bytes)) => {}
-            None => self.due.push((tick, issued.bytes)),
+            _ if self.excused.contains(&(tick, issued.bytes)) => {}
+            _ => self.due.push((receipt, issued.bytes)),
         }
         Ok(())
+    }
+
+    /// The cluster said that too many commands are waiting.
+    pub fn refuse(&self) -> Result<(), Objection> {
+        match self.issued.len() {
+            count @ ..=MAX_PENDING_COMMANDS => broken(
+                Promise::S11,
+                format!("a command was kept out, though only {count} were sent"),
+            ),
+            _ => Ok(()),
+        }
     }
 
     pub fn show(&mut self, tick: Tick, bytes: CommandBytes) -> Result<(), Objection> {
@@ -64,7 +103,7 @@ impl Commands {
         match issued {
             0 => broken(Promise::S6, format!("nobody issued the command at tick {tick}")),
             _ if shown > issued => {
-                broken(Promise::S2, format!("a command showed again at tick {tick}"))
+                broken(Promise::S10, format!("a command showed again at tick {tick}"))
             }
             _ => Ok(()),
         }
@@ -73,11 +112,11 @@ impl Commands {
     /// Holds the promises up to `head` against what has shown.
     #[inline]
     pub fn check_due(&mut self, head: Tick) -> Result<(), Objection> {
-        while let Some(at) = self.due.iter().position(|(tick, _)| *tick <= head) {
-            let promised @ (tick, _) = self.due.remove(at);
-            if tick > self.unknown_until && !self.shown.contains(&promised) {
+        while let Some(at) = self.due.iter().position(|(receipt, _)| receipt.tick <= head) {
+            let (Receipt { tick, .. }, bytes) = self.due.remove(at);
+            if tick > self.unknown_until && !self.shown.contains(&(tick, bytes)) {
                 return broken(
-                    Promise::S1,
+                    Promise::S10,
                     format!("the command saved for tick {tick} never showed"),
                 );
             }
@@ -89,6 +128,16 @@ impl Commands {
         self.issued.iter().filter(|issued| issued.promised.is_none()).map(|issued| issued.bytes)
     }
 
+    /// The keys and bytes of those that were promised, and have not shown.
+    pub fn unshown(&self) -> impl Iterator<Item = (u128, CommandBytes)> {
+        let unshown = |it: &&Issued| it.promised.is_some() && !self.has_shown(it.bytes);
+        self.issued.iter().filter(unshown).map(|issued| (issued.key, issued.bytes))
+    }
+
+    fn has_shown(&self, bytes: CommandBytes) -> bool {
+        self.shown.iter().any(|shown| shown.1 == bytes)
+    }
+
     pub fn excuse(&mut self, tick: Tick, bytes: CommandBytes) {
         self.excused.push((tick, bytes));
     }
@@ -97,14 +146,33 @@ impl Commands {
         self.unknown_until = tick;
     }
 
-    pub fn promised_for(&self, tick: Tick) -> impl Iterator<Item = CommandBytes> {
-        self.due.iter().filter(move |due| due.0 == tick).map(|due| due.1)
+    /// The next promise, of those for ticks before `end`.
+    pub fn next_due_before(&self, end: Tick) -> Option<(Tick, CommandBytes)> {
+        self.due.iter().map(|(it, bytes)| (it.tick, *bytes)).filter(|it| it.0 < end).min()
     }
 
-    /// Whether a command may lie ahead at a place, or in an order, that only marks could tell.
-    pub fn in_doubt(&self) -> bool {
-        let unseen = |bytes| self.shown.iter().all(|shown| shown.1 != bytes);
-        self.due.iter().any(|due| self.promised_for(due.0).count() > 1)
-            || self.issued.iter().any(|issued| issued.promised.is_none() && unseen(issued.bytes))
+    /// A new era begins at `start`. The last is known to have ended just before `unreached`, if given.
+    pub fn begin_era(&mut self, start: Tick, unreached: Option<Tick>) {
+        self.never_reached.extend(unreached);
+        self.carried.retain(|(it, _)| it.tick == self.unknown_until + 1);
+        self.carried.extend(self.due.extract_if(.., |(it, _)| it.tick < start));
+        self.carried.iter_mut().for_each(|(receipt, _)| receipt.tick = start + 1);
+    }
+
+    /// The commands that were promised for `tick`, and their numbers. With `carried`, also those
+    /// that the last era may have left for it.
+    pub fn promised_for(
+        &self,
+        tick: Tick,
+        carried: bool,
+    ) -> impl Iterator<Item = (u64, CommandBytes)> {
+        let all = self.due.iter().chain(self.carried.iter().filter(move |_| carried));
+        all.filter(move |(it, _)| it.tick == tick).map(|(it, bytes)| (it.number, *bytes))
+    }
+
+    /// Whether a command may lie beyond `head` at a place that only marks could tell.
+    pub fn in_doubt(&self, head: Tick) -> bool {
+        self.carried.iter().any(|(receipt, _)| receipt.tick > head)
+            || self.unanswered().any(|bytes| !self.has_shown(bytes))
     }
 }

@@ -54,6 +54,15 @@ pub fn forge<G: Playtest>(lines: &mut Vec<Line>, promise: Promise) -> Option<Ses
             let at = lines.iter().position(|line| *line == adopt(last.tick, false))?;
             lines[at] = adopt(last.tick, true);
         }
+        Promise::S10 | Promise::S11 => {
+            let key = [0xff; 16];
+            let answer = match promise {
+                Promise::S10 => Entry::CommandSaved { key, tick: last.tick, number: 1 },
+                _ => Entry::CommandRefused { key },
+            };
+            let issue = Entry::Command { key, command: [0xff; _], at_us: last.received_us };
+            lines.splice(third..third, [issue, answer].map(ours));
+        }
     }
     Some(session)
 }

@@ -9,6 +9,7 @@ use surefoot_client::Event;
 use surefoot_game::bytemuck::try_pod_read_unaligned;
 use surefoot_game::{Loaded, Playtest, SessionId, Time};
 use surefoot_node::admin::Player;
+use surefoot_node::commands::Receipt;
 
 use crate::record::{self, Entry, Line, Saved, Unreadable};
 use crate::{Audit, Checker, Findings, Sent};
@@ -117,9 +118,10 @@ fn tell_checker<G: Playtest>(
         Entry::Command { key, command, at_us } => {
             checker.command_issued(audit, time(at_us), u128::from_be_bytes(key), command);
         }
-        Entry::CommandSaved { key, tick } => {
-            checker.command_promised(audit, u128::from_be_bytes(key), tick)
+        Entry::CommandSaved { key, tick, number } => {
+            checker.command_promised(audit, u128::from_be_bytes(key), Receipt { tick, number })
         }
+        Entry::CommandRefused { key } => checker.command_refused(audit, u128::from_be_bytes(key)),
         Entry::ReadBack { saved, asked_us, received_us } => {
             let player = saved.map(|Saved { tick, fillers, state }| Player {
                 session,
@@ -127,6 +129,7 @@ fn tell_checker<G: Playtest>(
                 fillers,
                 online: false,
                 strikes: 0,
+                commands: None,
                 state,
             });
             checker.read_back(audit, time(asked_us), time(received_us), player.as_ref());

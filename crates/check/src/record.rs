@@ -72,6 +72,12 @@ pub enum Entry {
         #[serde(with = "hex")]
         key: [u8; 16],
         tick: Tick,
+        number: u64,
+    },
+    /// The API refused it, because too many were waiting.
+    CommandRefused {
+        #[serde(with = "hex")]
+        key: [u8; 16],
     },
     /// The API was asked for the player.
     ReadBack { saved: Option<Saved>, asked_us: u64, received_us: u64 },
@@ -124,6 +130,7 @@ pub enum Marked {
     },
     Command {
         tick: Tick,
+        number: u64,
         #[serde(with = "hex")]
         command: [u8; MAX_COMMAND_BYTES],
     },
@@ -152,7 +159,9 @@ impl State {
         let Account { tick, fillers, credit, .. } = reply.account;
         let marks = reply.marks.iter().map(|mark| match *mark {
             Mark::Fillers { first, last } => Marked::Fillers { first, last },
-            Mark::Command { tick, bytes } => Marked::Command { tick, command: bytes },
+            Mark::Command { tick, number, bytes } => {
+                Marked::Command { tick, number, command: bytes }
+            }
         });
         let (epoch, received_us, marks) = (reply.epoch, now.micros(), marks.collect());
         State {
@@ -172,7 +181,9 @@ impl State {
         let State { tick, epoch, fillers, credit, .. } = *self;
         let marks = self.marks.iter().map(|mark| match *mark {
             Marked::Fillers { first, last } => Mark::Fillers { first, last },
-            Marked::Command { tick, command } => Mark::Command { tick, bytes: command },
+            Marked::Command { tick, number, command } => {
+                Mark::Command { tick, number, bytes: command }
+            }
         });
         let account = Account { tick, fillers, credit, spare: None };
         Reply {

@@ -26,13 +26,17 @@ pub enum Promise {
     S8,
     /// No snap-back.
     S9,
+    /// Nothing is thrown away: a confirmed command is applied exactly once, or reported lost.
+    S10,
+    /// No stopped time, and nothing that a client does keeps a command out.
+    S11,
 }
 
 impl Promise {
     /// Every promise, in order.
-    pub const ALL: [Promise; 9] = {
+    pub const ALL: [Promise; 11] = {
         use Promise::*;
-        [S1, S2, S3, S4, S5, S6, S7, S8, S9]
+        [S1, S2, S3, S4, S5, S6, S7, S8, S9, S10, S11]
     };
 }
 

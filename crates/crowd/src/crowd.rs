@@ -311,13 +311,10 @@ impl<G: Playtest> Crowd<G> {
     /// The answer to a request. Report any error or time-out as a `Failed`: the crowd repeats it.
     pub fn handle_response(&mut self, now: Time, id: RequestId, response: &Response) {
         let Some(errand) = self.requests.remove(&id) else { return };
-        if let (Response::Commanded(tick), Request::Command { key, .. }) =
-            (response, &errand.request)
-        {
-            self.read_mail(errand.seat);
-            self.stage.books.tally.commands_saved += 1;
-            self.seats[errand.seat].command_promised(errand.session, *key, *tick, &mut self.stage);
-        } else if now < self.stage.scenario.duration().into() {
+        self.read_mail(errand.seat);
+        let seat = &mut self.seats[errand.seat];
+        let is_settled = seat.command_answered(now, &errand, response, &mut self.stage);
+        if !is_settled && now < self.stage.scenario.duration().into() {
             self.stage
                 .errands
                 .push_back(Errand { not_before: now + RETRY_REQUEST_AFTER, ..errand });
@@ -350,7 +347,8 @@ impl<G: Playtest> Crowd<G> {
 
     /// Whether the play and the read-back are over.
     pub fn is_finished(&self) -> bool {
-        self.seats_done == self.seats.len()
+        let mut errands = self.stage.errands.iter().chain(self.requests.values());
+        self.seats_done == self.seats.len() && !errands.any(|errand| errand.is_repeat)
     }
 
     /// The count so far, for live figures.

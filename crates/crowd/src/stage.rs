@@ -67,6 +67,8 @@ pub(crate) struct Errand {
     pub session: SessionId,
     pub request: Request,
     pub not_before: Time,
+    /// Whether it has been confirmed before.
+    pub is_repeat: bool,
 }
 
 /// The strikes that something lasting from `from` to `to` is put down to, oldest first.

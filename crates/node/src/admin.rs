@@ -8,14 +8,12 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::{MAX_COMMAND_BYTES, SessionId, Tick};
 use surefoot_wire::ShardId;
 
+use crate::commands::{CommandLog, MAX_PENDING_COMMANDS, Receipt};
 use crate::map::Cluster;
 
 /// Pairs a request with its response. The caller picks it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
-
-/// How many of a session's latest idempotency keys are remembered.
-pub const REMEMBERED_COMMANDS: usize = 64;
 
 /// A request for the owner of one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,9 +32,10 @@ pub enum Request {
     Suspects { shard: ShardId },
     /// Reads the next page of all the shard's players, in order of ID. An empty page is the end.
     Export { shard: ShardId, after: Option<SessionId> },
-    /// Restores a player's state from a backup. Refused unless the shard is past era 0 and the
+    /// Restores a player's state and commands from a backup. Refused unless the shard is past era 0 and the
     /// player has not logged in during this era, so that no tick ever has two states.
-    Import { session: SessionId, state: Vec<u8> },
+    /// Gives [`Response::Imported`].
+    Import { session: SessionId, state: Vec<u8>, commands: CommandLog },
     /// A [`Request::Survey`] without the states, which are most of its cost. Gives
     /// [`Response::Positions`].
     Glance { shard: ShardId, region: [RangeInclusive<i64>; 3] },
@@ -47,9 +46,11 @@ pub enum Request {
 pub enum Response {
     /// What was read.
     Players(Vec<Player>),
-    /// The command is saved, and will show first in the state at this tick.
-    Commanded(Tick),
-    /// The kick or the import is saved.
+    /// The command is saved.
+    Commanded(Receipt),
+    /// The import is saved. These are the player's [lost](CommandLog::lost) commands.
+    Imported(Vec<(u128, Receipt)>),
+    /// The kick is saved.
     Done,
     /// It was not done, or may not have been.
     Failed(Failure),
@@ -69,6 +70,9 @@ pub enum Failure {
     /// See [`Request::Import`].
     #[error("the state has the wrong size, or would replace one that a client may have seen")]
     NotImportable,
+    /// The command was not taken. There is room again after the player's next step.
+    #[error("{MAX_PENDING_COMMANDS} commands are already waiting for this player's next step")]
+    TooManyCommands,
 }
 
 /// A saved state.
@@ -86,6 +90,8 @@ pub struct Player {
     pub strikes: u32,
     /// Every byte.
     pub state: Vec<u8>,
+    /// Its commands, if it has had any. Only a read and an export have them.
+    pub commands: Option<CommandLog>,
 }
 
 impl Request {

@@ -10,6 +10,7 @@
 //! | `fleet` | gossip, who is fit, and deciding where shards should be |
 
 pub mod admin;
+pub mod commands;
 mod context;
 mod copy;
 pub mod counters;

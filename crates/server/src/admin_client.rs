@@ -10,7 +10,7 @@ use reqwest::blocking::{Client, RequestBuilder, Response};
 use reqwest::{Certificate, Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use surefoot_game::{SessionId, Tick};
+use surefoot_game::SessionId;
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_wire::{Secret, ShardId};
 
@@ -134,8 +134,13 @@ impl AdminClient {
         self.post_in_bulk("/v1/read", sessions)
     }
 
-    /// Applies a command, given as bytes, once for each `key`. Returns the first tick to show it.
-    pub fn command(&self, session: SessionId, key: &str, bytes: &[u8]) -> Result<Tick, AdminError> {
+    /// Applies a command, given as bytes, once for each `key`.
+    pub fn command(
+        &self,
+        session: SessionId,
+        key: &str,
+        bytes: &[u8],
+    ) -> Result<Commanded, AdminError> {
         let hex = Some(hex::encode(bytes));
         self.send_command(session, &CommandRequest { key: key.into(), command: None, hex })
     }
@@ -145,10 +150,10 @@ impl AdminClient {
         &self,
         session: SessionId,
         request: &CommandRequest,
-    ) -> Result<Tick, AdminError> {
+    ) -> Result<Commanded, AdminError> {
         let path = format!("/v1/players/{session}/commands");
         let finish = |it: RequestBuilder| it.json(request).timeout(self.command_patience);
-        Ok(self.send(Method::POST, &path, finish)?.json::<Commanded>()?.tick)
+        Ok(self.send(Method::POST, &path, finish)?.json()?)
     }
 
     /// Ends a player's connection, and bars the tokens that it has used.

@@ -3,6 +3,8 @@
 //! Session IDs and ticks use all 64 bits, which JavaScript's numbers cannot hold, so they are
 //! written as decimal strings. Either form is read.
 
+mod commands;
+
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,8 @@ use surefoot_node::map::{ServerId, WorkerId};
 use surefoot_node::status::{Condition, Health, ServerStatus, ShardStatus};
 use surefoot_wire::ShardId;
 use utoipa::{IntoParams, ToSchema};
+
+pub use self::commands::{Commands, LostCommand, PastCommand, PendingCommand};
 
 /// The most sessions or players that one request may name.
 pub const MAX_BULK: usize = 4_096;
@@ -174,13 +178,16 @@ pub struct Player {
     /// The game's own JSON form of the state. Only a read of one player has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub view: Option<serde_json::Value>,
+    /// Its commands, if it has had any. Only reads and exports have them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub commands: Option<Commands>,
 }
 
 /// A command for one player. Give either `command` or `hex`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CommandRequest {
-    /// Any text. A command with the same key as one of the player's last 64 is not applied again.
+    /// Any text. A command is not applied again if its key is pending or among the player's last 64.
     pub key: String,
     /// The game's own JSON form of the command.
     pub command: Option<serde_json::Value>,
@@ -189,12 +196,14 @@ pub struct CommandRequest {
 }
 
 /// A saved command.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Commanded {
     /// The first state that shows it.
     #[serde(with = "decimal")]
     #[schema(value_type = String)]
     pub tick: Tick,
+    /// A player's commands are numbered from 1, in the order in which they are applied.
+    pub number: u64,
 }
 
 /// Which shards to move to a new era, whatever they have lost.
@@ -224,6 +233,8 @@ pub struct Imported {
     #[serde(with = "decimal::list")]
     #[schema(value_type = Vec<String>)]
     pub refused: Vec<SessionId>,
+    /// Confirmed commands whose effect is not in the restored states. Each may be sent again.
+    pub lost_commands: Vec<LostCommand>,
 }
 
 /// Where a page of an export starts.

@@ -13,6 +13,8 @@ use crate::server::Arrival;
 use crate::world::{Event, World};
 
 const TIMEOUT: Duration = Duration::from_millis(700);
+/// S11: in a run of single faults, no owner refuses one command for longer than this.
+const LONGEST_REFUSAL: Duration = Duration::from_secs(2);
 /// The share of requests that go to the wrong worker, and of answers that are lost.
 const MISHAPS: f64 = 0.15;
 
@@ -22,10 +24,13 @@ pub(crate) struct Backend {
     unanswered: BTreeMap<RequestId, Errand>,
     /// The newest state that has been read of each player, and when.
     newest: BTreeMap<SessionId, (Player, Time)>,
+    /// When each command, by its key, was first refused.
+    refused: BTreeMap<u128, Time>,
 }
 
 struct Errand {
     asked_at: Time,
+    command_key: Option<u128>,
     /// The crowd's name for it, while the crowd is waiting.
     for_crowd: Option<RequestId>,
 }
@@ -34,7 +39,8 @@ impl<G: Playtest> World<G> {
     pub fn ask(&mut self, shard: ShardId, request: Request, for_crowd: Option<RequestId>) {
         self.backend.asked += 1;
         let id = RequestId(self.backend.asked);
-        self.backend.unanswered.insert(id, Errand { asked_at: self.now, for_crowd });
+        let command_key = if let Request::Command { key, .. } = request { Some(key) } else { None };
+        self.backend.unanswered.insert(id, Errand { asked_at: self.now, command_key, for_crowd });
         let owner = self.coordinator.placement(shard).active.as_ref().map(|crew| crew.owner.worker);
         let worker = owner.filter(|_| !self.dice.chance(MISHAPS)).unwrap_or_else(|| WorkerId {
             server: ServerId(self.dice.within(0..self.servers.len() as u16)),
@@ -48,6 +54,12 @@ impl<G: Playtest> World<G> {
         let Some(errand) = self.backend.unanswered.remove(&id) else {
             return self.breach("one response", format!("{id:?} was answered again"));
         };
+        if let (Some(key), Response::Failed(Failure::Busy)) = (errand.command_key, &response) {
+            let refused_for = self.now - *self.backend.refused.entry(key).or_insert(self.now);
+            if refused_for > LONGEST_REFUSAL && self.plan.story == Story::Within {
+                self.breach("S11", format!("a command was kept out for {refused_for:.3?}"));
+            }
+        }
         if let Some(id) = errand.for_crowd {
             let lost = self.dice.chance(MISHAPS);
             self.answer_crowd(

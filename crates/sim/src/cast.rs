@@ -120,6 +120,7 @@ fn cheats(dice: &mut Dice) -> Population {
         Equivocate,
         Equivocate,
         Flood,
+        ConfirmNothing,
     ];
     Population {
         name: "cheats".into(),
@@ -144,12 +145,14 @@ fn events(trouble: Duration, witnesses: bool, dice: &mut Dice) -> Vec<Event> {
     let commands = std::iter::repeat_n(EventAction::Command, dice.one_of([0, 2, 12]));
     let outages =
         std::iter::repeat_n(EventAction::ClientOutage, usize::from(!witnesses && dice.chance(0.3)));
+    let count = dice.one_of([1, 1, 12]);
     let event = |action| Event {
         name: String::new(),
         at_s: Span::between(0.5, trouble.as_secs_f64()),
         population: None,
         fraction: Span::exactly(0.5),
         action,
+        count,
         for_s: Span::between(0.2, 3.0),
         within_s: Span::default(),
     };

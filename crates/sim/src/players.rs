@@ -129,7 +129,8 @@ impl<G: Playtest> World<G> {
     fn judge_players(&mut self, report: &Report) {
         let players = &report.players;
         self.outcome.states_checked = players.states_checked;
-        if let Some((promise, detail)) = report.violation_examples.first().map(|it| it.split_at(2))
+        if let Some((promise, detail)) =
+            report.violation_examples.first().and_then(|it| it.split_once([',', ':']))
         {
             return self.breach(promise, detail.trim_start_matches([',', ':', ' ']));
         }

@@ -8,8 +8,12 @@ use crate::delta::{self, Changes};
 use crate::seal::numbered_nonce;
 use crate::{Epoch, Key, Kind};
 
-/// The most marks that a client can have unconfirmed. All of them fit beside a whole state.
-pub const MAX_MARKS: usize = 8;
+/// The most runs of fillers that a client can have unconfirmed.
+pub const MAX_FILLER_MARKS: usize = 4;
+/// A reply lists only this many commands, the newest. Their numbers tell of those before them.
+pub const MAX_COMMAND_MARKS: usize = 4;
+/// The most marks in one reply. All of them fit beside a whole state.
+pub const MAX_MARKS: usize = MAX_FILLER_MARKS + MAX_COMMAND_MARKS;
 
 const WHOLE: u8 = 0x10;
 const HAS_SPARE: u8 = 0x20;
@@ -21,8 +25,9 @@ const MARK_COUNT: u8 = 0x0f;
 pub enum Mark {
     /// The steps for `first..=last` used inputs that the server made up.
     Fillers { first: Tick, last: Tick },
-    /// A command, padded with zeros, was applied just before the step for `tick`.
-    Command { tick: Tick, bytes: [u8; MAX_COMMAND_BYTES] },
+    /// A command, padded with zeros, was applied just before the step for `tick`. The state
+    /// reflects all of the session's commands up to this `number`.
+    Command { tick: Tick, number: u64, bytes: [u8; MAX_COMMAND_BYTES] },
 }
 
 /// What a reply says beside the state itself.
@@ -44,7 +49,7 @@ pub struct Account {
 pub struct Outgoing<'a> {
     /// What to say about it.
     pub account: Account,
-    /// Every mark up to its tick that the client has not confirmed, oldest first.
+    /// The marks that the client has not confirmed, oldest first.
     pub marks: &'a [Mark],
     /// Every byte.
     pub state: &'a [u8],
@@ -61,8 +66,8 @@ pub struct Reply<'a> {
     pub number: u32,
     /// What the owner says about it.
     pub account: Account,
-    /// Every mark up to its tick that the client had not confirmed, oldest first. Each step since
-    /// then that no mark covers used the client's input.
+    /// The marks that the client had not confirmed, oldest first: every run of fillers, and the
+    /// newest commands. Each step since then that is not marked as a filler used the client's input.
     pub marks: Vec<Mark>,
     /// `None` if `payload` is the whole state. Otherwise it is a delta that turns any state
     /// from this tick up to the reply's into the reply's.
@@ -106,8 +111,9 @@ impl Mark {
         out.put_varint(newest.since(self.last()));
         match self {
             Mark::Fillers { first, last } => out.put_varint(last.since(*first) + 1),
-            Mark::Command { bytes, .. } => {
+            Mark::Command { number, bytes, .. } => {
                 out.put_u8(0);
+                out.put_varint(*number);
                 out.put(bytes);
             }
         }
@@ -117,7 +123,7 @@ impl Mark {
     pub fn read(newest: Tick, reader: &mut Reader) -> Result<Mark, Rejected> {
         let last = back(newest, reader.varint()?)?;
         Ok(match reader.varint::<u64>()? {
-            0 => Mark::Command { tick: last, bytes: reader.array()? },
+            0 => Mark::Command { tick: last, number: reader.varint()?, bytes: reader.array()? },
             count => Mark::Fillers { first: back(last, count - 1)?, last },
         })
     }

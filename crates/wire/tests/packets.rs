@@ -88,7 +88,7 @@ prop_compose! {
     fn any_mark()(back in 0..1u64 << 33, fillers in 0..1u64 << 33, bytes: [u8; 16], command: bool) -> Mark {
         let last = Tick(last_tick().0 - back);
         match command {
-            true => Mark::Command { tick: last, bytes },
+            true => Mark::Command { tick: last, number: fillers, bytes },
             false => Mark::Fillers { first: Tick(last.0 - fillers), last },
         }
     }

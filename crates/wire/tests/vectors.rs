@@ -90,7 +90,7 @@ impl Vectors {
             account: Account { tick: Tick(303), fillers: 2, credit: 0, spare: Some(-1) },
             marks: &[
                 Mark::Fillers { first: Tick(301), last: Tick(302) },
-                Mark::Command { tick: Tick(303), bytes: [0x44; 16] },
+                Mark::Command { tick: Tick(303), number: 5, bytes: [0x44; 16] },
             ],
             state: &after,
             delta: Some((Tick(300), [&changes, &changes])),

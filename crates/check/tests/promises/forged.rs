@@ -56,30 +56,63 @@ fn s1_a_saved_input_becomes_a_filler() {
 }
 
 #[test]
-fn s1_a_player_or_a_promised_command_vanishes() {
+fn s1_a_player_vanishes() {
     let mut rig = played(10);
     rig.checker.read_back(&mut rig.audit, rig.now, rig.now, None);
-    rig.breaks(Promise::S1);
-
-    let mut rig = played(10);
-    rig.promise(1);
-    rig.play(1);
     rig.breaks(Promise::S1);
 }
 
 #[test]
-fn s1_a_cheats_command_that_is_answered_late_is_excused_only_if_another_hides_it() {
+fn s10_a_promised_command_vanishes_or_is_applied_twice() {
+    for times in [0, 2] {
+        let mut rig = played(10);
+        rig.promise(1);
+        for _ in 0..times {
+            rig.apply_command(1);
+            rig.play(1);
+        }
+        rig.play(1);
+        rig.breaks(Promise::S10);
+    }
+}
+
+#[test]
+fn s10_a_new_era_drops_a_command_and_goes_on_confirming_it() {
+    for is_dropped in [false, true] {
+        let mut rig = played(10);
+        let old = rig.issue(1);
+        rig.checker.command_promised(&mut rig.audit, 1, old);
+        rig.audit.accept_loss(rig.now);
+        rig.owner.account.tick = Era(1).first_tick();
+        rig.rejoin();
+        rig.answer();
+        let new = rig.issue(1);
+        rig.checker.command_promised(&mut rig.audit, 1, if is_dropped { old } else { new });
+        if is_dropped { rig.breaks(Promise::S10) } else { drop(rig.passes()) }
+    }
+}
+
+#[test]
+fn s11_a_command_is_kept_out() {
+    let mut rig = played(10);
+    rig.issue(1);
+    rig.checker.command_refused(&mut rig.audit, 1);
+    rig.breaks(Promise::S11);
+}
+
+#[test]
+fn s10_a_cheats_command_that_is_answered_late_is_excused_only_if_another_hides_it() {
     for is_hidden in [false, true] {
         let mut rig = Rig::new(CHEATER);
         rig.play(10);
-        let tick = rig.issue(1);
+        let receipt = rig.issue(1);
         if is_hidden {
             rig.promise(2);
             rig.apply_command(2);
         }
         rig.play(1);
-        rig.checker.command_promised(&mut rig.audit, 1, tick);
-        if is_hidden { drop(rig.passes()) } else { rig.breaks(Promise::S1) }
+        rig.checker.command_promised(&mut rig.audit, 1, receipt);
+        if is_hidden { drop(rig.passes()) } else { rig.breaks(Promise::S10) }
     }
 }
 
@@ -104,15 +137,7 @@ fn s1_a_new_era_is_not_accepted_or_not_announced() {
 }
 
 #[test]
-fn s2_a_command_or_a_tick_is_applied_twice() {
-    let mut rig = played(10);
-    rig.promise(1);
-    for _ in 0..2 {
-        rig.apply_command(1);
-        rig.play(1);
-    }
-    rig.breaks(Promise::S2);
-
+fn s2_a_tick_is_applied_twice() {
     // Also where the history turns a page.
     for ticks in 253..258 {
         let mut rig = Rig::new(CHEATER);

@@ -12,6 +12,7 @@ use surefoot_game::{
     Blocks, Game, Loaded, MAX_COMMAND_BYTES, Movement, Playtest, SessionId, TICK, Tick, Time,
 };
 use surefoot_node::admin::Player;
+use surefoot_node::commands::Receipt;
 use surefoot_wire::delta::Changes;
 use surefoot_wire::state::{Account, Downlink, Mark, Outgoing, Reply};
 use surefoot_wire::{Epoch, Key};
@@ -115,21 +116,21 @@ impl Rig {
 
     /// Issues a command and has it promised for the next tick, but does not apply it.
     pub fn promise(&mut self, key: u64) {
-        let tick = self.issue(key);
-        self.checker.command_promised(&mut self.audit, key.into(), tick);
+        let receipt = self.issue(key);
+        self.checker.command_promised(&mut self.audit, key.into(), receipt);
     }
 
-    /// Issues a command whose answer is still to come, and returns the tick that it will name.
-    pub fn issue(&mut self, key: u64) -> Tick {
+    /// Issues a command whose answer is still to come, and returns its receipt. Keys serve as numbers.
+    pub fn issue(&mut self, key: u64) -> Receipt {
         let bytes = self.command_bytes(key);
         self.checker.command_issued(&mut self.audit, self.now, key.into(), bytes);
-        self.owner.account.tick + 1
+        Receipt { tick: self.owner.account.tick + 1, number: key }
     }
 
     pub fn apply_command(&mut self, key: u64) {
         self.change(|game, state| game.command(state, &game.sample_command(key)));
         let (bytes, tick) = (self.command_bytes(key), self.owner.account.tick + 1);
-        self.owner.marks.push(Mark::Command { tick, bytes });
+        self.owner.marks.push(Mark::Command { tick, number: key, bytes });
     }
 
     fn command_bytes(&self, key: u64) -> [u8; MAX_COMMAND_BYTES] {
@@ -181,7 +182,15 @@ impl Rig {
     pub fn read_back(&mut self) {
         let Account { tick, fillers, .. } = self.owner.account;
         let state = bytes_of(&self.owner.state).into();
-        let player = Player { session: SESSION, tick, fillers, online: false, strikes: 0, state };
+        let player = Player {
+            commands: None,
+            session: SESSION,
+            tick,
+            fillers,
+            online: false,
+            strikes: 0,
+            state,
+        };
         self.checker.read_back(&mut self.audit, self.now, self.now, Some(&player));
     }
 

@@ -4,16 +4,14 @@ use std::time::Duration;
 
 use surefoot_check::{Checker, Profile};
 use surefoot_client::Token;
-use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{MAX_COMMAND_BYTES, Playtest, Time};
-use surefoot_node::admin::Request;
+use surefoot_game::{Playtest, Time};
 
 use super::agenda::Act;
 use super::device::{Purpose, Session};
 use super::{Phase, Seat};
 use crate::NEVER;
 use crate::scenario::{Behaviour, Population, unit};
-use crate::stage::{Errand, RECOVERY, Socket, Stage};
+use crate::stage::{RECOVERY, Socket, Stage};
 
 /// The read-back waits this long, so that it cannot make anyone's last input late.
 const READ_BACK_AFTER: Duration = Duration::from_millis(250);
@@ -64,7 +62,7 @@ impl<G: Playtest> Seat<G> {
                 let lasts = scenario.networks[&kind.network].stall_ms.millis(&mut self.dice);
                 self.stall(at, lasts, stage);
             }
-            Act::Command => self.command(now, stage),
+            Act::Command(count) => self.command(now, count, stage),
             Act::Cheat if is_playing => self.cheat(now, kind, stage),
             Act::End => self.end(now, at, stage),
             Act::ReadBack => self.begin_read_back(now, stage),
@@ -98,6 +96,7 @@ impl<G: Playtest> Seat<G> {
             }
             Phase::Reading { .. } => {
                 self.count_unread(u64::from(is_unread), stage);
+                self.repeat_unshown_commands(now, stage);
                 self.read_from(self.current + 1, now, stage);
             }
             _ => {}
@@ -214,25 +213,6 @@ impl<G: Playtest> Seat<G> {
     fn stall(&mut self, at: Time, lasts: Duration, stage: &mut Stage<G>) {
         self.device.link.iter_mut().for_each(|link| link.stall(at + lasts));
         self.device.meter.excuse(at, lasts, &mut stage.books);
-    }
-
-    fn command(&mut self, now: Time, stage: &mut Stage<G>) {
-        let Some(session) = self.sessions.get_mut(self.current).filter(|it| it.has_joined) else {
-            return;
-        };
-        let (command, mut bytes) =
-            (stage.game.sample_command(self.dice.roll()), [0; MAX_COMMAND_BYTES]);
-        bytes[..size_of_val(&command)].copy_from_slice(bytes_of(&command));
-        // A second run on the same cluster must not repeat the first one's keys.
-        let key = u128::from(self.dice.roll()) << 64 | u128::from(stage.fleet.unix_ms(now));
-        session.checker.command_issued(&mut stage.audit, now, key, bytes);
-        stage.books.tally.commands_issued += 1;
-        stage.errands.push_front(Errand {
-            seat: self.number as usize,
-            session: session.id,
-            request: Request::Command { session: session.id, key, bytes },
-            not_before: now,
-        });
     }
 
     fn cheat(&mut self, now: Time, kind: &Population, stage: &mut Stage<G>) {

@@ -26,7 +26,8 @@ pub(crate) enum Act {
     Silence(Duration),
     Outage(Duration),
     Stall,
-    Command,
+    /// This many.
+    Command(u32),
     /// Whatever its behaviour does now and then.
     Cheat,
     End,
@@ -157,7 +158,7 @@ impl Agenda {
             let act = match event.action {
                 EventAction::ClientOutage => Act::Outage(event.for_s.seconds(dice)),
                 EventAction::Reconnect => Act::Reconnect,
-                EventAction::Command => Act::Command,
+                EventAction::Command => Act::Command(event.count),
             };
             self.add(at.into(), act);
         }

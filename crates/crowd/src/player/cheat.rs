@@ -96,6 +96,14 @@ impl Cheat {
         Some(forgery)
     }
 
+    /// What to send in place of the client's own packet of inputs, if anything.
+    pub fn substitute<I: Pod>(&self, now: Time, own: &[u8], link: &Uplink) -> Option<Forgery<I>> {
+        let wanted = self.behaviour == Behaviour::ConfirmNothing && now >= self.begins;
+        let own = wanted.then(|| Forgery::<I>::copy_of(own, link))??;
+        let report = Report { confirmed: None, ..own.report };
+        Some(Forgery { report, inputs: Vec::new(), ..own })
+    }
+
     /// Whether extra datagrams are sealed afresh, so that the server must open each one.
     pub fn floods(&self) -> bool {
         self.behaviour == Behaviour::Flood

@@ -2,6 +2,7 @@
 
 mod acts;
 mod agenda;
+mod backend;
 mod cheat;
 mod device;
 mod meter;
@@ -13,7 +14,7 @@ use std::net::SocketAddr;
 
 use surefoot_client::Token;
 use surefoot_game::fixed::{Dice, mix};
-use surefoot_game::{Lead, Playtest, SessionId, Tick, Time};
+use surefoot_game::{Lead, Playtest, Time};
 
 use crate::scenario::Behaviour;
 use crate::stage::{Socket, Stage, Strike};
@@ -42,6 +43,7 @@ enum Phase {
 pub(crate) struct Seat<G: Playtest> {
     phase: Phase,
     agenda: Agenda,
+    backend: backend::Backend,
     /// Everyone who has sat here.
     sessions: Vec<Session<G>>,
     current: usize,
@@ -74,6 +76,7 @@ impl<G: Playtest> Seat<G> {
         Seat {
             phase: Phase::Away,
             agenda: Agenda::new(scenario, kind, &mut dice),
+            backend: Default::default(),
             sessions: Vec::new(),
             current: 0,
             twin: has_twin
@@ -158,12 +161,6 @@ impl<G: Playtest> Seat<G> {
         });
         meter.struck(strike, is_victim);
         is_victim && !self.device.is_joining()
-    }
-
-    pub fn command_promised(&mut self, id: SessionId, key: u128, tick: Tick, stage: &mut Stage<G>) {
-        if let Some(session) = self.sessions.iter_mut().find(|session| session.id == id) {
-            session.checker.command_promised(&mut stage.audit, key, tick);
-        }
     }
 
     #[inline]

@@ -113,6 +113,11 @@ impl<G: Playtest> Device<G> {
         socket: &mut Socket,
     ) {
         let uplink = self.client.as_mut().and_then(Client::uplink);
+        let cheat = self.cheat.as_ref().zip(uplink);
+        if let Some(lie) = cheat.and_then(|(it, link)| it.substitute(now, own, link)) {
+            return self.send_forgery(now, door, &lie, session, stage, socket);
+        }
+        let uplink = self.client.as_mut().and_then(Client::uplink);
         let lie = self.cheat.as_mut().zip(uplink).and_then(|(it, link)| it.forge(now, own, link));
         if let Some(lie) = lie.as_ref().filter(|lie| lie.goes_first) {
             self.send_forgery(now, door, lie, session, stage, socket);

@@ -130,6 +130,8 @@ pub enum Behaviour {
     Equivocate,
     /// Sends well-formed packets at many times the proper rate.
     Flood,
+    /// Stays online, but never says that it has received a state, and so sends no input.
+    ConfirmNothing,
 }
 
 /// An emulated path between a player and the cluster. Each direction suffers on its own.
@@ -207,6 +209,9 @@ pub struct Event {
     pub fraction: Share,
     /// What.
     pub action: EventAction,
+    /// How many commands each player is sent, as fast as they are confirmed.
+    #[serde(default = "once")]
+    pub count: u32,
     /// How long a `client_outage` lasts.
     #[serde(default = "one")]
     pub for_s: Span,
@@ -225,6 +230,10 @@ pub enum EventAction {
     Reconnect,
     /// The studio's backend sends the game's sample command, such as a teleport.
     Command,
+}
+
+fn once() -> u32 {
+    1
 }
 
 fn one<const MAX: i64>() -> Span<0, MAX> {

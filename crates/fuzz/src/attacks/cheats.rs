@@ -34,6 +34,21 @@ fn unconfirmed_fillers_do_not_ward_off_commands() {
     assert_eq!(cluster.count(Count::Commands), 1);
 }
 
+#[test]
+fn confirming_nothing_keeps_no_command_out_and_delays_none() {
+    let mut cluster = Cluster::playing();
+    cluster.players.truncate(1);
+    for key in 1..=40 {
+        cluster.ask(Request::Command { session: SessionId(0), key, bytes: [1; 16] });
+        for _ in 0..5 {
+            cluster.from_players = vec![cluster.forge(0, Report::default(), 0)];
+            cluster.run(1);
+        }
+    }
+    assert_eq!(cluster.count(Count::Commands), 40);
+    assert!(cluster.count(Count::Fillers) > 100);
+}
+
 fn five_players() -> Cluster {
     let mut cluster = Cluster::playing();
     cluster.players.extend((2..5).map(|number| Player::new(cluster.now, number)));

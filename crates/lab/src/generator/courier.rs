@@ -7,7 +7,8 @@ use std::time::Duration;
 use crossbeam_channel::Sender;
 use surefoot_game::{Game, SessionId};
 use surefoot_node::admin::{Failure, Request, RequestId, Response};
-use surefoot_server::AdminClient;
+use surefoot_node::commands::Receipt;
+use surefoot_server::{AdminClient, AdminError};
 
 use super::thread::News;
 
@@ -53,12 +54,14 @@ impl Couriers {
 }
 
 fn carry<G: Game>(admin: &AdminClient, errand: &Errand) -> Response {
-    let done = match &errand.request {
-        Request::Command { key, bytes, .. } => {
-            let command = &bytes[..size_of::<G::Command>()];
-            admin.command(errand.session, &format!("{key:x}"), command).ok()
-        }
-        _ => None,
+    let Request::Command { key, bytes, .. } = &errand.request else {
+        return Response::Failed(Failure::Busy);
     };
-    done.map_or(Response::Failed(Failure::Busy), Response::Commanded)
+    match admin.command(errand.session, &format!("{key:x}"), &bytes[..size_of::<G::Command>()]) {
+        Ok(done) => Response::Commanded(Receipt { tick: done.tick, number: done.number }),
+        Err(AdminError::Refused(status, _)) if status == 409 => {
+            Response::Failed(Failure::TooManyCommands)
+        }
+        Err(_) => Response::Failed(Failure::Busy),
+    }
 }

@@ -7,6 +7,7 @@ use surefoot_wire::join::Stamp;
 use surefoot_wire::{Epoch, Rejected, Slot};
 
 use super::session::{Connection, read_address, write_address};
+use crate::commands::CommandLog;
 use crate::outbox::PlayerAddress;
 
 /// An entry begins with a varint: one of these in its low two bits, and a number above them.
@@ -52,8 +53,13 @@ pub(crate) enum Change<'a> {
     Kick,
     /// Time stops.
     Rest,
-    /// The whole state at the session's tick: from a backup, or to spare followers the steps.
+    /// The whole state at the session's tick, to spare followers the steps.
     State(&'a [u8]),
+    /// A backup's state and commands. They are one entry, so that neither is saved alone.
+    Restore {
+        state: &'a [u8],
+        commands: Box<CommandLog>,
+    },
 }
 
 impl<'a, G: Game> Entry<'a, G> {
@@ -151,6 +157,11 @@ impl<'a> Change<'a> {
             Change::Hangup => out.put_u8(5),
             Change::Kick => out.put_u8(6),
             Change::Rest => out.put_u8(7),
+            Change::Restore { state, commands } => {
+                out.put_u8(20);
+                CommandLog::write(out, commands);
+                out.put(state);
+            }
             Change::State(state) => {
                 out.put_u8(8);
                 out.put(state);
@@ -172,6 +183,7 @@ impl<'a> Change<'a> {
             6 => Change::Kick,
             7 => Change::Rest,
             8 => Change::State(body.rest()),
+            20 => Change::Restore { commands: CommandLog::read(body)?.into(), state: body.rest() },
             _ => return Err(Rejected::Malformed),
         })
     }

@@ -5,12 +5,10 @@ use std::collections::BTreeMap;
 use surefoot_game::bytemuck::try_pod_read_unaligned;
 use surefoot_game::{Era, Game, SessionId};
 use surefoot_wire::codec::{Reader, Writer};
-use surefoot_wire::state::Mark;
 use surefoot_wire::{Rejected, Slot};
 
 use super::entry::{Change, Entry};
 use super::session::Session;
-use crate::admin::REMEMBERED_COMMANDS;
 
 /// A new shard's clock starts here, so that its first players get their head start too.
 const FIRST_CLOCK: u64 = 100;
@@ -181,20 +179,17 @@ fn apply_change<G: Game>(
             session.connection.as_mut().ok_or(Rejected::Malformed)?.address = address;
         }
         Change::Confirm(tick) => session.marks.retain(|mark| mark.last() > tick),
-        Change::Command { key, bytes } => {
-            let tick = session.tick + 1;
-            session.marks.push(Mark::Command { tick, bytes });
-            if session.commands.len() >= REMEMBERED_COMMANDS {
-                session.commands.remove(0);
-            }
-            session.commands.push((key, tick));
-        }
+        Change::Command { key, bytes } => session.change_commands(|log| log.push(key, bytes)),
         Change::Hangup => session.connection = None,
         Change::Kick => {
             session.connection = None;
             session.oldest_token_unix_ms = session.oldest_token_unix_ms.saturating_add(1);
         }
         Change::Rest => (session.connection, session.playing) = (None, false),
+        Change::Restore { state, ref commands } => {
+            session.set_state(try_pod_read_unaligned(state).map_err(|_| Rejected::Malformed)?);
+            session.change_commands(|log| *log = log.restored(commands));
+        }
         Change::State(state) => {
             session.set_state(try_pod_read_unaligned(state).map_err(|_| Rejected::Malformed)?);
         }

@@ -7,10 +7,11 @@ use surefoot_game::{Blocks, Era, Game, Lead, SessionId, Tick, Time, prefetch, pr
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::input::{Header, Inputs};
 use surefoot_wire::join::{Attempt, Stamp};
-use surefoot_wire::state::{MAX_MARKS, Mark};
+use surefoot_wire::state::{MAX_COMMAND_MARKS, MAX_FILLER_MARKS, MAX_MARKS, Mark};
 use surefoot_wire::{Key, Rejected};
 
 use super::unstepped::Unstepped;
+use crate::commands::CommandLog;
 use crate::counters::Dropped;
 use crate::outbox::PlayerAddress;
 
@@ -33,7 +34,9 @@ pub(crate) struct Session<G: Game> {
     /// Whether time passes for it. That begins with a step, not with the login, which may take long
     /// on a bad link. It outlasts the connection, so quitting is no way to hover.
     pub playing: bool,
-    /// The fillers and commands that no client has confirmed, and commands still to be applied.
+    /// Whether `commands` has any pending. It is here so that an input need not look there.
+    has_pending_commands: bool,
+    /// What its replies say of the past steps that no client has confirmed.
     pub marks: Vec<Mark>,
     /// The inputs for the ticks up to `tick` that `state` has yet to take. An owner has none.
     unstepped: Unstepped<G::Input>,
@@ -45,10 +48,10 @@ pub(crate) struct Session<G: Game> {
     pub last_login_era: Era,
     /// Tokens issued before this are refused.
     pub oldest_token_unix_ms: u64,
-    /// The latest idempotency keys, oldest first, and the tick that each command was given.
-    pub commands: Vec<(u128, Tick)>,
-    pub state: G::State,
+    /// `None` until its first command.
+    commands: Option<Box<CommandLog>>,
     pub last_login: Stamp,
+    pub state: G::State,
 }
 
 /// A login. Followers hold it too, so a failover needs no new handshake.
@@ -80,7 +83,8 @@ impl<G: Game> Session<G> {
             last_login: Stamp::default(),
             last_login_era: Era(0),
             oldest_token_unix_ms: 0,
-            commands: Vec::new(),
+            commands: None,
+            has_pending_commands: false,
         }
     }
 
@@ -108,16 +112,21 @@ impl<G: Game> Session<G> {
     }
 
     /// An input ends a run of fillers, so the next filler must find room for a mark of its own.
-    /// Runs get only half of the room, or a client that confirmed none could keep commands out.
     #[inline]
     pub fn can_take_input(&self) -> bool {
         let runs = self.marks.iter().filter(|mark| matches!(mark, Mark::Fillers { .. }));
-        self.marks.len() < MAX_MARKS && runs.count() < MAX_MARKS / 2
+        runs.count() < MAX_FILLER_MARKS
     }
 
-    /// A command also ends such a run, and should leave room for inputs to go on.
-    pub fn can_take_command(&self) -> bool {
-        self.marks.len() + 2 < MAX_MARKS
+    pub fn commands(&self) -> Option<&CommandLog> {
+        self.commands.as_deref()
+    }
+
+    pub fn change_commands(&mut self, change: impl FnOnce(&mut CommandLog)) {
+        let mut log = self.commands.take().unwrap_or_default();
+        change(&mut log);
+        self.has_pending_commands = !log.pending.is_empty();
+        self.commands = Some(log).filter(|log| **log != CommandLog::default());
     }
 
     /// Steps with the client's input, or else with a filler.
@@ -125,13 +134,8 @@ impl<G: Game> Session<G> {
     pub fn step(&mut self, game: &G, clock: u64, input: Option<&G::Input>) {
         self.settle(game);
         self.spend_tick(clock);
-        for mark in &self.marks {
-            if let Mark::Command { tick, bytes } = mark
-                && *tick == self.tick
-            {
-                let command = pod_read_unaligned(&bytes[..size_of::<G::Command>()]);
-                game.command(&mut self.state, &command);
-            }
+        if self.has_pending_commands {
+            self.apply_commands(game);
         }
         match input {
             Some(input) => game.step(&mut self.state, input),
@@ -143,7 +147,7 @@ impl<G: Game> Session<G> {
     /// it never is, because the owner sends a later state first.
     #[inline]
     pub fn step_later(&mut self, game: &G, clock: u64, input: &G::Input) {
-        if !self.marks.is_empty() || self.unstepped.len() >= MAX_UNSTEPPED {
+        if self.has_pending_commands || self.unstepped.len() >= MAX_UNSTEPPED {
             return self.step(game, clock, Some(input));
         }
         self.spend_tick(clock);
@@ -163,7 +167,7 @@ impl<G: Game> Session<G> {
     /// The parts of the state that the next step might change. A command may change any.
     #[inline]
     pub fn footprint(&self) -> Blocks {
-        if self.marks.is_empty() { G::footprint(&self.state) } else { Blocks::ALL }
+        if self.has_pending_commands { Blocks::ALL } else { G::footprint(&self.state) }
     }
 
     #[inline]
@@ -199,19 +203,30 @@ impl<G: Game> Session<G> {
         let filler = game.filler(&self.state);
         game.step(&mut self.state, &filler);
         self.fillers = self.fillers.saturating_add(1);
-        match self.marks.last_mut() {
+        match self.marks.iter_mut().rfind(|mark| matches!(mark, Mark::Fillers { .. })) {
             Some(Mark::Fillers { last, .. }) if *last + 1 == self.tick => *last = self.tick,
             _ => self.marks.push(Mark::Fillers { first: self.tick, last: self.tick }),
         }
     }
 
-    /// The marks that its present state reflects.
-    #[inline]
-    pub fn past_marks(&self) -> &[Mark] {
-        &self.marks[..self.marks.partition_point(|mark| mark.first() <= self.tick)]
+    /// A command never waits for room among the marks: its mark displaces the oldest command's.
+    #[cold]
+    fn apply_commands(&mut self, game: &G) {
+        let Some(log) = self.commands.as_deref_mut() else { return };
+        for (&(_, bytes), place) in log.pending.iter().zip(0..) {
+            game.command(&mut self.state, &pod_read_unaligned(&bytes[..size_of::<G::Command>()]));
+            let number = log.next_number() + place;
+            self.marks.push(Mark::Command { tick: self.tick, number, bytes });
+        }
+        log.note_applied(self.tick);
+        self.has_pending_commands = false;
+        let unlisted = (log.next_number() - 1).saturating_sub(MAX_COMMAND_MARKS as u64);
+        self.marks.retain(|it| !matches!(*it, Mark::Command { number, .. } if number <= unlisted));
+        self.marks.shrink_to(MAX_MARKS);
     }
 
     /// Moves it to the start of `era`, if it is in an earlier one. It must then log in again.
+    /// Its pending commands go with it.
     pub fn lift(&mut self, era: Era) {
         if self.tick.era() < era {
             (self.tick, self.fillers, self.paid_until) = (era.first_tick(), 0, 0);
@@ -236,11 +251,8 @@ impl<G: Game> Session<G> {
         out.put_varint(self.last_login_era.0);
         out.put_varint(self.oldest_token_unix_ms);
         out.put_option(self.connection.as_ref(), Connection::write);
-        out.put_list(&self.marks, |out, mark| mark.write(self.tick + 1, out));
-        out.put_list(&self.commands, |out, (key, tick)| {
-            out.put(&key.to_le_bytes());
-            out.put_varint(tick.0);
-        });
+        out.put_list(&self.marks, |out, mark| mark.write(self.tick, out));
+        out.put_option(self.commands(), CommandLog::write);
         out.put_varint((self.unstepped.len() * size_of::<G::Input>()) as u64);
         self.unstepped.for_each(|input| out.put(bytes_of(input)));
         out.put(bytes_of(&self.state));
@@ -248,7 +260,7 @@ impl<G: Game> Session<G> {
 
     pub fn read(reader: &mut Reader) -> Result<Self, Rejected> {
         let (id, tick) = (SessionId(reader.u64()?), Tick(reader.varint()?));
-        Ok(Session {
+        let mut session = Session {
             id,
             tick,
             revision: reader.varint()?,
@@ -259,11 +271,14 @@ impl<G: Game> Session<G> {
             last_login_era: Era(reader.varint()?),
             oldest_token_unix_ms: reader.varint()?,
             connection: reader.option(Connection::read)?,
-            marks: reader.list(|reader| Mark::read(tick + 1, reader))?,
-            commands: reader.list(|r| Ok((u128::from_le_bytes(r.array()?), Tick(r.varint()?))))?,
+            marks: reader.list(|reader| Mark::read(tick, reader))?,
+            commands: reader.option(CommandLog::read)?.map(Box::new),
+            has_pending_commands: false,
             unstepped: read_unstepped::<G>(reader)?,
             state: pod_read_unaligned(reader.bytes(size_of::<G::State>())?),
-        })
+        };
+        session.has_pending_commands = session.commands().is_some_and(|it| !it.pending.is_empty());
+        Ok(session)
     }
 }
 

@@ -36,8 +36,7 @@ impl<G: Game> Serving<'_, G> {
             opened => opened?,
         };
         let (report, tick, address) = (inputs.report, session.tick, connection.address);
-        let marks_confirmed =
-            session.marks.first().is_some_and(|it| Some(it.last()) <= report.confirmed);
+        let marks_confirmed = session.marks.iter().any(|it| Some(it.last()) <= report.confirmed);
 
         // A new owner has not seen the old packets' numbers. But they name an old route, so a
         // replay cannot pass for a sign of life.
@@ -144,7 +143,7 @@ impl<G: Game> Serving<'_, G> {
                 credit: session.credit(self.copy.roster.clock) as u8,
                 spare: spare.map(|spare| spare.clamp(i8::MIN.into(), i8::MAX.into()) as i8),
             },
-            marks: session.past_marks(),
+            marks: &session.marks,
             state: bytes_of(&session.state),
             delta: seat.delta().filter(|_| !self.cx.settings.full_states),
         };

@@ -3,13 +3,14 @@
 use std::ops::RangeInclusive;
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Era, Game, SessionId};
+use surefoot_game::{Era, Game, MAX_COMMAND_BYTES, SessionId};
 use surefoot_wire::Slot;
 use surefoot_wire::notice::Notice;
 
 use super::Serving;
 use super::vault::{Errand, Found};
 use crate::admin::{Failure, Player, Request, RequestId, Response};
+use crate::commands::{MAX_PENDING_COMMANDS, Receipt};
 use crate::copy::entry::{Change, Entry};
 use crate::copy::session::Session;
 use crate::counters::Count;
@@ -69,8 +70,10 @@ impl<G: Game> Serving<'_, G> {
     pub(super) fn finish_request(&mut self, id: RequestId, request: &Request, found: Found<G>) {
         let outcome = match (request, found) {
             (Request::Read { .. }, found) => Ok(Response::Players(match found {
-                Found::InMemory(slot) => vec![self.player_in(slot)],
-                Found::Parked(session) => vec![player(session)],
+                Found::InMemory(slot) => {
+                    vec![with_commands(self.player_in(slot), self.session(slot))]
+                }
+                Found::Parked(session) => vec![with_commands(player(session), session)],
                 Found::New(_) => Vec::new(),
             })),
             (_, found) => {
@@ -84,24 +87,17 @@ impl<G: Game> Serving<'_, G> {
         let (session, era) = (self.session(slot), self.copy.roster.era);
         match *request {
             Request::Command { key, bytes, .. } => {
-                if let Some((_, tick)) = session.commands.iter().find(|(known, _)| *known == key) {
-                    return Ok(Response::Commanded(*tick));
-                }
-                if !session.can_take_command() {
-                    return Err(Failure::Busy);
-                }
-                let tick = session.tick + 1;
-                self.change(slot, Change::Command { key, bytes });
-                self.cx.count(Count::Commands);
-                return Ok(Response::Commanded(tick));
+                return self.command(slot, key, bytes).map(Response::Commanded);
             }
             Request::Import { .. } if era < self.placement.era => return Err(Failure::Busy),
-            Request::Import { ref state, .. } => {
+            Request::Import { ref state, ref commands, .. } => {
                 let unseen = era > Era(0) && session.last_login_era < era;
-                if !unseen || state.len() != size_of::<G::State>() {
+                if !unseen || state.len() != size_of::<G::State>() || !commands.is_plausible() {
                     return Err(Failure::NotImportable);
                 }
-                self.change(slot, Change::State(state));
+                self.change(slot, Change::Restore { state, commands: commands.clone().into() });
+                let lost = self.session(slot).commands().map(|log| log.lost.clone());
+                return Ok(Response::Imported(lost.unwrap_or_default()));
             }
             _ => {
                 let connection = session.connection;
@@ -112,10 +108,29 @@ impl<G: Game> Serving<'_, G> {
         Ok(Response::Done)
     }
 
+    fn command(
+        &mut self,
+        slot: Slot,
+        key: u128,
+        bytes: [u8; MAX_COMMAND_BYTES],
+    ) -> Result<Receipt, Failure> {
+        let receipt = |it: &Session<G>| it.commands()?.receipt(key, it.tick);
+        let session = self.session(slot);
+        let has_room = session.commands().is_none_or(|it| it.pending.len() < MAX_PENDING_COMMANDS);
+        if has_room && receipt(session).is_none() {
+            self.change(slot, Change::Command { key, bytes });
+            self.cx.count(Count::Commands);
+        }
+        receipt(self.session(slot)).ok_or(Failure::TooManyCommands)
+    }
+
     /// Memory is read before the vault, so a player who moves there meanwhile is not missed.
     fn export(&mut self, id: RequestId, after: Option<SessionId>) {
         let later = self.copy.roster.iter().filter(|(_, session)| Some(session.id) > after);
-        let in_memory = later.take(EXPORT_PAGE).map(|(slot, _)| self.player_in(slot)).collect();
+        let in_memory = later
+            .take(EXPORT_PAGE)
+            .map(|(slot, it)| with_commands(self.player_in(slot), it))
+            .collect();
         let read = self.cx.disk.scan(self.shard, self.copy.lineage, after, EXPORT_PAGE);
         self.scan(id, read, in_memory);
     }
@@ -126,7 +141,7 @@ impl<G: Game> Serving<'_, G> {
         mut players: Vec<Player>,
         parked: &[Session<G>],
     ) {
-        players.extend(parked.iter().map(player));
+        players.extend(parked.iter().map(|it| with_commands(player(it), it)));
         // The sort is stable, so of two versions the one from memory is kept.
         players.sort_by_key(|player| player.session);
         players.dedup_by_key(|player| player.session);
@@ -148,5 +163,10 @@ fn player<G: Game>(session: &Session<G>) -> Player {
         online: session.connection.is_some(),
         strikes: 0,
         state: bytes_of(&session.state).to_vec(),
+        commands: None,
     }
+}
+
+fn with_commands<G: Game>(player: Player, session: &Session<G>) -> Player {
+    Player { commands: session.commands().cloned(), ..player }
 }

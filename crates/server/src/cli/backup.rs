@@ -10,10 +10,12 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::Identity;
 
 use super::say;
-use crate::api::{AcceptLoss, ClusterStatus, Imported, Player};
+use crate::api::{AcceptLoss, ClusterStatus, Commands, Imported, LostCommand, PastCommand, Player};
 use crate::{AdminClient, unix_ms};
 
 const PLAYERS_PER_IMPORT: usize = 1_024;
+/// Keeps a request within the size that a server takes.
+const COMMANDS_PER_IMPORT: usize = 16_384;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -114,11 +116,15 @@ pub fn restore(client: &AdminClient, file: &Path, while_online: bool) -> Result<
 
     client.accept_loss(AcceptLoss::All).context("cannot start a new era")?;
     let (mut batch, mut done) = (Vec::new(), Imported::default());
+    let mut commands = 0;
     read(file, |player| {
+        commands += player.commands.as_ref().map_or(0, Commands::count);
         batch.push(player);
         let seen = done.saved + done.refused.len() + batch.len();
-        if batch.len() == PLAYERS_PER_IMPORT || seen == total {
+        if batch.len() == PLAYERS_PER_IMPORT || commands >= COMMANDS_PER_IMPORT || seen == total {
             let imported = client.import(&std::mem::take(&mut batch))?;
+            imported.lost_commands.iter().try_for_each(report_loss)?;
+            commands = 0;
             done.saved += imported.saved;
             done.refused.extend(imported.refused);
             show_progress(seen, total, "players");
@@ -126,10 +132,19 @@ pub fn restore(client: &AdminClient, file: &Path, while_online: bool) -> Result<
         Ok(())
     })?;
     say(&format!("Restored {} of {total} players.", done.saved))?;
+    say(
+        "If your backend has sent commands since the backup, have it repeat them with their keys.",
+    )?;
     let refused: Vec<_> = done.refused.iter().map(ToString::to_string).collect();
     let refused = refused.join(" ");
     ensure!(refused.is_empty(), "these were online meanwhile, and keep their states: {refused}");
     Ok(())
+}
+
+fn report_loss(LostCommand { session, command }: &LostCommand) -> Result<()> {
+    let PastCommand { key_hash, tick, number } = command;
+    let key = hex::encode(key_hash);
+    say(&format!("Lost: command {number} of player {session}, from tick {tick}, key hash {key}."))
 }
 
 /// Visits every player. Only at the end is it known that the file is intact.

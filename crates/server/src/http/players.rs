@@ -7,6 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use surefoot_game::{MAX_COMMAND_BYTES, SessionId};
 use surefoot_node::admin::{self, Failure, Request, Response};
+use surefoot_node::commands::Receipt;
 use surefoot_node::status::Condition;
 use surefoot_wire::{Claims, Entropy, Key, Keyring, ShardId};
 
@@ -106,7 +107,8 @@ pub async fn read_many(
 /// Repeat the request with the same key until it succeeds, and it is applied exactly once.
 #[utoipa::path(post, path = "/v1/players/{session}/commands", tag = "play",
     params(("session" = String, Path)), request_body = CommandRequest,
-    responses((status = 200, body = Commanded)))]
+    responses((status = 200, body = Commanded),
+        (status = 409, description = "4,096 commands already wait for the player's next step")))]
 pub async fn command(
     State(hub): Shared,
     Path(session): Path<SessionId>,
@@ -129,7 +131,10 @@ pub async fn command(
     key.copy_from_slice(&blake3::hash(asked.key.as_bytes()).as_bytes()[..16]);
     let request = Request::Command { session, key: u128::from_le_bytes(key), bytes };
     match ask(&hub, &[request]).await?.pop() {
-        Some(Response::Commanded(tick)) => Ok(Json(Commanded { tick })),
+        Some(Response::Commanded(Receipt { tick, number })) => Ok(Json(Commanded { tick, number })),
+        Some(Response::Failed(why @ Failure::TooManyCommands)) => {
+            Err(Refusal::new(StatusCode::CONFLICT, why))
+        }
         other => Err(Refusal::unavailable(format!("the owner answered {other:?}"))),
     }
 }
@@ -171,11 +176,23 @@ pub async fn import(
     Json(players): Json<Vec<Player>>,
 ) -> Answer<Json<Imported>> {
     check_bulk(players.len())?;
-    let request = |it: &Player| Request::Import { session: it.session, state: it.state.clone() };
+    let request = |it: &Player| Request::Import {
+        session: it.session,
+        state: it.state.clone(),
+        commands: it.commands.as_ref().map(Into::into).unwrap_or_default(),
+    };
     let responses = ask(&hub, &players.iter().map(request).collect::<Vec<_>>()).await?;
-    let refused = players.iter().zip(responses).filter(|(_, it)| *it != Response::Done);
-    let refused: Vec<_> = refused.map(|(player, _)| player.session).collect();
-    Ok(Json(Imported { saved: players.len() - refused.len(), refused }))
+    let mut imported = Imported::default();
+    for (&Player { session, .. }, response) in players.iter().zip(responses) {
+        let Response::Imported(lost) = response else {
+            imported.refused.push(session);
+            continue;
+        };
+        imported.saved += 1;
+        let lost = lost.into_iter().map(|it| LostCommand { session, command: it.into() });
+        imported.lost_commands.extend(lost);
+    }
+    Ok(Json(imported))
 }
 
 fn check_bulk(count: usize) -> Answer<()> {
@@ -199,8 +216,18 @@ async fn read(hub: &Hub, requests: &[Request]) -> Answer<Vec<Player>> {
         let Response::Players(players) = response else {
             return Err(Refusal::unavailable(format!("the owner answered {response:?}")));
         };
-        for admin::Player { session, tick, fillers, online, strikes, state } in players {
-            all.push(Player { session, tick, fillers, online, strikes, state, view: None });
+        for admin::Player { session, tick, fillers, online, strikes, state, commands } in players {
+            let commands = commands.map(Commands::from);
+            all.push(Player {
+                session,
+                tick,
+                fillers,
+                online,
+                strikes,
+                state,
+                view: None,
+                commands,
+            });
         }
     }
     Ok(all)

@@ -204,7 +204,7 @@ fn time(us: u64) -> Time {
 fn written_down(reply: &Reply, client: u32, asked_us: u64, at_us: u64) -> State {
     let mark = |mark: &state::Mark| match *mark {
         state::Mark::Fillers { first, last } => Mark::Fillers { first: first.0, last: last.0 },
-        state::Mark::Command { tick, bytes } => {
+        state::Mark::Command { tick, bytes, .. } => {
             Mark::Command { tick: tick.0, command: bytes.into() }
         }
     };

@@ -128,8 +128,7 @@ async fn command(
     Path(session): Path<SessionId>,
     Json(request): Json<CommandRequest>,
 ) -> Answer<Json<Commanded>> {
-    let tick = backend.ask(move |cluster| cluster.send_command(session, &request)).await?;
-    Ok(Json(Commanded { tick }))
+    backend.ask(move |cluster| cluster.send_command(session, &request)).await.map(Json)
 }
 
 /// The promise is for one crash at a time, so it waits for the last to be repaired.

@@ -19,7 +19,7 @@ fn sessions(count: u64) -> Vec<SessionId> {
 }
 
 /// Plays a little with each session, leaves, and reads them once they are at rest.
-fn play_and_leave(rig: &Rig, sessions: &[SessionId]) -> Vec<api::Player> {
+pub fn play_and_leave(rig: &Rig, sessions: &[SessionId]) -> Vec<api::Player> {
     let admin = rig.admin(0);
     let players: Vec<_> = sessions.iter().map(|&it| Player::knocking(token(&admin, it))).collect();
     players.iter().for_each(Player::plays_on);

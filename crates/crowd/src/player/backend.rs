@@ -1,0 +1,90 @@
+//! The studio's backend, as one seat knows it: the commands that it sends to the seat's player.
+
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{MAX_COMMAND_BYTES, Playtest, SessionId, Time};
+use surefoot_node::admin::{Failure, Request, Response};
+use surefoot_wire::state::MAX_COMMAND_MARKS;
+
+use super::Seat;
+use crate::stage::{Errand, Stage};
+
+/// Commands go out in batches, each once the last has been answered. A batch is no larger than a
+/// reply lists, so the checker always has either a command's mark or its receipt.
+#[derive(Default)]
+pub(super) struct Backend {
+    unsent: u32,
+    in_batch: u8,
+    unanswered: u8,
+}
+
+impl<G: Playtest> Seat<G> {
+    pub(super) fn command(&mut self, now: Time, count: u32, stage: &mut Stage<G>) {
+        let Some(session) = self.sessions.get_mut(self.current).filter(|it| it.has_joined) else {
+            return;
+        };
+        let backend = &mut self.backend;
+        backend.unsent += count;
+        while backend.unsent > 0 && usize::from(backend.in_batch) < MAX_COMMAND_MARKS {
+            backend.unsent -= 1;
+            backend.in_batch += 1;
+            backend.unanswered += 1;
+            let (command, mut bytes) =
+                (stage.game.sample_command(self.dice.roll()), [0; MAX_COMMAND_BYTES]);
+            bytes[..size_of_val(&command)].copy_from_slice(bytes_of(&command));
+            // A second run on the same cluster must not repeat the first one's keys.
+            let key = u128::from(self.dice.roll()) << 64 | u128::from(stage.fleet.unix_ms(now));
+            session.checker.command_issued(&mut stage.audit, now, key, bytes);
+            stage.books.tally.commands_issued += 1;
+            let request = Request::Command { session: session.id, key, bytes };
+            stage.errands.push_front(errand(self.number, session.id, request, now));
+        }
+    }
+
+    /// After the read-back: a command that has not shown must still be on its way.
+    pub(super) fn repeat_unshown_commands(&mut self, now: Time, stage: &mut Stage<G>) {
+        let session = &mut self.sessions[self.current];
+        for (key, bytes) in session.checker.unshown_commands() {
+            session.checker.command_issued(&mut stage.audit, now, key, bytes);
+            let request = Request::Command { session: session.id, key, bytes };
+            let errand = errand(self.number, session.id, request, now);
+            stage.errands.push_front(Errand { is_repeat: true, ..errand });
+        }
+    }
+
+    /// Returns whether the response settles the errand.
+    pub fn command_answered(
+        &mut self,
+        now: Time,
+        errand: &Errand,
+        response: &Response,
+        stage: &mut Stage<G>,
+    ) -> bool {
+        let session = self.sessions.iter_mut().find(|session| session.id == errand.session);
+        let (Some(session), &Request::Command { key, .. }) = (session, &errand.request) else {
+            return true;
+        };
+        match *response {
+            Response::Commanded(receipt) => {
+                session.checker.command_promised(&mut stage.audit, key, receipt)
+            }
+            Response::Failed(Failure::TooManyCommands) => {
+                session.checker.command_refused(&mut stage.audit, key);
+                return false;
+            }
+            _ => return false,
+        }
+        if !errand.is_repeat {
+            stage.books.tally.commands_saved += 1;
+            self.backend.unanswered -= 1;
+            if self.backend.unanswered == 0 && now < stage.scenario.duration().into() {
+                self.backend.in_batch = 0;
+                self.command(now, 0, stage);
+            }
+        }
+        true
+    }
+}
+
+fn errand(seat: u32, session: SessionId, request: Request, now: Time) -> Errand {
+    Errand { seat: seat as usize, session, request, not_before: now, is_repeat: false }
+}

@@ -1,0 +1,174 @@
+//! A player's commands: those that wait for its next step, and the idempotency keys of those that
+//! are in its state.
+//!
+//! The log travels with the state, to followers, vaults and backups, so the two always agree. It
+//! knows nothing of clients. A pending command has no tick of its own: it is due at the next step,
+//! whichever tick and era that has.
+
+use serde::{Deserialize, Serialize};
+use surefoot_game::{MAX_COMMAND_BYTES, Tick};
+use surefoot_wire::Rejected;
+use surefoot_wire::codec::{Reader, Writer};
+
+/// The most commands that can wait for one player's next step. It bounds the player's size.
+pub const MAX_PENDING_COMMANDS: usize = 4_096;
+/// The idempotency keys of this many applied commands are remembered, however old they are.
+pub const REMEMBERED_COMMANDS: usize = 64;
+/// So are those of the last minute of play, up to [`MAX_PENDING_COMMANDS`] of them. Otherwise a
+/// burst would push out keys whose requests are still being repeated.
+const RECENT_TICKS: u64 = 6_000;
+
+/// A command's place in its player's history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The first state that shows it.
+    pub tick: Tick,
+    /// A player's commands are numbered from 1, in the order in which they are applied.
+    pub number: u64,
+}
+
+/// All that is kept of one player's commands. Each list is oldest first, and is of idempotency
+/// keys with what is known of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandLog {
+    /// The latest of those that the state reflects.
+    pub applied: Vec<(u128, Receipt)>,
+    /// Those that wait for the next step, padded with zeros.
+    pub pending: Vec<(u128, [u8; MAX_COMMAND_BYTES])>,
+    /// Those whose effect a restore has undone, and that have not been sent again.
+    pub lost: Vec<(u128, Receipt)>,
+}
+
+impl CommandLog {
+    /// Whether a server could have made it. A backup is checked by this.
+    pub(crate) fn is_plausible(&self) -> bool {
+        let numbers = self.applied.iter().map(|(_, receipt)| receipt.number);
+        self.applied.len().max(self.lost.len()) <= MAX_PENDING_COMMANDS
+            && numbers.clone().is_sorted()
+            && numbers.max() < Some(u64::MAX / 2)
+    }
+
+    /// Where the command with this key is or will be, if the player is at `tick`.
+    pub(crate) fn receipt(&self, key: u128, tick: Tick) -> Option<Receipt> {
+        if let Some(place) = self.pending.iter().position(|(known, _)| *known == key) {
+            let number = self.next_number() + place as u64;
+            return Some(Receipt { tick: tick + 1, number });
+        }
+        self.applied.iter().find(|(known, _)| *known == key).map(|(_, receipt)| *receipt)
+    }
+
+    fn knows(&self, key: u128) -> bool {
+        self.receipt(key, Tick(0)).is_some()
+    }
+
+    pub(crate) fn next_number(&self) -> u64 {
+        self.applied.last().map_or(1, |(_, receipt)| receipt.number + 1)
+    }
+
+    pub(crate) fn push(&mut self, key: u128, bytes: [u8; MAX_COMMAND_BYTES]) {
+        self.lost.retain(|(known, _)| *known != key);
+        self.pending.push((key, bytes));
+    }
+
+    /// Notes that every pending command has been applied at `tick`.
+    pub(crate) fn note_applied(&mut self, tick: Tick) {
+        for (key, _) in std::mem::take(&mut self.pending) {
+            self.applied.push((key, Receipt { tick, number: self.next_number() }));
+        }
+        let recent = self.applied.iter().filter(|(_, it)| tick.since(it.tick) <= RECENT_TICKS);
+        let count = recent.count().clamp(REMEMBERED_COMMANDS, MAX_PENDING_COMMANDS);
+        keep_last(&mut self.applied, count);
+    }
+
+    /// The log for a player whose state goes back to a backup's. A command that the backup lacks
+    /// stays pending if it was, and is otherwise lost with the state that it changed. Restoring
+    /// again changes nothing, so a repeated request reports the same losses.
+    pub(crate) fn restored(&self, backup: &CommandLog) -> CommandLog {
+        let mut log = CommandLog { lost: Vec::new(), ..backup.clone() };
+        log.pending.extend(self.pending.iter().filter(|(key, _)| !backup.knows(*key)));
+        for &(key, receipt) in backup.lost.iter().chain(&self.lost).chain(&self.applied) {
+            if !log.knows(key) && log.lost.iter().all(|(known, _)| *known != key) {
+                log.lost.push((key, receipt));
+            }
+        }
+        keep_last(&mut log.lost, MAX_PENDING_COMMANDS);
+        log
+    }
+
+    pub(crate) fn write(out: &mut Vec<u8>, log: &CommandLog) {
+        for receipts in [&log.applied, &log.lost] {
+            out.put_varint(receipts.len() as u64);
+            for (key, Receipt { tick, number }) in receipts {
+                out.put(&key.to_le_bytes());
+                out.put_varint(tick.0);
+                out.put_varint(*number);
+            }
+        }
+        out.put_varint(log.pending.len() as u64);
+        for (key, bytes) in &log.pending {
+            out.put(&key.to_le_bytes());
+            out.put(bytes);
+        }
+    }
+
+    pub(crate) fn read(reader: &mut Reader) -> Result<CommandLog, Rejected> {
+        let receipt =
+            |it: &mut Reader| Ok(Receipt { tick: Tick(it.varint()?), number: it.varint()? });
+        Ok(CommandLog {
+            applied: read_keyed(reader, receipt)?,
+            lost: read_keyed(reader, receipt)?,
+            pending: read_keyed(reader, |it| it.array())?,
+        })
+    }
+}
+
+fn read_keyed<T>(
+    reader: &mut Reader,
+    value: impl Fn(&mut Reader) -> Result<T, Rejected>,
+) -> Result<Vec<(u128, T)>, Rejected> {
+    let count = reader.varint::<u64>()?;
+    (0..count).map(|_| Ok((u128::from_le_bytes(reader.array()?), value(reader)?))).collect()
+}
+
+fn keep_last<T>(list: &mut Vec<T>, count: usize) {
+    list.drain(..list.len().saturating_sub(count));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn log(applied: impl IntoIterator<Item = u128>, pending: &[u128]) -> CommandLog {
+        let mut log = CommandLog::default();
+        applied.into_iter().for_each(|key| log.push(key, [0; _]));
+        log.note_applied(Tick(10));
+        pending.iter().for_each(|key| log.push(*key, [0; _]));
+        log
+    }
+
+    fn keys<T>(list: &[(u128, T)]) -> Vec<u128> {
+        list.iter().map(|(key, _)| *key).collect()
+    }
+
+    #[test]
+    fn a_restore_leaves_each_command_applied_or_pending_or_lost() {
+        let backup = log([1], &[2]);
+        let mut restored = log([1, 2, 3], &[4]).restored(&backup);
+        assert_eq!(keys(&restored.applied), [1]);
+        assert_eq!(keys(&restored.pending), [2, 4]);
+        assert_eq!(keys(&restored.lost), [3]);
+        assert_eq!(restored.restored(&backup), restored);
+        restored.push(3, [0; _]);
+        assert_eq!(restored.lost, []);
+    }
+
+    #[test]
+    fn the_keys_of_a_burst_are_remembered_for_a_minute_of_play() {
+        let mut log = log(1..=1_000, &[1_001]);
+        log.note_applied(Tick(10 + RECENT_TICKS));
+        assert_eq!(log.receipt(1, Tick(0)), Some(Receipt { tick: Tick(10), number: 1 }));
+        log.push(1_002, [0; _]);
+        log.note_applied(Tick(11 + RECENT_TICKS));
+        assert_eq!((log.applied.len(), log.next_number()), (REMEMBERED_COMMANDS, 1_003));
+    }
+}

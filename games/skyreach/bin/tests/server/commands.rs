@@ -1,0 +1,95 @@
+//! Commands that wait: for an offline player, and across a backup and a restore.
+
+use std::{fs, thread};
+
+use surefoot_game::SessionId;
+use surefoot_node::commands::MAX_PENDING_COMMANDS;
+use surefoot_server::api::Commands;
+
+use crate::api::teleport;
+use crate::lifecycle::play_and_leave;
+use crate::player::Player;
+use crate::rig::Rig;
+
+const ALICE: SessionId = SessionId(1);
+const BOB: SessionId = SessionId(2);
+
+fn commands(rig: &Rig, session: SessionId) -> Commands {
+    rig.admin(0).player(session).unwrap().unwrap().commands.unwrap_or_default()
+}
+
+fn logs_in_near(rig: &Rig, session: SessionId, x_m: f64) {
+    let _player = Player::playing(&rig.admin(0), session);
+    let view = rig.admin(0).player(session).unwrap().unwrap().view.unwrap();
+    let found_m = view["position_m"][0].as_f64().unwrap();
+    assert!((found_m - x_m).abs() < 100.0, "player {session} is at {found_m}, not {x_m}");
+}
+
+#[test]
+fn an_offline_player_takes_commands_up_to_the_documented_bound() {
+    const SENDERS: usize = 32;
+    let rig = Rig::started(3);
+    let send = |key: &str, x_m| rig.admin(0).send_command(ALICE, &teleport(key, x_m));
+    let first = send("first", 0.0).unwrap();
+    thread::scope(|scope| {
+        for sender in 0..SENDERS {
+            let admin = rig.admin(sender % 3);
+            scope.spawn(move || {
+                for key in (2..MAX_PENDING_COMMANDS).skip(sender).step_by(SENDERS) {
+                    admin.send_command(ALICE, &teleport(&key.to_string(), 0.0)).unwrap();
+                }
+            });
+        }
+    });
+    let last = send("last", 3_000.0).unwrap();
+    assert_eq!((last.tick, last.number), (first.tick, MAX_PENDING_COMMANDS as u64));
+    assert!(send("too many", 0.0).unwrap_err().to_string().contains("already waiting"));
+
+    rig.cli(&["backup", "saved"]).unwrap();
+    rig.cli(&["restore", "saved"]).unwrap();
+    let first = send("first", 0.0).unwrap();
+    logs_in_near(&rig, ALICE, 3_000.0);
+    assert_eq!(send("first", 0.0).unwrap(), first);
+    assert_eq!(send("too many", 0.0).unwrap().number, last.number + 1);
+}
+
+#[test]
+fn a_restore_keeps_the_pending_command_of_a_player_who_is_not_in_the_backup() {
+    let rig = Rig::started(3);
+    rig.cli(&["backup", "saved"]).unwrap();
+    rig.admin(0).send_command(BOB, &teleport("portal", 1_500.0)).unwrap();
+    rig.cli(&["restore", "saved"]).unwrap();
+    rig.admin(0).send_command(BOB, &teleport("portal", 1_500.0)).unwrap();
+    logs_in_near(&rig, BOB, 1_500.0);
+    assert_eq!(commands(&rig, BOB).applied.len(), 1);
+}
+
+#[test]
+fn a_backup_holds_commands_and_keys_and_a_restore_reports_what_it_undoes() {
+    let mut rig = Rig::started(3);
+    let send = |rig: &Rig, key, x_m| rig.admin(0).send_command(ALICE, &teleport(key, x_m)).unwrap();
+    let applied = send(&rig, "applied", 1_000.0);
+    play_and_leave(&rig, &[ALICE]);
+    send(&rig, "pending", 2_000.0);
+    rig.cli(&["backup", "saved"]).unwrap();
+    send(&rig, "undone", 3_000.0);
+    play_and_leave(&rig, &[ALICE]);
+
+    let said = rig.cli(&["restore", "saved"]).unwrap();
+    assert!(said.contains("Lost: command 3 of player 1,"), "{said}");
+    assert_eq!(said.matches("Lost:").count(), 1);
+    logs_in_near(&rig, ALICE, 2_000.0);
+    assert_eq!(commands(&rig, ALICE).lost.len(), 1);
+    send(&rig, "undone", 3_000.0);
+    logs_in_near(&rig, ALICE, 3_000.0);
+    assert_eq!(commands(&rig, ALICE).lost, []);
+
+    rig.stop_all();
+    for name in ["coordinator", "data-0", "data-1", "data-2"] {
+        fs::remove_dir_all(rig.file(name)).unwrap();
+    }
+    rig.start_all();
+    rig.cli(&["restore", "saved"]).unwrap();
+    assert_eq!(send(&rig, "applied", 1_000.0), applied);
+    logs_in_near(&rig, ALICE, 2_000.0);
+}
