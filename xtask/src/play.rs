@@ -14,7 +14,10 @@ const DEFAULT_BOTS: &str = "150";
 pub fn play(shell: &Shell, up_flags: &[String]) -> Result<()> {
     eprintln!("Building the server. The first time takes a few minutes.");
     cmd!(shell, "cargo build --release --package skyreach-bin").run()?;
-    let mut up = Command::new(web::target_dir(shell).join("release/surefoot"));
+    let program = web::target_dir(shell).join("release/surefoot");
+    let mut up = Command::new(&program);
+    // `up` names itself in its hints, and the short path is the easier one to read.
+    up.arg0(program.strip_prefix(shell.current_dir()).unwrap_or(&program));
     up.current_dir(shell.current_dir()).arg("up").args(up_flags);
     if !up_flags.iter().any(|flag| flag.starts_with("--bots")) {
         up.args(["--bots", DEFAULT_BOTS]);

@@ -65,8 +65,8 @@ impl Screen {
         let dir = self.dir.display();
         let flag =
             if self.dir == Path::new(DEFAULT_DIR) { "".into() } else { format!(" --dir {dir}") };
-        let mut lines =
-            vec![self.links.clone(), format!("A token for player 1:  surefoot token 1{flag}")];
+        let token = format!("A token for player 1:  {} token 1{flag}", program().display());
+        let mut lines = vec![self.links.clone(), token];
         if let Some((id, pid)) = servers.iter().rev().find_map(|it| Some((it.id.0, it.pid()?))) {
             let back_s = RESTART_AFTER.as_secs();
             lines.push(format!(
@@ -76,4 +76,9 @@ impl Screen {
         lines.push(format!("Logs are in {dir}. Ctrl-C stops the cluster and keeps the world."));
         lines.join("\n")
     }
+}
+
+/// This program as it was called, so that a hint works whether or not it is on the `PATH`.
+fn program() -> PathBuf {
+    std::env::args_os().next().unwrap_or("surefoot".into()).into()
 }
