@@ -3,6 +3,7 @@
 mod planted_bugs;
 mod play;
 mod plots;
+mod test;
 mod tools;
 mod trials;
 mod tuned;
@@ -12,7 +13,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use clap::Parser;
-use xshell::{Shell, cmd};
+use xshell::Shell;
 
 /// Surefoot's chores.
 #[derive(Parser)]
@@ -46,21 +47,11 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Play { up_flags } => play::play(&shell, &up_flags),
         Task::TestWeb => web::test(&shell),
-        Task::Test => test(&shell),
+        Task::Test => test::run(&shell),
         Task::Plots => plots::run(&shell),
         Task::Tuned => tuned::build(&shell),
         Task::Install => tools::install(&shell),
         Task::PlantedBugs(args) => planted_bugs::run(&shell, &args),
         Task::Trials(args) => trials::run(&shell, &args),
     }
-}
-
-/// The quickest checks come first.
-fn test(shell: &Shell) -> Result<()> {
-    tools::install(shell)?;
-    cmd!(shell, "cargo fmt --all --check").run()?;
-    cmd!(shell, "cargo clippy --workspace --all-targets -- --deny warnings").run()?;
-    cmd!(shell, "cargo deny check licenses sources").run()?;
-    cmd!(shell, "cargo test --workspace --no-fail-fast").run()?;
-    web::test(shell)
 }

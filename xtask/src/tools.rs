@@ -30,7 +30,7 @@ pub fn install(shell: &Shell) -> Result<()> {
     }
     if !passes(shell, "cargo deny --version") {
         // It runs for a second; an optimised build of it takes minutes.
-        cmd!(shell, "cargo install --locked --debug cargo-deny").run()?;
+        cmd!(shell, "cargo install --quiet --locked --debug cargo-deny").run()?;
     }
     Ok(())
 }
@@ -44,9 +44,11 @@ pub fn install_packages(shell: &Shell, packages: &[&str]) -> Result<()> {
         ensure!(passes(shell, "command -v sudo"), "run that as root, then try again");
     }
     let runner = if is_root { "env" } else { "sudo" };
-    let apt = ["DEBIAN_FRONTEND=noninteractive", "apt-get", "--yes", "--quiet"];
+    let apt = ["DEBIAN_FRONTEND=noninteractive", "apt-get", "--yes", "--quiet=2"];
     cmd!(shell, "{runner} {apt...} update").run()?;
-    cmd!(shell, "{runner} {apt...} install --no-install-recommends {packages...}").run()?;
+    cmd!(shell, "{runner} {apt...} install --no-install-recommends {packages...}")
+        .ignore_stdout()
+        .run()?;
     Ok(())
 }
 

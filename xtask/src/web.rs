@@ -24,12 +24,17 @@ pub fn build(shell: &Shell, profile: &str) -> Result<()> {
     Ok(cmd!(shell, "cargo run {profile} {tool...} -- {wasm} web/pkg").run()?)
 }
 
-/// The same bytes as a native build, and play through a kill in Chromium.
-pub fn test(shell: &Shell) -> Result<()> {
+/// Installs a browser if there is none, and builds the page for the tests.
+pub fn prepare_tests(shell: &Shell) -> Result<()> {
     if !passes(shell, "test -n \"$CHROMIUM\" || command -v chromium") {
         install_packages(shell, &["chromium"])?;
     }
-    build(shell, "--profile=dev")?;
+    build(shell, "--profile=dev")
+}
+
+/// The same bytes as a native build, and play through a kill in Chromium.
+pub fn test(shell: &Shell) -> Result<()> {
+    prepare_tests(shell)?;
     cmd!(shell, "cargo build --workspace --bins --examples").run()?;
     Ok(cmd!(shell, "npm --prefix web test").run()?)
 }
