@@ -5,6 +5,7 @@
 
 mod commands;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -59,11 +60,29 @@ impl ClusterStatus {
 
     /// Whether every shard is served.
     pub fn is_served(&self) -> bool {
-        self.shards.iter().all(|it| matches!(it.health, Health::Protected | Health::Unprotected))
+        self.shards.iter().all(is_served)
     }
 
-    /// How many sessions are being stepped.
+    /// How many sessions are being stepped, each counted once.
+    ///
+    /// A dead worker's last report outlives the takeover of its shards by about a second. So a
+    /// report counts only for the share of its shards that the map says the worker still serves.
     pub fn sessions(&self) -> u64 {
+        let mut served = BTreeMap::<WorkerId, u64>::new();
+        for owner in self.shards.iter().filter(|it| is_served(it)).filter_map(|it| it.owner) {
+            *served.entry(owner).or_default() += 1;
+        }
+        let sessions_of = |(worker, shards): (WorkerId, u64)| {
+            let server = self.servers.iter().find(|it| it.member.id == worker.server)?;
+            let load = server.loads.get(usize::from(worker.index))?;
+            let reported = u64::from(load.shards);
+            (u64::from(load.sessions) * shards.min(reported)).checked_div(reported)
+        };
+        served.into_iter().filter_map(sessions_of).sum()
+    }
+
+    /// The sum of what the workers last reported. Around a failover, some sessions count twice.
+    pub fn sessions_reported(&self) -> u64 {
         let loads = self.servers.iter().flat_map(|server| &server.loads);
         loads.filter(|it| it.condition != Condition::Down).map(|it| u64::from(it.sessions)).sum()
     }
@@ -74,6 +93,10 @@ impl ClusterStatus {
         let fit = workers.filter(|(_, load)| load.condition == Condition::Fit);
         fit.map(|(ports, _)| ports.players).collect()
     }
+}
+
+fn is_served(shard: &ShardStatus) -> bool {
+    matches!(shard.health, Health::Protected | Health::Unprotected)
 }
 
 pub(crate) const HEALTH_NAMES: [&str; 4] = ["protected", "unprotected", "moving", "stalled"];

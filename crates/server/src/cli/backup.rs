@@ -108,7 +108,7 @@ pub fn restore(client: &AdminClient, file: &Path, while_online: bool) -> Result<
     let world = world.with_context(|| format!("cannot restore {}", file.display()))?;
     let status = client.status()?;
     world.check(&state_sizes, &status).context("the backup does not match the cluster")?;
-    let online = status.sessions();
+    let online = status.sessions_reported();
     ensure!(
         online == 0 || while_online,
         "{online} players are online, and would not be restored: wait, or add --while-online"
