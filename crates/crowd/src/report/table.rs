@@ -1,23 +1,25 @@
-//! A report as plain text, for people.
+//! A report as tables and plain text, for people.
 
 use std::fmt::{self, Display, Formatter};
 
 use super::verdicts::percent;
-use super::{PlayerFigures, Report};
+use super::{PlayerFigures, Report, Verdict};
+
+/// Figures that are already formatted. It displays as aligned text.
+pub struct Table {
+    /// The name of each column.
+    pub head: Vec<String>,
+    /// Each begins with its own name.
+    pub rows: Vec<Vec<String>>,
+}
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "scenario {}, seed {}\n", self.scenario, self.seed)?;
-        self.write_players(f)?;
-        self.write_faults(f)?;
+        write!(f, "{}{}", self.players_table(), self.faults_table())?;
         self.write_costs(f)?;
         for verdict in &self.verdicts {
-            let word = match (verdict.held, verdict.counts) {
-                (true, _) => "ok",
-                (false, true) => "FAILED",
-                (false, false) => "waived",
-            };
-            writeln!(f, "{word:<7}{:<6}{}", verdict.promise, verdict.finding)?;
+            writeln!(f, "{:<7}{:<6}{}", verdict.outcome(), verdict.promise, verdict.finding)?;
         }
         self.violation_examples.iter().try_for_each(|it| writeln!(f, "violation: {it}"))?;
         self.warnings.iter().try_for_each(|it| writeln!(f, "note: {it}"))?;
@@ -28,18 +30,31 @@ impl Display for Report {
     }
 }
 
+impl Verdict {
+    /// `ok`, `FAILED`, or `waived` for a miss that does not count.
+    pub fn outcome(&self) -> &'static str {
+        match (self.held, self.counts) {
+            (true, _) => "ok",
+            (false, true) => "FAILED",
+            (false, false) => "waived",
+        }
+    }
+}
+
 impl Report {
-    fn write_players(&self, f: &mut Formatter<'_>) -> fmt::Result {
+    /// A row for each population.
+    pub fn players_table(&self) -> Table {
         let head =
             "population|joined|refused|inputs|applied|on time|p50 ms|p99|p99.9|max|corrections";
         let mut rows: Vec<_> = self.populations.iter().map(|(name, it)| row(name, it)).collect();
         if rows.len() > 1 {
             rows.push(row("overall", &self.players));
         }
-        write_table(f, head, &rows)
+        Table::new(head, rows)
     }
 
-    fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
+    /// A row for each fault.
+    pub fn faults_table(&self) -> Table {
         let head = "fault|at s|victims|disturbed|pause ms|dropped|corrections|protected ms";
         let rows = self.faults.iter().map(|fault| {
             vec![
@@ -53,7 +68,7 @@ impl Report {
                 fault.protected_after_ms.map_or("-".into(), |ms| format!("{ms:.0}")),
             ]
         });
-        write_table(f, head, &rows.collect::<Vec<_>>())
+        Table::new(head, rows.collect())
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -102,18 +117,29 @@ fn row(name: &str, players: &PlayerFigures) -> Vec<String> {
     row
 }
 
-fn write_table(f: &mut Formatter<'_>, head: &str, rows: &[Vec<String>]) -> fmt::Result {
-    if rows.is_empty() {
-        return Ok(());
+impl Table {
+    fn new(head: &str, rows: Vec<Vec<String>>) -> Table {
+        Table { head: head.split('|').map(String::from).collect(), rows }
     }
-    let head: Vec<String> = head.split('|').map(String::from).collect();
-    let all = || std::iter::once(&head).chain(rows);
-    for row in all() {
-        for (column, cell) in row.iter().enumerate() {
-            let width = all().map(|row| row[column].len()).max().unwrap_or(0);
-            if column == 0 { write!(f, "{cell:<width$}")? } else { write!(f, "  {cell:>width$}")? }
+}
+
+impl Display for Table {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.rows.is_empty() {
+            return Ok(());
         }
-        writeln!(f)?;
+        let all = || std::iter::once(&self.head).chain(&self.rows);
+        for row in all() {
+            for (column, cell) in row.iter().enumerate() {
+                let width = all().map(|row| row[column].len()).max().unwrap_or(0);
+                if column == 0 {
+                    write!(f, "{cell:<width$}")?
+                } else {
+                    write!(f, "  {cell:>width$}")?
+                }
+            }
+            writeln!(f)?;
+        }
+        writeln!(f)
     }
-    writeln!(f)
 }

@@ -66,7 +66,8 @@ fn warnings(report: &Report) -> Vec<String> {
     warnings.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
 }
 
-pub(super) fn percent(share: f64) -> String {
+/// A share from 0 to 1, as a report writes it.
+pub fn percent(share: f64) -> String {
     // Rounded down, so that a miss never prints as the limit.
     format!("{:.3}%", (share * 1e5).floor() / 1e3)
 }

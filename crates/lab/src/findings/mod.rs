@@ -1,6 +1,7 @@
 //! What a run found: the crowd's report, with what the lab saw of the cluster beside it.
 
 mod html;
+mod plot;
 
 use std::fmt;
 use std::path::PathBuf;
@@ -36,7 +37,7 @@ pub struct Findings {
 pub struct Second {
     pub second: u64,
     pub servers_up: usize,
-    pub sessions: u32,
+    pub sessions: u64,
     pub shards_unprotected: usize,
     pub shards_unserved: usize,
     /// Of all servers together.
@@ -100,15 +101,12 @@ impl Second {
     pub fn of(now: Duration, status: &ClusterStatus) -> Second {
         let is_up =
             |it: &&ServerStatus| it.loads.iter().any(|load| load.condition != Condition::Down);
-        let sessions_of =
-            |it: &ServerStatus| it.loads.iter().map(|load| load.sessions).sum::<u32>();
-        let loads: Vec<u32> = status.servers.iter().filter(is_up).map(sessions_of).collect();
         let count = |health| status.shards.iter().filter(|shard| shard.health == health).count();
         let unprotected = count(Health::Unprotected);
         Second {
             second: now.as_secs(),
-            servers_up: loads.len(),
-            sessions: loads.iter().sum(),
+            servers_up: status.servers.iter().filter(is_up).count(),
+            sessions: status.sessions(),
             shards_unprotected: unprotected,
             shards_unserved: status.shards.len() - unprotected - count(Health::Protected),
             server_rss_mb: None,
