@@ -7,7 +7,7 @@ use std::time::Duration;
 use surefoot_game::{Game, Identity, Lead, Loaded, Tick, Time, prefetch};
 use surefoot_wire::input::Uplink;
 use surefoot_wire::join::{Answer, Rebuff, Refusal};
-use surefoot_wire::notice::Notice;
+use surefoot_wire::notice::{Notice, Reset};
 use surefoot_wire::state::{PathChallenge, Reply};
 use surefoot_wire::{Entropy, Kind, Rejected, Token};
 
@@ -36,6 +36,8 @@ pub struct Client<G: Game> {
     login: Option<Box<Login>>,
     connection: Option<Connection>,
     prediction: Option<Prediction<G>>,
+    /// From a reset until the next state. Fillers may have taken the ticks that it would predict.
+    is_prediction_stale: bool,
     pace: Pace,
     smoothing: Smoothing,
     round_trip: RoundTrip,
@@ -57,6 +59,7 @@ impl<G: Game> Client<G> {
             entropy: Box::new(entropy),
             connection: None,
             prediction: None,
+            is_prediction_stale: false,
             pace: Pace::new(now),
             smoothing: Smoothing::default(),
             round_trip: RoundTrip::default(),
@@ -79,11 +82,13 @@ impl<G: Game> Client<G> {
         self.ending.get_or_insert(Ending::Left);
     }
 
-    /// When the next input is, or was, due. `None` while there is no state to predict from, or
+    /// When the next input is, or was, due. `None` while there is no state to predict from, while
+    /// a connection that the cluster has closed is being replaced, or
     /// while [`MAX_UNCONFIRMED`](crate::MAX_UNCONFIRMED) inputs are waiting.
     pub fn next_input_at(&self, now: Time) -> Option<Time> {
         let prediction = self.prediction.as_ref()?;
-        (self.ending.is_none() && !prediction.is_full()).then(|| self.pace.next(now))
+        (self.ending.is_none() && !prediction.is_full() && !self.is_prediction_stale)
+            .then(|| self.pace.next(now))
     }
 
     /// Predicts one step and queues the input for sending. Returns the tick that it is for, or
@@ -170,9 +175,21 @@ impl<G: Game> Client<G> {
                     self.handle_outcome(now, from, outcome, &mut on_event);
                 }
             }
+            Kind::Reset => self.handle_reset(now, from, Reset::read(packet)?),
             _ => return Err(Rejected::Malformed),
         }
         Ok(())
+    }
+
+    /// The old connection runs on beside the login, so a forged reset ends nothing.
+    fn handle_reset(&mut self, now: Time, from: SocketAddr, reset: Reset) {
+        if self.connection.as_mut().is_some_and(|connection| connection.reset_heard(now, reset)) {
+            if self.login.is_none() {
+                self.start_login(now);
+            }
+            self.login.iter_mut().for_each(|login| login.hurry(now, from));
+            self.is_prediction_stale = true;
+        }
     }
 
     fn start_login(&mut self, now: Time) {
@@ -274,6 +291,9 @@ impl<G: Game> Client<G> {
             None => return Ok(()),
         }
         self.connection.iter_mut().for_each(|connection| connection.state_heard(now));
+        if std::mem::take(&mut self.is_prediction_stale) {
+            self.pace.resume(now);
+        }
         if self.login.take_if(|login| !login.is_committed()).is_some() {
             self.refusal = None;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use surefoot_game::{Tick, Time};
 use surefoot_wire::Epoch;
 use surefoot_wire::input::{Report, Uplink};
-use surefoot_wire::notice::Route;
+use surefoot_wire::notice::{Reset, Route};
 
 /// With no new input, repeat the last packet this often.
 const RESEND: Duration = Duration::from_millis(40);
@@ -27,6 +27,8 @@ pub(crate) struct Connection {
     newest_reply: Option<(Epoch, u32)>,
     state_heard: Time,
     route_heard: Time,
+    /// Whether a worker has said, since the last state, that it knows no such connection.
+    is_reset: bool,
     send_at: Time,
     probed_at: Time,
     /// How many doors the present round of probes has still to try.
@@ -46,6 +48,7 @@ impl Connection {
             newest_reply: None,
             state_heard: now,
             route_heard: now,
+            is_reset: false,
             send_at: now + RESEND,
             probed_at: now,
             probes_left: 0,
@@ -84,7 +87,14 @@ impl Connection {
     }
 
     pub fn state_heard(&mut self, now: Time) {
-        self.state_heard = now;
+        (self.state_heard, self.is_reset) = (now, false);
+    }
+
+    /// Returns whether the reset is news. It is not sealed, so it counts only while no states come.
+    pub fn reset_heard(&mut self, now: Time, reset: Reset) -> bool {
+        let is_news = !self.is_reset && self.is_silent(now) && reset.answers(&self.uplink);
+        self.is_reset |= is_news;
+        is_news
     }
 
     pub fn route_heard(&mut self, now: Time, route: Route) {

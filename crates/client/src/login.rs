@@ -105,6 +105,16 @@ impl Login {
         Outcome::Pending
     }
 
+    /// A worker at `from` has been heard, so the requests that went unanswered say nothing of the
+    /// cluster. A wait that a refusal asked for still stands.
+    pub fn hurry(&mut self, now: Time, from: SocketAddr) {
+        self.started = now;
+        if self.unanswered || self.send_at.is_some_and(|at| at <= now) {
+            self.hops = 0;
+            self.hop(now, &[], from);
+        }
+    }
+
     /// Asks again at once: at the first of `doors`, or else where the answer came from.
     fn hop(&mut self, now: Time, doors: &[SocketAddr], from: SocketAddr) {
         if self.hops >= HOPS_PER_RETRY || self.send_at.is_none() {

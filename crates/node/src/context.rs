@@ -20,12 +20,14 @@ use crate::pressure::Pressure;
 use crate::settings::{Keys, Settings};
 use crate::shard::transfer::Transfers;
 use crate::status::{Condition, Load};
+use crate::wall_clock::WallClock;
 
 /// After an outage of the cluster's own, players get this long to resend before fillers resume.
 const FILLER_HOLD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Context<G: Game> {
     pub now: Time,
+    pub wall_clock: WallClock,
     pub game: Arc<G>,
     pub me: Peer,
     pub cluster: Cluster,

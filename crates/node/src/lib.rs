@@ -28,6 +28,7 @@ mod reception;
 pub mod settings;
 mod shard;
 pub mod status;
+mod wall_clock;
 mod worker;
 
 pub use memory_disk::MemoryDisk;

@@ -1,11 +1,13 @@
-//! The first look at a request to join. Strangers come here, so it keeps nothing for them, and
-//! rations what it spends on them.
+//! The first look at a request to join, and the answer to a packet with no connection. Strangers
+//! come here, so it keeps nothing for them, and rations what it spends on them.
 
 use std::time::Duration;
 
 use surefoot_game::{Game, Time};
 use surefoot_wire::PROTOCOL_VERSION;
+use surefoot_wire::input::Header;
 use surefoot_wire::join::{Answer, Rebuff, Refusal, Request};
+use surefoot_wire::notice::Reset;
 
 use crate::context::Context;
 use crate::counters::Dropped;
@@ -20,18 +22,18 @@ const SESSION_EVERY: Duration = Duration::from_millis(2);
 const RECENT_REQUESTS: usize = 1_024;
 
 const REBUFF_COST: Duration = Duration::from_millis(2);
-const EXPIRED_COST: Duration = Duration::from_micros(200);
+const RESET_COST: Duration = Duration::from_micros(200);
+const UNTIMELY_COST: Duration = Duration::from_micros(200);
 const FIRST_REQUEST_COST: Duration = Duration::from_micros(40);
 const LOGIN_COST: Duration = Duration::from_micros(125);
 
 type Ration = surefoot_game::Ration<10>;
 
 pub(crate) struct Reception {
-    /// The wall clock is read only once, so a step in it cannot expire good tokens.
-    unix_ms_at_zero: u64,
     /// Each class has a ration of its own, so that a flood of one does not starve the next.
     rebuffs: Ration,
-    expired: Ration,
+    resets: Ration,
+    untimely: Ration,
     first_requests: Ration,
     logins: Ration,
     recent: Vec<(u64, Time)>,
@@ -40,17 +42,17 @@ pub(crate) struct Reception {
 /// How much a request with a genuine token has shown.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Class {
-    Expired,
+    Untimely,
     First,
     WithCookie,
 }
 
 impl Reception {
-    pub fn new(now: Time, unix_ms: u64) -> Reception {
+    pub fn new() -> Reception {
         Reception {
-            unix_ms_at_zero: unix_ms.saturating_sub(now.millis()),
             rebuffs: Ration::default(),
-            expired: Ration::default(),
+            resets: Ration::default(),
+            untimely: Ration::default(),
             first_requests: Ration::default(),
             logins: Ration::default(),
             recent: vec![(0, Time(0)); RECENT_REQUESTS],
@@ -80,16 +82,12 @@ impl Reception {
         })?;
         let cookie = Request::open(packet, &claims.key)?;
         let login = Login { from, claims, attempt: request.attempt, cookie };
-        let class = if self.unix_ms_at_zero + cx.now.millis() > claims.expires_unix_ms {
-            Class::Expired
+        let class = if cx.wall_clock.check(cx.now, &claims).is_err() {
+            Class::Untimely
         } else {
             login.stamp(cx).map_or(Class::First, |_| Class::WithCookie)
         };
         self.ration(cx, &login, class)?;
-        if class == Class::Expired {
-            login.refuse(cx, Refusal::Expired, out);
-            return Ok(());
-        }
         let shard = &mut shards[usize::from(cx.cluster.shard_of(claims.session).0)];
         if let Some(mut serving) = shard.serving(cx, out) {
             serving.handle_login(login);
@@ -100,6 +98,14 @@ impl Reception {
             return Err(Dropped::NotOwner);
         }
         Ok(())
+    }
+
+    /// Tells the sender of a packet that opens under no connection to log in.
+    #[cold]
+    pub fn reset(&mut self, now: Time, from: PlayerAddress, header: Header, out: &mut Outbox) {
+        if self.resets.take(now, RESET_COST) {
+            out.to_players.push(from, |out| Reset::answering(header).write(out));
+        }
     }
 
     fn ration<G: Game>(
@@ -119,7 +125,7 @@ impl Reception {
         }
         names.into_iter().for_each(|(name, _)| self.recent[place(name)] = (name, cx.now));
         let allowed = match class {
-            Class::Expired => self.expired.take(cx.now, EXPIRED_COST),
+            Class::Untimely => self.untimely.take(cx.now, UNTIMELY_COST),
             Class::First => self.first_requests.take(cx.now, FIRST_REQUEST_COST),
             Class::WithCookie => self.logins.take(cx.now, LOGIN_COST),
         };

@@ -28,6 +28,7 @@ use crate::settings::{Keys, Saved, Settings};
 use crate::shard::Shard;
 use crate::shard::stirred::Stirred;
 use crate::status::{Load, Status};
+use crate::wall_clock::WallClock;
 
 const PLAN_EVERY: Duration = Duration::from_millis(100);
 /// How far the disk trails when replies do not wait for it.
@@ -53,7 +54,7 @@ pub struct Setup {
     pub keys: Keys,
     /// From the operating system, outside a simulation.
     pub random_seed: [u8; 32],
-    /// The wall clock at the start. It is used only to tell when tokens expire.
+    /// The wall clock at the start. See [`Worker::set_wall_clock`].
     pub unix_ms: u64,
 }
 
@@ -85,6 +86,7 @@ impl<G: Game> Worker<G> {
         let mut shards: Vec<_> = (0..cluster.shards.max(1)).map(ShardId).map(Shard::new).collect();
         let mut cx = Context {
             now,
+            wall_clock: WallClock::new(now, unix_ms),
             game,
             me,
             cluster,
@@ -122,7 +124,7 @@ impl<G: Game> Worker<G> {
             cx,
             stirred: Stirred::all(shards.len() as u16),
             shards,
-            reception: Reception::new(now, unix_ms),
+            reception: Reception::new(),
             fitness: Fitness::default(),
             passed_at: now,
             timers_ran_at: Time(0),
@@ -177,10 +179,14 @@ impl<G: Game> Worker<G> {
                 let cx = &mut self.cx;
                 let shard = self.shards.get_mut(usize::from(header.shard.0));
                 let shard = shard.ok_or(Dropped::UnknownSession)?;
-                match shard.serving(cx, out) {
+                let outcome = match shard.serving(cx, out) {
                     Some(mut serving) => serving.handle_inputs(from, header, packet),
                     None => shard.redirect(cx, from, header, packet, out),
+                };
+                if matches!(outcome, Err(Dropped::UnknownSession | Dropped::Forged)) {
+                    self.reception.reset(cx.now, from, header, out);
                 }
+                outcome
             }
             Kind::Join => {
                 self.reception.handle_join(&mut self.cx, &mut self.shards, from, packet, out)
@@ -363,6 +369,12 @@ impl<G: Game> Worker<G> {
         self.cx.links.shrink();
         out.to_peers.shrink();
         out.to_players.shrink();
+    }
+
+    /// Tells the wall clock, which is used only to judge tokens' dates. Call it every few seconds,
+    /// so that a clock that was wrong at the start does no harm once it is set right.
+    pub fn set_wall_clock(&mut self, now: Time, unix_ms: u64) {
+        self.cx.wall_clock.set(now, unix_ms);
     }
 
     /// Replaces the keys.

@@ -157,7 +157,7 @@ impl<P: Copy + Eq + Hash> Tickets<P> {
             (Standing::Stranger { unanswered_bytes, was_answered, passes }, kind) => {
                 let left = unanswered_bytes.checked_sub(packet.len() as u32);
                 *unanswered_bytes = left.ok_or(Dropped::Unsolicited)?;
-                if kind != Kind::Rebuff {
+                if !matches!(kind, Kind::Rebuff | Kind::Reset) {
                     (*was_answered, *passes) = (true, PASSES_PER_ANSWER);
                 }
             }

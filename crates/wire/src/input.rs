@@ -155,6 +155,9 @@ impl Header {
     /// Reads the header of a [`Kind::Input`] or [`Kind::Probe`].
     #[inline]
     pub fn read(packet: &[u8]) -> Result<Header, Rejected> {
+        if packet.len() < HEADER_BYTES + TAG_BYTES {
+            return Err(Rejected::Malformed);
+        }
         let mut reader = Reader::new(packet);
         Ok(Header {
             probe: reader.u8()? == Kind::Probe as u8,

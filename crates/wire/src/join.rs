@@ -77,6 +77,9 @@ pub enum Refusal {
     /// The client or the cluster needs an update.
     #[error("the cluster runs another game, or another version of it")]
     WrongGame = 6,
+    /// The backend's clock is ahead, or the server's is behind. The client should try again.
+    #[error("the token was issued in the future, by the server's clock")]
+    NotYetValid = 7,
     /// The client or the cluster needs an update.
     #[error("the cluster's states, inputs or commands have another size")]
     WrongLayout = 32,
@@ -231,6 +234,7 @@ impl Refusal {
             BadToken,
             WrongProtocol,
             WrongGame,
+            NotYetValid,
             WrongLayout,
             WrongWorld,
             WrongRules,

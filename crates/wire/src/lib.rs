@@ -51,6 +51,8 @@ pub enum Kind {
     BundleUp = 9,
     /// Worker to relay: see [`bundle`].
     BundleDown = 10,
+    /// Any worker to client, not sealed: [`notice::Reset`].
+    Reset = 11,
 }
 
 impl Kind {
@@ -68,6 +70,7 @@ impl Kind {
             Some(8) => Kind::Notice,
             Some(9) => Kind::BundleUp,
             Some(10) => Kind::BundleDown,
+            Some(11) => Kind::Reset,
             _ => return Err(Rejected::Malformed),
         })
     }

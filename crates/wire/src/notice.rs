@@ -1,9 +1,11 @@
-//! Rare news for a connected client, which any replica of its shard can seal.
+//! Rare news for a connected client, which any replica of its shard can seal, and the reset
+//! for a client whose connection is gone.
 
 use std::net::SocketAddr;
 
 use crate::codec::{Reader, Rejected, Writer};
-use crate::{Entropy, Key, Kind};
+use crate::input::{Header, Uplink};
+use crate::{Entropy, Key, Kind, ShardId, Slot};
 
 /// Where a shard's replicas take players' packets.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,6 +25,15 @@ pub enum Notice {
     Replaced,
     /// The studio has ended the connection.
     Kicked,
+}
+
+/// Says that a packet belongs to no connection that the worker knows. The worker has no key to
+/// seal it with, so anyone on the path can forge one. It is smaller than any packet that it answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reset {
+    shard: ShardId,
+    slot: Slot,
+    number: u32,
 }
 
 impl Route {
@@ -60,5 +71,36 @@ impl Notice {
             3 => Ok(Notice::Kicked),
             _ => Err(Rejected::Malformed),
         }
+    }
+}
+
+impl Reset {
+    /// The answer to the packet with this header.
+    pub fn answering(Header { shard, slot, number, .. }: Header) -> Reset {
+        Reset { shard, slot, number }
+    }
+
+    /// Whether it names a packet that `uplink` has sent.
+    pub fn answers(&self, uplink: &Uplink) -> bool {
+        (self.shard, self.slot) == (uplink.shard, uplink.slot) && self.number <= uplink.sent
+    }
+
+    /// Appends the packet.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.put_u8(Kind::Reset as u8);
+        out.put_u16(self.shard.0);
+        out.put_u16(self.slot.0);
+        out.put_u32(self.number);
+    }
+
+    /// Reads the packet.
+    pub fn read(packet: &[u8]) -> Result<Reset, Rejected> {
+        let reader = &mut Reader::new(packet);
+        reader.u8()?;
+        Ok(Reset {
+            shard: ShardId(reader.u16()?),
+            slot: Slot(reader.u16()?),
+            number: reader.u32()?,
+        })
     }
 }

@@ -117,6 +117,8 @@ enum SurefootReason
   SUREFOOT_REASON_WRONG_WORLD,
   // The cluster's rules move a player differently.
   SUREFOOT_REASON_WRONG_RULES,
+  // The token was issued in the future, by the server's clock.
+  SUREFOOT_REASON_NOT_YET_VALID,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

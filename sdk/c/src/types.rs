@@ -81,6 +81,8 @@ pub enum SurefootReason {
     WrongWorld,
     /// The cluster's rules move a player differently.
     WrongRules,
+    /// The token was issued in the future, by the server's clock.
+    NotYetValid,
 }
 
 /// What a game needs to know of its client in each frame.
@@ -136,6 +138,7 @@ pub(crate) fn status_and_reason(status: Status) -> (SurefootStatus, SurefootReas
         Status::Refused(Refusal::WrongLayout) => (Is::Refused, Why::WrongLayout),
         Status::Refused(Refusal::WrongWorld) => (Is::Refused, Why::WrongWorld),
         Status::Refused(Refusal::WrongRules) => (Is::Refused, Why::WrongRules),
+        Status::Refused(Refusal::NotYetValid) => (Is::Refused, Why::NotYetValid),
         Status::Ended(Ending::Left) => (Is::Ended, Why::Left),
         Status::Ended(Ending::Replaced) => (Is::Ended, Why::Replaced),
         Status::Ended(Ending::Kicked) => (Is::Ended, Why::Kicked),

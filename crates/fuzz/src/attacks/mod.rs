@@ -8,6 +8,7 @@ mod logins;
 mod losses;
 mod paths;
 mod pressure;
+mod time;
 
 use surefoot_game::Tick;
 use surefoot_node::counters::Count;

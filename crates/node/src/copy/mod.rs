@@ -30,6 +30,8 @@ use crate::disk::{BatchNumber, Lineage, Recovered};
 use crate::map::Incarnation;
 use crate::settings::{Follow, Saved};
 
+/// An owner logs the time at every sweep, so a gap of this many ticks means that none was serving.
+const OUTAGE_TICKS: u32 = 100;
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
 /// The log is kept this long for a follower that lags. Beyond that it gets a snapshot.
 const MOST_KEPT_TICKS: usize = 40;
@@ -51,6 +53,8 @@ pub(crate) struct ShardCopy<G: Game> {
     /// The offset up to which every follower was last known to have the log.
     pub common: u64,
     clock: ShardClock,
+    /// When this replica last logged the time after an outage.
+    pub outage_ended_at: Option<Time>,
     /// The offsets up to which the log has been given to the disk, and synced.
     written: u64,
     synced: u64,
@@ -107,6 +111,7 @@ impl<G: Game> ShardCopy<G> {
             shard,
             lineage: Lineage::default(),
             clock: ShardClock::new(now, roster.clock),
+            outage_ended_at: None,
             roster,
             log: Log::starting_at(position),
             backlog: Backlog::default(),
@@ -168,6 +173,9 @@ impl<G: Game> ShardCopy<G> {
         let ticks = self.clock.ticks_since(cx.now, self.logged_clock());
         if ticks > 0 {
             self.record(cx, &Entry::Clock(ticks));
+            if ticks >= OUTAGE_TICKS {
+                self.outage_ended_at = Some(cx.now);
+            }
         }
     }
 

@@ -170,7 +170,7 @@ fn apply_change<G: Game>(
     session.revision = session.revision.wrapping_add(1);
     match *change {
         Change::Login { connection, stamp, token_issued_unix_ms } => {
-            session.forfeit_rest(clock);
+            session.start_playing(clock);
             session.connection = Some(connection);
             (session.last_login, session.last_login_era) = (stamp, era);
             session.oldest_token_unix_ms = token_issued_unix_ms;

@@ -16,7 +16,7 @@ use crate::counters::Dropped;
 use crate::outbox::PlayerAddress;
 
 /// The most credit that is ever banked, in ticks: enough to ride out a failover.
-const MAX_CREDIT: u64 = 240;
+pub(crate) const MAX_CREDIT: u64 = 240;
 /// The credit that a player starts with, so that inputs which arrive in clumps need not wait.
 pub(crate) const HEAD_START: u64 = 15;
 /// An owner logs a session's whole state once in this many ticks, if followers are not to step.
@@ -31,8 +31,8 @@ pub(crate) struct Session<G: Game> {
     pub tick: Tick,
     /// The reading of the shard's clock up to which credit has been spent.
     paid_until: u64,
-    /// Whether time passes for it. That begins with a step, not with the login, which may take long
-    /// on a bad link. It outlasts the connection, so quitting is no way to hover.
+    /// Whether time passes for it, and it takes one of a worker's seats. That begins with a login
+    /// and outlasts the connection, so neither logging in nor quitting is a way to hover.
     pub playing: bool,
     /// Whether `commands` has any pending. It is here so that an input need not look there.
     has_pending_commands: bool,
@@ -91,22 +91,13 @@ impl<G: Game> Session<G> {
     /// How many ticks it may step now.
     #[inline]
     pub fn credit(&self, clock: u64) -> u64 {
-        clock.saturating_sub(self.paid_until).min(if self.playing {
-            MAX_CREDIT
-        } else {
-            HEAD_START
-        })
+        clock.saturating_sub(self.paid_until).min(MAX_CREDIT)
     }
 
-    /// Whether it counts against a worker's seats.
-    pub fn is_seated(&self) -> bool {
-        self.playing || self.connection.is_some()
-    }
-
-    /// Time away earns nothing but the head start, and not even that if it was spent already.
-    #[inline]
-    pub fn forfeit_rest(&mut self, clock: u64) {
-        if !self.playing {
+    /// Starts its time, unless that is running. Time away earns nothing but the head start, and
+    /// not even that if it was spent already.
+    pub fn start_playing(&mut self, clock: u64) {
+        if !std::mem::replace(&mut self.playing, true) {
             self.paid_until = self.paid_until.clamp(clock.saturating_sub(HEAD_START), clock);
         }
     }
@@ -194,8 +185,7 @@ impl<G: Game> Session<G> {
 
     #[inline]
     fn spend_tick(&mut self, clock: u64) {
-        self.forfeit_rest(clock);
-        (self.tick, self.playing) = (self.tick + 1, true);
+        self.tick = self.tick + 1;
         self.paid_until = self.paid_until.max(clock.saturating_sub(MAX_CREDIT)).saturating_add(1);
     }
 

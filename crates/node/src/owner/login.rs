@@ -57,6 +57,10 @@ impl Login {
 
 impl<G: Game> Serving<'_, G> {
     pub fn handle_login(&mut self, login: Login) {
+        // Only the owner judges dates, so that one wrong clock does not refuse every shard's players.
+        if let Err(why) = self.cx.wall_clock.check(self.cx.now, &login.claims) {
+            return login.refuse(self.cx, why, self.out);
+        }
         if login.stamp(self.cx).is_none_or(|stamp| stamp.epoch != self.epoch) {
             return self.challenge(&login);
         }
@@ -86,14 +90,23 @@ impl<G: Game> Serving<'_, G> {
             Found::InMemory(slot) => self.session(slot),
             Found::Parked(session) | Found::New(session) => session,
         };
-        let (old, last, was_seated) = (session.connection, session.last_login, session.is_seated());
-        if login.claims.issued_unix_ms < session.oldest_token_unix_ms {
+        let (old, last, was_seated) = (session.connection, session.last_login, session.playing);
+        if self.cx.wall_clock.is_superseded(
+            self.cx.now,
+            &login.claims,
+            session.oldest_token_unix_ms,
+        ) {
             return login.refuse(self.cx, Refusal::Superseded, self.out);
         }
         if let Found::InMemory(slot) = found
             && old.is_some_and(|old| old.attempt == login.attempt)
         {
-            return self.welcome(login, slot);
+            self.welcome(login, slot);
+            // The first state was of no use without the welcome, and the player's time is running.
+            if !self.seat(slot).knows_owner {
+                self.reply(slot, None);
+            }
+            return;
         }
         // A replayed request has an old stamp, and whoever replays it cannot read a new one.
         if stamp < (Stamp { at_ns: last.at_ns.saturating_add(LOGIN_EVERY_NS), ..last }) {

@@ -78,7 +78,7 @@ impl Owner {
             let tick = copy.roster.get(Slot(slot as u16)).map(|session| session.tick);
             Seat::new(cx.now, tick.unwrap_or_default(), saved)
         };
-        let playing = copy.roster.iter().filter(|(_, session)| session.is_seated()).count() as u32;
+        let playing = copy.roster.iter().filter(|(_, session)| session.playing).count() as u32;
         Owner {
             seats: (0..copy.roster.slot_count()).map(seat).collect(),
             held: Held::default(),

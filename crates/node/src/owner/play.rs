@@ -39,10 +39,9 @@ impl<G: Game> Serving<'_, G> {
         let marks_confirmed = session.marks.iter().any(|it| Some(it.last()) <= report.confirmed);
 
         // A new owner has not seen the old packets' numbers. But they name an old route, so a
-        // replay cannot pass for a sign of life.
+        // replay cannot pass for a sign of life. A goodbye or a step happens once, so it always is one.
         let knows_route = report.route == self.version.0 as u8;
-        // Until the first step, silence runs from the login, whatever else arrives.
-        if knows_route && session.playing {
+        if knows_route || report.goodbye {
             self.seat(slot).heard_at = now;
         }
         self.seat(slot).knows_owner |= !header.probe;
@@ -68,8 +67,11 @@ impl<G: Game> Serving<'_, G> {
         let newest = report.confirmed.map(|confirmed| confirmed + inputs.count.into());
         let horizon = tick + self.session(slot).credit(self.copy.roster.clock);
         let stepped = self.step_inputs(slot, inputs, horizon);
-        if self.session(slot).tick > tick || now - self.seat(slot).replied_at >= REPEAT_REPLY_EVERY
-        {
+        let has_stepped = self.session(slot).tick > tick;
+        if has_stepped {
+            self.seat(slot).heard_at = now;
+        }
+        if has_stepped || now - self.seat(slot).replied_at >= REPEAT_REPLY_EVERY {
             let newest = newest.filter(|newest| !header.probe && newest.era() == tick.era());
             let spare = newest.map(|newest| horizon.0.wrapping_sub(newest.0).cast_signed());
             self.reply(slot, spare);

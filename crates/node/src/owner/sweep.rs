@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, Tick};
+use surefoot_game::{Game, Tick, Time};
 use surefoot_wire::Slot;
 use surefoot_wire::notice::Notice;
 
 use super::Serving;
 use crate::context::elapsed;
 use crate::copy::entry::{Change, Entry};
-use crate::copy::session::{HEAD_START, SNAPSHOT_EVERY};
+use crate::copy::session::{HEAD_START, MAX_CREDIT, SNAPSHOT_EVERY};
 use crate::counters::Count;
 use crate::pressure::Queue;
 use crate::settings::Follow;
@@ -20,8 +20,11 @@ const SWEEP_EVERY: Duration = Duration::from_millis(50);
 const GRACE: u64 = 50;
 /// The missing inputs may be in our own queue.
 const GRACE_WHEN_BEHIND: u64 = 100;
-/// After a login from rest, time starts with the first input, or else after this long.
-const START_WITHIN: Duration = Duration::from_secs(2);
+/// A hold on fillers gives this much grace and no more, whatever its cause. Credit beyond the most
+/// that can be banked would be lost, and with it the player's time, so this leaves two sweeps' room.
+const GRACE_WHEN_HELD: u64 = MAX_CREDIT - 10;
+/// A long outage fills every bank. Clients then have this long to deliver the inputs that they kept.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 /// A client that is silent for this long has gone.
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Time passes for this long after a goodbye.
@@ -59,7 +62,7 @@ impl<G: Game> Serving<'_, G> {
             let seat = &self.owner.seats[usize::from(slot.0)];
             let silence = now - seat.heard_at;
             let connected = session.connection.is_some();
-            if !session.is_seated() {
+            if !session.playing {
                 // Only saved versions may reach a vault, because a vault is never rolled back.
                 if silence > EVICT_AFTER && seat.changed_until <= self.owner.saved {
                     self.copy.record(self.cx, &Entry::Evict(slot));
@@ -71,12 +74,13 @@ impl<G: Game> Serving<'_, G> {
             census.complaining += u32::from(complained);
             census.content += u32::from(!complained && silence < COMPLAINT_LIFE);
             self.log_state_if_due(slot);
-            if self.holds_fillers() {
-                continue;
-            }
-            self.fill(slot, silence);
-            if silence > if connected { TIMEOUT } else { LINGER } {
+            self.copy.record_clock(self.cx);
+            if silence > if connected { TIMEOUT } else { LINGER } && !self.holds_fillers() {
+                // A rest forgives no time, or each one would add a grace to the last.
+                self.fill(slot, 0);
                 self.change(slot, Change::Rest);
+            } else {
+                self.fill(slot, self.grace());
             }
         }
         self.owner.census = census;
@@ -85,6 +89,19 @@ impl<G: Game> Serving<'_, G> {
 
     fn holds_fillers(&self) -> bool {
         self.cx.now < self.owner.fillers_held_until.max(self.cx.fillers_held_until)
+    }
+
+    /// How much credit a session may leave unspent.
+    fn grace(&self) -> u64 {
+        let after_outage = |ended: Time| self.cx.now - ended < CATCH_UP_WITHIN;
+        if self.holds_fillers() {
+            let is_excused = self.copy.outage_ended_at.is_some_and(after_outage);
+            if is_excused { MAX_CREDIT } else { GRACE_WHEN_HELD }
+        } else if self.cx.pressure.queue > Queue::Emptied {
+            GRACE_WHEN_BEHIND
+        } else {
+            GRACE
+        }
     }
 
     /// A new client's first inputs would race the fillers, so get those over with first.
@@ -115,14 +132,9 @@ impl<G: Game> Serving<'_, G> {
         }
     }
 
-    fn fill(&mut self, slot: Slot, silence: Duration) {
-        self.copy.record_clock(self.cx);
-        let session = self.session(slot);
-        let credit = session.credit(self.copy.roster.clock);
-        let must_start = !session.playing && silence > START_WITHIN;
-        let is_behind = self.cx.pressure.queue > Queue::Emptied;
-        let grace = if is_behind { GRACE_WHEN_BEHIND } else { GRACE };
-        let overdue = if must_start { credit.min(1) } else { credit.saturating_sub(grace) };
+    /// Spends on fillers all of the session's credit but `grace`.
+    fn fill(&mut self, slot: Slot, grace: u64) {
+        let overdue = self.session(slot).credit(self.copy.roster.clock).saturating_sub(grace);
         if overdue > 0 {
             self.record_fillers(slot, overdue);
             self.reply(slot, None);

@@ -259,8 +259,13 @@ impl<G: Game> Shard<G> {
         packet: &mut [u8],
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
+        // In a takeover, or after its own restart, a worker may lack connections that live on. It
+        // must not send their clients off to log in.
+        let leader = self.placement.leader().filter(|_| self.placement.claim.is_none());
+        let is_settled = leader.is_some_and(|leader| leader.by.worker != cx.me.worker);
+        let unknown = if is_settled { Dropped::UnknownSession } else { Dropped::NotOwner };
         let session = self.copy.as_mut().and_then(|copy| copy.roster.get_mut(header.slot));
-        let connection = session.and_then(|it| it.connection.as_mut()).ok_or(Dropped::NotOwner)?;
+        let connection = session.and_then(|it| it.connection.as_mut()).ok_or(unknown)?;
         let may_answer = packet.len() >= PROBE_BYTES || from == connection.address;
         connection.open(header, packet)?;
         if !may_answer || !elapsed(&mut connection.notified_at, cx.now, NOTIFY_EVERY) {

@@ -91,7 +91,7 @@ proptest! {
     #[test]
     fn until_it_is_sent_a_state_no_address_gets_more_than_it_sent(
         steps in vec((0..4u32, any::<bool>(), 1..400usize, select(&[
-            Kind::JoinAnswer, Kind::Rebuff, Kind::PathChallenge, Kind::Notice,
+            Kind::JoinAnswer, Kind::Rebuff, Kind::PathChallenge, Kind::Notice, Kind::Reset,
         ])), 0..200),
     ) {
         let mut rig = Rig::new(Limits::default());

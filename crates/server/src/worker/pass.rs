@@ -100,6 +100,7 @@ impl<G: Game> Loop<G> {
             let queue = self.pass(Time::from(started - origin));
             if started - shrunk_at > SHRINK_EVERY {
                 self.worker.shrink(&mut self.out);
+                self.worker.set_wall_clock(Time::from(origin.elapsed()), crate::unix_ms());
                 shrunk_at = started;
             }
             let took = started.elapsed();

@@ -1,0 +1,199 @@
+//! Stopping a player's time, tokens and servers whose clocks are wrong, and long silences.
+
+use std::time::Duration;
+
+use surefoot_client::{Refusal, Status};
+use surefoot_game::SessionId;
+use surefoot_node::admin::Request;
+use surefoot_node::counters::Count;
+use surefoot_node::pressure::{Pressure, Queue};
+use surefoot_wire::input::Report;
+use surefoot_wire::{Claims, Entropy, Keyring};
+
+use super::pressure::press;
+use crate::cluster::{Cluster, Datagram, SECRET, UNIX_MS, ports};
+
+const YEAR_MS: u64 = 365 * 86_400_000;
+/// The grace, and what passes between two sweeps.
+const GRACE: u64 = 55;
+
+fn alone() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.players.truncate(1);
+    (0..3).for_each(|_| cluster.run(200));
+    cluster
+}
+
+fn steps(cluster: &Cluster) -> u64 {
+    cluster.count(Count::Inputs) + cluster.count(Count::Fillers)
+}
+
+/// Of the player's packets, only requests to join get through.
+fn run_without_inputs(cluster: &mut Cluster, passes: u32) {
+    for _ in 0..passes {
+        cluster.from_players.retain(|it| it.bytes[0] == surefoot_wire::Kind::Join as u8);
+        cluster.run(1);
+    }
+}
+
+fn run_in_silence(cluster: &mut Cluster, passes: u32) {
+    for _ in 0..passes {
+        cluster.from_players.clear();
+        cluster.run(1);
+    }
+}
+
+#[test]
+fn logging_in_again_and_again_after_a_rest_stops_no_time() {
+    let mut cluster = alone();
+    cluster.players[0].client.leave();
+    cluster.run(150);
+    let before = steps(&cluster);
+    for _ in 0..10 {
+        cluster.players[0].log_in_again(cluster.now);
+        run_without_inputs(&mut cluster, 80);
+    }
+    assert!(steps(&cluster) - before >= 800 - GRACE, "{} steps", steps(&cluster) - before);
+    assert_eq!(cluster.players[0].audit.findings().violations, []);
+}
+
+#[test]
+fn a_goodbye_forgives_none_of_the_time_before_it() {
+    let mut cluster = alone();
+    let before = steps(&cluster);
+    for _ in 0..10 {
+        cluster.players[0].log_in_again(cluster.now);
+        run_without_inputs(&mut cluster, 120);
+        cluster.players[0].client.leave();
+        cluster.from_players.clear();
+        cluster.run(10);
+    }
+    assert!(steps(&cluster) - before >= 1_300 - GRACE, "{} steps", steps(&cluster) - before);
+}
+
+#[test]
+fn inputs_that_name_an_old_route_are_no_silence() {
+    let mut cluster = alone();
+    let logins = cluster.count(Count::Logins);
+    for _ in 0..600 {
+        let (confirmed, to) = (cluster.confirmed(0), ports(cluster.owner()).players);
+        let (player, mut bytes) = (&mut cluster.players[0], Vec::new());
+        let report = Report { confirmed, route: 200, ..Report::default() };
+        player.client.uplink().unwrap().write_inputs(&report, [&[0; 3][..]; 9], &mut bytes);
+        cluster.from_players = vec![Datagram { from: player.address, to, bytes }];
+        cluster.run(1);
+    }
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+    assert_eq!(cluster.count(Count::Logins), logins);
+}
+
+#[test]
+fn a_hold_on_fillers_that_never_ends_loses_no_time() {
+    let mut cluster = alone();
+    let (owner, before) = (cluster.owner(), steps(&cluster));
+    for _ in 0..20 {
+        press(&mut cluster, owner, Pressure { queue: Queue::Strained, ..Pressure::default() });
+        run_in_silence(&mut cluster, 50);
+    }
+    assert_eq!(cluster.owner(), owner);
+    assert!(steps(&cluster) - before >= 1_000 - 240, "{} steps", steps(&cluster) - before);
+}
+
+/// The player starts afresh with a token of this date. Returns how it fares.
+fn log_in_dated(cluster: &mut Cluster, issued_unix_ms: u64) -> Status {
+    let (player, keys) = (&mut cluster.players[0], Keyring::for_tokens(&[SECRET]).unwrap());
+    let (session, key, doors) = (player.token.session, player.token.key, &player.token.doors);
+    let claims = Claims { session, issued_unix_ms, expires_unix_ms: issued_unix_ms + 60_000, key };
+    player.token = claims.issue(&keys, &mut Entropy::new([1; 32]), 0, doors.clone(), false);
+    player.log_in_again(cluster.now);
+    cluster.run(50);
+    cluster.players[0].client.status(cluster.now)
+}
+
+fn set_wall_clock(cluster: &mut Cluster, server: usize, unix_ms: u64) {
+    cluster.servers[server].worker.as_mut().unwrap().set_wall_clock(cluster.now, unix_ms);
+}
+
+#[test]
+fn a_token_from_the_future_is_refused_and_bars_nobody() {
+    let mut cluster = alone();
+    let refused = Status::Refused(Refusal::NotYetValid);
+    assert_eq!(log_in_dated(&mut cluster, UNIX_MS + YEAR_MS), refused);
+    assert_eq!(log_in_dated(&mut cluster, UNIX_MS + 1), Status::Playing);
+    cluster.ask(Request::Kick { session: SessionId(0) });
+    assert_eq!(log_in_dated(&mut cluster, UNIX_MS + 1), Status::Refused(Refusal::Superseded));
+}
+
+#[test]
+fn a_clock_that_jumps_locks_nobody_out_and_leaves_no_bar_behind() {
+    let mut cluster = alone();
+    let owner = cluster.owner();
+    for wrong in [UNIX_MS + YEAR_MS, UNIX_MS - YEAR_MS] {
+        set_wall_clock(&mut cluster, owner, wrong);
+        // The server dates a token itself, and then a right clock dates the next.
+        assert_eq!(log_in_dated(&mut cluster, wrong), Status::Playing);
+        assert_eq!(log_in_dated(&mut cluster, UNIX_MS), Status::Playing);
+    }
+}
+
+#[test]
+fn a_clock_that_was_behind_at_the_start_needs_no_restart_and_matters_only_on_the_owner() {
+    let mut cluster = alone();
+    let (owner, today) = (cluster.owner(), UNIX_MS + YEAR_MS);
+    cluster.players[0].token.doors.retain(|door| *door != ports(owner).players);
+    assert_eq!(log_in_dated(&mut cluster, today), Status::Refused(Refusal::NotYetValid));
+    set_wall_clock(&mut cluster, owner, today);
+    cluster.run(200);
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+}
+
+#[test]
+fn a_client_back_from_a_long_silence_is_in_at_once_and_loses_no_input() {
+    // Just closed, closed, in the vault with its login backed off, and long gone.
+    for passes in [510, 605, 1_000, 3_000] {
+        let mut cluster = alone();
+        let away = cluster.players.pop().unwrap();
+        run_in_silence(&mut cluster, passes);
+        cluster.players.push(away);
+        let (back_at, fillers) = (cluster.now, cluster.count(Count::Fillers));
+        cluster.run(3);
+        assert_eq!(cluster.players[0].client.next_input_at(cluster.now), None, "it was not told");
+        let inputs = cluster.count(Count::Inputs);
+        cluster.run_until(|it| it.count(Count::Inputs) > inputs);
+        assert!(cluster.now - back_at < Duration::from_millis(150));
+        cluster.run(200);
+        assert_eq!(cluster.count(Count::Fillers), fillers);
+        assert_eq!(cluster.players[0].audit.findings().violations, []);
+    }
+}
+
+#[test]
+fn a_login_that_has_backed_off_goes_on_as_soon_as_the_link_is_back() {
+    for passes in (1_000..1_050).step_by(10) {
+        let mut cluster = alone();
+        run_in_silence(&mut cluster, passes);
+        let logins = cluster.count(Count::Logins);
+        cluster.run(15);
+        assert_eq!(cluster.count(Count::Logins), logins + 1);
+    }
+}
+
+#[test]
+fn a_reset_is_smaller_than_its_cause_and_does_not_move_a_client_that_hears_states() {
+    let mut cluster = alone();
+    let (logins, confirmed) = (cluster.count(Count::Logins), cluster.confirmed(0));
+    cluster.to_strangers.clear();
+    let mut copy = cluster.from_players[0].clone();
+    copy.from = ([10, 6, 6, 6], 1).into();
+    *copy.bytes.last_mut().unwrap() ^= 1;
+    cluster.from_players.splice(..0, vec![copy.clone(); 1_000]);
+    cluster.run(1);
+    assert!((1..100).contains(&cluster.to_strangers.len()));
+    for reset in std::mem::take(&mut cluster.to_strangers) {
+        assert!(reset.bytes.len() < copy.bytes.len());
+        cluster.players[0].hear(cluster.now, reset.from, &reset.bytes);
+    }
+    cluster.run(50);
+    assert_eq!(cluster.count(Count::Logins), logins);
+    assert!(cluster.confirmed(0) >= confirmed.map(|tick| tick + 50));
+}
