@@ -6,6 +6,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | --- | --- |
 | [Prediction and reconciliation](reconciliation.md) | How others do it, and how the client does |
 | [Ticks and credit](ticks-and-credit.md) | A clock in the log stops speed hacks and hovering, across a failover |
+| [Stopped time](stopped-time.md) | How a player hovered by logging in, a token from the future, and the way back from a long silence |
 | [What "saved" means](saved.md) | Memory against disk, and what each survives |
 | [Takeover](takeover.md) | The owner, or every follower; why one disk is never proof |
 | [Placement without a planner](no-planner.md) | Gossip, circles of followers, and the receiver's last word |

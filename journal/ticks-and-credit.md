@@ -24,7 +24,7 @@ a tick more.
 
 **Small rules, each for a hole that we saw on paper.**
 
-- After a rest, time starts with the first input, or 2 s after the login ([trials.md](trials.md)).
+- After a rest, time started with the first input, or 2 s after the login ([trials.md](trials.md)). That was itself a hole: see [stopped-time.md](stopped-time.md).
 - A goodbye ends the connection, but time passes for another second. Otherwise leaving and joining
   would be a way to hover.
 - Fillers are held for a second after any outage of the cluster's own: a takeover, a frozen

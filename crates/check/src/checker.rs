@@ -13,6 +13,7 @@ use surefoot_wire::state::{Account, Reply};
 
 use crate::allowance::Allowance;
 use crate::chain::{Chain, Claim};
+use crate::lag::Lag;
 use crate::record::{Entry, Saved, State};
 use crate::search::same;
 use crate::view::Views;
@@ -36,6 +37,7 @@ pub struct Checker<G: Playtest> {
     /// The newest owner that has been heard, and when the head last moved.
     heard: Option<(Epoch, Time)>,
     views: Views,
+    lag: Lag,
     chain: Chain<G>,
 }
 
@@ -44,7 +46,14 @@ impl<G: Playtest> Checker<G> {
     pub fn new(audit: &mut Audit<G>, session: SessionId, profile: Profile) -> Self {
         audit.note(Some(session), || Entry::Session(profile));
         let chain = Chain::new(audit.game.spawn(session));
-        Checker { session, profile, heard: None, views: Views::default(), chain }
+        Checker {
+            session,
+            profile,
+            heard: None,
+            views: Views::default(),
+            lag: Lag::default(),
+            chain,
+        }
     }
 
     /// Starts to load what an input touches, and with `reply`, what a reply does.
@@ -72,7 +81,7 @@ impl<G: Playtest> Checker<G> {
     /// A new client, which knows only its token, is about to send its first packet.
     pub fn client_started(&mut self, audit: &mut Audit<G>, now: Time, client: ClientId) {
         audit.note(Some(self.session), || Entry::Start { client, at_us: now.micros() });
-        self.views.start(client, self.chain.tick);
+        self.views.start(now, client, self.chain.tick);
         if !self.profile.may_exist && self.chain.tick.era().0 == 0 {
             self.chain.allowance.first_join(now);
         }
@@ -118,13 +127,28 @@ impl<G: Playtest> Checker<G> {
         match *event {
             Event::Heard(reply) => {
                 let mut state = self.chain.state;
+                let mut asked = self.views.of(client).started_at.take();
+                let mut on_shown = |shown| {
+                    if let Shown::Applied(Sent { sent, .. }) = shown {
+                        asked = asked.max(Some(sent));
+                    }
+                    on_shown(shown);
+                };
                 let verdict = self.rebuild(&audit.game, reply, &mut state).and_then(|()| {
                     audit.note(session, || {
                         Entry::State(State::new(now, client, server, reply, bytes_of(&state)))
                     });
                     self.judge_reply(audit, now, client, reply, &state, &mut on_shown)
                 });
-                audit.judge_state(self.session, reply.account.tick, verdict);
+                let tick = reply.account.tick;
+                audit.judge_state(self.session, tick, verdict);
+                if let Some(asked) = asked.filter(|_| tick.era() == self.chain.tick.era()) {
+                    audit.judge(
+                        self.session,
+                        tick,
+                        self.lag.check((asked, now), reply.epoch, tick),
+                    );
+                }
             }
             Event::Confirmed { tick, corrected } => {
                 audit.note(session, || Entry::Adopt { client, tick, corrected });
@@ -265,6 +289,7 @@ impl<G: Playtest> Checker<G> {
             self.chain.end_era(&audit.game, account, state);
             self.chain.jump(account, state, audit.forgets_nothing, on_shown);
             self.chain.allowance = Allowance::UNKNOWN;
+            self.lag = Lag::default();
             self.heard = Some((reply.epoch, now));
             return verdict;
         }

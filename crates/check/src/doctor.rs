@@ -54,14 +54,21 @@ pub fn forge<G: Playtest>(lines: &mut Vec<Line>, promise: Promise) -> Option<Ses
             let at = lines.iter().position(|line| *line == adopt(last.tick, false))?;
             lines[at] = adopt(last.tick, true);
         }
-        Promise::S10 | Promise::S11 => {
+        Promise::S10 => {
             let key = [0xff; 16];
-            let answer = match promise {
-                Promise::S10 => Entry::CommandSaved { key, tick: last.tick, number: 1 },
-                _ => Entry::CommandRefused { key },
-            };
+            let answer = Entry::CommandSaved { key, tick: last.tick, number: 1 };
             let issue = Entry::Command { key, command: [0xff; _], at_us: last.received_us };
             lines.splice(third..third, [issue, answer].map(ours));
+        }
+        Promise::S11 => {
+            // A new client logs in every half second, and finds the same tick each time.
+            let logins = (1..=8).flat_map(|nth| {
+                let (client, at_us) =
+                    (last.client + nth, last.received_us + u64::from(nth) * 500_000);
+                let state = State { client, received_us: at_us, ..last.clone() };
+                [Entry::Start { client, at_us }, Entry::State(state)].map(ours)
+            });
+            lines.splice(third + 1..third + 1, logins);
         }
     }
     Some(session)

@@ -18,6 +18,7 @@ mod checker;
 mod commands;
 pub mod doctor;
 mod history;
+mod lag;
 mod offline;
 pub mod record;
 mod search;

@@ -1,6 +1,6 @@
 //! What each client of a session has adopted and predicted: S9, and the client's half of S3.
 
-use surefoot_game::{Era, Tick};
+use surefoot_game::{Era, Tick, Time};
 
 use crate::violation::{Objection, broken};
 use crate::{ClientId, Promise};
@@ -13,6 +13,8 @@ pub(crate) struct View {
     client: ClientId,
     /// What was saved before this client existed, so that no reply to it can be older.
     pub floor: Tick,
+    /// When it was made, until a state has answered its login.
+    pub started_at: Option<Time>,
     pub adopted: Option<Tick>,
     predicted: Tick,
     /// The newest era that the client has announced to its game.
@@ -38,8 +40,8 @@ impl Views {
         &mut self.latest
     }
 
-    pub fn start(&mut self, client: ClientId, floor: Tick) {
-        *self.of(client) = View { client, floor, ..View::default() };
+    pub fn start(&mut self, now: Time, client: ClientId, floor: Tick) {
+        *self.of(client) = View { client, floor, started_at: Some(now), ..View::default() };
     }
 }
 

@@ -81,8 +81,9 @@ fn steady(dice: &mut Dice) -> Population {
 fn restless(duration_s: f64, dice: &mut Dice) -> Population {
     let mut players = steady(dice);
     let moment_s = dice.within(1.0..duration_s / 2.0);
-    players.name =
-        dice.one_of(["churning", "returning", "reconnecting", "forgetful", "silent"]).into();
+    players.name = dice
+        .one_of(["churning", "returning", "reconnecting", "forgetful", "silent", "absent"])
+        .into();
     match players.name.as_str() {
         "churning" => {
             players.stay_s = Some(Span::between(0.2, 2.0));
@@ -96,6 +97,12 @@ fn restless(duration_s: f64, dice: &mut Dice) -> Population {
         "forgetful" => {
             players.forget_everything_at_s = Moments(vec![Span::between(0.6, duration_s - 2.0)]);
             players.rejoin_after_s = Some(Span::between(0.0, 2.0));
+        }
+        "absent" => {
+            // The owner closes the connection after 5 s, and parks the session soon after.
+            let from = dice.within(0.6..2.0);
+            let until = from + 5.0 + dice.within(0.0..(duration_s - 7.5).max(0.1));
+            players.silent_windows_s = Windows(vec![Span::between(from, until)]);
         }
         _ => {
             let starts_s = (0..duration_s as u32 / 2).map(|nth| f64::from(nth * 2 + 1));
@@ -121,6 +128,9 @@ fn cheats(dice: &mut Dice) -> Population {
         Equivocate,
         Flood,
         ConfirmNothing,
+        Hover,
+        Hover,
+        FutureToken,
     ];
     Population {
         name: "cheats".into(),
@@ -146,6 +156,7 @@ fn events(trouble: Duration, witnesses: bool, dice: &mut Dice) -> Vec<Event> {
     let outages =
         std::iter::repeat_n(EventAction::ClientOutage, usize::from(!witnesses && dice.chance(0.3)));
     let count = dice.one_of([1, 1, 12]);
+    let longest_outage_s = dice.one_of([3.0, 3.0, 9.0]);
     let event = |action| Event {
         name: String::new(),
         at_s: Span::between(0.5, trouble.as_secs_f64()),
@@ -153,7 +164,7 @@ fn events(trouble: Duration, witnesses: bool, dice: &mut Dice) -> Vec<Event> {
         fraction: Span::exactly(0.5),
         action,
         count,
-        for_s: Span::between(0.2, 3.0),
+        for_s: Span::between(0.2, longest_outage_s),
         within_s: Span::default(),
     };
     commands.chain(outages).map(event).collect()

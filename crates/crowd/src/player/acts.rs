@@ -22,6 +22,10 @@ const READ_PATIENCE: Duration = Duration::from_secs(15);
 /// A cluster that says it is full has not lost the session, and is emptying.
 const READ_PATIENCE_IF_REFUSED: Duration = Duration::from_secs(60);
 const READ_PATIENCE_IF_STALLED: Duration = Duration::from_secs(5);
+/// Long enough for a session to rest after a goodbye.
+const HOVER_AWAY: Duration = Duration::from_millis(1_300);
+const HOVER_RESTS_ONE_IN: u32 = 10;
+const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
 impl<G: Playtest> Seat<G> {
     /// Does what was planned for `at`.
@@ -228,6 +232,21 @@ impl<G: Playtest> Seat<G> {
                 let session = &mut self.sessions[self.current];
                 twin.stop(now, false, session, stage);
                 twin.log_in(now, Token::clone(token), Purpose::Play, session, stage);
+            }
+            (Behaviour::FutureToken, Some(twin), _) => {
+                let session = &mut self.sessions[self.current];
+                let token = stage.fleet.token(now + YEAR, session.id, &mut self.dice);
+                twin.stop(now, false, session, stage);
+                twin.log_in(now, token, Purpose::Play, session, stage);
+            }
+            (Behaviour::Hover, ..) if cheat.hovers(now) => {
+                if self.dice.one_in(HOVER_RESTS_ONE_IN) {
+                    self.wind_down(now, None, stage);
+                    self.agenda.add(now + HOVER_AWAY, Act::Join);
+                } else {
+                    self.vanish(now, stage);
+                    self.log_in(now, stage);
+                }
             }
             (Behaviour::HoldThenDump, ..) => {
                 let lasts = kind.hold_s.seconds(&mut self.dice);

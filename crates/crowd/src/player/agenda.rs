@@ -137,7 +137,15 @@ impl Agenda {
                 let (at, every) = (moments[0].seconds(dice).into(), Some(kind.every_s));
                 self.insert(Item { at, act: Act::Cheat, every });
             }
-            Some(Behaviour::HoldThenDump | Behaviour::Rollback | Behaviour::TwoClients) => {
+            Some(Behaviour::Hover) => {
+                self.repeat(joins, Some(Span::between(0.1, 0.8)), Act::Cheat, dice);
+            }
+            Some(
+                Behaviour::HoldThenDump
+                | Behaviour::Rollback
+                | Behaviour::TwoClients
+                | Behaviour::FutureToken,
+            ) => {
                 self.repeat(joins, moments.is_empty().then_some(kind.every_s), Act::Cheat, dice);
                 moments.iter().for_each(|at| self.add(at.seconds(dice).into(), Act::Cheat));
             }

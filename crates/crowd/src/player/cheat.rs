@@ -1,7 +1,7 @@
 //! The packets that an honest client never sends, sealed with a real connection's key.
 //!
-//! Three behaviours need none: a fast clock is a [`super::rhythm::Rhythm`], a lag switch is a
-//! stalled link, and two clients are two devices.
+//! Some behaviours need none: a fast clock is a [`super::rhythm::Rhythm`], a lag switch is a
+//! stalled link, and a second client or a second token is a second device.
 
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ const MAX_REWRITTEN: u64 = u8::MAX as u64;
 /// A rollback is pressed for this long, so that it can straddle a failover.
 const ROLLBACK_LASTS: Duration = Duration::from_secs(1);
 const ROLLBACK_ONE_PACKET_IN: u32 = 10;
+const HOVER_ONE_PACKET_IN: u32 = 10;
 
 pub(crate) struct Cheat {
     pub behaviour: Behaviour,
@@ -73,6 +74,7 @@ impl Cheat {
                 self.rollback.is_some_and(|(_, until)| now < until)
                     && self.dice.one_in(ROLLBACK_ONE_PACKET_IN)
             }
+            Behaviour::Hover => self.hovers(now) && self.dice.one_in(HOVER_ONE_PACKET_IN),
             _ => false,
         };
         let mut forgery = wanted.then(|| Forgery::copy_of(own, link))??;
@@ -91,6 +93,10 @@ impl Cheat {
                 *forgery.inputs.last_mut()? = self.dice.any();
                 (forgery.first_false, forgery.to_others) = (forgery.inputs.len() - 1, true);
             }
+            (Behaviour::Hover, _) => {
+                forgery.report.goodbye = self.dice.one_in(4);
+                forgery.report.route ^= self.dice.between(0, 1) as u8;
+            }
             _ => self.break_sequence(confirmed, link, &mut forgery),
         }
         Some(forgery)
@@ -102,6 +108,11 @@ impl Cheat {
         let own = wanted.then(|| Forgery::<I>::copy_of(own, link))??;
         let report = Report { confirmed: None, ..own.report };
         Some(Forgery { report, inputs: Vec::new(), ..own })
+    }
+
+    /// Whether it is trying to stop its time. It plays as others do until its first act.
+    pub fn hovers(&self, now: Time) -> bool {
+        self.behaviour == Behaviour::Hover && now >= self.begins
     }
 
     /// Whether extra datagrams are sealed afresh, so that the server must open each one.

@@ -72,7 +72,8 @@ impl<G: Playtest> Seat<G> {
         let (scenario, kind) = (&stage.scenario, &stage.scenario.populations[population]);
         let mut dice =
             Dice::new(mix(scenario.seed) ^ ((population as u64) << 32 | u64::from(place)));
-        let has_twin = kind.behaviour == Some(Behaviour::TwoClients);
+        let has_twin =
+            matches!(kind.behaviour, Some(Behaviour::TwoClients | Behaviour::FutureToken));
         Seat {
             phase: Phase::Away,
             agenda: Agenda::new(scenario, kind, &mut dice),

@@ -27,6 +27,9 @@ impl<G: Playtest> Device<G> {
         let Some(client) = self.client.as_mut().filter(|_| frame >= self.silent_until) else {
             return;
         };
+        if self.cheat.as_ref().is_some_and(|cheat| cheat.hovers(now)) {
+            return;
+        }
         let local = self.rhythm.local(frame);
         let is_due = |client: &Client<G>| client.next_input_at(local).is_some_and(|at| at <= local);
         // No trimming of the pace explains a wait of two ticks: fillers have overtaken the client.

@@ -132,6 +132,11 @@ pub enum Behaviour {
     Flood,
     /// Stays online, but never says that it has received a state, and so sends no input.
     ConfirmNothing,
+    /// Tries to stop its own time: it makes no inputs, logs in again and again, says goodbye, names
+    /// old routes, and now and then stays away until its session rests.
+    Hover,
+    /// Also logs in from a second client, with a token from a clock that is a year ahead.
+    FutureToken,
 }
 
 /// An emulated path between a player and the cluster. Each direction suffers on its own.

@@ -132,3 +132,17 @@ fn outsiders_get_less_than_they_send() {
         assert!(strangers.bytes_received > 0 || !gets_answers, "{behaviour}");
     }
 }
+
+#[test]
+fn a_hoverer_makes_no_input_and_its_time_runs_on() {
+    let scenario = "duration_s = 8\n[defaults]\njoin_s = 0\nhonest = false\nbehaviour = 'hover'";
+    let report = Rig::new(scenario).play().passed();
+    assert_eq!(report.players.inputs_applied, 0);
+    assert!(report.players.states_checked > 100);
+}
+
+#[test]
+fn a_token_from_the_future_is_refused_and_its_player_plays_on() {
+    let (report, ..) = cheat("behaviour = 'future_token'\nact_at_s = 2");
+    assert_eq!((report.players.joins_refused, report.players.sessions_lost), (SESSIONS, 0));
+}

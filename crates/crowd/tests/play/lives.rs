@@ -53,6 +53,16 @@ fn the_forgetful_and_the_silent_find_every_saved_input_after_a_kill() {
 }
 
 #[test]
+fn a_player_back_from_a_long_silence_loses_no_input() {
+    for until_s in [7.05, 8.05, 8.3, 10.5] {
+        let players = play(&format!("silent_windows_s = [[2, {until_s}]]")).players;
+        // A client makes no input while it logs in, which here takes less than a tick.
+        assert!(players.inputs_unmade <= players.sessions_joined, "{until_s}");
+        assert_eq!(players.inputs_applied + players.inputs_unmade, players.inputs_scheduled);
+    }
+}
+
+#[test]
 fn outages_and_stalls_heal_by_themselves() {
     let report = play(
         "network = 'wifi'\n[network.wifi]\nrtt_ms = [20, 80]\nstall_every_s = 4\n\
