@@ -11,6 +11,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Takeover](takeover.md) | The owner, or every follower; why one disk is never proof |
 | [Placement without a planner](no-planner.md) | Gossip, circles of followers, and the receiver's last word |
 | [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
+| [Quarantine](quarantine.md) | A bug in the game costs one player, and one server at most |
 | [The coordinator](coordinator.md) | etcd, and a file that needs no lock |
 | [The disk](disk-format.md) | A journal of our own, and a library for offline players |
 | [Identity](identity.md) | Refusing other rules, layouts and worlds; never deleting what cannot be read |

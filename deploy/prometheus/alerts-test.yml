@@ -154,6 +154,23 @@ tests:
         eval_time: 15m
         exp_samples: [{ value: 0 }]
 
+  - name: SurefootPlayersQuarantined fires
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_quarantines_total', values: 0x30 1x30 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootPlayersQuarantined", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootPlayersQuarantined is quiet
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_quarantines_total', values: 1x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootPlayersQuarantined", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]
+
   - name: SurefootNearlyFull fires
     interval: 15s
     input_series:

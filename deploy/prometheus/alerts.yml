@@ -69,6 +69,13 @@ groups:
           summary: A worker found its disk damaged, and started empty.
           runbook: docs/runbook.md#surefootdiskquarantined
 
+      - alert: SurefootPlayersQuarantined
+        expr: increase(surefoot_quarantines_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The game's code has failed on a player.
+          runbook: docs/runbook.md#surefootplayersquarantined
+
       - alert: SurefootNearlyFull
         expr: sum(surefoot_sessions) > 0.8 * (sum(surefoot_seats) - max(sum by (instance) (surefoot_seats)))
         for: 5m

@@ -128,6 +128,7 @@ fn tell_checker<G: Playtest>(
                 tick,
                 fillers,
                 online: false,
+                quarantined: false,
                 strikes: 0,
                 commands: None,
                 state,

@@ -168,7 +168,8 @@ impl<G: Game> Client<G> {
             Kind::Rebuff => {
                 let Rebuff { attempt, why } = Rebuff::read(packet)?;
                 // It is not sealed, so it may delay the next request, once, but never end a login.
-                let plausible = !matches!(why, Refusal::Expired | Refusal::Superseded);
+                let plausible =
+                    !matches!(why, Refusal::Expired | Refusal::Superseded | Refusal::Quarantined);
                 let awaited = |login: &Login| login.attempt == attempt && login.unanswered;
                 if plausible && self.login.as_deref().is_some_and(awaited) {
                     let outcome = Outcome::Refused(why, Duration::ZERO);
@@ -217,6 +218,10 @@ impl<G: Game> Client<G> {
                 (self.login, self.refusal) = (None, None);
                 on_event(Event::Joined);
             }
+            // If it tried again, it would resend the failing input as soon as it was released.
+            (Outcome::Refused(Refusal::Quarantined, _), _) => {
+                self.end(Ending::Quarantined, on_event)
+            }
             (Outcome::Refused(why, asked), Some(login)) => {
                 let retry_after = login.refused(now, why, asked, &mut self.entropy);
                 self.refusal = Some(why);
@@ -238,7 +243,12 @@ impl<G: Game> Client<G> {
             Notice::Replaced if self.login.as_deref().is_some_and(Login::is_committed) => return,
             Notice::Replaced => Ending::Replaced,
             Notice::Kicked => Ending::Kicked,
+            Notice::Quarantined => Ending::Quarantined,
         };
+        self.end(ending, on_event);
+    }
+
+    fn end(&mut self, ending: Ending, on_event: &mut impl FnMut(Event)) {
         (self.login, self.connection, self.ending) = (None, None, Some(ending));
         on_event(Event::Ended(ending));
     }

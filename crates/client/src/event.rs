@@ -37,6 +37,9 @@ pub enum Ending {
     Replaced,
     /// The studio kicked the player.
     Kicked,
+    /// The game's code failed on this player at the server. Once an operator has released the
+    /// player, a new client can log in.
+    Quarantined,
 }
 
 /// How a client is doing.

@@ -1,4 +1,4 @@
-//! The cluster's records as JSON under `cluster`, `member/ID` and `shard/N`.
+//! The cluster's records as JSON under `cluster`, `member/ID`, `shard/N` and `crash/N`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use surefoot_node::incident::Incident;
 use surefoot_node::map::{
     Cluster, Incarnation, Member, Peer, Placement, Proposal, ServerId, Version,
 };
@@ -22,6 +23,8 @@ pub enum Record {
     Member(Member),
     /// A shard's placement was written.
     Placement(ShardId, Version, Placement),
+    /// The game's code ended a shard's owner, in a call for this player.
+    CrashReport(ShardId, Version, Incident),
 }
 
 /// The latest of every record.
@@ -100,6 +103,18 @@ impl Coordinator {
         }
     }
 
+    /// Tells a shard's next owner which player to quarantine, and waits until that is written.
+    pub fn report_crash(&self, shard: ShardId, incident: &Incident) -> Result<()> {
+        let key = format!("crash/{}", shard.0);
+        loop {
+            let last = self.kv.get(&key).map_or(0, |entry| entry.version);
+            let write = write(key.clone(), last, incident);
+            if self.kv.settle(&write)?.value == write.value {
+                return Ok(());
+            }
+        }
+    }
+
     /// Queues a change of placement. It takes no lock, never blocks, and is cheap to repeat.
     pub fn propose(&self, proposal: &Proposal) {
         let Proposal { shard, expected, placement } = proposal;
@@ -121,6 +136,10 @@ impl Record {
                 let shard = ShardId(number.parse()?);
                 Record::Placement(shard, Version(*version), serde_json::from_str(value)?)
             }
+            Some(("crash", number)) => {
+                let shard = ShardId(number.parse()?);
+                Record::CrashReport(shard, Version(*version), serde_json::from_str(value)?)
+            }
             _ => return Ok(None),
         }))
     }
@@ -130,6 +149,7 @@ impl Map {
     fn apply(&mut self, record: Record) {
         match record {
             Record::Cluster(cluster) => self.cluster = Some(cluster),
+            Record::CrashReport(..) => {}
             Record::Member(member) => drop(self.members.insert(member.id, member)),
             Record::Placement(shard, version, placement) => {
                 self.placements.insert(shard, (version, placement));

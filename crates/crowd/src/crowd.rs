@@ -313,7 +313,10 @@ impl<G: Playtest> Crowd<G> {
         let Some(errand) = self.requests.remove(&id) else { return };
         self.read_mail(errand.seat);
         let seat = &mut self.seats[errand.seat];
-        let is_settled = seat.command_answered(now, &errand, response, &mut self.stage);
+        let is_settled = match errand.request {
+            Request::Release { .. } => *response == Response::Done,
+            _ => seat.command_answered(now, &errand, response, &mut self.stage),
+        };
         if !is_settled && now < self.stage.scenario.duration().into() {
             self.stage
                 .errands

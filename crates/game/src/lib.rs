@@ -3,6 +3,7 @@
 //! This crate knows nothing of the network.
 
 mod blocks;
+mod buggy;
 mod cache;
 mod determinism;
 pub mod fixed;
@@ -15,6 +16,7 @@ mod tick;
 mod time;
 
 pub use blocks::{BLOCK_BYTES, Blocks, ones};
+pub use buggy::{Bug, Buggy, PLANTED_PANIC};
 pub use bytemuck::{self, Pod, Zeroable};
 pub use cache::{Lead, Lookahead, prefetch, prefetch_blocks, prefetch_step, push_warm};
 pub use determinism::assert_deterministic;

@@ -1,11 +1,48 @@
 //! What a packet loop asks of the scheduler: a core of its own, short sleeps, and its CPU time.
+//! Also what a watchdog needs to know of such a thread.
 
 use std::io;
 use std::num::NonZeroU64;
+use std::sync::atomic::{AtomicI32, Ordering::Acquire};
 use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity, set_current_timer_slack};
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::sys::watched;
+
+/// A thread, as its watchdog sees it.
+pub struct Watched {
+    id: libc::pid_t,
+    crash: &'static AtomicI32,
+}
+
+impl Watched {
+    /// From now on, a crash of the calling thread only puts it to sleep. The watchdog must notice
+    /// that, and end the process.
+    pub fn this_thread() -> io::Result<Watched> {
+        let id = rustix::thread::gettid().as_raw_nonzero().get();
+        let thread = Watched { id, crash: Box::leak(Box::default()) };
+        thread.user_time()?;
+        watched::hold_on_crash(thread.crash).map(|()| thread)
+    }
+
+    /// How it crashed, if it has.
+    pub fn crash(&self) -> Option<String> {
+        match self.crash.load(Acquire) {
+            0 => None,
+            watched::EXITED => Some("it called `exit`".into()),
+            libc::SIGSEGV => Some("a bad pointer or a stack overflow (SIGSEGV)".into()),
+            libc::SIGABRT => Some("it called `abort` (SIGABRT)".into()),
+            signal => Some(format!("signal {signal}")),
+        }
+    }
+
+    /// The time that it has run in user space. An error means that it has ended.
+    pub fn user_time(&self) -> io::Result<Duration> {
+        watched::user_time(self.id)
+    }
+}
 
 /// The cores that this thread may run on, in order. Ask before pinning: new threads inherit the pin.
 pub fn allowed_cores() -> io::Result<Vec<usize>> {

@@ -9,6 +9,7 @@ use surefoot_game::{MAX_COMMAND_BYTES, SessionId, Tick};
 use surefoot_wire::ShardId;
 
 use crate::commands::{CommandLog, MAX_PENDING_COMMANDS, Receipt};
+use crate::incident::Incident;
 use crate::map::Cluster;
 
 /// Pairs a request with its response. The caller picks it.
@@ -26,6 +27,11 @@ pub enum Request {
     Command { session: SessionId, key: u128, bytes: [u8; MAX_COMMAND_BYTES] },
     /// Ends the player's connection, and bars the tokens that it has used and all older ones.
     Kick { session: SessionId },
+    /// Ends the player's quarantine, if it is in one. With `drop_commands`, the commands that wait
+    /// for its next step are never applied.
+    Release { session: SessionId, drop_commands: bool },
+    /// Lists the shard's quarantined players. Gives [`Response::Incidents`].
+    Quarantined { shard: ShardId },
     /// Reads the shard's online players whose position in millimetres is inside `region`.
     Survey { shard: ShardId, region: [RangeInclusive<i64>; 3] },
     /// Reads the shard's online players that have sent something that an honest client does not.
@@ -50,8 +56,10 @@ pub enum Response {
     Commanded(Receipt),
     /// The import is saved. These are the player's [lost](CommandLog::lost) commands.
     Imported(Vec<(u128, Receipt)>),
-    /// The kick is saved.
+    /// The kick or the release is saved.
     Done,
+    /// Why each quarantined player is so.
+    Incidents(Vec<Incident>),
     /// It was not done, or may not have been.
     Failed(Failure),
     /// Who was seen, at what tick, and where in millimetres.
@@ -67,6 +75,9 @@ pub enum Failure {
     /// Repeat it later.
     #[error("too much is waiting for this player or shard")]
     Busy,
+    /// Release the player first.
+    #[error("the game could not spawn this player, who is in quarantine")]
+    Quarantined,
     /// See [`Request::Import`].
     #[error("the state has the wrong size, or would replace one that a client may have seen")]
     NotImportable,
@@ -86,6 +97,8 @@ pub struct Player {
     pub fillers: u64,
     /// Whether a client is connected.
     pub online: bool,
+    /// Whether the game's code has failed on it, and no operator has released it since.
+    pub quarantined: bool,
     /// How many suspicious packets its present owner has had from it.
     pub strikes: u32,
     /// Every byte.
@@ -101,10 +114,12 @@ impl Request {
             Request::Read { session }
             | Request::Command { session, .. }
             | Request::Kick { session }
+            | Request::Release { session, .. }
             | Request::Import { session, .. } => cluster.shard_of(*session),
             Request::Survey { shard, .. }
             | Request::Glance { shard, .. }
             | Request::Suspects { shard }
+            | Request::Quarantined { shard }
             | Request::Export { shard, .. } => *shard,
         }
     }

@@ -35,7 +35,7 @@ pub struct CommandLog {
     pub applied: Vec<(u128, Receipt)>,
     /// Those that wait for the next step, padded with zeros.
     pub pending: Vec<(u128, [u8; MAX_COMMAND_BYTES])>,
-    /// Those whose effect a restore has undone, and that have not been sent again.
+    /// Those that a restore has undone or an operator has dropped, and that have not been sent again.
     pub lost: Vec<(u128, Receipt)>,
 }
 
@@ -78,6 +78,13 @@ impl CommandLog {
         let recent = self.applied.iter().filter(|(_, it)| tick.since(it.tick) <= RECENT_TICKS);
         let count = recent.count().clamp(REMEMBERED_COMMANDS, MAX_PENDING_COMMANDS);
         keep_last(&mut self.applied, count);
+    }
+
+    /// Gives up the commands that wait for the step after `tick`, and lists them as lost.
+    pub(crate) fn drop_pending(&mut self, tick: Tick) {
+        let receipts = (self.next_number()..).map(|number| Receipt { tick: tick + 1, number });
+        self.lost.extend(self.pending.drain(..).map(|(key, _)| key).zip(receipts));
+        keep_last(&mut self.lost, MAX_PENDING_COMMANDS);
     }
 
     /// The log for a player whose state goes back to a backup's. A command that the backup lacks

@@ -13,6 +13,7 @@ use crate::counters::{Count, Counters};
 use crate::disk_queue::DiskQueue;
 use crate::fleet::circle::Circle;
 use crate::fleet::gossip::Fleet;
+use crate::guard::Guard;
 use crate::map::{Cluster, Peer, Placement, ServerId, Version};
 use crate::peer::links::Links;
 use crate::peer::message::{Message, Word};
@@ -29,6 +30,8 @@ pub(crate) struct Context<G: Game> {
     pub now: Time,
     pub wall_clock: WallClock,
     pub game: Arc<G>,
+    /// An owner calls `game` only through this.
+    pub guard: Arc<Guard>,
     pub me: Peer,
     pub cluster: Cluster,
     pub settings: Settings,

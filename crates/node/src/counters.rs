@@ -25,6 +25,8 @@ pub enum Count {
     AddressChanges,
     /// Authentic packets that an honest client would not have sent.
     Strikes,
+    /// Players quarantined because the game's code failed on them.
+    Quarantines,
     /// Shards taken over because their owner was lost.
     Failovers,
     /// Shards taken over from a willing owner.

@@ -17,6 +17,8 @@ pub mod counters;
 pub mod disk;
 mod disk_queue;
 mod fleet;
+pub mod guard;
+pub mod incident;
 pub mod map;
 mod memory_disk;
 pub mod outbox;

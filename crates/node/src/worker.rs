@@ -17,6 +17,8 @@ use crate::disk::{self, Batch, Recovered};
 use crate::disk_queue::{self, DiskQueue};
 use crate::fleet::fitness::Fitness;
 use crate::fleet::gossip::Fleet;
+use crate::guard::Guard;
+use crate::incident::{Call, Incident};
 use crate::map::{Cluster, Member, Peer, Placement, Version};
 use crate::outbox::{Outbox, PlayerAddress};
 use crate::owner::Census;
@@ -88,6 +90,7 @@ impl<G: Game> Worker<G> {
             now,
             wall_clock: WallClock::new(now, unix_ms),
             game,
+            guard: Arc::new(Guard::new(size_of::<G::Input>())),
             me,
             cluster,
             keys,
@@ -143,7 +146,13 @@ impl<G: Game> Worker<G> {
             && let (Some(owner), Some(copy)) = (shard.owner(), &shard.copy)
             && let Some(session) = copy.roster.get(header.slot)
         {
-            session.prefetch(lead);
+            // Only the nearer hint asks the game. If that panics, the step will too, and deal with it.
+            match lead {
+                Lead::Far => session.prefetch(lead),
+                Lead::Near => {
+                    _ = self.cx.guard.run(session.id, Call::Footprint, || session.prefetch(lead));
+                }
+            }
             owner.prefetch_seat(header.slot, bytes_of(&session.state), lead);
         }
     }
@@ -249,6 +258,22 @@ impl<G: Game> Worker<G> {
         if let Some(shard) = self.shards.get_mut(usize::from(shard.0)) {
             self.stirred.add(shard.id);
             shard.handle_placement(&mut self.cx, version, placement, out);
+        }
+    }
+
+    /// Takes a shard's latest crash report from the coordinator. Versions may be skipped or repeated.
+    pub fn handle_crash_report(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        version: Version,
+        incident: Incident,
+        out: &mut Outbox,
+    ) {
+        self.cx.now = now;
+        if let Some(shard) = self.shards.get_mut(usize::from(shard.0)) {
+            shard.crash_report = Some(Box::new((version, incident)));
+            shard.follow_crash_report(&mut self.cx, out);
         }
     }
 
@@ -375,6 +400,11 @@ impl<G: Game> Worker<G> {
     /// so that a clock that was wrong at the start does no harm once it is set right.
     pub fn set_wall_clock(&mut self, now: Time, unix_ms: u64) {
         self.cx.wall_clock.set(now, unix_ms);
+    }
+
+    /// What it is asking of the game, for a watchdog to read.
+    pub fn guard(&self) -> Arc<Guard> {
+        self.cx.guard.clone()
     }
 
     /// Replaces the keys.

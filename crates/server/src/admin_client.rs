@@ -166,6 +166,17 @@ impl AdminClient {
         self.get("/v1/suspects")
     }
 
+    /// Every quarantined player, and why it is so.
+    pub fn quarantine(&self) -> Result<Vec<Incident>, AdminError> {
+        self.get("/v1/quarantine")
+    }
+
+    /// Lets a quarantined player log in again.
+    pub fn release(&self, session: SessionId, how: Release) -> Result<(), AdminError> {
+        let path = format!("/v1/players/{session}/release");
+        self.send(Method::POST, &path, |it| it.query(&how).timeout(self.command_patience)).map(drop)
+    }
+
     /// Tells a server to hand its shards over. Returns at once.
     pub fn drain(&self, server: ServerId) -> Result<(), AdminError> {
         self.send(Method::POST, &format!("/v1/servers/{}/drain", server.0), |it| it).map(drop)

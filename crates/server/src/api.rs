@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Identity, SessionId, Tick};
+use surefoot_node::incident::{Call, Cause};
 use surefoot_node::map::{ServerId, WorkerId};
 use surefoot_node::status::{Condition, Health, ServerStatus, ShardStatus};
 use surefoot_wire::ShardId;
@@ -192,6 +193,9 @@ pub struct Player {
     pub fillers: u64,
     /// Whether a client is connected.
     pub online: bool,
+    /// Whether the game's code has failed on it. `/v1/quarantine` says how.
+    #[serde(default)]
+    pub quarantined: bool,
     /// How many suspicious packets its present owner has had from it.
     pub strikes: u32,
     /// Every byte, in hex.
@@ -204,6 +208,48 @@ pub struct Player {
     /// Its commands, if it has had any. Only reads and exports have them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commands: Option<Commands>,
+}
+
+/// Why a player is in quarantine. To replay it, read the player, apply its pending commands to its
+/// state, and step with each of `inputs`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Incident {
+    /// Whose it is.
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub session: SessionId,
+    /// `panic`, `loop` or `crash`.
+    #[schema(value_type = String)]
+    pub cause: Cause,
+    /// What the game was asked for: `step`, `filler`, `spawn`, `position` or `footprint`.
+    #[schema(value_type = String)]
+    pub call: Call,
+    /// The panic's message, or how the server ended.
+    pub message: String,
+    /// For a `step`, the client's inputs after the saved state. The last one failed.
+    pub inputs: Vec<KeptInput>,
+}
+
+/// An input that was never applied.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeptInput {
+    /// The tick that it was for.
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub tick: Tick,
+    /// Every byte, in hex.
+    #[serde(with = "hex")]
+    #[schema(value_type = String)]
+    pub input: Vec<u8>,
+}
+
+/// How to release a player from quarantine.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Release {
+    /// List the player's pending commands as lost, and never apply them. Use it if one of them failed.
+    pub drop_commands: bool,
 }
 
 /// A command for one player. Give either `command` or `hex`.

@@ -5,6 +5,8 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use surefoot_game::{Game, bytemuck};
 
+use crate::serve::process::catch_panic;
+
 /// A [`Game`] whose states can be shown, and whose commands can be written, as JSON.
 /// Deriving the two serde traits is all that it takes.
 pub trait Served: Game<State: Serialize, Command: DeserializeOwned> {}
@@ -34,14 +36,19 @@ impl<G: Served> Rules for G {
     }
 
     fn parse_command(&self, json: Value) -> serde_json::Result<Vec<u8>> {
-        Ok(bytemuck::bytes_of(&serde_json::from_value::<G::Command>(json)?).to_vec())
+        let parsed = catch_panic(|| serde_json::from_value::<G::Command>(json));
+        let command =
+            parsed.ok_or_else(|| serde::de::Error::custom("the game's code panicked"))??;
+        Ok(bytemuck::bytes_of(&command).to_vec())
     }
 
     fn view(&self, state: &[u8]) -> Option<Value> {
-        serde_json::to_value(bytemuck::try_pod_read_unaligned::<G::State>(state).ok()?).ok()
+        let state = bytemuck::try_pod_read_unaligned::<G::State>(state).ok()?;
+        catch_panic(|| serde_json::to_value(state))?.ok()
     }
 
     fn position_mm(&self, state: &[u8]) -> Option<[i64; 3]> {
-        Some(self.position(&bytemuck::try_pod_read_unaligned(state).ok()?))
+        let state = bytemuck::try_pod_read_unaligned(state).ok()?;
+        catch_panic(|| self.position(&state))
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use surefoot_game::Playtest;
+use surefoot_game::{Buggy, Playtest};
 use surefoot_node::counters::Count;
 use surefoot_node::map::{Member, Peer, ServerId, WorkerId};
 use surefoot_node::settings::Saved;
@@ -60,7 +60,7 @@ impl<G: Playtest> World<G> {
         self.outcome.schedule.push((self.now, line));
     }
 
-    fn with_process(&mut self, id: ServerId, change: impl FnOnce(&mut Process<G>)) {
+    fn with_process(&mut self, id: ServerId, change: impl FnOnce(&mut Process<Buggy<G>>)) {
         if let Some(process) = &mut self.server(id).process {
             change(process);
         }
@@ -97,7 +97,7 @@ impl<G: Playtest> World<G> {
         workers.for_each(|worker| self.wake(worker, now));
     }
 
-    fn spawn(&mut self, me: Peer) -> Thread<G> {
+    fn spawn(&mut self, me: Peer) -> Thread<Buggy<G>> {
         let _span = tracing::error_span!("worker", "{}", me.worker).entered();
         let setup = Setup {
             me,
@@ -111,7 +111,7 @@ impl<G: Playtest> World<G> {
         let (clock, disk) =
             (server.clock.read(self.now), &server.disks[usize::from(me.worker.index)]);
         let mut thread =
-            Thread::new(Worker::new(clock, self.game.shared(), setup, disk.recovered()));
+            Thread::new(Worker::new(clock, self.buggy_game.clone(), setup, disk.recovered()));
         for news in self.coordinator.everything() {
             thread.hear(clock, news, &mut self.outbox);
         }
@@ -156,7 +156,7 @@ impl<G: Playtest> World<G> {
     }
 
     /// Takes the process off its machine, and keeps its counts.
-    pub fn end_process(&mut self, id: ServerId) -> Option<Process<G>> {
+    pub fn end_process(&mut self, id: ServerId) -> Option<Process<Buggy<G>>> {
         let process = self.server(id).process.take()?;
         for thread in &process.threads {
             let counts = &thread.worker.counters().counts;
@@ -167,7 +167,7 @@ impl<G: Playtest> World<G> {
     }
 }
 
-impl<G: Playtest> Process<G> {
+impl<G: Playtest> Process<Buggy<G>> {
     fn drain(&mut self) {
         self.threads.iter_mut().for_each(|thread| thread.worker.drain());
     }

@@ -25,6 +25,7 @@ pub(crate) fn draw(story: Story, trouble: Duration, witnesses: bool, dice: &mut 
     let mut populations = vec![steady(dice)];
     populations.extend((!witnesses && dice.chance(0.6)).then(|| restless(duration_s, dice)));
     populations.extend((!witnesses && dice.chance(0.3)).then(|| cheats(dice)));
+    populations.extend((!witnesses && dice.chance(0.2)).then(|| poisoners(trouble)));
     let share = 1.0 / populations.len() as f64;
     populations.iter_mut().for_each(|population| population.share = share);
     let accept_loss = Fault::new("accept-loss", duration, Action::AcceptLoss, Target::All);
@@ -137,6 +138,17 @@ fn cheats(dice: &mut Dice) -> Population {
         honest: false,
         behaviour: Some(dice.one_of(behaviours)),
         every_s: Span::between(1.5, 3.0),
+        ..Population::default()
+    }
+}
+
+/// Players on whose inputs the servers' step panics, at any moment of the trouble.
+fn poisoners(trouble: Duration) -> Population {
+    Population {
+        name: "poisoners".into(),
+        honest: false,
+        behaviour: Some(Behaviour::Poison),
+        act_at_s: Moments(vec![Span::between(0.5, (trouble.as_secs_f64() - 1.0).max(0.5))]),
         ..Population::default()
     }
 }

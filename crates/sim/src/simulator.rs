@@ -3,9 +3,9 @@
 use std::hash::Hasher;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;
+use std::sync::{Mutex, Once};
 
-use surefoot_game::{Loaded, Playtest, Time};
+use surefoot_game::{Loaded, PLANTED_PANIC, Playtest, Time};
 use surefoot_node::map::ServerId;
 
 use crate::dice::Dice;
@@ -22,6 +22,7 @@ pub struct Simulator<G: Playtest> {
 impl<G: Playtest> Simulator<G> {
     /// Builds the game's world. Whatever `fixed` leaves open, each seed decides.
     pub fn new(fixed: Fixed) -> Self {
+        hush_planted_panics();
         Simulator { game: Loaded::new(WORLD_SEED), fixed }
     }
 
@@ -65,4 +66,17 @@ impl<G: Playtest> Simulator<G> {
         });
         shared.into_inner().expect("a run's panic is caught").1
     }
+}
+
+/// A sweep sets off thousands, and their reports would bury those of real panics.
+fn hush_planted_panics() {
+    static HUSHED: Once = Once::new();
+    HUSHED.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            if panic.payload_as_str() != Some(PLANTED_PANIC) {
+                report(panic);
+            }
+        }));
+    });
 }

@@ -2,9 +2,10 @@
 
 use std::hash::{DefaultHasher, Hash};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_game::{Loaded, Playtest, Time};
+use surefoot_game::{Buggy, Game, Loaded, Playtest, Time};
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::map::{Cluster, Proposal, ServerId, WorkerId};
 use surefoot_node::outbox::Outbox;
@@ -53,11 +54,13 @@ pub(crate) struct World<G: Playtest> {
     pub dice: Dice,
     pub agenda: Agenda<Event>,
     pub game: Loaded<G>,
+    /// What the servers run.
+    pub buggy_game: Arc<Buggy<G>>,
     pub cluster: Cluster,
     pub keys: Keys,
     pub network: Network,
     pub coordinator: Coordinator,
-    pub servers: Vec<Server<G>>,
+    pub servers: Vec<Server<Buggy<G>>>,
     pub players: Option<Players<G>>,
     pub backend: Backend,
     pub nemesis: Nemesis,
@@ -81,6 +84,7 @@ impl<G: Playtest> World<G> {
             now: Time(0),
             agenda: Agenda::new(),
             game,
+            buggy_game: Arc::new(Buggy::new(WORLD_SEED)),
             keys: Keys::new(cluster.id, &[TOKEN_SECRET], &[PEER_SECRET]).expect("one secret each"),
             cluster,
             network: Network::new(plan.weather, dice.split()),
@@ -134,11 +138,11 @@ impl<G: Playtest> World<G> {
         }
     }
 
-    pub fn server(&mut self, server: ServerId) -> &mut Server<G> {
+    pub fn server(&mut self, server: ServerId) -> &mut Server<Buggy<G>> {
         &mut self.servers[usize::from(server.0)]
     }
 
-    fn thread(&mut self, worker: WorkerId) -> Option<&mut Thread<G>> {
+    fn thread(&mut self, worker: WorkerId) -> Option<&mut Thread<Buggy<G>>> {
         let process = self.servers.get_mut(usize::from(worker.server.0))?.process.as_mut()?;
         process.threads.get_mut(usize::from(worker.index))
     }

@@ -68,6 +68,9 @@ pub enum Refusal {
     /// The client needs a new token.
     #[error("a newer token has been used, or the player was kicked")]
     Superseded = 3,
+    /// An operator must release the player first.
+    #[error("the game's code has failed on this player, who is in quarantine")]
+    Quarantined = 16,
     /// The token is not this cluster's.
     #[error("the token is not valid here")]
     BadToken = 4,
@@ -231,6 +234,7 @@ impl Refusal {
             Full,
             Expired,
             Superseded,
+            Quarantined,
             BadToken,
             WrongProtocol,
             WrongGame,

@@ -25,6 +25,8 @@ pub enum Notice {
     Replaced,
     /// The studio has ended the connection.
     Kicked,
+    /// The game's code has failed on this player, who cannot play until an operator says so.
+    Quarantined,
 }
 
 /// Says that a packet belongs to no connection that the worker knows. The worker has no key to
@@ -59,6 +61,7 @@ impl Notice {
             }
             Notice::Replaced => out.put_u8(2),
             Notice::Kicked => out.put_u8(3),
+            Notice::Quarantined => out.put_u8(16),
         });
     }
 
@@ -69,6 +72,7 @@ impl Notice {
             1 => Route::read(body).map(Notice::Route),
             2 => Ok(Notice::Replaced),
             3 => Ok(Notice::Kicked),
+            16 => Ok(Notice::Quarantined),
             _ => Err(Rejected::Malformed),
         }
     }

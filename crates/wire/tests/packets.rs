@@ -153,7 +153,7 @@ proptest! {
         let mut probe = written(|out| uplink().write_probe(&report, out));
         prop_assert_eq!(probe.len(), PROBE_BYTES);
         prop_assert_eq!(open_inputs(&mut probe, 1), Ok((report, vec![])));
-        for notice in [Notice::Route(route), Notice::Replaced, Notice::Kicked] {
+        for notice in [Notice::Route(route), Notice::Replaced, Notice::Kicked, Notice::Quarantined] {
             let mut packet = written(|out| notice.write(&KEY, &mut entropy(), out));
             prop_assert!(packet.len() <= PROBE_BYTES);
             assert_sealed(&packet, |packet| Notice::open(packet, &KEY).is_ok());

@@ -119,6 +119,8 @@ enum SurefootReason
   SUREFOOT_REASON_WRONG_RULES,
   // The token was issued in the future, by the server's clock.
   SUREFOOT_REASON_NOT_YET_VALID,
+  // The game's code failed on this player at the server. An operator must release the player.
+  SUREFOOT_REASON_QUARANTINED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

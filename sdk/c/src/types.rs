@@ -83,6 +83,8 @@ pub enum SurefootReason {
     WrongRules,
     /// The token was issued in the future, by the server's clock.
     NotYetValid,
+    /// The game's code failed on this player at the server. An operator must release the player.
+    Quarantined,
 }
 
 /// What a game needs to know of its client in each frame.
@@ -142,6 +144,9 @@ pub(crate) fn status_and_reason(status: Status) -> (SurefootStatus, SurefootReas
         Status::Ended(Ending::Left) => (Is::Ended, Why::Left),
         Status::Ended(Ending::Replaced) => (Is::Ended, Why::Replaced),
         Status::Ended(Ending::Kicked) => (Is::Ended, Why::Kicked),
+        Status::Ended(Ending::Quarantined) | Status::Refused(Refusal::Quarantined) => {
+            (Is::Ended, Why::Quarantined)
+        }
     }
 }
 

@@ -154,6 +154,7 @@ impl Player {
             Status::Refused(why) => format!("refused: {why:?}"),
             Status::Ended(Ending::Replaced) => "logged in elsewhere".into(),
             Status::Ended(Ending::Kicked) => "kicked".into(),
+            Status::Ended(Ending::Quarantined) => "quarantined".into(),
             Status::Ended(Ending::Left) => "left".into(),
         };
         crate::json(&Snapshot {

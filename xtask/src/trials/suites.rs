@@ -5,7 +5,7 @@ const FAULTS: &str = "rolling-restart three-heirs two-at-once accept-loss kill-a
     restart-kept restart-empty restart-old restart-damaged pause partition-both-ways \
     partition-outbound partition-inbound partition-to-clients partition-from-clients \
     partition-one-link disk-stall disk-full kill kill-coordinator coordinator-outage \
-    starve forget-at-kill clock-step stop drain";
+    starve forget-at-kill clock-step stop drain poison-loop poison-crash poison-panic";
 const FAULTS_ON_DISK: &str = "two-at-once kill-all disk-stall kill";
 const ABUSE: &str = "home-networks churn cheaters lossy storm-reconnect storm-random \
     storm-sequential storm-strided storm-clustered";

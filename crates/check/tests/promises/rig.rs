@@ -188,6 +188,7 @@ impl Rig {
             tick,
             fillers,
             online: false,
+            quarantined: false,
             strikes: 0,
             state,
         };

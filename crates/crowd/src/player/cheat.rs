@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::fixed::Dice;
-use surefoot_game::{Pod, TICK, Tick, Time};
+use surefoot_game::{Bug, Pod, TICK, Tick, Time};
 use surefoot_wire::input::{Header, Report, Uplink};
 
 use crate::scenario::{Behaviour, Population, unit};
@@ -26,6 +26,16 @@ pub(crate) struct Cheat {
     begins: Time,
     /// The tick to go back to, and until when to insist.
     rollback: Option<(Tick, Time)>,
+    bug: Bug,
+    pub poisoning: Poisoning,
+}
+
+/// How far a `poison` has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Poisoning {
+    NotBegun,
+    Sending,
+    Quarantined,
 }
 
 /// A packet's contents, before it is sealed.
@@ -50,6 +60,8 @@ impl Cheat {
             bad_share: population.bad_input_share.draw(dice),
             begins: first_act.map_or(Time(0), |at| at.seconds(dice).into()),
             rollback: None,
+            bug: population.bug,
+            poisoning: Poisoning::NotBegun,
         }
     }
 
@@ -59,6 +71,16 @@ impl Cheat {
             let extreme = || [0x00, 0x7f, 0x80, 0xff][self.dice.between(0, 3) as usize];
             bytes_of_mut(input).fill_with(extreme);
         }
+    }
+
+    /// Makes the input one that sets the bug off, if it is time. Returns whether it is the first.
+    pub fn poison<I: Pod>(&mut self, now: Time, input: &mut I) -> bool {
+        let is_due = now >= self.begins && self.poisoning != Poisoning::Quarantined;
+        if self.behaviour != Behaviour::Poison || !is_due || !Bug::has_trigger::<I>() {
+            return false;
+        }
+        *input = self.bug.trigger();
+        std::mem::replace(&mut self.poisoning, Poisoning::Sending) == Poisoning::NotBegun
     }
 
     pub fn roll_back(&mut self, now: Time, confirmed: Tick, by: Duration) {

@@ -97,6 +97,8 @@ pub(crate) struct Device<G: Playtest> {
     pub silent_until: Time,
     /// Until then its link drops everything.
     pub down_until: Time,
+    /// Its client has just ended, because the player is in quarantine.
+    pub(super) is_quarantined: bool,
     /// Where the last state came from, and in which second.
     pub(super) heard: Option<(SocketAddr, usize)>,
     pub(super) client_id: ClientId,
@@ -127,6 +129,7 @@ impl<G: Playtest> Device<G> {
             joining: None,
             silent_until: Time(0),
             down_until: Time(0),
+            is_quarantined: false,
             heard: None,
             client_id: 0,
             bot: stage.game.bot(dice.roll(), kind.movement),

@@ -6,6 +6,7 @@ mod backend;
 mod cheat;
 mod device;
 mod meter;
+mod quarantine;
 mod receiving;
 mod rhythm;
 mod sending;
@@ -124,6 +125,7 @@ impl<G: Playtest> Seat<G> {
             self.act(now, at, act, stage);
         }
         self.run_devices(now, now, stage, socket);
+        self.follow_quarantine(now, stage);
         if self.phase != Phase::Playing && self.phase_ends_at(stage) <= now {
             self.end_phase(now, stage, socket);
         }
@@ -150,6 +152,7 @@ impl<G: Playtest> Seat<G> {
         if let (Some(device), Some(session)) = (device, self.sessions.get_mut(self.current)) {
             device.receive(now, from, packet, session, stage);
         }
+        self.follow_quarantine(now, stage);
     }
 
     /// Returns whether a session that is playing here is a victim.

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use surefoot_client::{Client, Event, Refusal};
+use surefoot_client::{Client, Ending, Event, Refusal};
 use surefoot_game::{Playtest, Time};
 use surefoot_wire::notice::Notice;
 use surefoot_wire::state::Reply;
@@ -74,6 +74,7 @@ impl<G: Playtest> Device<G> {
                     stage.books.tally.populations[meter.population()].progress_lost += 1;
                 }
                 Event::Refused { why, .. } => refusal = Some(why),
+                Event::Ended(Ending::Quarantined) => self.is_quarantined = true,
                 Event::Joined | Event::Ended(_) => {}
             }
         });

@@ -45,6 +45,8 @@ impl<G: Playtest> Device<G> {
             let mut input = stage.game.play(&mut self.bot, predicted);
             if let Some(cheat) = &mut self.cheat {
                 cheat.bend(now, &mut input);
+                let players = &mut stage.books.tally.populations[self.meter.population()];
+                players.poisoners += u64::from(cheat.poison(now, &mut input));
             }
             let Some(tick) = client.push_input(local, input) else { return };
             more = !self.rhythm.ignores_pace && is_due(client);

@@ -120,7 +120,7 @@ pub struct Report {
 /// One part of one promise.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Verdict {
-    /// `S1-S9`, or `T1` to `T5`.
+    /// `S1-S9`, `S12`, or `T1` to `T5`.
     pub promise: String,
     /// Whether it was kept.
     pub held: bool,
@@ -159,6 +159,12 @@ pub struct PlayerFigures {
     pub corrections: u64,
     /// How many times a client was told of an accepted loss.
     pub progress_lost: u64,
+    /// Players who sent an input that sets off a bug in the game.
+    pub poisoners: u64,
+    /// Those of them who were told that they were in quarantine.
+    pub poisoners_told: u64,
+    /// How many times anyone else was.
+    pub innocents_quarantined: u64,
     /// The share of healthy inputs that were on time. It is 0 if there were none.
     pub on_time_share: f64,
     /// The longest gap of a healthy session.

@@ -94,6 +94,14 @@ impl Judge {
         let (lost, joined) = (players.sessions_lost, players.sessions_joined);
         let finding = format!("{lost} of {joined} sessions could not be read back");
         self.rule("S1", Rigour::Safety, lost == 0, finding);
+        let (poisoners, told) = (players.poisoners, players.poisoners_told);
+        let innocents = players.innocents_quarantined;
+        if poisoners + innocents > 0 {
+            let finding = format!("{innocents} players were quarantined for no bug of their own");
+            self.rule("S12", Rigour::Safety, innocents == 0, finding);
+            let finding = format!("{told} of {poisoners} poisoners were quarantined, and told so");
+            self.rule("S12", Rigour::SafetyAndPause, told == poisoners, finding);
+        }
         if strangers.datagrams_sent > 0 {
             let (sent, got) = (strangers.bytes_sent, strangers.bytes_received);
             let finding = format!("strangers sent {sent} bytes and got {got}");

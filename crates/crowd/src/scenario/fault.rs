@@ -41,6 +41,8 @@ pub struct Fault {
 pub enum Action {
     /// The server vanishes: no goodbye, and no port-closed errors.
     Kill,
+    /// Nothing is done. The lab waits for the server that a `poison` ends, and goes on as after a kill.
+    AwaitCrash,
     /// The server is asked to stop, and hands its shards over first.
     Stop,
     /// The server freezes.
@@ -166,7 +168,11 @@ impl Fault {
     /// Whether it takes a machine away without warning.
     pub(super) fn is_crash(&self) -> bool {
         match self.action {
-            Action::Kill | Action::Pause | Action::Starve | Action::Partition => true,
+            Action::Kill
+            | Action::AwaitCrash
+            | Action::Pause
+            | Action::Starve
+            | Action::Partition => true,
             Action::Restart => !matches!(self.target, Target::Same(_)),
             _ => false,
         }

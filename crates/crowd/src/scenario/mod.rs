@@ -92,6 +92,11 @@ impl Scenario {
         seconds(self.measure_from_s)
     }
 
+    /// Whether some players set off bugs in the game.
+    pub fn has_poison(&self) -> bool {
+        self.populations.iter().any(|it| it.behaviour == Some(Behaviour::Poison))
+    }
+
     /// The size of each population in a run of `sessions`. Rounding never changes the total.
     pub fn sizes(&self, sessions: u32) -> Vec<u32> {
         let (mut shares, mut placed) = (0.0, 0);

@@ -1,7 +1,7 @@
 //! Who plays, over what network, and who else sends packets.
 
 use serde::Deserialize;
-use surefoot_game::Movement;
+use surefoot_game::{Bug, Movement};
 
 use super::value::{Moments, Rate, Share, Span, Windows, amount};
 
@@ -70,6 +70,8 @@ pub struct Population {
     pub honest: bool,
     /// How it cheats.
     pub behaviour: Option<Behaviour>,
+    /// Which bug `poison` sets off.
+    pub bug: Bug,
     /// How long `hold_then_dump` holds its inputs.
     pub hold_s: Span,
     /// How often `hold_then_dump`, `rollback` and `two_clients` act.
@@ -79,7 +81,7 @@ pub struct Population {
     /// How far back `rollback` goes.
     pub rollback_s: Span,
     /// When `rollback` and `two_clients` act, instead of `every_s`. Those with a share of
-    /// bad inputs, and `hold_then_dump`, begin then.
+    /// bad inputs, `hold_then_dump` and `poison` begin then.
     pub act_at_s: Moments,
 }
 
@@ -137,6 +139,9 @@ pub enum Behaviour {
     Hover,
     /// Also logs in from a second client, with a token from a clock that is a year ahead.
     FutureToken,
+    /// Sends an input on which the step of a [`surefoot_game::Buggy`] server fails, until it is
+    /// quarantined. It is then released, and plays on.
+    Poison,
 }
 
 /// An emulated path between a player and the cluster. Each direction suffers on its own.
@@ -282,6 +287,7 @@ impl Default for Population {
             rejoin_after_s: None,
             honest: true,
             behaviour: None,
+            bug: Bug::Panic,
             hold_s: Span::exactly(1.0),
             every_s: Span::between(3.0, 5.0),
             bad_input_share: Span::exactly(0.2),

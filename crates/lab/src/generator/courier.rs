@@ -8,6 +8,7 @@ use crossbeam_channel::Sender;
 use surefoot_game::{Game, SessionId};
 use surefoot_node::admin::{Failure, Request, RequestId, Response};
 use surefoot_node::commands::Receipt;
+use surefoot_server::api::Release;
 use surefoot_server::{AdminClient, AdminError};
 
 use super::thread::News;
@@ -54,6 +55,10 @@ impl Couriers {
 }
 
 fn carry<G: Game>(admin: &AdminClient, errand: &Errand) -> Response {
+    if let Request::Release { session, drop_commands } = errand.request {
+        let released = admin.release(session, Release { drop_commands });
+        return released.map_or(Response::Failed(Failure::Busy), |()| Response::Done);
+    }
     let Request::Command { key, bytes, .. } = &errand.request else {
         return Response::Failed(Failure::Busy);
     };

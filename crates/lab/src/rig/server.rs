@@ -142,6 +142,11 @@ impl Server {
         self.life == Life::Running && !self.paused && !self.draining && self.partitions == 0
     }
 
+    /// Whether its process has ended although it should be running.
+    pub fn has_crashed(&mut self) -> bool {
+        self.is_answering() && self.process.as_mut().and_then(Process::exit_status).is_some()
+    }
+
     /// Notices if the process has ended, and complains unless it did so as asked.
     pub fn watch(&mut self) -> Option<String> {
         let ending = self.process.as_mut()?.exit_status();

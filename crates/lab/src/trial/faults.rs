@@ -1,9 +1,9 @@
 //! Carries out a scenario's faults on the rig, and undoes them, each at its time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use surefoot_crowd::scenario::{self, Action, Disk, Fault};
@@ -19,6 +19,7 @@ use crate::rig::{Cause, Cut, End, Life, Rig, Server};
 const RETRY: Duration = Duration::from_millis(2);
 const STARVED_FOR: Duration = Duration::from_millis(60);
 const FED_FOR: Duration = Duration::from_millis(10);
+const CRASH_WITHIN: Duration = Duration::from_secs(3);
 const AN_HOUR_BACK_S: i64 = -3_600;
 
 /// One thing to do. Faults are named by their index in the scenario.
@@ -117,11 +118,11 @@ impl<'a> Faults<'a> {
         generators.fault_hit(index, Hit { servers: victims, ..Hit::default() });
         let now = generators.elapsed();
         match fault.action {
-            Action::Kill | Action::Restart | Action::Stop => {
+            Action::Kill | Action::AwaitCrash | Action::Restart | Action::Stop => {
                 rig.etcd.iter_mut().zip(etcd_member).for_each(|(etcd, member)| etcd.kill(member));
                 match fault.action {
                     Action::Stop => ids.iter().for_each(|&id| rig.server(id).stop()),
-                    Action::Kill => rig.kill(&ids, self.can_filter)?,
+                    Action::Kill | Action::AwaitCrash => rig.kill(&ids, self.can_filter)?,
                     _ => rig.kill(&up, self.can_filter)?,
                 }
                 let at_once = (fault.action == Action::Restart).then_some(Duration::ZERO);
@@ -147,6 +148,7 @@ impl<'a> Faults<'a> {
     fn aim(&mut self, fault: &Fault, rig: &mut Rig, status: &ClusterStatus) -> Result<Struck> {
         let servers = match fault.action {
             Action::Add => vec![rig.add()?],
+            Action::AwaitCrash => vec![await_crash(rig)?],
             Action::AcceptLoss | Action::CoordinatorOutage => Vec::new(),
             _ => {
                 let id = fault.target.earlier_fault();
@@ -229,6 +231,21 @@ impl<'a> Faults<'a> {
             Disk::Damaged => server.disk.damage(&mut self.random),
         }
     }
+}
+
+/// The first server to end by itself. It was silent for a moment before, and its players' inputs
+/// of that moment count as late.
+fn await_crash(rig: &mut Rig) -> Result<ServerId> {
+    let began = Instant::now();
+    while began.elapsed() < CRASH_WITHIN {
+        if let Some(id) =
+            rig.servers.iter_mut().find_map(|it| it.has_crashed().then_some(it.config.id))
+        {
+            return Ok(id);
+        }
+        std::thread::sleep(RETRY);
+    }
+    bail!("no server ended within {CRASH_WITHIN:?}")
 }
 
 fn cuts_off_from_cluster(drop: scenario::Cut) -> bool {

@@ -181,7 +181,9 @@ impl Conductor<'_> {
     }
 
     fn look(&mut self) {
-        self.failures.extend(self.rig.servers.iter_mut().filter_map(Server::watch));
+        let promise = if self.scenario.has_poison() { "S12: " } else { "" };
+        let ended = self.rig.servers.iter_mut().filter_map(Server::watch);
+        self.failures.extend(ended.map(|complaint| format!("{promise}{complaint}")));
         let tended = self.rig.relays.tend(self.generators.elapsed());
         self.failures.extend(tended.err().map(|error| format!("{error:#}")));
         let seen = self.rig.status();

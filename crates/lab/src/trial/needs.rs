@@ -7,7 +7,7 @@ use surefoot_net::thread::allowed_cores;
 
 use crate::cli::{self, Coordinator};
 use crate::cores::Cores;
-use crate::rig::{Blueprint, Filter, Medium, Relays, Sandbox, WallClock};
+use crate::rig::{self, Blueprint, Filter, Medium, Relays, Sandbox, WallClock};
 
 /// A rig that can play the scenario.
 pub struct Needs {
@@ -73,7 +73,12 @@ impl Needs {
         let notes = caveats.iter().filter(|(applies, _)| *applies).map(|it| it.1.into()).collect();
         let clock_library = has(Action::ClockStep).then(WallClock::library).transpose()?;
         let world = play.world.as_deref().map(std::path::absolute).transpose()?;
-        let options = options.clone();
+        let mut options = options.clone();
+        if scenario.has_poison() && options.server_program.is_none() {
+            let mut buggy = rig::program(None)?.into_os_string();
+            buggy.push("-buggy");
+            options.server_program = Some(buggy.into());
+        }
         let blueprint =
             Blueprint { options, coordinator, cores, medium, clock_library, offered, world };
         Ok(Needs { blueprint, can_filter, notes })

@@ -1,12 +1,14 @@
 //! All of the engine's `unsafe`, behind functions that are safe to call.
 //!
-//! Four things need it: `sendmmsg` with a source address for each datagram and no allocation,
+//! Five things need it: `sendmmsg` with a source address for each datagram and no allocation,
 //! which no wrapper offers; rings of memory shared with the kernel; loading a BPF program
-//! that is not in an object file; and tuning the C library's allocator.
+//! that is not in an object file; tuning the C library's allocator; and watching a thread for
+//! loops and crashes.
 
 mod address;
 mod batch;
 pub(crate) mod bpf;
+pub(crate) mod watched;
 mod xsk;
 
 use std::io;

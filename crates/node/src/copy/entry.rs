@@ -1,13 +1,15 @@
 //! The entries of a shard's log. Replaying them is the only way in which a shard changes.
 
 use surefoot_game::bytemuck::{bytes_of, pod_read_unaligned};
-use surefoot_game::{Era, Game, MAX_COMMAND_BYTES, Tick};
+use surefoot_game::{Era, Game, MAX_COMMAND_BYTES, SessionId, Tick};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::join::Stamp;
 use surefoot_wire::{Epoch, Rejected, Slot};
 
 use super::session::{Connection, read_address, write_address};
 use crate::commands::CommandLog;
+use crate::incident::Incident;
+use crate::map::Version;
 use crate::outbox::PlayerAddress;
 
 /// An entry begins with a varint: one of these in its low two bits, and a number above them.
@@ -31,6 +33,11 @@ pub(crate) enum Entry<'a, G: Game> {
     /// A session whose every change is saved goes to the vault.
     Evict(Slot),
     Change(Slot, Change<'a>),
+    /// The game's code failed on a session, so its connection ends and its time stops. The version
+    /// is that of the last crash report that has been acted on.
+    Quarantine(Version, Box<Incident>),
+    /// An operator has ended a session's quarantine.
+    Release(SessionId),
 }
 
 /// Something other than a step that happens to a session.
@@ -51,6 +58,8 @@ pub(crate) enum Change<'a> {
     Hangup,
     /// A hangup that also bars the token.
     Kick,
+    /// An operator has given up the commands that are still to be applied.
+    DropCommands,
     /// Time stops.
     Rest,
     /// The whole state at the session's tick, to spare followers the steps.
@@ -81,6 +90,10 @@ impl<'a, G: Game> Entry<'a, G> {
             Entry::Change(slot, change) => {
                 write_rare(out, 5, slot.0.into(), |out| change.write(out))
             }
+            Entry::Quarantine(report, incident) => {
+                write_rare(out, 16, report.0, |out| Incident::write(out, incident))
+            }
+            Entry::Release(session) => write_rare(out, 17, 0, |out| out.put_u64(session.0)),
         }
     }
 
@@ -119,6 +132,10 @@ impl<'a, G: Game> Entry<'a, G> {
             3 => Entry::Enter(Slot(body.varint()?), body.rest()),
             4 => Entry::Evict(Slot(body.varint()?)),
             5 => Entry::Change(Slot(body.varint()?), Change::read(&mut body)?),
+            16 => Entry::Quarantine(Version(body.varint()?), Box::new(Incident::read(&mut body)?)),
+            17 => {
+                body.varint::<u32>().and_then(|_| body.u64()).map(SessionId).map(Entry::Release)?
+            }
             _ => return Err(Rejected::Malformed),
         })
     }
@@ -154,6 +171,7 @@ impl<'a> Change<'a> {
                 out.put(&key.to_le_bytes());
                 out.put(bytes);
             }
+            Change::DropCommands => out.put_u8(16),
             Change::Hangup => out.put_u8(5),
             Change::Kick => out.put_u8(6),
             Change::Rest => out.put_u8(7),
@@ -179,6 +197,7 @@ impl<'a> Change<'a> {
             2 => Change::Move(read_address(body)?),
             3 => Change::Confirm(Tick(body.varint()?)),
             4 => Change::Command { key: u128::from_le_bytes(body.array()?), bytes: body.array()? },
+            16 => Change::DropCommands,
             5 => Change::Hangup,
             6 => Change::Kick,
             7 => Change::Rest,

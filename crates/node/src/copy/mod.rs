@@ -8,6 +8,7 @@ mod backlog;
 mod clock;
 pub mod entry;
 pub mod log;
+mod quarantine;
 pub mod roster;
 pub mod session;
 mod unstepped;
@@ -15,9 +16,10 @@ mod unstepped;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use surefoot_game::{Game, Time};
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::{Blocks, Game, Time};
 use surefoot_wire::codec::{Reader, Writer};
-use surefoot_wire::{Rejected, ShardId};
+use surefoot_wire::{Rejected, ShardId, Slot};
 
 use self::backlog::Backlog;
 use self::clock::ShardClock;
@@ -27,6 +29,7 @@ use self::roster::Roster;
 use self::session::SNAPSHOT_EVERY;
 use crate::context::Context;
 use crate::disk::{BatchNumber, Lineage, Recovered};
+use crate::incident::{Call, Incident};
 use crate::map::Incarnation;
 use crate::settings::{Follow, Saved};
 
@@ -167,6 +170,38 @@ impl<G: Game> ShardCopy<G> {
         self.apply(cx, offset, entry).expect("a leader logs only what applies");
     }
 
+    /// As owner: makes a step, with a filler if there is no input, and logs it only if the game's
+    /// code returns. So no follower ever meets a step that fails.
+    ///
+    /// Returns the blocks that may have changed. `cx.before_step` has what they held.
+    #[inline]
+    pub fn record_step(
+        &mut self,
+        cx: &mut Context<G>,
+        slot: Slot,
+        input: Option<&G::Input>,
+    ) -> Result<Blocks, Box<Incident>> {
+        self.catch_up(cx);
+        let clock = self.roster.clock;
+        let session = self.roster.get_mut(slot).expect("an owner steps only what it holds");
+        input
+            .iter()
+            .for_each(|it| cx.guard.note_input(session.id, session.tick + 1, bytes_of(*it)));
+        let (before, mut blocks) = (&mut cx.before_step, Blocks::default());
+        let call = if input.is_some() { Call::Step } else { Call::Filler };
+        let stepped = cx.guard.run(session.id, call, || {
+            blocks = session.footprint();
+            copy_blocks::<G>(blocks, &session.state, before);
+            session.step(&cx.game, clock, input);
+        });
+        stepped.inspect_err(|_| copy_blocks::<G>(blocks, before, &mut session.state))?;
+        match input {
+            Some(input) => Entry::<G>::Input(slot, *input).write(&mut self.log.tail),
+            None => Entry::<G>::Filler(slot).write(&mut self.log.tail),
+        }
+        Ok(blocks)
+    }
+
     /// As leader: logs the time, if a tick has passed.
     #[inline]
     pub fn record_clock(&mut self, cx: &mut Context<G>) {
@@ -294,5 +329,13 @@ impl<G: Game> ShardCopy<G> {
         let unwanted = self.common.clamp(before(MOST_KEPT_TICKS), before(0));
         let needed = needed.min(self.log.end() - self.backlog.bytes as u64);
         self.log.trim(unwanted.min(needed).min(self.written), self.log_bytes_in(USUAL_KEPT_TICKS));
+    }
+}
+
+#[inline]
+fn copy_blocks<G: Game>(blocks: Blocks, from: &G::State, to: &mut G::State) {
+    let (from, to) = (bytes_of(from), bytes_of_mut(to));
+    for (_, window) in blocks.windows(from.len()) {
+        to[window.clone()].copy_from_slice(&from[window]);
     }
 }

@@ -8,6 +8,7 @@ use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Rejected, Slot};
 
 use super::entry::{Change, Entry};
+use super::quarantine::Quarantine;
 use super::session::Session;
 
 /// A new shard's clock starts here, so that its first players get their head start too.
@@ -17,6 +18,7 @@ pub(crate) struct Roster<G: Game> {
     /// In ticks. It is logged, so credit is the same on every replica and survives a failover.
     pub clock: u64,
     pub era: Era,
+    pub quarantine: Quarantine,
     slots: Vec<Option<Box<Session<G>>>>,
     by_id: BTreeMap<SessionId, Slot>,
     /// No slot below this has a step left for later.
@@ -28,6 +30,7 @@ impl<G: Game> Roster<G> {
         Roster {
             clock: FIRST_CLOCK,
             era: Era(0),
+            quarantine: Quarantine::default(),
             slots: Vec::new(),
             by_id: BTreeMap::new(),
             settled_slots: 0,
@@ -102,6 +105,14 @@ impl<G: Game> Roster<G> {
                 return Ok(self.slots[usize::from(slot.0)].take());
             }
             Entry::Change(slot, change) => apply_change(self.named(*slot)?, change, clock, era)?,
+            Entry::Quarantine(report, incident) => {
+                if let Some(slot) = self.find(incident.session) {
+                    apply_change(self.named(slot)?, &Change::Rest, clock, era)?;
+                }
+                self.quarantine.last_report = *report;
+                self.quarantine.incidents.insert(incident.session, (**incident).clone());
+            }
+            Entry::Release(session) => drop(self.quarantine.incidents.remove(session)),
         }
         Ok(None)
     }
@@ -144,6 +155,7 @@ impl<G: Game> Roster<G> {
     pub fn write(&self, out: &mut Vec<u8>) {
         out.put_varint(self.clock);
         out.put_varint(self.era.0);
+        self.quarantine.write(out);
         for (slot, session) in self.iter() {
             out.put_u16(slot.0);
             session.write(out);
@@ -154,6 +166,7 @@ impl<G: Game> Roster<G> {
     pub fn read(reader: &mut Reader) -> Result<Self, Rejected> {
         let mut roster =
             Roster { clock: reader.varint()?, era: Era(reader.varint()?), ..Roster::new() };
+        roster.quarantine = Quarantine::read(reader)?;
         while !reader.is_empty() {
             roster.insert(Slot(reader.u16()?), Session::read(reader)?)?;
         }
@@ -180,6 +193,10 @@ fn apply_change<G: Game>(
         }
         Change::Confirm(tick) => session.marks.retain(|mark| mark.last() > tick),
         Change::Command { key, bytes } => session.change_commands(|log| log.push(key, bytes)),
+        Change::DropCommands => {
+            let tick = session.tick;
+            session.change_commands(|log| log.drop_pending(tick));
+        }
         Change::Hangup => session.connection = None,
         Change::Kick => {
             session.connection = None;

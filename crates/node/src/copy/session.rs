@@ -120,17 +120,27 @@ impl<G: Game> Session<G> {
         self.commands = Some(log).filter(|log| **log != CommandLog::default());
     }
 
-    /// Steps with the client's input, or else with a filler.
+    /// Steps with the client's input, or else with a filler. If the game panics, nothing but the
+    /// state has changed, and the owner can put that back.
     #[inline]
     pub fn step(&mut self, game: &G, clock: u64, input: Option<&G::Input>) {
         self.settle(game);
-        self.spend_tick(clock);
         if self.has_pending_commands {
             self.apply_commands(game);
         }
         match input {
             Some(input) => game.step(&mut self.state, input),
-            None => self.fill(game),
+            None => {
+                let filler = game.filler(&self.state);
+                game.step(&mut self.state, &filler);
+            }
+        }
+        self.spend_tick(clock);
+        if self.has_pending_commands {
+            self.mark_commands();
+        }
+        if input.is_none() {
+            self.mark_filler();
         }
     }
 
@@ -189,9 +199,7 @@ impl<G: Game> Session<G> {
         self.paid_until = self.paid_until.max(clock.saturating_sub(MAX_CREDIT)).saturating_add(1);
     }
 
-    fn fill(&mut self, game: &G) {
-        let filler = game.filler(&self.state);
-        game.step(&mut self.state, &filler);
+    fn mark_filler(&mut self) {
         self.fillers = self.fillers.saturating_add(1);
         match self.marks.iter_mut().rfind(|mark| matches!(mark, Mark::Fillers { .. })) {
             Some(Mark::Fillers { last, .. }) if *last + 1 == self.tick => *last = self.tick,
@@ -202,9 +210,16 @@ impl<G: Game> Session<G> {
     /// A command never waits for room among the marks: its mark displaces the oldest command's.
     #[cold]
     fn apply_commands(&mut self, game: &G) {
+        for (_, bytes) in self.commands.iter().flat_map(|log| &log.pending) {
+            game.command(&mut self.state, &pod_read_unaligned(&bytes[..size_of::<G::Command>()]));
+        }
+    }
+
+    /// Notes that the step which it has just made applied the pending commands.
+    #[cold]
+    fn mark_commands(&mut self) {
         let Some(log) = self.commands.as_deref_mut() else { return };
         for (&(_, bytes), place) in log.pending.iter().zip(0..) {
-            game.command(&mut self.state, &pod_read_unaligned(&bytes[..size_of::<G::Command>()]));
             let number = log.next_number() + place;
             self.marks.push(Mark::Command { tick: self.tick, number, bytes });
         }

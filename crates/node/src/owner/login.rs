@@ -123,6 +123,9 @@ impl<G: Game> Serving<'_, G> {
         let token_issued_unix_ms = login.claims.issued_unix_ms;
         self.copy.record_clock(self.cx);
         self.fill_before_login(slot);
+        if self.copy.roster.quarantine.holds(login.claims.session) {
+            return login.refuse(self.cx, Refusal::Quarantined, self.out);
+        }
         self.change(slot, Change::Login { connection, stamp, token_issued_unix_ms });
         let strikes = self.seat(slot).strikes;
         self.reseat(slot);

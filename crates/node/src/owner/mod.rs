@@ -6,6 +6,7 @@ mod held;
 pub mod login;
 mod path;
 mod play;
+mod quarantine;
 mod requests;
 mod seat;
 mod sweep;

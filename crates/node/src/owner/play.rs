@@ -11,7 +11,7 @@ use surefoot_wire::state::{Account, Downlink, Outgoing, PathChallenge};
 
 use super::{NOTIFY_EVERY, Serving};
 use crate::context::elapsed;
-use crate::copy::entry::{Change, Entry};
+use crate::copy::entry::Change;
 use crate::counters::{Count, Dropped};
 use crate::outbox::PlayerAddress;
 
@@ -105,27 +105,32 @@ impl<G: Game> Serving<'_, G> {
         while tick < last && inputs.unpack_next(bytes_of_mut(&mut input))? {
             tick = tick + 1;
             if tick >= first {
-                self.step(slot, &Entry::Input(slot, input));
+                if !self.step(slot, Some(&input)) {
+                    break;
+                }
                 self.cx.count(Count::Inputs);
             }
         }
         Ok(())
     }
 
-    /// Records an input or a filler, and adds the bytes that it changed to the next delta.
+    /// Records an input, or else a filler, and adds the bytes that it changed to the next delta.
+    /// Returns whether it succeeded. If not, the session is in quarantine and must not be stepped.
     #[inline]
-    pub(super) fn step(&mut self, slot: Slot, entry: &Entry<G>) {
-        let Some(session) = self.copy.roster.get(slot) else { return };
-        let (blocks, state) = (session.footprint(), bytes_of(&session.state));
-        let before = bytes_of_mut(&mut self.cx.before_step);
-        for (_, window) in blocks.windows(state.len()) {
-            before[window.clone()].copy_from_slice(&state[window]);
-        }
-        self.copy.record(self.cx, entry);
+    #[must_use]
+    pub(super) fn step(&mut self, slot: Slot, input: Option<&G::Input>) -> bool {
+        let blocks = match self.copy.record_step(self.cx, slot, input) {
+            Ok(blocks) => blocks,
+            Err(incident) => {
+                self.quarantine(*incident);
+                return false;
+            }
+        };
         if let Some(session) = self.copy.roster.get(slot) {
             let changes = &mut self.owner.seats[usize::from(slot.0)].newer;
             changes.note(blocks, bytes_of(&self.cx.before_step), bytes_of(&session.state));
         }
+        true
     }
 
     /// Seals the session's state for its client, and holds it until the log so far is saved.

@@ -14,6 +14,7 @@ use crate::commands::{MAX_PENDING_COMMANDS, Receipt};
 use crate::copy::entry::{Change, Entry};
 use crate::copy::session::Session;
 use crate::counters::Count;
+use crate::incident::Call;
 
 const EXPORT_PAGE: usize = 256;
 
@@ -26,17 +27,22 @@ impl<G: Game> Serving<'_, G> {
             Request::Read { session }
             | Request::Command { session, .. }
             | Request::Kick { session }
+            | Request::Release { session, .. }
             | Request::Import { session, .. } => {
                 return self.with_player(*session, Errand::Request(id, request));
             }
             Request::Export { after, .. } => return self.export(id, *after),
+            Request::Quarantined { .. } => {
+                let incidents = self.copy.roster.quarantine.incidents.values().cloned().collect();
+                return self.respond(id, Response::Incidents(incidents));
+            }
             Request::Survey { region, .. } => {
-                self.inside(region).map(|(slot, _)| self.player_in(slot)).collect()
+                self.inside(region).into_iter().map(|(slot, _)| self.player_in(slot)).collect()
             }
             Request::Glance { region, .. } => {
+                let inside = self.inside(region).into_iter();
                 let seen = |(slot, at)| (self.session(slot).id, self.session(slot).tick, at);
-                return self
-                    .respond(id, Response::Positions(self.inside(region).map(seen).collect()));
+                return self.respond(id, Response::Positions(inside.map(seen).collect()));
             }
             Request::Suspects { .. } => {
                 let struck = |slot: &Slot| self.owner.seats[usize::from(slot.0)].strikes > 0;
@@ -55,14 +61,25 @@ impl<G: Game> Serving<'_, G> {
     }
 
     /// The online players in a region, and their positions.
-    fn inside(&self, region: &[RangeInclusive<i64>; 3]) -> impl Iterator<Item = (Slot, [i64; 3])> {
-        let placed = self.online().map(|(slot, it)| (slot, self.cx.game.position(&it.state)));
-        placed.filter(|(_, position)| region.iter().zip(position).all(|(it, at)| it.contains(at)))
+    fn inside(&mut self, region: &[RangeInclusive<i64>; 3]) -> Vec<(Slot, [i64; 3])> {
+        let (mut inside, mut incidents) = (Vec::new(), Vec::new());
+        for (slot, session) in self.online() {
+            let position = || self.cx.game.position(&session.state);
+            match self.cx.guard.run(session.id, Call::Position, position) {
+                Ok(at) if region.iter().zip(&at).all(|(range, at)| range.contains(at)) => {
+                    inside.push((slot, at));
+                }
+                Ok(_) => {}
+                Err(incident) => incidents.push(*incident),
+            }
+        }
+        incidents.into_iter().for_each(|incident| self.quarantine(incident));
+        inside
     }
 
     /// A deposed owner may not know it yet. Saving one more entry shows that this one is not, so
     /// that even a read is never out of date.
-    fn respond(&mut self, id: RequestId, response: Response) {
+    pub(super) fn respond(&mut self, id: RequestId, response: Response) {
         self.copy.record(self.cx, &Entry::Clock(0));
         self.owner.held.response(self.copy.log.end(), id, response);
     }
@@ -73,7 +90,7 @@ impl<G: Game> Serving<'_, G> {
                 Found::InMemory(slot) => {
                     vec![with_commands(self.player_in(slot), self.session(slot))]
                 }
-                Found::Parked(session) => vec![with_commands(player(session), session)],
+                Found::Parked(session) => vec![with_commands(self.player(session), session)],
                 Found::New(_) => Vec::new(),
             })),
             (_, found) => {
@@ -98,6 +115,9 @@ impl<G: Game> Serving<'_, G> {
                 self.change(slot, Change::Restore { state, commands: commands.clone().into() });
                 let lost = self.session(slot).commands().map(|log| log.lost.clone());
                 return Ok(Response::Imported(lost.unwrap_or_default()));
+            }
+            Request::Release { session, drop_commands } => {
+                self.release_player(session, Some(slot), drop_commands);
             }
             _ => {
                 let connection = session.connection;
@@ -141,7 +161,7 @@ impl<G: Game> Serving<'_, G> {
         mut players: Vec<Player>,
         parked: &[Session<G>],
     ) {
-        players.extend(parked.iter().map(|it| with_commands(player(it), it)));
+        players.extend(parked.iter().map(|it| with_commands(self.player(it), it)));
         // The sort is stable, so of two versions the one from memory is kept.
         players.sort_by_key(|player| player.session);
         players.dedup_by_key(|player| player.session);
@@ -151,19 +171,20 @@ impl<G: Game> Serving<'_, G> {
 
     fn player_in(&self, slot: Slot) -> Player {
         let strikes = self.owner.seats[usize::from(slot.0)].strikes;
-        Player { strikes, ..player(self.session(slot)) }
+        Player { strikes, ..self.player(self.session(slot)) }
     }
-}
 
-fn player<G: Game>(session: &Session<G>) -> Player {
-    Player {
-        session: session.id,
-        tick: session.tick,
-        fillers: session.fillers,
-        online: session.connection.is_some(),
-        strikes: 0,
-        state: bytes_of(&session.state).to_vec(),
-        commands: None,
+    fn player(&self, session: &Session<G>) -> Player {
+        Player {
+            session: session.id,
+            tick: session.tick,
+            fillers: session.fillers,
+            online: session.connection.is_some(),
+            quarantined: self.copy.roster.quarantine.holds(session.id),
+            strikes: 0,
+            commands: None,
+            state: bytes_of(&session.state).to_vec(),
+        }
     }
 }
 

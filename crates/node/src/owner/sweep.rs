@@ -115,7 +115,9 @@ impl<G: Game> Serving<'_, G> {
 
     fn record_fillers(&mut self, slot: Slot, count: u64) {
         for _ in 0..count {
-            self.step(slot, &Entry::Filler(slot));
+            if !self.step(slot, None) {
+                return;
+            }
             self.cx.count(Count::Fillers);
         }
     }

@@ -91,12 +91,15 @@ impl<G: Game> Serving<'_, G> {
             }
             (Read::Export(id, _), None) => self.fail(id, Failure::Busy),
             (Read::Fetch(id), parked) => {
-                let new = Session::spawn(&*self.cx.game, id);
+                let new = parked.as_ref().filter(|it| it.is_empty()).and_then(|_| self.spawn(id));
                 for errand in self.owner.reads.fetching.remove(&id).unwrap_or_default() {
                     match (self.copy.roster.find(id), parked.as_deref()) {
                         (Some(slot), _) => self.run(errand, Found::InMemory(slot)),
                         (None, Some([session, ..])) => self.run(errand, Found::Parked(session)),
-                        (None, Some([])) => self.run(errand, Found::New(&new)),
+                        (None, Some([])) => match &new {
+                            Some(new) => self.run(errand, Found::New(new)),
+                            None => self.run_unspawned(errand),
+                        },
                         (None, None) => self.give_up(errand),
                     }
                 }

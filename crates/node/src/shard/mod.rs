@@ -30,6 +30,7 @@ use crate::copy::log::Position;
 use crate::counters::{Count, Dropped};
 use crate::disk::{Lineage, Parked, ReadId};
 use crate::fleet::balance::shard_weight;
+use crate::incident::Incident;
 use crate::map::{Claim, Incarnation, Peer, Placement, Proposal, Version};
 use crate::outbox::{Outbox, PlayerAddress};
 use crate::owner::{NOTIFY_EVERY, Owner, Serving};
@@ -43,6 +44,8 @@ pub(crate) struct Shard<G: Game> {
     pub id: ShardId,
     pub version: Version,
     pub placement: Placement,
+    /// The last time that the game's code ended an owner of this shard, and for whom.
+    pub crash_report: Option<Box<(Version, Incident)>>,
     proposed_at: Time,
     /// We take nothing from an earlier epoch. This needs no disk: after a restart we are another
     /// incarnation, whose acks no earlier leader counts.
@@ -69,6 +72,7 @@ impl<G: Game> Shard<G> {
             id,
             version: Version(0),
             placement: Placement::default(),
+            crash_report: None,
             proposed_at: Time(0),
             promised: Epoch(0),
             promised_at: Time(0),
@@ -171,6 +175,16 @@ impl<G: Game> Shard<G> {
             _ => {}
         }
         self.serving(cx, out).iter_mut().for_each(Serving::follow_placement);
+        self.follow_crash_report(cx, out);
+    }
+
+    /// A new owner must do this before it takes any input, or it would end as the last one did.
+    pub fn follow_crash_report(&mut self, cx: &mut Context<G>, out: &mut Outbox) {
+        if let Some((version, incident)) = self.crash_report.as_deref().cloned()
+            && let Some(mut serving) = self.serving(cx, out)
+        {
+            serving.follow_crash_report(version, &incident);
+        }
     }
 
     /// Leaves every earlier epoch behind, and returns whether `epoch` was news.

@@ -16,7 +16,7 @@ use surefoot_game::SessionId;
 use surefoot_node::map::ServerId;
 
 use self::remote::Remote;
-use crate::api::TokenRequest;
+use crate::api::{Release, TokenRequest};
 use crate::{Config, Secrets, Served, relay, serve};
 
 /// Runs the authoritative movement of every player in one world, and keeps it through crashes.
@@ -47,6 +47,21 @@ enum Command {
         /// Send the client through the relays
         #[arg(long)]
         relayed: bool,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// List the players on whom the game's code has failed, as JSON, with the inputs to replay
+    Quarantine {
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// Let a quarantined player log in again
+    Release {
+        /// The player's ID
+        session: u64,
+        /// Never apply the commands that wait for the player's next step
+        #[arg(long)]
+        drop_commands: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -147,6 +162,13 @@ fn run<G: Served>(command: Command) -> Result<()> {
             let request =
                 TokenRequest { session: SessionId(session), valid_s: Some(valid_s), relayed };
             say(&remote.client()?.token(&request)?.token)
+        }
+        Command::Quarantine { remote } => {
+            say(&serde_json::to_string_pretty(&remote.client()?.quarantine()?)?)
+        }
+        Command::Release { session, drop_commands, remote } => {
+            remote.client()?.release(SessionId(session), Release { drop_commands })?;
+            say(&format!("Player {session} is not in quarantine now."))
         }
         Command::Drain { server, remote } => remote::drain(&remote.client()?, ServerId(server)),
         Command::AcceptLoss { yes, remote } => remote::accept_loss(&remote.client()?, yes),

@@ -7,6 +7,7 @@ mod frame;
 mod metrics;
 mod players;
 pub mod problem;
+mod quarantine;
 
 use std::future::ready;
 use std::net::{SocketAddr, TcpListener};
@@ -79,6 +80,8 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(players::command))
         .routes(routes!(players::kick))
         .routes(routes!(players::suspects))
+        .routes(routes!(quarantine::list))
+        .routes(routes!(quarantine::release))
         .routes(routes!(players::export))
         .routes(routes!(players::import))
         .routes(routes!(feed::feed))

@@ -132,7 +132,7 @@ pub async fn command(
     let request = Request::Command { session, key: u128::from_le_bytes(key), bytes };
     match ask(&hub, &[request]).await?.pop() {
         Some(Response::Commanded(Receipt { tick, number })) => Ok(Json(Commanded { tick, number })),
-        Some(Response::Failed(why @ Failure::TooManyCommands)) => {
+        Some(Response::Failed(why @ (Failure::TooManyCommands | Failure::Quarantined))) => {
             Err(Refusal::new(StatusCode::CONFLICT, why))
         }
         other => Err(Refusal::unavailable(format!("the owner answered {other:?}"))),
@@ -201,7 +201,7 @@ fn check_bulk(count: usize) -> Answer<()> {
 }
 
 /// Fails unless an owner answered every request.
-async fn ask(hub: &Hub, requests: &[Request]) -> Answer<Vec<Response>> {
+pub(super) async fn ask(hub: &Hub, requests: &[Request]) -> Answer<Vec<Response>> {
     let responses = hub.ask(requests, PATIENCE).await;
     match responses.iter().find(|response| needs_repeating(response)) {
         Some(Response::Failed(Failure::Busy)) => Err(Refusal::unavailable(Failure::Busy)),
@@ -216,13 +216,24 @@ async fn read(hub: &Hub, requests: &[Request]) -> Answer<Vec<Player>> {
         let Response::Players(players) = response else {
             return Err(Refusal::unavailable(format!("the owner answered {response:?}")));
         };
-        for admin::Player { session, tick, fillers, online, strikes, state, commands } in players {
+        for admin::Player {
+            session,
+            tick,
+            fillers,
+            online,
+            quarantined,
+            strikes,
+            state,
+            commands,
+        } in players
+        {
             let commands = commands.map(Commands::from);
             all.push(Player {
                 session,
                 tick,
                 fillers,
                 online,
+                quarantined,
                 strikes,
                 state,
                 view: None,

@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 pub use self::shutdown::StopSignals;
 use crate::config::read_world;
 use crate::hub::Hub;
-use crate::worker::{self, Control, Devices, Loop, Mailbox};
+use crate::worker::{self, Control, Devices, Loop, Mailbox, watchdog};
 use crate::{Config, Secrets, Served, failovers, http, random, unix_ms};
 
 const TRIM_HEAP_EVERY: Duration = Duration::from_secs(10);
@@ -150,13 +150,19 @@ fn spawn_worker<G: Served>(
     let port = PlayersPort::new(hub.secrets.read().relay_keys()?, random());
     let core = hub.config.cores.get(usize::from(index)).copied();
     let gather = Duration::from_micros(hub.config.gather_us.into());
-    let coordinator = hub.coordinator.clone();
+    let (cluster, coordinator) = (hub.cluster.clone(), hub.coordinator.clone());
     let run = move || {
         let _span = tracing::info_span!("worker", index).entered();
+        let worker = Worker::new(Time(0), game, setup, recovered);
+        if let Err(error) =
+            watchdog::watch_this_thread(worker.guard(), cluster, coordinator.clone())
+        {
+            tracing::error!("a loop or a crash in the game's code could spread: {error:#}");
+        }
+        process::catch_panics_under(worker.guard());
         if let Some(Err(error)) = core.map(|core| pin_to_cores(&[core])) {
             tracing::warn!(core, "cannot pin the worker: {error}");
         }
-        let worker = Worker::new(Time(0), game, setup, recovered);
         Loop::new(worker, port, devices, mailbox, coordinator).run(origin, gather);
     };
     let thread = std::thread::Builder::new().name(format!("worker-{index}"));

@@ -1,8 +1,12 @@
 //! What is set once for the whole process: logging, panics, and the runtime for all but workers.
 
+use std::cell::{Cell, OnceCell};
 use std::io::{self, IsTerminal};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use surefoot_node::guard::Guard;
 use tokio::runtime::{Builder, Runtime};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
@@ -12,6 +16,13 @@ use crate::config::Log;
 
 /// The store turns a panic on these threads, which a damaged file can cause, into a disk fault.
 const DISK_THREADS: [&str; 3] = [OPENING_THREAD, "journal", "vault"];
+
+thread_local! {
+    /// The guard of the worker that runs on this thread.
+    static GUARD: OnceCell<Arc<Guard>> = const { OnceCell::new() };
+    /// Whether this thread is inside [`catch_panic`].
+    static IS_CATCHING: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Lines are written by a thread of their own, and dropped if it falls far behind, so that a full
 /// pipe or a stalled disk never holds up a worker. Dropping the guard flushes them.
@@ -32,11 +43,30 @@ pub fn start_logging(log: &Log) -> Result<WorkerGuard> {
 pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        let is_guarded = GUARD.with(|it| it.get().and_then(|it| it.current_call()).is_some());
+        if is_guarded || IS_CATCHING.get() {
+            // The usual report can block, and its backtrace would hold up every other player.
+            let at = panic.location().map(ToString::to_string);
+            return tracing::error!(at, why = panic.payload_as_str(), "the game's code panicked");
+        }
         report(panic);
         if !std::thread::current().name().is_some_and(|name| DISK_THREADS.contains(&name)) {
             std::process::abort();
         }
     }));
+}
+
+/// Lets a panic on this thread unwind if it happens under `guard`, which will catch it.
+pub fn catch_panics_under(guard: Arc<Guard>) {
+    GUARD.with(|it| drop(it.set(guard)));
+}
+
+/// Runs the game's code on a thread that is no worker's. `None` if it panicked.
+pub fn catch_panic<T>(code: impl FnOnce() -> T) -> Option<T> {
+    IS_CATCHING.set(true);
+    let outcome = catch_unwind(AssertUnwindSafe(code));
+    IS_CATCHING.set(false);
+    outcome.ok()
 }
 
 /// Two threads, so that one large export or frame does not hold up the health checks.

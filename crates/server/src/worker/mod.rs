@@ -5,6 +5,7 @@ mod lateness;
 mod pass;
 mod question;
 mod strain;
+pub mod watchdog;
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};

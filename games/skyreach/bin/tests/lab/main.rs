@@ -8,5 +8,6 @@ mod half_failures;
 mod harness;
 mod operations;
 mod players;
+mod poison;
 mod relays;
 mod xdp;

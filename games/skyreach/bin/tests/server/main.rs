@@ -5,6 +5,7 @@ mod commands;
 mod lifecycle;
 mod mistakes;
 mod player;
+mod quarantine;
 mod relays;
 mod rig;
 

@@ -21,6 +21,7 @@ pub struct Seen {
     pub state: Vec<u8>,
     pub logins: u32,
     pub told_of_loss: bool,
+    next_input: Option<Input>,
     leaving: bool,
 }
 
@@ -42,7 +43,15 @@ impl Player {
 
     pub fn knocking(token: Token) -> Player {
         let (status, tick, state) = (Status::Joining, Tick(0), Vec::new());
-        let seen = Seen { status, tick, state, logins: 0, told_of_loss: false, leaving: false };
+        let seen = Seen {
+            status,
+            tick,
+            state,
+            logins: 0,
+            told_of_loss: false,
+            next_input: None,
+            leaving: false,
+        };
         let seen = Arc::new(Mutex::new(seen));
         let watched = Arc::downgrade(&seen);
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -68,6 +77,10 @@ impl Player {
         wait_until("it plays on", || self.seen().tick >= goal);
     }
 
+    pub fn send(&self, input: Input) {
+        self.0.lock().unwrap().next_input = Some(input);
+    }
+
     pub fn leave(self) {
         self.0.lock().unwrap().leaving = true;
         wait_until("it has left", || matches!(self.seen().status, Status::Ended(_)));
@@ -88,7 +101,8 @@ fn frame(now: Time, client: &mut Client<Skyreach>, socket: &UdpSocket, seen: &mu
         client.leave();
     }
     while client.next_input_at(now).is_some_and(|due| due <= now) {
-        client.push_input(now, Input::facing(90.0, 0.0).moving(1.0, 0.0));
+        let walk = Input::facing(90.0, 0.0).moving(1.0, 0.0);
+        client.push_input(now, seen.next_input.take().unwrap_or(walk));
     }
     let mut out = Vec::new();
     while let Some(to) = client.poll_transmit(now, &mut out) {

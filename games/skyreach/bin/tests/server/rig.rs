@@ -21,6 +21,8 @@ static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 pub struct Rig {
     pub configs: Vec<Config>,
     pub secrets: Secrets,
+    /// The program that serves.
+    pub program: &'static str,
     running: Vec<Option<Child>>,
     dir: TempDir,
     _turn: MutexGuard<'static, ()>,
@@ -58,7 +60,8 @@ impl Rig {
         };
         let configs: Vec<_> = (0..servers).map(config).collect();
         let running = configs.iter().map(|_| None).collect();
-        let rig = Rig { configs, secrets: Secrets::generate(), running, dir, _turn };
+        let program = env!("CARGO_BIN_EXE_surefoot");
+        let rig = Rig { configs, program, secrets: Secrets::generate(), running, dir, _turn };
         rig.write_secrets();
         rig
     }
@@ -81,8 +84,8 @@ impl Rig {
     pub fn serve(&self, server: usize) -> Command {
         let file = self.file(&format!("server-{server}.toml"));
         self.configs[server].write(&file).unwrap();
-        let mut command = surefoot();
-        command.args(["serve", "--stop-with-parent", "--config"]).arg(file);
+        let mut command = Command::new(self.program);
+        command.env_clear().args(["serve", "--stop-with-parent", "--config"]).arg(file);
         command
     }
 

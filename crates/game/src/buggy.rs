@@ -1,0 +1,125 @@
+//! A game with bugs planted in it, to test that each costs only the player who meets it.
+
+use std::hint::black_box;
+
+use bytemuck::{Pod, bytes_of, bytes_of_mut};
+use serde::{Deserialize, Serialize};
+
+use crate::fixed::Dice;
+use crate::{Blocks, Game, Layout, SessionId};
+
+/// The rules of `G`, except that they fail on each [`Bug::trigger`]. It goes by the name of `G`,
+/// so clients that run the sound rules can play on it. Never build a real server from it.
+pub struct Buggy<G>(G);
+
+/// A way for a game's code to fail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Bug {
+    /// It panics.
+    #[default]
+    Panic,
+    /// It never returns.
+    Loop,
+    /// It overflows its stack, which raises the same signal as a bad pointer in C.
+    Crash,
+}
+
+impl Bug {
+    /// The input, the command or the session's ID (to be spawned) on which [`Buggy`] fails so.
+    pub fn trigger<T: Pod>(self) -> T {
+        let mut trigger = T::zeroed();
+        bytes_of_mut(&mut trigger).fill(0xb0 + self as u8);
+        trigger
+    }
+
+    /// A type of under four bytes has none, because honest players would meet it by chance.
+    pub fn has_trigger<T>() -> bool {
+        size_of::<T>() >= 4
+    }
+
+    fn triggered_by<T: Pod>(value: &T) -> Option<Bug> {
+        let matches = |bug: &Bug| bytes_of(value) == bytes_of(&bug.trigger::<T>());
+        [Bug::Panic, Bug::Loop, Bug::Crash]
+            .into_iter()
+            .find(matches)
+            .filter(|_| Bug::has_trigger::<T>())
+    }
+
+    fn strike(self) {
+        match self {
+            Bug::Panic => panic!("{PLANTED_PANIC}"),
+            Bug::Loop => while black_box(true) {},
+            Bug::Crash => _ = overflow_stack(0),
+        }
+    }
+}
+
+/// What [`Bug::Panic`] says.
+pub const PLANTED_PANIC: &str = "a bug that was planted in the game";
+
+fn overflow_stack(depth: u64) -> u64 {
+    if black_box(true) { black_box(overflow_stack(depth + 1)) + 1 } else { depth }
+}
+
+/// Each bug strikes after the sound rules have run, so that the state is left half changed.
+impl<G: Game> Game for Buggy<G> {
+    const NAME: &'static str = G::NAME;
+    const VERSION: u32 = G::VERSION;
+
+    type State = G::State;
+    type Input = G::Input;
+    type Command = G::Command;
+
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn version(&self) -> u32 {
+        self.0.version()
+    }
+
+    fn layout(&self) -> Layout {
+        self.0.layout()
+    }
+
+    fn new(world_seed: u64) -> Self {
+        Buggy(G::new(world_seed))
+    }
+
+    fn load(world_seed: u64, world_file: &[u8]) -> Result<Self, String> {
+        G::load(world_seed, world_file).map(Buggy)
+    }
+
+    fn sample_input(&self, dice: &mut Dice) -> G::Input {
+        self.0.sample_input(dice)
+    }
+
+    fn spawn(&self, session: SessionId) -> G::State {
+        Bug::triggered_by(&session.0).into_iter().for_each(Bug::strike);
+        self.0.spawn(session)
+    }
+
+    fn step(&self, state: &mut G::State, input: &G::Input) {
+        self.0.step(state, input);
+        Bug::triggered_by(input).into_iter().for_each(Bug::strike);
+    }
+
+    #[inline]
+    fn footprint(state: &G::State) -> Blocks {
+        G::footprint(state)
+    }
+
+    fn filler(&self, state: &G::State) -> G::Input {
+        self.0.filler(state)
+    }
+
+    fn command(&self, state: &mut G::State, command: &G::Command) {
+        self.0.command(state, command);
+        Bug::triggered_by(command).into_iter().for_each(Bug::strike);
+    }
+
+    fn position(&self, state: &G::State) -> [i64; 3] {
+        self.0.position(state)
+    }
+}

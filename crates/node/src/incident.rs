@@ -1,0 +1,74 @@
+//! The record of a failure in the game's code, for which one session is quarantined.
+
+use serde::{Deserialize, Serialize};
+use strum::FromRepr;
+use surefoot_game::{SessionId, Tick};
+use surefoot_wire::Rejected;
+use surefoot_wire::codec::{Reader, Writer};
+
+/// What failed, and all that the studio needs beside the saved player to make it fail again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incident {
+    /// Whose call it was.
+    pub session: SessionId,
+    /// How it failed.
+    pub cause: Cause,
+    /// What the game was asked to do.
+    pub call: Call,
+    /// The panic's message, or what the watchdog saw.
+    pub message: String,
+    /// For a [`Call::Step`], the inputs after the saved state. The last one failed.
+    pub inputs: Vec<(Tick, Vec<u8>)>,
+}
+
+/// How the game's code failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, FromRepr)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum Cause {
+    /// It panicked. The server went on.
+    Panic,
+    /// It did not return. The server ended itself.
+    Loop,
+    /// It ended the process: by a bad pointer, a stack overflow, `abort` or `exit`.
+    Crash,
+}
+
+/// What the game was asked to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, FromRepr)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum Call {
+    /// To apply any waiting commands, and step with a client's input.
+    Step = 1,
+    /// To apply any waiting commands, and make a filler and step with it.
+    Filler,
+    /// To make a new player's state.
+    Spawn,
+    /// To give a state's position.
+    Position,
+    /// To give a state's footprint.
+    Footprint,
+}
+
+impl Incident {
+    pub(crate) fn write(out: &mut Vec<u8>, incident: &Incident) {
+        out.put_u64(incident.session.0);
+        out.put(&[incident.cause as u8, incident.call as u8]);
+        out.put_blob(incident.message.as_bytes());
+        out.put_list(&incident.inputs, |out, (tick, input)| {
+            out.put_varint(tick.0);
+            out.put_blob(input);
+        });
+    }
+
+    pub(crate) fn read(reader: &mut Reader) -> Result<Incident, Rejected> {
+        Ok(Incident {
+            session: SessionId(reader.u64()?),
+            cause: Cause::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
+            call: Call::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
+            message: String::from_utf8_lossy(reader.blob()?).into(),
+            inputs: reader.list(|it| Ok((Tick(it.varint()?), it.blob()?.to_vec())))?,
+        })
+    }
+}

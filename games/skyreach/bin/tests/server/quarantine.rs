@@ -1,0 +1,103 @@
+//! What a studio sees and does when its game's code fails on one player.
+
+use skyreach::{Command, Input};
+use surefoot_client::{Ending, Status};
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Bug, PLANTED_PANIC, SessionId};
+use surefoot_node::incident::{Call, Cause};
+use surefoot_server::AdminClient;
+use surefoot_server::api::Incident;
+
+use crate::player::{Player, token};
+use crate::rig::Rig;
+use crate::wait_until;
+
+const ALICE: SessionId = SessionId(1);
+
+fn buggy(servers: u16) -> Rig {
+    let mut rig = Rig::new(servers);
+    rig.program = env!("CARGO_BIN_EXE_surefoot-buggy");
+    rig.start_all();
+    rig
+}
+
+fn the_incident(admin: &AdminClient, player: &Player) -> Incident {
+    wait_until("it is told", || player.seen().status == Status::Ended(Ending::Quarantined));
+    let [incident] = admin.quarantine().unwrap().try_into().unwrap();
+    incident
+}
+
+#[test]
+fn a_panic_keeps_the_state_and_the_input_until_the_player_is_released() {
+    let mut rig = buggy(3);
+    let owner = rig.owner(ALICE);
+    let admin = rig.admin((owner + 1) % 3);
+    let alice = Player::playing(&admin, ALICE);
+    alice.send(Bug::Panic.trigger());
+    let incident = the_incident(&admin, &alice);
+    assert_eq!(
+        (incident.session, incident.cause, incident.call),
+        (ALICE, Cause::Panic, Call::Step)
+    );
+    assert_eq!(incident.message, PLANTED_PANIC);
+    let saved = admin.player(ALICE).unwrap().unwrap();
+    assert!(saved.quarantined && !saved.online);
+    assert_eq!((saved.tick, &saved.state), (alice.seen().tick, &alice.seen().state));
+    let [kept] = incident.inputs.try_into().unwrap();
+    assert_eq!(
+        (kept.tick, &*kept.input),
+        (saved.tick + 1, bytes_of(&Bug::Panic.trigger::<Input>()))
+    );
+
+    // A follower's state was never touched by the failed step, so it shows whether that was undone.
+    rig.kill(owner);
+    assert_eq!(admin.player(ALICE).unwrap().unwrap(), saved);
+    the_incident(&admin, &Player::knocking(token(&admin, ALICE)));
+    assert!(rig.cli(&["quarantine"]).unwrap().contains("b0b0b0b0b0b0"));
+    rig.cli(&["release", "1"]).unwrap();
+    Player::playing(&admin, ALICE);
+}
+
+#[test]
+fn a_command_that_panics_waits_until_an_operator_drops_it() {
+    let rig = buggy(3);
+    let (admin, command) = (rig.admin(0), Bug::Panic.trigger::<Command>());
+    let alice = Player::playing(&admin, ALICE);
+    admin.command(ALICE, "bad", bytes_of(&command)).unwrap();
+    let pending_and_lost = || {
+        let commands = admin.player(ALICE).unwrap().unwrap().commands.unwrap();
+        (commands.pending.len(), commands.lost.len())
+    };
+    the_incident(&admin, &alice);
+    rig.cli(&["release", "1"]).unwrap();
+    the_incident(&admin, &Player::knocking(token(&admin, ALICE)));
+    assert_eq!(pending_and_lost(), (1, 0));
+    rig.cli(&["release", "1", "--drop-commands"]).unwrap();
+    assert_eq!(pending_and_lost(), (0, 1));
+    Player::playing(&admin, ALICE);
+
+    let unborn = SessionId(Bug::Panic.trigger());
+    assert_eq!(the_incident(&admin, &Player::knocking(token(&admin, unborn))).call, Call::Spawn);
+    rig.cli(&["release", &unborn.to_string()]).unwrap();
+    assert!(admin.quarantine().unwrap().is_empty());
+}
+
+#[test]
+fn a_crash_report_keeps_the_input_and_is_acted_on_only_once() {
+    let mut rig = buggy(4);
+    let first = rig.owner(ALICE);
+    let admin = rig.admin((first + 1) % 4);
+    let alice = Player::playing(&admin, ALICE);
+    alice.send(Bug::Crash.trigger());
+    assert!(!rig.wait(first).success());
+    let incident = the_incident(&admin, &alice);
+    assert_eq!(incident.cause, Cause::Crash);
+    assert_eq!(incident.inputs.last().unwrap().input, bytes_of(&Bug::Crash.trigger::<Input>()));
+
+    rig.cli(&["release", "1"]).unwrap();
+    let alice = Player::playing(&admin, ALICE);
+    rig.start(first);
+    wait_until("all is protected", || rig.admin(first).status().is_ok_and(|it| it.is_protected()));
+    rig.kill(rig.owner(ALICE));
+    alice.plays_on();
+}
