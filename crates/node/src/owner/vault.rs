@@ -81,9 +81,14 @@ impl<G: Game> Serving<'_, G> {
 
     pub fn handle_read(&mut self, read: ReadId, found: &[Parked]) {
         let Some(awaited) = self.owner.reads.awaited.remove(&read) else { return };
-        let parked: Result<Vec<Session<G>>, _> =
-            found.iter().map(|player| Session::read(&mut Reader::new(&player.bytes))).collect();
-        let mut parked = parked.inspect_err(|_| tracing::error!("the vault holds nonsense")).ok();
+        // A player that cannot be read stays in the vault, and must not be taken for a new one.
+        let read = |player: &Parked| {
+            let (shard, session) = (self.shard.0, player.session.0);
+            Session::<G>::read(&mut Reader::new(&player.bytes))
+                .inspect_err(|_| tracing::error!(shard, session, "cannot read an offline player"))
+                .ok()
+        };
+        let mut parked: Option<Vec<_>> = found.iter().map(read).collect();
         parked.iter_mut().flatten().for_each(|session| session.lift(self.copy.roster.era));
         match (awaited, parked) {
             (Read::Export(id, in_memory), Some(parked)) => {
