@@ -32,10 +32,14 @@ The common root is that time could be *written off* in several places. Now a ses
 
 **The price** is the one that rule 1 was made to avoid: a handshake that loses packets for over 350 ms meets fillers, and the client's first inputs
 may be void. To shorten that, a repeated Welcome now brings the state with it, which saves a round trip and 40 ms.
+On the `lossy` scenario's link (100 ms, 5% loss in bursts), 400 simulated players who joined lost 111 inputs in all, against 2 before. On real processes, 300 players
+lost 108 of 845,663 in 30 s, against none. Each was one run. The scenario's aim, 99.9% applied, still holds.
 
 **The checker** cannot take a reply's arrival for the session's present, because a delayed reply makes anyone look behind. It judges only states that answer a
 login or an input, against the time when that was sent, and only across unbroken runs of answers from one owner. It allows 2.5 s, since a record
 does not show when an owner was holding fillers. The half second of grace is asserted by the tests in `crates/fuzz/src/attacks/time.rs`.
+
+The simulator finds the planted bug `hover-by-logging-in` as S11 within its first few hundred seeds.
 
 ## One token barred its player for a year
 

@@ -65,10 +65,10 @@ fn a_goodbye_forgives_none_of_the_time_before_it() {
         cluster.players[0].log_in_again(cluster.now);
         run_without_inputs(&mut cluster, 120);
         cluster.players[0].client.leave();
-        cluster.from_players.clear();
-        cluster.run(10);
+        cluster.run(110);
     }
-    assert!(steps(&cluster) - before >= 1_300 - GRACE, "{} steps", steps(&cluster) - before);
+    // Each time, it was online for 120 ticks and lingered for 100.
+    assert!(steps(&cluster) - before >= 2_200, "{} steps", steps(&cluster) - before);
 }
 
 #[test]
