@@ -57,4 +57,12 @@ and never judged. At a new era the checker took the first state on trust and for
 Now the simulator draws bursts and that client, and a refusal breaks S11. The simulated backend repeats, after the read-back, each command
 that never showed. If the checker can replay the old era into the new one's first state without the command, and the repeat still names the old
 tick, that breaks S10. The simulated backend has at most four commands unanswered for one player, so that the checker, which judges each state as it arrives,
-always has either a mark or a receipt.
+always has either a mark or a receipt. The witness judges afterwards, and places by its receipt any command whose mark found no room.
+
+| Planted bug | First caught, with `simulate --seeds 0..300` |
+| --- | --- |
+| `new-era-drops-a-command` | S10, at seed 108 |
+| `unconfirmed-marks-keep-commands-out` | S11, at seed 8 |
+| `retried-command-applied-again` | S10, at seed 7 |
+
+The checker does not notice a key that is forgotten at a new era while its command stays in the state; only a test of a real restore does.

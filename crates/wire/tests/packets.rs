@@ -15,7 +15,9 @@ use surefoot_wire::join::{
     Answer, Attempt, Cookie, REQUEST_BYTES, Rebuff, Refusal, Request, Stamp,
 };
 use surefoot_wire::notice::{Notice, Route};
-use surefoot_wire::state::{Account, Downlink, MAX_MARKS, Mark, Outgoing, PathChallenge, Reply};
+use surefoot_wire::state::{
+    Account, Downlink, MAX_COMMAND_MARKS, MAX_MARKS, Mark, Outgoing, PathChallenge, Reply,
+};
 use surefoot_wire::{
     Claims, Entropy, Epoch, Key, Keyring, Kind, MAX_PACKET_BYTES, Rejected, SealedToken, Secret,
     ShardId, Slot, Token,
@@ -98,6 +100,13 @@ fn last_tick() -> Tick {
     Tick(Era(1 << 29).first_tick().0 - 1)
 }
 
+/// A reply lists only so many commands.
+fn without_spare_commands(mut marks: Vec<Mark>) -> Vec<Mark> {
+    let mut room = 0..MAX_COMMAND_MARKS;
+    marks.retain(|mark| matches!(mark, Mark::Fillers { .. }) || room.next().is_some());
+    marks
+}
+
 proptest! {
     #[test]
     fn varints(value: u64, shift in 0..64) {
@@ -175,7 +184,7 @@ proptest! {
 
     #[test]
     fn replies(
-        marks in vec(any_mark(), 0..=MAX_MARKS),
+        marks in vec(any_mark(), 0..=MAX_MARKS).prop_map(without_spare_commands),
         (credit, spare, whole) in any::<(u8, Option<i8>, bool)>(),
         writes in vec((0..MAX_STATE_BYTES, any::<u8>()), 0..4_000),
     ) {

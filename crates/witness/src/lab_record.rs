@@ -30,6 +30,7 @@ struct Line {
     marks: Vec<Mark>,
     corrected: bool,
     key: String,
+    number: Option<u64>,
     action: String,
 }
 
@@ -95,11 +96,11 @@ impl Reader {
             "progress_lost" => Event::ToldOfLoss { client, tick },
             "command" => {
                 self.commands.insert(line.key, bytes.clone());
-                Event::Command { bytes, saved_at_tick: None }
+                Event::Command { bytes, saved_at_tick: None, number: None }
             }
             "command_saved" => {
                 let bytes = self.commands.get(&line.key).cloned().unwrap_or_default();
-                Event::Command { bytes, saved_at_tick: Some(tick) }
+                Event::Command { bytes, saved_at_tick: Some(tick), number: line.number }
             }
             _ => return,
         };

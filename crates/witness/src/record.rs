@@ -81,6 +81,8 @@ pub enum Event {
         #[serde(with = "hex")]
         bytes: Vec<u8>,
         saved_at_tick: Option<u64>,
+        /// Its number among the player's commands, if it was saved.
+        number: Option<u64>,
     },
     /// The API was asked for the player, and said that it had never played.
     Absent { asked_us: u64 },
@@ -138,6 +140,7 @@ pub enum Mark {
     /// A command was applied just before the step for `tick`.
     Command {
         tick: u64,
+        number: u64,
         #[serde(with = "hex")]
         command: Vec<u8>,
     },

@@ -9,6 +9,9 @@ const STEP_BITS: u32 = 34;
 /// No honest run of fillers is longer, and a false one must not fill the judge's memory.
 const MAX_FILLERS: u64 = 1 << 24;
 
+/// A reply lists this many commands at most, the newest.
+const LISTED_COMMANDS: usize = 4;
+
 #[derive(Default)]
 pub struct History<'a> {
     pub events: &'a [Event],
@@ -18,6 +21,10 @@ pub struct History<'a> {
     pub fillers: BTreeSet<u64>,
     /// Several can come before one step.
     pub commands: BTreeMap<u64, Vec<&'a [u8]>>,
+    /// The same, by era and number.
+    numbered: BTreeMap<(u64, u64), (u64, &'a [u8])>,
+    /// By era: a reply has lacked room for the commands before this number.
+    unlisted_before: BTreeMap<u64, u64>,
 }
 
 pub fn era(tick: u64) -> u64 {
@@ -44,25 +51,45 @@ impl<'a> History<'a> {
                 _ => {}
             }
         }
+        history.place_commands();
         history.states.sort_by_key(|state| (state.tick, state.at_us));
         history
     }
 
     fn note_marks(&mut self, marks: &'a [Mark], verdict: &mut Verdict) {
-        let mut commands = BTreeMap::<u64, Vec<&[u8]>>::new();
+        let mut listed = Vec::new();
         for mark in marks {
             match *mark {
                 Mark::Fillers { first, last } => {
                     self.fillers.extend(first..=last.min(first.saturating_add(MAX_FILLERS)));
                 }
-                Mark::Command { tick, ref command } => {
-                    commands.entry(tick).or_default().push(command)
+                Mark::Command { tick, number, ref command } => {
+                    let account = (tick, &command[..]);
+                    let known = *self.numbered.entry((era(tick), number)).or_insert(account);
+                    let agrees = known == account && !listed.contains(&(era(tick), number));
+                    verdict.expect(Promise::C1, agrees, || format!("two accounts of tick {tick}"));
+                    listed.push((era(tick), number));
                 }
             }
         }
-        for (tick, listed) in commands {
-            let agrees = *self.commands.entry(tick).or_insert_with(|| listed.clone()) == listed;
-            verdict.expect(Promise::C1, agrees, || format!("two accounts of tick {tick}"));
+        if let Some(&(era, oldest)) = listed.first().filter(|_| listed.len() >= LISTED_COMMANDS) {
+            let before = self.unlisted_before.entry(era).or_default();
+            *before = oldest.max(*before);
+        }
+    }
+
+    /// A command for whose mark there was no room is placed by its receipt. The replay then shows
+    /// whether it is there.
+    fn place_commands(&mut self) {
+        for event in self.events {
+            if let Event::Command { bytes, saved_at_tick: Some(tick), number: Some(number) } = event
+                && self.unlisted_before.get(&era(*tick)) > Some(number)
+            {
+                self.numbered.entry((era(*tick), *number)).or_insert((*tick, bytes));
+            }
+        }
+        for &(tick, command) in self.numbered.values() {
+            self.commands.entry(tick).or_default().push(command);
         }
     }
 

@@ -121,7 +121,7 @@ fn clients_move_on(history: &History, verdict: &mut Verdict) {
 fn commands_apply_once(history: &History, verdict: &mut Verdict) {
     let mut sent = HashSet::new();
     for event in history.events {
-        let Event::Command { bytes, saved_at_tick } = event else { continue };
+        let Event::Command { bytes, saved_at_tick, .. } = event else { continue };
         sent.insert(&bytes[..]);
         // What was saved just before an accepted loss may never have reached a client.
         let was_lost = |tick| {

@@ -33,8 +33,9 @@ pub fn command<G: Playtest>(game: &G, api: &Api, sessions: &[u64], span: &Range<
             let body = json!({"key": count.to_string(), "hex": hex::encode(&bytes)});
             let path = format!("players/{session}/commands");
             let answer = api.insist(&path, Some(&body), span.end - SECOND);
-            let saved_at_tick = answer.ok().and_then(|answer| number(&answer["tick"]));
-            log.push((session, Event::Command { bytes, saved_at_tick }));
+            let field = |name| answer.as_ref().ok().and_then(|answer| number(&answer[name]));
+            let (saved_at_tick, number) = (field("tick"), field("number"));
+            log.push((session, Event::Command { bytes, saved_at_tick, number }));
         }
         previous = Some((session, count));
         sleep_until(now_us() + 100 * MS);

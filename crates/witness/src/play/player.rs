@@ -204,8 +204,8 @@ fn time(us: u64) -> Time {
 fn written_down(reply: &Reply, client: u32, asked_us: u64, at_us: u64) -> State {
     let mark = |mark: &state::Mark| match *mark {
         state::Mark::Fillers { first, last } => Mark::Fillers { first: first.0, last: last.0 },
-        state::Mark::Command { tick, bytes, .. } => {
-            Mark::Command { tick: tick.0, command: bytes.into() }
+        state::Mark::Command { tick, number, bytes } => {
+            Mark::Command { tick: tick.0, number, command: bytes.into() }
         }
     };
     State {

@@ -53,7 +53,7 @@ const FORGERIES: &[Forgery] = &[
     }),
     (Promise::S6, "a command that was not sent", |events| {
         let state = nth_state(events, 20);
-        state.marks.push(Mark::Command { tick: state.tick, command: vec![0; 16] });
+        state.marks.push(Mark::Command { tick: state.tick, number: 1, command: vec![0; 16] });
     }),
     (Promise::S7, "ahead of the clock", |events| {
         let first_us = nth_state(events, 0).at_us;
@@ -73,11 +73,19 @@ const FORGERIES: &[Forgery] = &[
         }
     }),
     (Promise::C1, "a saved command is missing", |events| {
-        events.push(Event::Command { bytes: vec![1; 16], saved_at_tick: Some(100) });
+        events.push(Event::Command {
+            bytes: vec![1; 16],
+            saved_at_tick: Some(100),
+            number: Some(1),
+        });
     }),
     (Promise::C1, "a command is applied twice", |events| {
         for state in states(events).filter(|state| state.tick > 0).take(30) {
-            state.marks.push(Mark::Command { tick: state.tick, command: vec![0; 16] });
+            state.marks.push(Mark::Command {
+                tick: state.tick,
+                number: state.tick,
+                command: vec![0; 16],
+            });
         }
     }),
     (Promise::L1, "an era that nobody accepted", |events| {
