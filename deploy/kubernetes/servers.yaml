@@ -70,8 +70,10 @@ spec:
             httpGet: { path: /healthz, port: admin }
             periodSeconds: 5
             timeoutSeconds: 3
+          # Every server reports the same stall. If that made them all unready, the API's Service
+          # would have no endpoints and no rollout could finish. SurefootShardsStalled reports it.
           readinessProbe:
-            httpGet: { path: /readyz, port: admin }
+            httpGet: { path: "/readyz?exclude=shards", port: admin }
             periodSeconds: 2
           # Whole CPUs with equal limits get cores of their own under the static CPU manager.
           resources:
@@ -108,13 +110,15 @@ spec:
   selector:
     matchLabels: { app.kubernetes.io/name: surefoot }
 ---
-# Every server's address, from which relays learn the cluster.
+# Every server's address, from which relays learn the cluster. It lists unready servers too, so
+# that an operator can reach a cluster in which none is ready.
 apiVersion: v1
 kind: Service
 metadata:
   name: surefoot
 spec:
   clusterIP: None
+  publishNotReadyAddresses: true
   selector: { app.kubernetes.io/name: surefoot }
 ---
 # For your backend. Any ready server takes any request.

@@ -64,6 +64,11 @@ impl ClusterStatus {
         self.shards.iter().all(is_served)
     }
 
+    /// Whether any shard is stalled.
+    pub fn is_stalled(&self) -> bool {
+        self.shards.iter().any(|shard| matches!(shard.health, Health::Stalled(_)))
+    }
+
     /// How many sessions are being stepped, each counted once.
     ///
     /// A dead worker's last report outlives the takeover of its shards by about a second. So a
@@ -127,6 +132,24 @@ pub struct Failover {
     pub shards: u32,
     /// From the first claim until the last of them had its new owner. Detection came before.
     pub took_ms: u64,
+}
+
+/// What a readiness check leaves out.
+#[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Readiness {
+    /// With `shards`, only this server is judged, and stalled shards are ignored.
+    #[param(inline)]
+    pub exclude: Option<ReadinessCheck>,
+}
+
+/// A part of the readiness check that can be left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadinessCheck {
+    /// That no shard of the cluster is stalled.
+    Shards,
 }
 
 /// Asks for a connect token.

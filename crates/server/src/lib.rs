@@ -21,6 +21,7 @@ mod route;
 mod rules;
 mod secrets;
 mod serve;
+mod stalls;
 mod worker;
 
 use std::time::SystemTime;

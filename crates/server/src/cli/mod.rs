@@ -29,7 +29,7 @@ enum Command {
     Serve(Serve),
     /// Run a relay, which bundles players' packets for the servers
     Relay(relay::Relay),
-    /// Show the servers and shards
+    /// Show the servers and shards. Exits with 3 if any shard is stalled
     Status {
         /// Print JSON in place of a table
         #[arg(long)]
@@ -138,13 +138,23 @@ struct Serve {
     stop_with_parent: bool,
 }
 
+/// `status` reached the cluster, and found shards stalled.
+#[derive(Debug, thiserror::Error)]
+#[error("shards are stalled, and their players cannot move")]
+struct Stalled;
+
+impl Stalled {
+    /// Any other failure exits with 1, and a wrong command line with 2.
+    const EXIT_CODE: u8 = 3;
+}
+
 /// The whole of a game's server program: `fn main() -> ExitCode { surefoot_server::main::<G>() }`.
 pub fn main<G: Served>() -> ExitCode {
     match run::<G>(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            if error.is::<Stalled>() { Stalled::EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
     }
 }
@@ -154,10 +164,14 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::Up(up) => up.run(),
         Command::Serve(serve) => serve.run::<G>(),
         Command::Relay(relay) => relay.run(),
-        Command::Status { json, remote } => match remote.client()?.status()? {
-            status if json => say(&serde_json::to_string_pretty(&status)?),
-            status => say(&summary::describe(&status)),
-        },
+        Command::Status { json, remote } => {
+            let status = remote.client()?.status()?;
+            say(&match json {
+                true => serde_json::to_string_pretty(&status)?,
+                false => summary::describe(&status),
+            })?;
+            if status.is_stalled() { Err(Stalled.into()) } else { Ok(()) }
+        }
         Command::Token { session, valid_s, relayed, remote } => {
             let request =
                 TokenRequest { session: SessionId(session), valid_s: Some(valid_s), relayed };

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use surefoot_node::map::ServerId;
 
-use super::{say, summary, up};
+use super::{say, up};
 use crate::api::AcceptLoss;
 use crate::{AdminClient, Secrets};
 
@@ -71,7 +71,7 @@ pub fn drain(client: &AdminClient, server: ServerId) -> Result<()> {
 }
 
 pub fn accept_loss(client: &AdminClient, yes: bool) -> Result<()> {
-    let stalls = summary::stalls(&client.status()?);
+    let stalls = crate::stalls::describe(&client.status()?.shards);
     if stalls.is_empty() {
         return say("No shard is stalled.");
     }

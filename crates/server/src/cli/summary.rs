@@ -1,13 +1,11 @@
 //! The cluster's status, for people.
 
-use std::collections::BTreeMap;
-
 use comfy_table::presets::NOTHING;
 use comfy_table::{CellAlignment, Table};
-use surefoot_node::status::{Health, Load, ServerStatus};
+use surefoot_node::status::{Load, ServerStatus};
 
 use crate::api::{ClusterStatus, HEALTH_NAMES, condition_name, health_name};
-use crate::unix_ms;
+use crate::{stalls, unix_ms};
 
 const FAILOVERS_SHOWN: usize = 5;
 
@@ -19,7 +17,10 @@ pub fn describe(status: &ClusterStatus) -> String {
     if !status.coordinator_reachable {
         lines.push("The coordinator is out of reach: play goes on, but no shard can move.".into());
     }
-    lines.extend(stalls(status));
+    if status.is_stalled() {
+        lines.extend(stalls::describe(&status.shards));
+        lines.push(stalls::REMEDY.into());
+    }
     for failover in status.failovers.iter().rev().take(FAILOVERS_SHOWN) {
         let ago_s = unix_ms().saturating_sub(failover.at_unix_ms) / 1_000;
         let (shards, from, took_ms) = (failover.shards, failover.from.0, failover.took_ms);
@@ -37,17 +38,6 @@ pub fn headline(status: &ClusterStatus) -> String {
         (count > 0).then(|| format!("{count} {name}"))
     });
     format!("{} sessions; shards: {}", status.sessions(), counts.collect::<Vec<_>>().join(", "))
-}
-
-/// One line for each reason, with the shards that it has stalled.
-pub fn stalls(status: &ClusterStatus) -> Vec<String> {
-    let mut by_reason = BTreeMap::<_, Vec<_>>::new();
-    for shard in &status.shards {
-        if let Health::Stalled(reason) = &shard.health {
-            by_reason.entry(reason).or_default().push(shard.id.0.to_string());
-        }
-    }
-    by_reason.iter().map(|(why, shards)| format!("Stalled: {}: {why}", shards.join(" "))).collect()
 }
 
 fn servers(status: &ClusterStatus) -> String {

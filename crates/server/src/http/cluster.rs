@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use surefoot_coordinator::Map;
 use surefoot_game::Era;
@@ -15,7 +15,7 @@ use surefoot_wire::ShardId;
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Refusal, Shared};
-use crate::api::{AcceptLoss, ClusterStatus, LossAccepted};
+use crate::api::{AcceptLoss, ClusterStatus, LossAccepted, Readiness, ReadinessCheck};
 use crate::hub::Hub;
 use crate::route::PATIENCE;
 use crate::unix_ms;
@@ -27,10 +27,19 @@ pub async fn healthz(State(hub): Shared) -> Answer<&'static str> {
     hub.reports().await.map(|_| "ok\n").ok_or_else(Refusal::worker_is_silent)
 }
 
-/// Whether every worker is fit to take shards and players.
-#[utoipa::path(get, path = "/readyz", tag = "health", security(()), responses(
+/// Whether every worker is fit to take shards and players, and no shard is stalled.
+///
+/// Every server reports the same stall. A load balancer should therefore ask with
+/// `exclude=shards`, or one stalled shard would cut the backend off from all the others.
+#[utoipa::path(get, path = "/readyz", tag = "health", security(()), params(Readiness), responses(
     (status = 200, description = "It is"), (status = 503, description = "It is not, and why")))]
-pub async fn readyz(State(hub): Shared) -> Answer<&'static str> {
+pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answer<&'static str> {
+    if asked.exclude != Some(ReadinessCheck::Shards) {
+        let status = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
+        if let Some(stall) = crate::stalls::headline(&status.shards) {
+            return Err(Refusal::unavailable(stall));
+        }
+    }
     let reports = hub.reports().await.ok_or_else(Refusal::worker_is_silent)?;
     let draining = hub.draining.load(Relaxed).then_some(Condition::Draining);
     let mut conditions = reports.iter().map(|report| report.load.condition).chain(draining);

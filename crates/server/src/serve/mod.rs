@@ -24,7 +24,7 @@ pub use self::shutdown::StopSignals;
 use crate::config::read_world;
 use crate::hub::Hub;
 use crate::worker::{self, Control, Devices, Loop, Mailbox, watchdog};
-use crate::{Config, Secrets, Served, failovers, http, random, unix_ms};
+use crate::{Config, Secrets, Served, failovers, http, random, stalls, unix_ms};
 
 const TRIM_HEAP_EVERY: Duration = Duration::from_secs(10);
 const REREAD_SECRETS_EVERY: Duration = Duration::from_secs(1);
@@ -82,6 +82,7 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
     tracing::info!(id, incarnation, %admin, workers, game, "serving");
 
     runtime.spawn(failovers::track(hub.clone()));
+    runtime.spawn(stalls::log(hub.clone()));
     runtime.spawn(keep_heap_trim());
     runtime.spawn(keep_secrets_fresh(hub.clone(), hangup));
     runtime.block_on(async {

@@ -86,6 +86,7 @@ function showShards(status, servers) {
   const reasons = status.shards.flatMap((shard) => shard.health.because ?? []);
   const stall = (reason) => make('li', {}, `${plural(reasons.filter((it) => it === reason).length, 'shard')} stalled: ${reason}`);
   $('stalls').replaceChildren(...[...new Set(reasons)].slice(0, 5).map(stall));
+  $('remedy').hidden = !reasons.length;
 }
 
 function verdict(status, { fit, servers }) {

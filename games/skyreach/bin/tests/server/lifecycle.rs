@@ -136,7 +136,7 @@ fn stalled_shards_are_named_and_wait_for_an_operator() {
     }
     lost.iter().for_each(|&server| rig.start(server));
     wait_until("the status says so", || {
-        rig.cli(&["status"]).is_ok_and(|it| it.contains("Stalled"))
+        rig.cli(&["status"]).is_err_and(|it| it.contains("stalled"))
     });
     assert!(rig.cli(&["accept-loss"]).unwrap_err().contains("--yes"));
     assert!(!player.seen().told_of_loss);
@@ -144,6 +144,35 @@ fn stalled_shards_are_named_and_wait_for_an_operator() {
     rig.cli(&["accept-loss", "--yes"]).unwrap();
     wait_until("the player is told", || player.seen().told_of_loss);
     player.plays_on();
+}
+
+#[test]
+fn a_stall_shows_in_the_log_the_readiness_the_metrics_and_the_exit_code() {
+    let mut rig = Rig::started(3);
+    (0..3).for_each(|server| rig.signal(server, Signal::STOP));
+    (0..3).for_each(|server| rig.kill(server));
+    (0..3).for_each(|server| rig.start(server));
+    let get = |server: usize, path: &str| {
+        let url = format!("http://{}/{path}", rig.configs[server].admin.bind);
+        let answer = reqwest::blocking::get(url).unwrap();
+        (answer.status().as_u16(), answer.text().unwrap())
+    };
+    for server in 0..3 {
+        wait_until("it is logged", || rig.log(server).contains("32 of 32 shards are stalled"));
+        let (code, why) = get(server, "readyz");
+        assert!(code == 503 && why.contains("accept-loss"), "{code} {why}");
+        assert!(get(server, "metrics").1.contains("surefoot_shards{health=\"stalled\"} 32"));
+        wait_until("a balancer would use it", || get(server, "readyz?exclude=shards").0 == 200);
+    }
+    let status = rig.command(&["status"]).output().unwrap();
+    let printed = String::from_utf8(status.stdout).unwrap();
+    assert_eq!(status.status.code(), Some(3));
+    assert!(printed.contains("Stalled: ") && printed.contains("accept-loss"), "{printed}");
+
+    rig.cli(&["accept-loss", "--yes"]).unwrap();
+    wait_until("its end is logged", || rig.log(0).contains("no shard is stalled any more"));
+    wait_until("it is ready", || get(0, "readyz").0 == 200);
+    rig.cli(&["status"]).unwrap();
 }
 
 #[test]

@@ -143,10 +143,15 @@ impl Rig {
 
     /// Runs a command against whichever server answers.
     pub fn cli(&self, arguments: &[&str]) -> Result<String, String> {
+        run(&mut self.command(arguments))
+    }
+
+    pub fn command(&self, arguments: &[&str]) -> Command {
         let addresses: Vec<_> = self.configs.iter().map(|it| it.admin.bind.to_string()).collect();
         let mut command = surefoot();
         command.args(arguments).env("SUREFOOT_CLUSTER", addresses.join(","));
-        run(command.env("SUREFOOT_SECRETS", "secrets.toml").current_dir(self.dir.path()))
+        command.env("SUREFOOT_SECRETS", "secrets.toml").current_dir(self.dir.path());
+        command
     }
 
     pub fn owner(&self, session: SessionId) -> usize {
