@@ -1,5 +1,6 @@
 //! What the checkers of many sessions share: the world, the findings and the record.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use surefoot_wire::Kind;
 
 use crate::record::{Entry, Line};
 use crate::violation::Objection;
-use crate::{Promise, Violation};
+use crate::{Promise, Undecided, Violation};
 
 /// One bug can break a promise at every tick of every session. The first few tell the story.
 const VIOLATIONS_KEPT: usize = 100;
@@ -22,9 +23,12 @@ pub struct Findings {
     pub violations: Vec<Violation>,
     /// States that were judged, whether new, old, repeated or read back.
     pub states_checked: u64,
-    /// States that could not be replayed: older than the history kept, or from a cheater whose
-    /// lies left too many possibilities. Publish this beside `states_checked`.
+    /// States that could not be replayed. Publish this beside `states_checked`.
     pub states_undecided: u64,
+    /// The same, by reason.
+    pub undecided: BTreeMap<Undecided, u64>,
+    /// Those of honest players, but for an accepted loss. A run that has any has not passed.
+    pub honest_states_undecided: u64,
 }
 
 impl Findings {
@@ -35,6 +39,22 @@ impl Findings {
         self.violations.truncate(VIOLATIONS_KEPT);
         self.states_checked += other.states_checked;
         self.states_undecided += other.states_undecided;
+        self.honest_states_undecided += other.honest_states_undecided;
+        for (why, count) in other.undecided {
+            *self.undecided.entry(why).or_default() += count;
+        }
+    }
+
+    /// `change` is 1, or -1 for a state that has been replayed after all.
+    #[cold]
+    fn count_undecided(&mut self, why: Undecided, honest: bool, change: i64) {
+        let add = |count: &mut u64| *count = count.saturating_add_signed(change);
+        add(&mut self.states_undecided);
+        add(self.undecided.entry(why).or_default());
+        if honest && why != Undecided::LossAccepted {
+            add(&mut self.honest_states_undecided);
+        }
+        self.undecided.retain(|_, count| *count > 0);
     }
 }
 
@@ -126,8 +146,7 @@ impl<G: Playtest> Audit<G> {
     #[inline]
     pub(crate) fn judge(&mut self, session: SessionId, tick: Tick, verdict: Result<(), Objection>) {
         match verdict {
-            Ok(()) => {}
-            Err(Objection::Undecided) => self.findings.states_undecided += 1,
+            Ok(()) | Err(Objection::Undecided(_)) => {}
             Err(Objection::Broken(promise, detail)) => {
                 self.report(Violation {
                     promise,
@@ -143,10 +162,19 @@ impl<G: Playtest> Audit<G> {
     pub(crate) fn judge_state(
         &mut self,
         session: SessionId,
+        honest: bool,
         tick: Tick,
         verdict: Result<(), Objection>,
     ) {
-        self.findings.states_checked += u64::from(!matches!(verdict, Err(Objection::Undecided)));
+        match verdict {
+            Err(Objection::Undecided(why)) => self.findings.count_undecided(why, honest, 1),
+            _ => self.findings.states_checked += 1,
+        }
         self.judge(session, tick, verdict);
+    }
+
+    /// A state that was counted as undecided is about to be judged again.
+    pub(crate) fn reopen(&mut self, why: Undecided, honest: bool) {
+        self.findings.count_undecided(why, honest, -1);
     }
 }

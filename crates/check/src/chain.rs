@@ -13,7 +13,7 @@ use crate::history::History;
 use crate::search::{Options, Path, Step, apply_command, find_path, same};
 use crate::sent::Pending;
 use crate::violation::{Objection, broken};
-use crate::{ClientId, Promise, Sent, Shown};
+use crate::{ClientId, Promise, Sent, Shown, Undecided};
 
 /// A session is closed long before this many steps can pass unseen.
 const MAX_UNSEEN_STEPS: u64 = 100_000;
@@ -254,7 +254,9 @@ impl<G: Playtest> Chain<G> {
             if !hidden_command && ticks.iter().all(|options| options.commands.is_empty()) {
                 check_limits(game, &self.state, claim.state, ticks.len() as u64)?;
             }
-            return Err(Objection::Undecided);
+            let why =
+                if hidden_command { Undecided::UnplacedCommand } else { Undecided::TooManyPaths };
+            return Err(Objection::Undecided(why));
         }
         self.history.blame_rival(game, |from| matches!(path(from), Path::Found(_)))?;
         let head = self.tick;

@@ -14,11 +14,12 @@ use surefoot_wire::state::{Account, Reply};
 use crate::allowance::Allowance;
 use crate::chain::{Chain, Claim};
 use crate::lag::Lag;
+use crate::reads::{Read, Reads};
 use crate::record::{Entry, Saved, State};
 use crate::search::same;
 use crate::view::Views;
 use crate::violation::{Objection, broken};
-use crate::{Audit, ClientId, Promise, Sent, Shown};
+use crate::{Audit, ClientId, Promise, Sent, Shown, Undecided};
 
 /// What the harness knows of a session before it plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,8 @@ pub struct Checker<G: Playtest> {
     heard: Option<(Epoch, Time)>,
     views: Views,
     lag: Lag,
+    /// What the API has shown beyond the head.
+    reads: Reads<G>,
     chain: Chain<G>,
 }
 
@@ -52,8 +55,19 @@ impl<G: Playtest> Checker<G> {
             heard: None,
             views: Views::default(),
             lag: Lag::default(),
+            reads: Reads::new(),
             chain,
         }
+    }
+
+    /// Before the run, the session was saved with this state, or if it is new, would begin with it.
+    pub fn begins_at(&mut self, audit: &mut Audit<G>, tick: Tick, saved: Option<&G::State>) {
+        let entry =
+            || Entry::Origin { tick, state: saved.map(bytes_of).unwrap_or_default().into() };
+        audit.note(Some(self.session), entry);
+        let state = *saved.unwrap_or(&self.chain.state);
+        self.chain.jump(&Account { tick, ..Account::default() }, &state, false, &mut drop);
+        self.heard = saved.map(|_| (Epoch(0), Time(0)));
     }
 
     /// Starts to load what an input touches, and with `reply`, what a reply does.
@@ -81,7 +95,7 @@ impl<G: Playtest> Checker<G> {
     /// A new client, which knows only its token, is about to send its first packet.
     pub fn client_started(&mut self, audit: &mut Audit<G>, now: Time, client: ClientId) {
         audit.note(Some(self.session), || Entry::Start { client, at_us: now.micros() });
-        self.views.start(now, client, self.chain.tick);
+        self.views.start(now, client, self.chain.tick.max(self.reads.highest_tick()));
         if !self.profile.may_exist && self.chain.tick.era().0 == 0 {
             self.chain.allowance.first_join(now);
         }
@@ -126,7 +140,7 @@ impl<G: Playtest> Checker<G> {
         let (session, at_us) = (Some(self.session), now.micros());
         match *event {
             Event::Heard(reply) => {
-                let mut state = self.chain.state;
+                let (mut state, head) = (self.chain.state, self.chain.tick);
                 let mut asked = self.views.of(client).started_at.take();
                 let mut on_shown = |shown| {
                     if let Shown::Applied(Sent { sent, .. }) = shown {
@@ -140,8 +154,11 @@ impl<G: Playtest> Checker<G> {
                     });
                     self.judge_reply(audit, now, client, reply, &state, &mut on_shown)
                 });
+                audit.judge_state(self.session, self.profile.honest, reply.account.tick, verdict);
+                if !self.reads.is_empty() && self.chain.tick > head {
+                    self.hold_against_reads(audit, client, head);
+                }
                 let tick = reply.account.tick;
-                audit.judge_state(self.session, tick, verdict);
                 if let Some(asked) = asked.filter(|_| tick.era() == self.chain.tick.era()) {
                     audit.judge(
                         self.session,
@@ -235,7 +252,8 @@ impl<G: Playtest> Checker<G> {
         match player {
             Some(player) => {
                 let verdict = self.judge_read(audit, asked, now, player);
-                audit.judge_state(self.session, player.tick, verdict);
+                let verdict = self.remember_read(asked, now, player, verdict);
+                audit.judge_state(self.session, self.profile.honest, player.tick, verdict);
             }
             None if self.heard.is_none() || audit.loss_accepted => {}
             None => audit.judge(
@@ -253,13 +271,13 @@ impl<G: Playtest> Checker<G> {
         match reply.since {
             // Only a client that confirms what it never received is sent such a delta.
             Some(since) if since > self.chain.tick || self.is_unknown() => {
-                return Err(Objection::Undecided);
+                return Err(Objection::Undecided(Undecided::UnknownBase));
             }
             Some(since) if tick < self.chain.tick => {
                 let history = &mut self.chain.history;
                 let since = history.first_seen(since, tick).unwrap_or(since);
                 let base = history.state_at(game, since).or_else(|| history.state_at(game, tick));
-                *state = base.ok_or(Objection::Undecided)?;
+                *state = base.ok_or(Objection::Undecided(Undecided::TooOld))?;
             }
             _ => {}
         }
@@ -351,6 +369,59 @@ impl<G: Playtest> Checker<G> {
             return broken(Promise::S9, "the client was corrected, with no filler and no command");
         }
         Ok(())
+    }
+
+    /// Holds a read against the earlier ones, and keeps it if no reply has come that far yet.
+    fn remember_read(
+        &mut self,
+        asked: Time,
+        answered: Time,
+        player: &Player,
+        verdict: Result<(), Objection>,
+    ) -> Result<(), Objection> {
+        let undecided = match verdict {
+            Ok(()) => None,
+            Err(Objection::Undecided(why)) => Some(why),
+            Err(Objection::Broken(..)) => return verdict,
+        };
+        let Ok(state) = try_pod_read_unaligned(&player.state) else { return verdict };
+        let read = Read { tick: player.tick, fillers: player.fillers, state, answered, undecided };
+        self.reads.check(asked, &read)?;
+        if read.tick > self.chain.tick {
+            self.reads.push(read);
+        }
+        verdict
+    }
+
+    /// A reply to `client` has moved the head on from `before`. It must have led through every
+    /// state that the API has shown in between.
+    #[cold]
+    fn hold_against_reads(&mut self, audit: &mut Audit<G>, client: ClientId, before: Tick) {
+        let (session, honest, head) = (self.session, self.profile.honest, self.chain.tick);
+        let floor = self.views.of(client).floor;
+        if head < floor {
+            let detail = format!("the API had shown tick {floor} before this client began");
+            audit.judge(session, head, broken(Promise::S1, detail));
+        }
+        while let Some(Read { tick, fillers, state, undecided, .. }) = self.reads.pop_reached(head)
+        {
+            let verdict = if head.era() > before.era() && tick != head {
+                Err(Objection::Undecided(Undecided::LossAccepted))
+            } else {
+                self.judge_old(
+                    &audit.game,
+                    &Account { tick, fillers, ..Account::default() },
+                    &state,
+                )
+            };
+            match undecided {
+                Some(why) => {
+                    audit.reopen(why, honest);
+                    audit.judge_state(session, honest, tick, verdict);
+                }
+                None => audit.judge(session, tick, verdict),
+            }
+        }
     }
 
     /// It leaves the head alone: replies that are still on their way will say more.

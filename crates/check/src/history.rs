@@ -2,10 +2,10 @@
 
 use surefoot_game::{Game, Tick};
 
-use crate::Promise;
 use crate::commands::CommandBytes;
 use crate::search::{Options, Path, Step, apply_command, find_path, same};
 use crate::violation::{Objection, broken};
+use crate::{Promise, Undecided};
 
 /// One full stretch is kept behind the open one, so replies up to 2.56 s late are always judged.
 const STRETCH_STEPS: usize = 256;
@@ -106,7 +106,7 @@ impl<G: Game> Stretch<G> {
                 Ok(true)
             }
             (Path::None, _) | (_, Path::None) => Ok(false),
-            _ => Err(Objection::Undecided),
+            _ => Err(Objection::Undecided(Undecided::TooManyPaths)),
         }
     }
 }
@@ -201,8 +201,8 @@ impl<G: Game> History<G> {
         fillers: u64,
         state: &G::State,
     ) -> Result<(), Objection> {
-        let known = self.state_at(game, tick).ok_or(Objection::Undecided)?;
-        let stretch = self.stretch_mut(tick).ok_or(Objection::Undecided)?;
+        let known = self.state_at(game, tick).ok_or(Objection::Undecided(Undecided::TooOld))?;
+        let stretch = self.stretch_mut(tick).ok_or(Objection::Undecided(Undecided::TooOld))?;
         let steps = &stretch.steps[..stretch.count(tick)];
         let known_fillers =
             stretch.fillers_before + steps.iter().filter(|it| it.filler).count() as u64;

@@ -9,7 +9,7 @@
 //! 2. [`Checker::input_sent`], for each new payload;
 //! 3. [`Checker::client_event`], for each of its events, and then [`Checker::predicted`].
 //!
-//! A run ends with [`Checker::read_back`] for every session.
+//! Whatever the API reads goes to [`Checker::read_back`], at any time.
 
 mod allowance;
 mod audit;
@@ -20,6 +20,7 @@ pub mod doctor;
 mod history;
 mod lag;
 mod offline;
+mod reads;
 pub mod record;
 mod search;
 mod sent;
@@ -30,4 +31,4 @@ pub use audit::{Audit, Findings};
 pub use checker::{Checker, Profile};
 pub use offline::{check_directory, check_lines};
 pub use sent::{ClientId, Sent, Shown};
-pub use violation::{Promise, Violation};
+pub use violation::{Promise, Undecided, Violation};

@@ -106,6 +106,11 @@ fn tell_checker<G: Playtest>(
         Entry::ProgressLost { client, confirmed, resumed } => {
             hear(0, client, Event::ProgressLost { confirmed, resumed });
         }
+        Entry::Origin { tick, state } => {
+            let saved = (!state.is_empty()).then(|| try_pod_read_unaligned(&state)).transpose();
+            let saved = saved.map_err(|_| "the state has the wrong size")?;
+            checker.begins_at(audit, tick, saved.as_ref());
+        }
         Entry::Start { client, at_us } => checker.client_started(audit, time(at_us), client),
         Entry::Input { client, tick, input, scheduled_us, sent_us } => {
             let input =

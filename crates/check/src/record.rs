@@ -34,6 +34,12 @@ pub enum Entry {
     Header { game: String, world_seed: u64, identity: Identity },
     /// A session's first line.
     Session(Profile),
+    /// It begins at this tick, with this saved state or, if that is empty, as a new player.
+    Origin {
+        tick: Tick,
+        #[serde(with = "hex")]
+        state: Vec<u8>,
+    },
     /// A new client set out to join.
     Start { client: ClientId, at_us: u64 },
     /// It was welcomed.

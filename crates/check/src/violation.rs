@@ -66,11 +66,27 @@ impl fmt::Display for Violation {
     }
 }
 
+/// Why a state could not be replayed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Undecided {
+    /// It is older than the history that the checker keeps.
+    TooOld,
+    /// It came as a delta from a state that no client had received.
+    UnknownBase,
+    /// Rival payloads or unmarked fillers left too many ways to try.
+    TooManyPaths,
+    /// A command may lie anywhere among the steps that lead to it.
+    UnplacedCommand,
+    /// The API read it, and an accepted loss took the replies that would have explained it.
+    LossAccepted,
+}
+
 /// Why something was not found good.
 pub(crate) enum Objection {
     Broken(Promise, String),
     /// The checker lacks what it would need to tell. It counts these, and never hides them.
-    Undecided,
+    Undecided(Undecided),
 }
 
 pub(crate) fn broken<T>(promise: Promise, detail: impl Into<String>) -> Result<T, Objection> {

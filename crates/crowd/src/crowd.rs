@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, BufWriter, Write};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_check::Audit;
+use surefoot_game::fixed::mix;
 use surefoot_game::{Lead, Loaded, Playtest, SessionId, Time, prefetch};
-use surefoot_node::admin::{Request, RequestId, Response};
+use surefoot_node::admin::{Player, Request, RequestId, Response};
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::status::Status;
 use surefoot_wire::{Keyring, Kind};
@@ -22,10 +24,12 @@ use crate::stage::{Books, Errand, RECOVERY, Socket, Stage, Strike};
 use crate::stranger::{ADDRESSES_PER_OUTSIDER, Strangers, Wiretap};
 use crate::tally::{grown_to, second_of};
 use crate::wheel::Wheel;
-use crate::{NEVER, Scenario, Tally};
+use crate::{NEVER, OfflinePlayers, Scenario, Tally};
 
 /// Replies wait in the caller's socket while seats run, and that wait counts as latency.
 const SEATS_PER_ADVANCE: usize = 256;
+/// During play, one player is read through the admin API this often.
+const READ_EVERY: Duration = Duration::from_millis(50);
 const RETRY_REQUEST_AFTER: Duration = Duration::from_millis(100);
 
 /// What a crowd is told when it starts.
@@ -112,6 +116,7 @@ pub struct Crowd<G: Playtest> {
     now: Option<Time>,
     requests: BTreeMap<RequestId, Errand>,
     requests_made: u64,
+    next_read_at: Time,
     record: Option<BufWriter<Box<dyn Write + Send>>>,
 }
 
@@ -128,6 +133,9 @@ impl<G: Playtest> Crowd<G> {
             ids: (0..sizes.len()).map(|index| IdPicker::new(&scenario, &sizes, index)).collect(),
             seats_in_run: sizes.iter().copied().map(u64::from).sum(),
             sessions_may_exist: false,
+            offline: OfflinePlayers(0),
+            reads_through_api: false,
+            reads_awaited: 0,
             fleet,
             books: Books { tally: Tally::new(&scenario), measure_from, strikes: Vec::new() },
             wiretap: Wiretap::new(&scenario),
@@ -167,6 +175,7 @@ impl<G: Playtest> Crowd<G> {
             now: None,
             requests: BTreeMap::new(),
             requests_made: 0,
+            next_read_at: NEVER,
             record: None,
         }
     }
@@ -181,6 +190,17 @@ impl<G: Playtest> Crowd<G> {
     /// taken on trust, instead of having to be a new player's. Call it before the first `advance`.
     pub fn allow_returning_sessions(&mut self) {
         self.stage.sessions_may_exist = true;
+    }
+
+    /// The world holds these players already. Call it before the first `advance`.
+    pub fn expect_offline_players(&mut self, players: OfflinePlayers) {
+        self.stage.offline = players;
+    }
+
+    /// Has [`Crowd::poll_request`] give reads as well: of a few players during play, and of all
+    /// once they have left. Call it before the first `advance`.
+    pub fn read_through_api(&mut self) {
+        (self.stage.reads_through_api, self.next_read_at) = (true, Time(0));
     }
 
     /// How many addresses are in use at once. It never changes.
@@ -289,6 +309,11 @@ impl<G: Playtest> Crowd<G> {
             };
             self.wheel.arm(number, deadline.max(Time(now.0 + 1)));
         }
+        if self.next_read_at <= now && now < self.stage.scenario.duration().into() {
+            self.next_read_at = now + READ_EVERY;
+            let number = mix(now.0) as usize % self.seats.len().max(1);
+            self.seats.get(number).inspect(|seat| seat.read_present(now, &mut self.stage));
+        }
         self.write_up(false);
     }
 
@@ -298,7 +323,7 @@ impl<G: Playtest> Crowd<G> {
         self.wheel.next_deadline().min(retry.filter(|at| Some(*at) > self.now).unwrap_or(NEVER))
     }
 
-    /// A command for the admin API, to be taken to the session's owner.
+    /// A request for the admin API, to be taken to the session's owner.
     pub fn poll_request(&mut self) -> Option<(RequestId, SessionId, Request)> {
         let errand =
             self.stage.errands.pop_front_if(|errand| Some(errand.not_before) <= self.now)?;
@@ -308,9 +333,19 @@ impl<G: Playtest> Crowd<G> {
         Some(request)
     }
 
-    /// The answer to a request. Report any error or time-out as a `Failed`: the crowd repeats it.
+    /// The answer to a request. Report any error or time-out as a `Failed`: the crowd then
+    /// repeats a command, and gives up a read.
     pub fn handle_response(&mut self, now: Time, id: RequestId, response: &Response) {
         let Some(errand) = self.requests.remove(&id) else { return };
+        if let Request::Read { session } = errand.request {
+            self.stage.reads_awaited -= 1;
+            return match response {
+                Response::Players(found) => {
+                    self.judge_read_in(errand.seat, errand.not_before..now, session, found.first());
+                }
+                _ => self.stage.books.tally.reads_failed += 1,
+            };
+        }
         self.read_mail(errand.seat);
         let seat = &mut self.seats[errand.seat];
         let is_settled = match errand.request {
@@ -322,6 +357,26 @@ impl<G: Playtest> Crowd<G> {
                 .errands
                 .push_back(Errand { not_before: now + RETRY_REQUEST_AFTER, ..errand });
         }
+    }
+
+    /// Judges what the caller has read by itself, from when it asked until it had the answer.
+    /// `None` means that the API knows no such player.
+    pub fn judge_read(&mut self, during: Range<Time>, session: SessionId, found: Option<&Player>) {
+        if let Some(number) = self.seats.iter().position(|seat| seat.has_held(session)) {
+            self.judge_read_in(number, during, session, found);
+        }
+    }
+
+    fn judge_read_in(
+        &mut self,
+        seat: usize,
+        during: Range<Time>,
+        session: SessionId,
+        found: Option<&Player>,
+    ) {
+        self.read_mail(seat);
+        self.stage.books.tally.reads_checked += 1;
+        self.seats[seat].judge_read(during, session, found, &mut self.stage);
     }
 
     /// The scenario's fault number `index` struck at `at`. Say so just before, or at once after.
@@ -351,7 +406,7 @@ impl<G: Playtest> Crowd<G> {
     /// Whether the play and the read-back are over.
     pub fn is_finished(&self) -> bool {
         let mut errands = self.stage.errands.iter().chain(self.requests.values());
-        self.seats_done == self.seats.len() && !errands.any(|errand| errand.is_repeat)
+        self.seats_done == self.seats.len() && !errands.any(|errand| errand.is_repeat) && self.stage.reads_awaited == 0
     }
 
     /// The count so far, for live figures.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use surefoot_game::fixed::Dice;
-use surefoot_game::{SessionId, Time};
+use surefoot_game::{Era, SessionId, Tick, Time};
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::status::{Condition, Load, Status};
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
@@ -31,6 +31,8 @@ pub(crate) struct Fleet {
     pub fit: Vec<ServerId>,
     /// By shard.
     owners: Vec<Option<ServerId>>,
+    /// Each shard's era at the start.
+    first_eras: Vec<Era>,
     /// The servers that owned shards at the start, in order of ID.
     founders: Vec<ServerId>,
     /// The seats that would be left after the loss of the largest server.
@@ -50,6 +52,7 @@ impl Fleet {
             open_doors: Vec::new(),
             fit: Vec::new(),
             owners: Vec::new(),
+            first_eras: status.shards.iter().map(|shard| shard.era).collect(),
             founders: Vec::new(),
             room: 0,
         };
@@ -88,6 +91,11 @@ impl Fleet {
 
     pub fn owner_of(&self, session: SessionId) -> Option<ServerId> {
         *self.owners.get(usize::from(self.cluster.shard_of(session).0))?
+    }
+
+    /// The tick of a player who has made no step since the run began.
+    pub fn first_tick(&self, session: SessionId) -> Tick {
+        self.first_eras[usize::from(self.cluster.shard_of(session).0)].first_tick()
     }
 
     pub fn server_at(&self, door: SocketAddr) -> Option<ServerId> {

@@ -9,6 +9,7 @@ mod fleet;
 mod ids;
 mod link;
 mod mail;
+mod offline;
 mod player;
 pub mod report;
 pub mod scenario;
@@ -18,6 +19,7 @@ mod tally;
 mod wheel;
 
 pub use crowd::{Crowd, Endpoint, Hit, Setup};
+pub use offline::OfflinePlayers;
 pub use report::{Report, Rigour, ServerSide};
 pub use scenario::{Scenario, ScenarioError};
 pub use tally::Tally;

@@ -13,7 +13,7 @@ use surefoot_node::map::ServerId;
 use crate::fleet::Fleet;
 use crate::ids::IdPicker;
 use crate::stranger::Wiretap;
-use crate::{Endpoint, Scenario, Tally};
+use crate::{Endpoint, OfflinePlayers, Scenario, Tally};
 
 /// How long after a fault its victims are not healthy.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(3);
@@ -29,11 +29,17 @@ pub(crate) struct Stage<G: Playtest> {
     /// Over all parts.
     pub seats_in_run: u64,
     pub sessions_may_exist: bool,
+    /// The players that the world held before the run.
+    pub offline: OfflinePlayers,
+    /// Whether players are read through the admin API too.
+    pub reads_through_api: bool,
+    /// Reads that are still to be asked or answered.
+    pub reads_awaited: usize,
     pub fleet: Fleet,
     pub audit: Audit<G>,
     pub books: Books,
     pub wiretap: Wiretap,
-    /// Commands for the admin API, each with its seat and the time from which it may go.
+    /// Requests for the admin API, each with its seat and the time from which it may go.
     pub errands: VecDeque<Errand>,
     /// Whether a fault has struck after which sessions need not come back.
     pub may_stay_stalled: bool,

@@ -258,6 +258,9 @@ pub struct Cluster {
     /// Shards [default: 32 for each worker]
     #[arg(long, value_name = "N")]
     pub shards: Option<u16>,
+    /// The world already holds so many offline players. Some log in, and all are read back.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub offline_players: u32,
     /// Replies are whole states, never deltas.
     #[arg(long)]
     pub full_states: bool,

@@ -83,6 +83,7 @@ fn check<G: Playtest>(record: &Path, world_file: &[u8]) -> Result<bool> {
         "{} violations in {} states; {} states could not be replayed",
         found.violation_count, found.states_checked, found.states_undecided
     );
+    found.undecided.iter().for_each(|(why, count)| println!("  {count}: {why:?}"));
     anyhow::ensure!(found.states_checked + found.violation_count > 0, "the record holds no state");
-    Ok(found.violation_count == 0)
+    Ok(found.violation_count + found.honest_states_undecided == 0)
 }

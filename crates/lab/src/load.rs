@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use surefoot_crowd::{Hit, Rigour, Scenario, ServerSide, Tally};
+use surefoot_crowd::{Hit, OfflinePlayers, Rigour, Scenario, ServerSide, Tally};
 use surefoot_game::Playtest;
 use surefoot_net::thread::allowed_cores;
 use surefoot_node::map::ServerId;
@@ -106,6 +106,7 @@ fn play<G: Playtest>(
         part,
         start_at: options.start_at.map(Duration::from_secs),
         returning: true,
+        offline: OfflinePlayers(0),
         cores: &cores.generators,
         way: Way::of(&options.route, secrets, status.doors(), &relays)?,
         admin,

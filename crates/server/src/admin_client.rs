@@ -90,8 +90,8 @@ impl AdminClient {
         })
     }
 
-    /// Gives up on a server that has not confirmed a command after this long. A machine that
-    /// dies closes no connection, so only a time-out moves the command on to another.
+    /// Gives up on a server that has not answered a command or a bulk read after this long. A
+    /// machine that dies closes no connection, so only a time-out moves the call on to another.
     pub fn with_command_patience(self, command_patience: Duration) -> AdminClient {
         AdminClient { command_patience, ..self }
     }
@@ -231,7 +231,9 @@ impl AdminClient {
     ) -> Result<Vec<T>, AdminError> {
         let mut all = Vec::new();
         for chunk in sessions.chunks(MAX_BULK) {
-            all.extend(self.post::<Vec<T>>(path, &Sessions { sessions: chunk.to_vec() })?);
+            let body = Sessions { sessions: chunk.to_vec() };
+            let finish = |it: RequestBuilder| it.json(&body).timeout(self.command_patience);
+            all.extend(self.send(Method::POST, path, finish)?.json::<Vec<T>>()?);
         }
         Ok(all)
     }

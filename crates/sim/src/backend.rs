@@ -1,10 +1,10 @@
 //! The studio's backend: it takes requests to owners, loses some answers, and asks its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
+use surefoot_node::admin::{Failure, Request, RequestId, Response};
 use surefoot_node::map::{ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
@@ -22,8 +22,8 @@ const MISHAPS: f64 = 0.15;
 pub(crate) struct Backend {
     asked: u64,
     unanswered: BTreeMap<RequestId, Errand>,
-    /// The newest state that has been read of each player, and when.
-    newest: BTreeMap<SessionId, (Player, Time)>,
+    /// The players that a read has shown.
+    known: BTreeSet<SessionId>,
     /// When each command, by its key, was first refused.
     refused: BTreeMap<u128, Time>,
 }
@@ -31,6 +31,8 @@ pub(crate) struct Backend {
 struct Errand {
     asked_at: Time,
     command_key: Option<u128>,
+    /// Whom it reads, if it reads one player.
+    reads: Option<SessionId>,
     /// The crowd's name for it, while the crowd is waiting.
     for_crowd: Option<RequestId>,
 }
@@ -40,7 +42,8 @@ impl<G: Playtest> World<G> {
         self.backend.asked += 1;
         let id = RequestId(self.backend.asked);
         let command_key = if let Request::Command { key, .. } = request { Some(key) } else { None };
-        self.backend.unanswered.insert(id, Errand { asked_at: self.now, command_key, for_crowd });
+        let reads = if let Request::Read { session } = request { Some(session) } else { None };
+        self.backend.unanswered.insert(id, Errand { asked_at: self.now, command_key, reads, for_crowd });
         let owner = self.coordinator.placement(shard).active.as_ref().map(|crew| crew.owner.worker);
         let worker = owner.filter(|_| !self.dice.chance(MISHAPS)).unwrap_or_else(|| WorkerId {
             server: ServerId(self.dice.within(0..self.servers.len() as u16)),
@@ -68,23 +71,13 @@ impl<G: Playtest> World<G> {
             );
         }
         if let Response::Players(players) = response {
-            players.into_iter().for_each(|player| self.judge_read(errand.asked_at, player));
-        }
-    }
-
-    /// Whatever a read shows is saved, so no read that begins later may show less.
-    fn judge_read(&mut self, asked_at: Time, player: Player) {
-        let Player { session, tick, .. } = player;
-        match self.backend.newest.get(&session) {
-            Some((seen, at)) if seen.tick > tick && *at < asked_at => {
-                let detail = format!("session {session} was read at {}, then at {tick}", seen.tick);
-                self.breach("S1", detail);
+            if let Some(session) = errand.reads.filter(|_| players.is_empty()) {
+                self.check_read(errand.asked_at, session, None);
             }
-            Some((seen, _)) if seen.tick == tick && seen.state != player.state => {
-                self.breach("S4", format!("two reads of session {session} differ at tick {tick}"));
+            for player in players {
+                self.backend.known.insert(player.session);
+                self.check_read(errand.asked_at, player.session, Some(&player));
             }
-            Some((seen, _)) if seen.tick >= tick => {}
-            _ => drop(self.backend.newest.insert(session, (player, self.now))),
         }
     }
 
@@ -97,7 +90,7 @@ impl<G: Playtest> World<G> {
             self.answer_crowd(id, &Response::Failed(Failure::Busy));
         }
         let shard = ShardId(self.dice.within(0..self.plan.shards));
-        let known: Vec<_> = self.backend.newest.keys().copied().collect();
+        let known: Vec<_> = self.backend.known.iter().copied().collect();
         let may_kick = self.plan.story == Story::Beyond && self.now < self.nemesis.ends_at;
         match (self.dice.within(0..100), self.dice.pick(&known)) {
             (0..40, Some(session)) => {

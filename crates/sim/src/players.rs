@@ -4,8 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use surefoot_crowd::{Crowd, Endpoint, Hit, Report, Rigour, ServerSide, Setup};
-use surefoot_game::{Playtest, Time};
-use surefoot_node::admin::{RequestId, Response};
+use surefoot_game::{Playtest, SessionId, Time};
+use surefoot_node::admin::{Player, RequestId, Response};
 use surefoot_node::map::WorkerId;
 use surefoot_node::status::Status;
 use surefoot_wire::{Keyring, MAX_PACKET_BYTES};
@@ -108,6 +108,13 @@ impl<G: Playtest> World<G> {
 
     pub fn answer_crowd(&mut self, id: RequestId, response: &Response) {
         self.with_crowd(|_, crowd, now| crowd.handle_response(now, id, response));
+    }
+
+    /// Has the session's checker judge what a read that began at `asked_at` found.
+    pub fn check_read(&mut self, asked_at: Time, session: SessionId, found: Option<&Player>) {
+        let Some(started_at) = self.players.as_ref().map(|it| it.started_at) else { return };
+        let asked = (asked_at - started_at).into();
+        self.with_crowd(|_, crowd, now| crowd.judge_read(asked..now, session, found));
     }
 
     pub fn tell_players_of_loss(&mut self) {

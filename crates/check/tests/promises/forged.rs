@@ -220,3 +220,23 @@ fn s9_the_prediction_falls() {
     }
     rig.breaks(Promise::S9);
 }
+
+#[test]
+fn a_state_that_only_the_api_showed_must_not_be_undone() {
+    for (steps, promise) in [(1, Promise::S1), (3, Promise::S4)] {
+        let mut rig = Rig::new(HONEST);
+        rig.play(10);
+        let before = rig.owner.clone();
+        (0..3).for_each(|_| rig.step_next());
+        rig.read_back();
+        rig.owner = before;
+        rig.now = rig.now + surefoot_game::TICK;
+        rig.fill(steps);
+        if steps == 1 {
+            rig.read_back()
+        } else {
+            rig.answer()
+        }
+        rig.breaks(promise);
+    }
+}

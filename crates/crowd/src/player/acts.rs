@@ -9,9 +9,9 @@ use surefoot_game::{Playtest, Time};
 use super::agenda::Act;
 use super::device::{Purpose, Session};
 use super::{Phase, Seat};
-use crate::NEVER;
 use crate::scenario::{Behaviour, Population, unit};
 use crate::stage::{RECOVERY, Socket, Stage};
+use crate::{NEVER, OfflinePlayers};
 
 /// The read-back waits this long, so that it cannot make anyone's last input late.
 const READ_BACK_AFTER: Duration = Duration::from_millis(250);
@@ -69,6 +69,7 @@ impl<G: Playtest> Seat<G> {
             Act::Command(count) => self.command(now, count, stage),
             Act::Cheat if is_playing => self.cheat(now, kind, stage),
             Act::End => self.end(now, at, stage),
+            Act::ReadThroughApi => self.read_all(now, stage),
             Act::ReadBack => self.begin_read_back(now, stage),
             Act::MakeRoom { .. } | Act::Forget | Act::Reconnect | Act::ChangePort | Act::Cheat => {}
         }
@@ -160,7 +161,13 @@ impl<G: Playtest> Seat<G> {
         let (turn, earlier) = (self.sessions.len() as u32, &stage.ids[..population]);
         let id = stage.ids[population].pick(self.place, turn, earlier, &stage.fleet);
         let profile = Profile { honest: kind.is_honest(), may_exist: stage.sessions_may_exist };
-        let checker = Checker::new(&mut stage.audit, id, profile);
+        let mut checker = Checker::new(&mut stage.audit, id, profile);
+        if stage.offline.0 > 0 {
+            let was_offline = stage.offline.ids().contains(&id.0);
+            let saved = was_offline.then(|| OfflinePlayers::state(&*stage.game, id));
+            checker.begins_at(&mut stage.audit, stage.fleet.first_tick(id), saved.as_ref());
+            stage.books.tally.offline_logins.extend(was_offline.then_some(id.0));
+        }
         stage.books.tally.populations[population].sessions_offered += 1;
         self.current = self.sessions.len();
         self.sessions.reserve_exact(1);
@@ -258,7 +265,11 @@ impl<G: Playtest> Seat<G> {
 
     fn end(&mut self, now: Time, at: Time, stage: &mut Stage<G>) {
         self.agenda.clear();
-        self.agenda.add(at + READ_BACK_AFTER + READ_BACK_SPACING * self.number, Act::ReadBack);
+        let turn = at + READ_BACK_SPACING * self.number;
+        if stage.reads_through_api {
+            self.agenda.add(turn + READ_BACK_AFTER / 2, Act::ReadThroughApi);
+        }
+        self.agenda.add(turn + READ_BACK_AFTER, Act::ReadBack);
         match &mut self.phase {
             Phase::Playing => self.wind_down(now, None, stage),
             Phase::Leaving { then, .. } => *then = None,

@@ -31,6 +31,8 @@ pub(crate) enum Act {
     /// Whatever its behaviour does now and then.
     Cheat,
     End,
+    /// Ask the admin API for everyone who has sat here.
+    ReadThroughApi,
     ReadBack,
 }
 

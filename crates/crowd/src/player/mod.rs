@@ -7,6 +7,7 @@ mod cheat;
 mod device;
 mod meter;
 mod quarantine;
+mod reading;
 mod receiving;
 mod rhythm;
 mod sending;

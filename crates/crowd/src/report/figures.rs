@@ -1,8 +1,8 @@
 //! From a [`Tally`]'s counts to a [`Report`]'s figures.
 
 use super::{
-    BytesPerInput, FaultFigures, JoinWait, Latency, PlayerFigures, Report, Rigour, SecondFigures,
-    ServerSide, StrangerFigures, verdicts,
+    BytesPerInput, FaultFigures, JoinWait, Latency, OfflineFigures, PlayerFigures, Report, Rigour,
+    SecondFigures, ServerSide, StrangerFigures, verdicts,
 };
 use crate::Tally;
 use crate::tally::{Merge, Plan, Players, Spread, Timely};
@@ -26,7 +26,16 @@ impl Tally {
             rigour,
             violations: self.violations,
             violation_examples: self.violation_examples.clone(),
-            states_undecided: self.states_undecided,
+            states_undecided: self.undecided.values().sum(),
+            states_undecided_by_reason: self.undecided.clone(),
+            honest_states_undecided: self.honest_states_undecided,
+            reads_checked: self.reads_checked,
+            reads_failed: self.reads_failed,
+            offline_players: OfflineFigures {
+                total: self.offline_players,
+                logged_in: self.offline_logins.len() as u64,
+                read_back: self.offline_read_back,
+            },
             players: player_figures(&everyone, &honest),
             worst_server_on_time_share: worst(self.servers.values().map(|it| &it.timely)),
             worst_second_on_time_share: worst(self.seconds.iter().map(|it| &it.timely)),
@@ -60,7 +69,7 @@ impl Tally {
             seconds: self.second_figures(plan.duration_s.ceil() as usize),
             ..Report::default()
         };
-        verdicts::judge(&mut report, &honest, &self.record_errors);
+        verdicts::judge(&mut report, &honest, &plan, &self.record_errors);
         report
     }
 

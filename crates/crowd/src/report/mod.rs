@@ -7,6 +7,7 @@ mod verdicts;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use surefoot_check::Undecided;
 
 use crate::scenario::Action;
 pub use table::Table;
@@ -74,6 +75,16 @@ pub struct Report {
     pub violation_examples: Vec<String>,
     /// States that the checker could not replay, and that are not among those checked.
     pub states_undecided: u64,
+    /// The same, by reason.
+    pub states_undecided_by_reason: BTreeMap<Undecided, u64>,
+    /// Those of honest players, but for an accepted loss. Any fails the run.
+    pub honest_states_undecided: u64,
+    /// The admin API's answers that the checker judged.
+    pub reads_checked: u64,
+    /// Reads that it did not answer in time.
+    pub reads_failed: u64,
+    /// The players that the world held before the run.
+    pub offline_players: OfflineFigures,
     /// Everyone's sessions and states, and the honest players' inputs.
     #[serde(flatten)]
     pub players: PlayerFigures,
@@ -206,6 +217,17 @@ pub struct BytesPerInput {
     pub replication: f64,
     /// To disks.
     pub disk: f64,
+}
+
+/// The players that the world held before the run.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct OfflineFigures {
+    /// All of them.
+    pub total: u64,
+    /// Those that logged in during the run, and were checked like any other session.
+    pub logged_in: u64,
+    /// Those of the rest that were read back through the admin API.
+    pub read_back: u64,
 }
 
 /// The outsiders' traffic.

@@ -1,9 +1,9 @@
 //! The promises, and whether a run kept them.
 
 use super::figures::ratio;
-use super::{FaultFigures, Report, Rigour, Verdict};
+use super::{FaultFigures, OfflineFigures, Report, Rigour, Verdict};
 use crate::scenario::CRASH_SPACING;
-use crate::tally::Players;
+use crate::tally::{Plan, Players};
 
 const ON_TIME_SHARE: f64 = 0.99;
 const FRESH_SHARE: f64 = 0.95;
@@ -18,9 +18,10 @@ struct Judge {
 }
 
 /// Fills in the report's verdicts, warnings, failures and `passed`.
-pub(super) fn judge(report: &mut Report, honest: &Players, record_errors: &[String]) {
+pub(super) fn judge(report: &mut Report, honest: &Players, plan: &Plan, record_errors: &[String]) {
     let mut judge = Judge { rigour: report.rigour, verdicts: Vec::new() };
     judge.safety(report);
+    judge.offline_players(report.offline_players, plan);
     judge.steady_play(report, honest);
     report.faults.iter().for_each(|fault| judge.fault(fault));
     judge.joins(honest);
@@ -48,8 +49,9 @@ fn warnings(report: &Report) -> Vec<String> {
         ),
         (
             report.states_undecided > 0,
-            format!("{} states could not be replayed", report.states_undecided),
+            format!("states that could not be replayed: {:?}", report.states_undecided_by_reason),
         ),
+        (report.reads_failed > 0, format!("the API did not answer {} reads", report.reads_failed)),
         (
             report.commands_saved < report.commands_issued,
             format!(
@@ -102,10 +104,29 @@ impl Judge {
             let finding = format!("{told} of {poisoners} poisoners were quarantined, and told so");
             self.rule("S12", Rigour::SafetyAndPause, told == poisoners, finding);
         }
+        let (undecided, reasons) =
+            (report.honest_states_undecided, &report.states_undecided_by_reason);
+        if undecided > 0 {
+            let finding = format!(
+                "{undecided} states of honest players could not be replayed (everyone's: {reasons:?})"
+            );
+            self.rule("S5", Rigour::Safety, false, finding);
+        }
         if strangers.datagrams_sent > 0 {
             let (sent, got) = (strangers.bytes_sent, strangers.bytes_received);
             let finding = format!("strangers sent {sent} bytes and got {got}");
             self.rule("S8", Rigour::Safety, got <= sent, finding);
+        }
+    }
+
+    fn offline_players(&mut self, players: OfflineFigures, plan: &Plan) {
+        let OfflineFigures { total, logged_in, read_back } = players;
+        if total > 0 {
+            let finding = format!(
+                "of {total} offline players, {logged_in} logged in and {read_back} were read back"
+            );
+            let held = logged_in + read_back == total || plan.may_stay_stalled;
+            self.rule("S1", Rigour::Safety, held, finding);
         }
     }
 

@@ -2,11 +2,11 @@
 
 mod spread;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use surefoot_check::Findings;
+use surefoot_check::{Findings, Undecided, Violation};
 use surefoot_game::Time;
 
 use crate::Scenario;
@@ -49,7 +49,16 @@ mergeable! {
         pub violation_examples: Vec<String>,
         /// Why the record is incomplete, if it is.
         pub record_errors: Vec<String>,
-        pub(crate) states_undecided: u64,
+        /// The players that the world held before the run.
+        pub offline_players: u64,
+        /// The IDs of those that the crowd played, and read back by itself.
+        pub offline_logins: BTreeSet<u64>,
+        /// How many of the rest have been read back.
+        pub offline_read_back: u64,
+        pub(crate) undecided: BTreeMap<Undecided, u64>,
+        pub(crate) honest_states_undecided: u64,
+        pub(crate) reads_checked: u64,
+        pub(crate) reads_failed: u64,
         pub(crate) commands_issued: u64,
         pub(crate) commands_saved: u64,
         pub(crate) plan: Same<Plan>,
@@ -68,6 +77,8 @@ pub(crate) struct Plan {
     pub name: String,
     pub seed: u64,
     pub duration_s: f64,
+    /// Whether shards may still be stalled when the run ends.
+    pub may_stay_stalled: bool,
     /// Each one's name, and whether it is honest.
     pub populations: Vec<(String, bool)>,
     pub faults: Vec<PlannedFault>,
@@ -211,6 +222,8 @@ impl Tally {
             name: scenario.name.clone(),
             seed: scenario.seed,
             duration_s: scenario.duration_s,
+            may_stay_stalled: (scenario.faults.len().checked_sub(1))
+                .is_some_and(|last| scenario.may_stay_stalled(last)),
             populations: populations.map(|it| (it.name.clone(), it.is_honest())).collect(),
             faults: scenario.faults.iter().map(planned).collect(),
         };
@@ -227,8 +240,19 @@ impl Tally {
         Merge::merge(self, other);
     }
 
+    /// Counts a violation that the harness found by itself.
+    pub fn violated(&mut self, violation: &Violation) {
+        self.violations += 1;
+        if self.violation_examples.len() < MAX_EXAMPLES {
+            self.violation_examples.push(violation.to_string());
+        }
+    }
+
     pub(crate) fn copy_findings(&mut self, findings: &Findings) {
-        self.states_undecided = findings.states_undecided;
+        self.honest_states_undecided = findings.honest_states_undecided;
+        if self.undecided != findings.undecided {
+            self.undecided.clone_from(&findings.undecided);
+        }
         if self.violations != findings.violation_count {
             self.violations = findings.violation_count;
             let first = findings.violations.iter().take(MAX_EXAMPLES);
@@ -333,7 +357,13 @@ impl<T: Merge + Default> Merge for Vec<T> {
     }
 }
 
-impl<T: Merge + Default> Merge for BTreeMap<u16, T> {
+impl Merge for BTreeSet<u64> {
+    fn merge(&mut self, other: &Self) {
+        self.extend(other);
+    }
+}
+
+impl<K: Copy + Ord, T: Merge + Default> Merge for BTreeMap<K, T> {
     fn merge(&mut self, other: &Self) {
         for (key, row) in other {
             self.entry(*key).or_default().merge(row);

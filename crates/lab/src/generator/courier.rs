@@ -1,14 +1,14 @@
-//! Takes the crowd's commands to the HTTP API, as a studio's backend would, on threads that may
+//! Takes the crowd's commands and reads to the HTTP API, as a studio's backend would, on threads that may
 //! block.
 
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use crossbeam_channel::Sender;
+use crossbeam_channel::{Receiver, Sender};
 use surefoot_game::{Game, SessionId};
-use surefoot_node::admin::{Failure, Request, RequestId, Response};
+use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
 use surefoot_node::commands::Receipt;
-use surefoot_server::api::Release;
+use surefoot_server::api::{self, Release};
 use surefoot_server::{AdminClient, AdminError};
 
 use super::thread::News;
@@ -16,6 +16,7 @@ use super::thread::News;
 const COURIERS: usize = 16;
 /// After this, the crowd repeats the command under the same key, to a server that is well.
 const PATIENCE: Duration = Duration::from_secs(1);
+const READS_PER_REQUEST: usize = 512;
 
 /// One request, and who wants the answer.
 pub struct Errand {
@@ -25,15 +26,29 @@ pub struct Errand {
     pub answer_to: Sender<News>,
 }
 
+/// Where errands are handed in. Reads have a queue of their own, so that none holds a command up.
+#[derive(Clone)]
+pub struct Errands {
+    commands: Sender<Errand>,
+    reads: Sender<Errand>,
+}
+
+impl Errands {
+    pub fn send(&self, errand: Errand) {
+        let is_read = matches!(errand.request, Request::Read { .. });
+        let _ = if is_read { &self.reads } else { &self.commands }.send(errand);
+    }
+}
+
 /// The threads end once every sender of errands is gone.
 pub struct Couriers {
-    pub errands: Sender<Errand>,
+    pub errands: Errands,
     admin: Arc<Mutex<AdminClient>>,
 }
 
 impl Couriers {
     pub fn start<G: Game>(admin: AdminClient) -> Couriers {
-        let (errands, queue) = crossbeam_channel::unbounded::<Errand>();
+        let (commands, queue) = crossbeam_channel::unbounded::<Errand>();
         let admin = Arc::new(Mutex::new(admin));
         for _ in 0..COURIERS {
             let (queue, admin) = (queue.clone(), admin.clone());
@@ -45,13 +60,42 @@ impl Couriers {
                 }
             });
         }
-        Couriers { errands, admin }
+        let (reads, queue) = crossbeam_channel::unbounded();
+        let reader = admin.clone();
+        std::thread::spawn(move || read_in_bulk(&queue, &reader));
+        Couriers { errands: Errands { commands, reads }, admin }
     }
 
     /// Sends later errands to another server.
     pub fn redirect(&self, admin: &AdminClient) {
         *self.admin.lock().unwrap_or_else(PoisonError::into_inner) = admin.clone();
     }
+}
+
+fn read_in_bulk(queue: &Receiver<Errand>, admin: &Mutex<AdminClient>) {
+    let answer = |errand: Errand, it| drop(errand.answer_to.send(News::Response(errand.id, it)));
+    while let Ok(first) = queue.recv() {
+        let batch = std::iter::once(first).chain(queue.try_iter()).take(READS_PER_REQUEST);
+        let batch: Vec<_> = batch.collect();
+        let sessions: Vec<_> = batch.iter().map(|errand| errand.session).collect();
+        let admin = admin.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let Ok(found) = admin.with_command_patience(PATIENCE).players(&sessions) else {
+            // A shard may be stalled, and then all that has queued up would wait in vain too.
+            let waiting = batch.into_iter().chain(queue.try_iter());
+            waiting.for_each(|errand| answer(errand, Response::Failed(Failure::Busy)));
+            continue;
+        };
+        let mut found = found.into_iter().peekable();
+        for errand in batch {
+            let player = found.next_if(|player| player.session == errand.session).map(saved);
+            answer(errand, Response::Players(player.into_iter().collect()));
+        }
+    }
+}
+
+fn saved(player: api::Player) -> Player {
+    let api::Player { session, tick, fillers, online, strikes, state, .. } = player;
+    Player { session, tick, fillers, online, strikes, state }
 }
 
 fn carry<G: Game>(admin: &AdminClient, errand: &Errand) -> Response {

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Sender, bounded, unbounded};
-use surefoot_crowd::{Crowd, Hit, Scenario, Setup, Tally};
+use surefoot_crowd::{Crowd, Hit, OfflinePlayers, Scenario, Setup, Tally};
 use surefoot_game::{Loaded, Playtest};
 use surefoot_net::thread::pin_to_cores;
 use surefoot_node::status::Status;
@@ -44,6 +44,8 @@ pub struct Plan<'a> {
     pub start_at: Option<Duration>,
     /// Whether these sessions may have played in this cluster before.
     pub returning: bool,
+    /// The players that were put into the world for this run.
+    pub offline: OfflinePlayers,
     /// The cores of each thread.
     pub cores: &'a [Vec<usize>],
     pub way: Way,
@@ -80,11 +82,13 @@ impl Generators {
                 (game.clone(), all.status.clone(), plan.way.connect.clone());
             let (ready, signal, errands) =
                 (ready.clone(), signal.clone(), all.couriers.errands.clone());
-            let (inlet, returning) = (own_news.clone(), plan.returning);
+            let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
                     let mut crowd = Crowd::new(game, setup, &status);
                     record.into_iter().for_each(|sink| crowd.record_to(Box::new(sink)));
+                    crowd.expect_offline_players(offline);
+                    crowd.read_through_api();
                     if returning {
                         crowd.allow_returning_sessions();
                     }

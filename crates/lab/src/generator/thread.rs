@@ -10,7 +10,7 @@ use surefoot_net::thread::nap;
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::status::Status;
 
-use super::courier::Errand;
+use super::courier::{Errand, Errands};
 use super::transport::Transport;
 
 /// The sleep after catching up. It makes batches, and counts against the measured latency.
@@ -39,7 +39,7 @@ pub struct Generator<G: Playtest> {
     pub news: Receiver<News>,
     /// The other end of `news`, for answers to errands.
     pub own_news: Sender<News>,
-    pub errands: Sender<Errand>,
+    pub errands: Errands,
 }
 
 impl<G: Playtest> Generator<G> {
@@ -68,7 +68,7 @@ impl<G: Playtest> Generator<G> {
             self.transport.flush();
             while let Some((id, session, request)) = self.crowd.poll_request() {
                 let answer_to = self.own_news.clone();
-                let _ = self.errands.send(Errand { id, session, request, answer_to });
+                self.errands.send(Errand { id, session, request, answer_to });
             }
             if !more_waiting && self.crowd.next_deadline() > now {
                 nap(GATHER.saturating_sub(clock() - now));

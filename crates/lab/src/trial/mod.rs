@@ -7,12 +7,14 @@ mod aim;
 mod faults;
 mod needs;
 mod observers;
+mod offline;
 mod protection;
 
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use surefoot_crowd::{Scenario, ServerSide};
+use surefoot_crowd::scenario::Action;
+use surefoot_crowd::{OfflinePlayers, Scenario, ServerSide};
 use surefoot_game::Playtest;
 use surefoot_net::thread::{allowed_cores, pin_to_cores};
 use surefoot_server::AdminClient;
@@ -27,6 +29,7 @@ use faults::Faults;
 use needs::Needs;
 pub use observers::Observed;
 use observers::Observers;
+use offline::Offline;
 use protection::Stopwatches;
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
@@ -37,8 +40,9 @@ pub fn run<G: Playtest>(
     sandbox: &Sandbox,
     options: &cli::Cluster,
     play: &Play,
-    scenario: Scenario,
+    mut scenario: Scenario,
 ) -> Result<Findings> {
+    OfflinePlayers(options.offline_players).add_logins_to(&mut scenario, play.sessions);
     let Needs { blueprint, can_filter, notes } = Needs::of(&scenario, play, options, sandbox)?;
     play.record.as_deref().map_or(Ok(()), generator::clear_record)?;
     let sandbox = match options.fleet.testbed(&blueprint.cores)? {
@@ -69,7 +73,13 @@ fn conduct<G: Playtest>(
     scenario: &Scenario,
     can_filter: bool,
 ) -> Result<Findings> {
-    let (admin, status) = found(rig)?;
+    rig.start()?;
+    let (mut admin, mut status) = until_ready(rig)?;
+    let players = OfflinePlayers(rig.blueprint.options.offline_players);
+    let offline = (players.0 > 0).then(|| Offline::<G>::import(players, &admin)).transpose()?;
+    if offline.is_some() {
+        (admin, status) = until_ready(rig)?;
+    }
     rig.start_relays(&status.doors())?;
     let route = &rig.blueprint.options.fleet.route;
     let way = match &rig.sandbox {
@@ -83,6 +93,7 @@ fn conduct<G: Playtest>(
         part: Part::WHOLE,
         start_at: None,
         returning: false,
+        offline: players,
         cores: &rig.blueprint.cores.generators,
         way,
         admin: &admin,
@@ -95,6 +106,7 @@ fn conduct<G: Playtest>(
         spent_before: spent(rig),
         observers: rig.blueprint.options.observers.then(Observers::default),
         rig,
+        offline,
         generators,
         status,
         stopwatches: Stopwatches::new(scenario.faults.len()),
@@ -104,15 +116,15 @@ fn conduct<G: Playtest>(
     conductor.run(Faults::new(scenario, can_filter))
 }
 
-/// Starts the cluster, and waits until it is ready for anything.
-fn found(rig: &mut Rig) -> Result<(AdminClient, ClusterStatus)> {
-    rig.start()?;
+/// Waits until the cluster is ready for anything, and has put its imported players on disk.
+fn until_ready(rig: &mut Rig) -> Result<(AdminClient, ClusterStatus)> {
     wait::until("every shard to be protected and spread", FOUNDING_LIMIT, || {
         if let Some(complaint) = rig.servers.iter_mut().find_map(Server::watch) {
             bail!(complaint);
         }
         let seen = rig.status();
         Ok(seen
+            .filter(|(_, it)| it.sessions() == 0)
             .filter(|(_, it)| protection::is_protected(rig, it) && protection::is_spread(rig, it)))
     })
 }
@@ -121,10 +133,11 @@ fn spent(rig: &Rig) -> Spent {
     rig.servers.iter().map(Server::spent).fold(Spent::default(), Spent::plus)
 }
 
-struct Conductor<'a> {
+struct Conductor<'a, G> {
     scenario: &'a Scenario,
     play: &'a Play,
     rig: &'a mut Rig,
+    offline: Option<Offline<G>>,
     generators: Generators,
     status: ClusterStatus,
     observers: Option<Observers>,
@@ -134,7 +147,7 @@ struct Conductor<'a> {
     failures: Vec<String>,
 }
 
-impl Conductor<'_> {
+impl<G: Playtest> Conductor<'_, G> {
     fn run(mut self, mut faults: Faults) -> Result<Findings> {
         let mut next_look = Duration::ZERO;
         while !self.generators.is_finished() || self.awaits_protection() {
@@ -210,9 +223,16 @@ impl Conductor<'_> {
     }
 
     fn conclude(mut self) -> Result<Findings> {
-        let tally = self.generators.finish()?;
+        let mut tally = self.generators.finish()?;
         self.rig.servers.iter_mut().for_each(Server::read_meters);
         let (before, after) = (self.spent_before, spent(self.rig));
+        if let Some(offline) = &self.offline {
+            let loss_accepted =
+                self.scenario.faults.iter().any(|it| it.action == Action::AcceptLoss);
+            let admin = self.rig.status().map(|(admin, _)| admin);
+            let admin = admin.as_ref().unwrap_or(&self.rig.servers[0].admin);
+            offline.read_back(admin, loss_accepted, &mut tally);
+        }
         let fleet = &self.rig.blueprint.options.fleet;
         let rss_mb = self.seconds.iter().filter_map(|second| second.server_rss_mb);
         let servers = ServerSide {

@@ -153,3 +153,12 @@ fn killing_every_server_never_rolls_back() {
 fn killing_every_server_loses_nothing_when_saved_means_disk() {
     trial("--saved disk", ALL_KILLED).assert_nothing_lost();
 }
+
+#[test]
+fn offline_players_survive_a_kill_and_none_is_taken_for_new() {
+    let scenario = "duration_s = 6\nfault = [{ at_s = 2, action = 'kill' }]";
+    let report = trial("--offline-players 5000", scenario);
+    let logged_in = report.get("/offline_players/logged_in");
+    assert!(logged_in > 4.0 && report.get("/reads_checked") > 0.0);
+    assert_eq!(logged_in + report.get("/offline_players/read_back"), 5_000.0);
+}
