@@ -19,7 +19,7 @@ use crate::fleet::Fleet;
 use crate::ids::IdPicker;
 use crate::mail::Mail;
 use crate::player::Seat;
-use crate::scenario::Action;
+use crate::scenario::{Action, Throttle};
 use crate::stage::{Books, Errand, RECOVERY, Socket, Stage, Strike};
 use crate::stranger::{ADDRESSES_PER_OUTSIDER, Strangers, Wiretap};
 use crate::tally::{grown_to, second_of};
@@ -391,10 +391,13 @@ impl<G: Playtest> Crowd<G> {
         if fault.action == Action::AcceptLoss {
             stage.audit.accept_loss(at);
         }
-        let until = at + fault.lasts().unwrap_or_default() + RECOVERY;
+        let until = at
+            + fault.lasts().unwrap_or_default()
+            + fault.throttle().map_or(RECOVERY, Throttle::recovery);
         let horizon = stage.books.strikes.last().map_or(until, |last| last.horizon.max(until));
         let servers = hit.servers.clone();
-        let strike = Strike { fault: index, at, until, horizon, may_stall, servers };
+        let is_throttle = fault.action == Action::Throttle;
+        let strike = Strike { fault: index, at, until, horizon, may_stall, is_throttle, servers };
         let impact = &mut stage.books.tally.faults[index];
         impact.struck_at.0.get_or_insert(at - Time(0));
         for seat in &mut self.seats {

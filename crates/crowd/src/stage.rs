@@ -55,6 +55,14 @@ pub(crate) struct Books {
     pub strikes: Vec<Strike>,
 }
 
+impl Books {
+    /// The throttles that something lasting from `from` to `to` is put down to.
+    #[inline]
+    pub fn throttles(&self, from: Time, to: Time) -> impl Iterator<Item = &Strike> {
+        overlapping(&self.strikes, from, to).filter(|strike| strike.is_throttle)
+    }
+}
+
 /// A fault that has struck.
 pub(crate) struct Strike {
     /// Its place in the scenario.
@@ -65,6 +73,8 @@ pub(crate) struct Strike {
     /// The latest `until` of this and all earlier strikes.
     pub horizon: Time,
     pub may_stall: bool,
+    /// A throttle can slow anyone, through a follower too, so nobody is healthy before `until`.
+    pub is_throttle: bool,
     pub servers: Vec<ServerId>,
 }
 

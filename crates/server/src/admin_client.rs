@@ -51,12 +51,19 @@ impl Metrics {
     /// The sum of a metric's series that have all these labels. `sum("surefoot_sent_bytes_total",
     /// &[("link", "peers")])` adds up every worker's.
     pub fn sum(&self, name: &str, labels: &[(&str, &str)]) -> f64 {
-        let series = self.0.lines().filter_map(|line| line.strip_prefix(name)?.rsplit_once(' '));
-        series
-            .filter(|(found, _)| found.is_empty() || found.starts_with('{'))
+        self.series(name)
             .filter(|(found, _)| labels.iter().all(|(k, v)| found.contains(&format!("{k}={v:?}"))))
-            .filter_map(|(_, value)| value.parse::<f64>().ok())
+            .map(|(_, value)| value)
             .sum()
+    }
+
+    /// Each series of a metric: its labels as they are written, and its value.
+    pub fn series(&self, name: &str) -> impl Iterator<Item = (&str, f64)> {
+        let series =
+            self.0.lines().filter_map(move |line| line.strip_prefix(name)?.rsplit_once(' '));
+        series
+            .filter(|(labels, _)| labels.is_empty() || labels.starts_with('{'))
+            .filter_map(|(labels, value)| Some((labels, value.parse().ok()?)))
     }
 }
 

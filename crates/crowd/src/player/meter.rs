@@ -19,6 +19,8 @@ const DISTURBING: Duration = Duration::from_millis(100);
 const LINK_DOWN_AFTER: Duration = Duration::from_millis(250);
 /// The most that a player is given to find its feet after an outage of its own.
 const MAX_OWN_RECOVERY: Duration = Duration::from_secs(1);
+/// T1 is judged for this long after a throttle's recovery, so that later play cannot hide a miss.
+const RECOVERY_JUDGED_FOR: Duration = Duration::from_secs(2);
 
 /// An input that no state has settled yet.
 #[derive(Clone, Copy)]
@@ -164,6 +166,15 @@ impl Meter {
         }
     }
 
+    /// A client that was playing has had to log in again.
+    pub fn logged_out(&self, now: Time, books: &mut Books) {
+        if self.it.honest && !self.is_excused(self.progress_at.unwrap_or(now), now) {
+            for strike in overlapping(&books.strikes, self.progress_at.unwrap_or(now), now) {
+                books.tally.faults[strike.fault].logouts += 1;
+            }
+        }
+    }
+
     /// The client is gone. If it `waited` for its last inputs, those still pending are lost.
     /// Otherwise nobody can tell, and only those that were late already count.
     pub fn stop(&mut self, now: Time, waited: bool, books: &mut Books) {
@@ -195,7 +206,7 @@ impl Meter {
     }
 
     pub fn struck(&mut self, strike: &Strike, is_victim: bool) {
-        if is_victim || strike.may_stall {
+        if is_victim && !strike.is_throttle || strike.may_stall {
             let open = self.wound.filter(|wound| wound.stalled || strike.at < wound.until);
             self.wound = Some(Wound {
                 fault: strike.fault,
@@ -243,6 +254,7 @@ impl Meter {
             && input.scheduled >= books.measure_from
             && !self.link_failed(input)
             && !self.wound.is_some_and(hurts)
+            && books.throttles(input.scheduled, input.deadline()).next().is_none()
     }
 
     /// Counts an input whose fate is known. Returns whether it was timed.
@@ -296,6 +308,12 @@ impl Meter {
                 tally.faults[strike.fault].bystanders.count(on_time);
             }
         }
+        let lately = Time::from((input.scheduled - Time(0)).saturating_sub(RECOVERY_JUDGED_FOR));
+        for strike in overlapping(&books.strikes, lately, input.scheduled) {
+            if strike.is_throttle {
+                tally.faults[strike.fault].recovery.count(on_time);
+            }
+        }
         if let Some(wound) = self.wound.filter(|wound| wound.is_victim)
             && (wound.until..wound.until + (CRASH_SPACING - RECOVERY)).contains(&input.scheduled)
         {
@@ -329,8 +347,10 @@ impl Meter {
             Some(wound) if wound.at <= now => wound.until,
             _ => Time(0),
         };
+        let throttled_until = books.throttles(from, now).map(|strike| strike.until).max();
+        let healthy_from = healthy_from.max(throttled_until.unwrap_or_default());
         let healthy_gap = now - from.max(healthy_from).max(books.measure_from);
-        let players = &mut tally.populations[self.it.population];
+        let players = &mut books.tally.populations[self.it.population];
         players.pause_max.note(healthy_gap);
         if self.it.round_trip.is_none() {
             players.clean.pause_max.note(healthy_gap);

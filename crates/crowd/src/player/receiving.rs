@@ -56,6 +56,7 @@ impl<G: Playtest> Device<G> {
         }
         let Some(client) = &mut self.client else { return };
         let (meter, id) = (&mut self.meter, self.client_id);
+        let was_playing = self.joining.is_none();
         let checked_before = stage.audit.findings().states_checked;
         let (mut adopted, mut refusal) = (false, None);
         // A packet that does not open is an old connection's, or a stray.
@@ -75,6 +76,7 @@ impl<G: Playtest> Device<G> {
                 }
                 Event::Refused { why, .. } => refusal = Some(why),
                 Event::Ended(Ending::Quarantined) => self.is_quarantined = true,
+                Event::Joined if was_playing => meter.logged_out(now, &mut stage.books),
                 Event::Joined | Event::Ended(_) => {}
             }
         });

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use surefoot_check::Undecided;
 
-use crate::scenario::Action;
+use crate::scenario::{Action, Throttle};
 pub use table::Table;
 pub use verdicts::percent;
 
@@ -47,6 +47,8 @@ pub struct ServerSide {
     pub replication_bytes: u64,
     /// Written to disks, over the whole run.
     pub disk_bytes: u64,
+    /// The shards that changed owner during the run, by cause. Empty if it was not measured.
+    pub moves: BTreeMap<String, u64>,
     /// For each of the scenario's faults, how long until every shard could survive another
     /// crash. `None` if it was not measured; if it never happened, how long the harness waited.
     pub protected_after_ms: Vec<Option<f64>>,
@@ -102,6 +104,10 @@ pub struct Report {
     pub relay_cpu_s: f64,
     /// See [`ServerSide::generator_cores`].
     pub generator_cores: u32,
+    /// User and kernel time of the threads that played the clients.
+    pub generator_cpu_s: f64,
+    /// See [`ServerSide::moves`].
+    pub moves: BTreeMap<String, u64>,
     /// See [`ServerSide::server_cpu_s`].
     pub server_cpu_s: f64,
     /// See [`ServerSide::server_rss_mb`].
@@ -131,7 +137,7 @@ pub struct Report {
 /// One part of one promise.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Verdict {
-    /// `S1-S9`, `S12`, or `T1` to `T5`.
+    /// `S1-S9`, `S12`, or `T1` to `T6`.
     pub promise: String,
     /// Whether it was kept.
     pub held: bool,
@@ -252,6 +258,9 @@ pub struct FaultFigures {
     pub at_s: Option<f64>,
     /// Whether it was beyond a single crash.
     pub may_stall: bool,
+    /// Its limit, if it was a throttle.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub throttle: Option<Throttle>,
     /// Sessions that its target owned.
     pub victims: u64,
     /// Sessions that paused over 100 ms.
@@ -264,11 +273,14 @@ pub struct FaultFigures {
     pub inputs_dropped: u64,
     /// States that changed a client's prediction.
     pub corrections: u64,
+    /// How many times a client that was playing had to log in again.
+    pub logouts: u64,
     /// See [`ServerSide::protected_after_ms`].
     pub protected_after_ms: Option<f64>,
     /// Everyone else's share on time, while it lasted.
     pub bystanders_on_time_share: Option<f64>,
-    /// The victims' share on time, from 3 s to 10 s after it.
+    /// The victims' share on time, from 3 s to 10 s after it. For a throttle, everyone's, in the
+    /// 2 s after its time to recover is up.
     pub recovered_on_time_share: Option<f64>,
 }
 

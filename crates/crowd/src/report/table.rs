@@ -76,7 +76,7 @@ impl Report {
         if self.server_cores > 0 {
             writeln!(
                 f,
-                "{}: servers {} cores, {:.1} CPU s, {:.0} MB; relays {} cores, {:.1} CPU s; generators {}",
+                "{}: servers {} cores, {:.1} CPU s, {:.0} MB; relays {} cores, {:.1} CPU s; generators {}, {:.1} CPU s",
                 self.path,
                 self.server_cores,
                 self.server_cpu_s,
@@ -84,7 +84,12 @@ impl Report {
                 self.relay_cores,
                 self.relay_cpu_s,
                 self.generator_cores,
+                self.generator_cpu_s,
             )?;
+        }
+        if !self.moves.is_empty() {
+            let moves = self.moves.iter().map(|(cause, count)| format!("{count} by {cause}"));
+            writeln!(f, "shards that changed owner: {}", moves.collect::<Vec<_>>().join(", "))?;
         }
         writeln!(
             f,

@@ -2,7 +2,7 @@
 
 use super::figures::ratio;
 use super::{FaultFigures, OfflineFigures, Report, Rigour, Verdict};
-use crate::scenario::CRASH_SPACING;
+use crate::scenario::{CRASH_SPACING, Throttle};
 use crate::tally::{Plan, Players};
 
 const ON_TIME_SHARE: f64 = 0.99;
@@ -162,6 +162,8 @@ impl Judge {
         }
         if fault.may_stall {
             return;
+        } else if let Some(throttle) = fault.throttle {
+            return self.throttle(fault, throttle);
         }
         let pause = fault.pause_max_ms;
         let finding = format!("worst pause across `{id}` {pause:.0} ms (at most 2000)");
@@ -176,6 +178,20 @@ impl Judge {
         if let Some(share) = fault.bystanders_on_time_share {
             self.on_time("T4", share, &format!("for those whom `{id}` did not hit"));
         }
+    }
+
+    fn throttle(&mut self, fault: &FaultFigures, throttle: Throttle) {
+        let FaultFigures { id, pause_max_ms: pause, inputs_dropped, logouts, .. } = fault;
+        if throttle.must_play_on() {
+            let finding = format!("worst pause across `{id}` {pause:.0} ms (at most 2000)");
+            self.rule("T6", Rigour::SafetyAndPause, *pause <= MAX_PAUSE_MS, finding);
+            let finding = format!("{inputs_dropped} inputs dropped across `{id}`");
+            self.rule("T6", Rigour::SafetyAndPause, *inputs_dropped == 0, finding);
+            let finding = format!("{logouts} players logged out across `{id}`");
+            self.rule("T6", Rigour::SafetyAndPause, *logouts == 0, finding);
+        }
+        let when = format!("{} s after `{id}` ended", throttle.recovery().as_secs());
+        self.on_time("T6", fault.recovered_on_time_share.unwrap_or(0.0), &when);
     }
 
     fn joins(&mut self, honest: &Players) {

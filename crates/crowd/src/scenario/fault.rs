@@ -6,6 +6,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::value::{Span, seconds};
+use crate::stage::RECOVERY;
+
+/// T6: down to this share of its need, a cluster slows and does not stop.
+const LEAST_SHARE_TO_PLAY_ON: f64 = 0.75;
+/// T6: with less, it has this long to recover.
+const SLOW_RECOVERY: Duration = Duration::from_secs(5);
+const DEFAULT_QUEUE: Span = Span::exactly(300.0);
 
 /// One fault.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -31,6 +38,12 @@ pub struct Fault {
     pub drop: Cut,
     /// How far a `clock_step` moves the wall clock. By default, an hour back.
     pub by_s: Option<i32>,
+    /// What a `throttle` limits: see [`Fault::throttle`].
+    pub resource: Option<Resource>,
+    /// How much of it is left.
+    pub share: Option<f64>,
+    /// The longest wait in a throttled link's queue.
+    pub queue_ms: Option<Span>,
     /// Overrides the guess of [`super::Scenario::may_stall`].
     pub expect: Option<Expect>,
 }
@@ -67,6 +80,43 @@ pub enum Action {
     CoordinatorOutage,
     /// The server's wall clock jumps.
     ClockStep,
+    /// The server gets only a share of the network or the CPU that it has been using.
+    Throttle,
+}
+
+/// What a throttle limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    /// The bytes that a server sends, to players and to other servers.
+    NetworkOut,
+    /// The bytes that it receives.
+    NetworkIn,
+    /// The CPU time of all its threads.
+    Cpu,
+}
+
+/// A `throttle` fault's limit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Throttle {
+    /// What is limited.
+    pub resource: Resource,
+    /// Of what the server used in the 5 s before.
+    pub share: f64,
+    /// A datagram that would wait longer than this for a link is dropped.
+    pub queue: Duration,
+}
+
+impl Throttle {
+    /// Whether T6 promises that play goes on while it lasts.
+    pub fn must_play_on(self) -> bool {
+        self.share >= LEAST_SHARE_TO_PLAY_ON
+    }
+
+    /// How soon after its end T1 must hold again.
+    pub fn recovery(self) -> Duration {
+        if self.must_play_on() { RECOVERY } else { SLOW_RECOVERY }
+    }
 }
 
 /// Whom a fault hits.
@@ -150,6 +200,9 @@ impl Fault {
             disk: Disk::default(),
             drop: Cut::default(),
             by_s: None,
+            resource: None,
+            share: None,
+            queue_ms: None,
             expect: None,
         }
     }
@@ -163,6 +216,12 @@ impl Fault {
     /// stopped or restarting server starts again.
     pub fn lasts(&self) -> Option<Duration> {
         self.for_s.map(|span| seconds(span.low))
+    }
+
+    /// Its limit, if it is a `throttle`.
+    pub fn throttle(&self) -> Option<Throttle> {
+        let queue = seconds(self.queue_ms.unwrap_or(DEFAULT_QUEUE).low / 1e3);
+        Some(Throttle { resource: self.resource?, share: self.share?, queue })
     }
 
     /// Whether it takes a machine away without warning.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::Deserialize;
 
 use crate::stage::RECOVERY;
-pub use fault::{Action, Cut, Disk, Expect, Fault, Target};
+pub use fault::{Action, Cut, Disk, Expect, Fault, Resource, Target, Throttle};
 pub use parse::ScenarioError;
 pub use population::{
     Behaviour, Event, EventAction, Ids, Intrusion, JoinRetry, Network, Outsider, Population,
@@ -132,8 +132,10 @@ impl Scenario {
                     && !(other.id == fault.id || follows(fault, other) || follows(other, fault))
             }
         };
-        let spares_servers =
-            matches!(fault.action, Action::Add | Action::ClockStep | Action::CoordinatorOutage);
+        let spares_servers = matches!(
+            fault.action,
+            Action::Add | Action::ClockStep | Action::CoordinatorOutage | Action::Throttle
+        );
         fault.target == Target::All && !spares_servers
             || fault.action == Action::AcceptLoss
             || self.faults.iter().any(|it| follows(fault, it) && self.may_stall(it))

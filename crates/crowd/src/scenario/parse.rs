@@ -6,7 +6,7 @@ use surefoot_game::fixed::Dice;
 use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
 
-use super::{CLEAN, Ids, Population, Scenario, Span};
+use super::{Action, CLEAN, Ids, Population, Scenario, Span};
 
 /// What is wrong with a scenario.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,7 +34,9 @@ impl FromStr for Scenario {
             if fault.id.is_empty() {
                 fault.id = format!("fault-{number}");
             }
-            for span in std::iter::once(&mut fault.at_s).chain(&mut fault.for_s) {
+            for span in
+                std::iter::once(&mut fault.at_s).chain(&mut fault.for_s).chain(&mut fault.queue_ms)
+            {
                 *span = Span::exactly(span.draw(&mut dice));
             }
         }
@@ -44,6 +46,7 @@ impl FromStr for Scenario {
         }
         check_populations(&scenario, &source)?;
         check_references(&scenario, &source)?;
+        check_throttles(&scenario, &source)?;
         scenario.faults.sort_by_key(super::Fault::at);
         Ok(scenario)
     }
@@ -116,6 +119,33 @@ fn check_references(scenario: &Scenario, source: &Source) -> Result<(), Scenario
         {
             let problem = format!("no earlier fault has the ID `{id}`");
             return Err(source.error("fault", index, "target", problem));
+        }
+    }
+    Ok(())
+}
+
+fn check_throttles(scenario: &Scenario, source: &Source) -> Result<(), ScenarioError> {
+    for (index, it) in scenario.faults.iter().enumerate() {
+        let is_throttle = it.action == Action::Throttle;
+        let end = it.at() + it.lasts().unwrap_or_default();
+        let recovered = it.throttle().map(|throttle| end + throttle.recovery());
+        let overlaps = scenario.faults[..index].iter().any(|other| {
+            let other_end = other.at() + other.lasts().unwrap_or_default();
+            is_throttle && other.resource == it.resource && other.at() < end && it.at() < other_end
+        });
+        let only = "a `throttle` needs it, and no other action takes it";
+        let rules = [
+            (is_throttle != it.resource.is_some(), "resource", only),
+            (is_throttle != it.share.is_some(), "share", only),
+            (it.share.is_some_and(|it| !it.is_normal() || it < 0.0), "share", "must be above 0"),
+            (!is_throttle && it.queue_ms.is_some(), "queue_ms", "only a `throttle` takes it"),
+            (is_throttle && it.at().is_zero(), "at_s", "nothing has been used by then"),
+            (is_throttle && it.for_s.is_none(), "for_s", "a `throttle` must end"),
+            (recovered >= Some(scenario.duration()), "for_s", "the run is over before it recovers"),
+            (overlaps, "at_s", "another `throttle` limits this resource at the same time"),
+        ];
+        if let Some((_, key, problem)) = rules.into_iter().find(|(broken, ..)| *broken) {
+            return Err(source.error("fault", index, key, problem.into()));
         }
     }
     Ok(())

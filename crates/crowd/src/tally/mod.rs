@@ -10,7 +10,7 @@ use surefoot_check::{Findings, Undecided, Violation};
 use surefoot_game::Time;
 
 use crate::Scenario;
-use crate::scenario::Action;
+use crate::scenario::{Action, Throttle};
 pub(crate) use spread::{FOR_EVER, Spread};
 
 /// A broken server breaks promises by the million. The first few say enough.
@@ -49,6 +49,8 @@ mergeable! {
         pub violation_examples: Vec<String>,
         /// Why the record is incomplete, if it is.
         pub record_errors: Vec<String>,
+        /// The CPU time of the threads that played, if the harness has measured it.
+        pub generator_cpu_us: u64,
         /// The players that the world held before the run.
         pub offline_players: u64,
         /// The IDs of those that the crowd played, and read back by itself.
@@ -89,6 +91,7 @@ pub(crate) struct PlannedFault {
     pub id: String,
     pub action: Action,
     pub may_stall: bool,
+    pub throttle: Option<Throttle>,
 }
 
 mergeable! {
@@ -181,9 +184,11 @@ mergeable! {
         pub pause_max: Longest,
         pub inputs_dropped: u64,
         pub corrections: u64,
+        pub logouts: u64,
         /// Everyone else's inputs, while it lasted.
         pub bystanders: Timely,
-        /// The victims' inputs, from 3 s to 10 s after it.
+        /// The victims' inputs, from 3 s to 10 s after it. For a throttle, everyone's, once its
+        /// time to recover is up.
         pub recovery: Timely,
     }
 }
@@ -216,6 +221,7 @@ impl Tally {
             id: fault.id.clone(),
             action: fault.action,
             may_stall: scenario.may_stall(fault),
+            throttle: fault.throttle(),
         };
         let populations = scenario.populations.iter();
         let plan = Plan {

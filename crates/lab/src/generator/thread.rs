@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use surefoot_crowd::{Crowd, Hit, Tally};
 use surefoot_game::{Playtest, Time};
-use surefoot_net::thread::nap;
+use surefoot_net::thread::{cpu_time, nap};
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::status::Status;
 
@@ -46,6 +46,7 @@ impl<G: Playtest> Generator<G> {
     /// Plays from `start` until the crowd has finished.
     pub fn run(mut self, start: Instant) -> Tally {
         let clock = || Time::from(start.elapsed());
+        let cpu_before = cpu_time();
         let (mut arrivals, mut payloads) = (Vec::new(), Vec::new());
         while !self.crowd.is_finished() && self.take_news(clock()) {
             let more_waiting = (0..RECEIVE_TURN).all(|_| {
@@ -74,7 +75,9 @@ impl<G: Playtest> Generator<G> {
                 nap(GATHER.saturating_sub(clock() - now));
             }
         }
-        self.crowd.finish(clock())
+        let mut tally = self.crowd.finish(clock());
+        tally.generator_cpu_us = (cpu_time() - cpu_before).as_micros() as u64;
+        tally
     }
 
     /// Says whether to go on.

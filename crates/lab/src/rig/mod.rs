@@ -7,9 +7,11 @@ mod etcd;
 mod filter;
 mod links;
 mod process;
+mod quota;
 mod relays;
 mod sandbox;
 mod server;
+mod shaper;
 mod workspace;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -30,12 +32,14 @@ pub use links::PlayerLinks;
 pub use relays::{RelayPlan, Relays};
 pub use sandbox::Sandbox;
 pub use server::{Life, Server, Spent};
+pub use shaper::Direction;
 
 use crate::cli::{self, Coordinator};
 use crate::cores::Cores;
 use disk::Disk;
 use etcd::Etcd;
 use sandbox::Role;
+use shaper::Shaper;
 pub use workspace::Workspace;
 
 const SHARDS_PER_WORKER: u32 = 32;
@@ -48,6 +52,8 @@ pub struct Blueprint {
     pub medium: Medium,
     /// What to load into each server, if its wall clock is to be stepped.
     pub clock_library: Option<PathBuf>,
+    /// The directions in which servers' links are to be throttled.
+    pub shaped: Vec<Direction>,
     /// The sessions that the scenario offers.
     pub offered: u32,
     /// The file that the servers build their world from.
@@ -140,6 +146,10 @@ impl Rig {
         let admin = AdminClient::new(&[config.admin.bind], &self.secrets.admin[0])?;
         let mut server =
             Server::new(config, command, self.workspace.log(&name), disk, clock, admin);
+        for &direction in &self.blueprint.shaped {
+            let address = self.address(server.config.id);
+            server.shapers.push((direction, Shaper::create(number, address, direction)?));
+        }
         self.sandbox.on_server(number, || server.start())?;
         self.servers.push(server);
         Ok(ServerId(number.into()))

@@ -52,6 +52,16 @@ impl Process {
         }
     }
 
+    /// Its ID, unless it has been seen to end and the ID may be another's by now.
+    pub fn pid(&mut self) -> Option<Pid> {
+        self.exit_status().is_none().then(|| Pid::from_child(&self.child))
+    }
+
+    /// Its CPU time, to the nanosecond. `None` once it has ended.
+    pub fn cpu_s(&self) -> Option<f64> {
+        super::quota::cpu_s(Pid::from_child(&self.child))
+    }
+
     /// How it ended, if it has.
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
         self.child.try_wait().ok().flatten()

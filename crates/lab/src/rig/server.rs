@@ -1,17 +1,20 @@
 //! One server over all its starts: its process, its disk, and what it has spent.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::process::Signal;
 use surefoot_node::map::Incarnation;
-use surefoot_server::{AdminClient, Config};
+use surefoot_server::{AdminClient, Config, Metrics};
 
 use super::clock::WallClock;
 use super::disk::Disk;
 use super::process::Process;
+use super::quota::Quota;
+use super::shaper::{Direction, Shaper};
 
 /// A server that is asked to stop and takes longer than this has failed.
 const STOP_LIMIT: Duration = Duration::from_secs(30);
@@ -28,11 +31,13 @@ pub enum Life {
 }
 
 /// Running totals.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Spent {
     pub cpu_s: f64,
     pub replication_bytes: f64,
     pub disk_bytes: f64,
+    /// The shards that it became the owner of, by cause.
+    pub moves: BTreeMap<String, u64>,
 }
 
 /// One machine's server.
@@ -47,6 +52,8 @@ pub struct Server {
     pub faults_suffered: u32,
     /// Before `process`, so that it is thawed first when both are dropped.
     pub disk: Disk,
+    pub(super) shapers: Vec<(Direction, Shaper)>,
+    quota: Option<Quota>,
     process: Option<Process>,
     paused: bool,
     draining: bool,
@@ -75,6 +82,8 @@ impl Server {
             partitions: 0,
             faults_suffered: 0,
             disk,
+            shapers: Vec::new(),
+            quota: None,
             process: None,
             paused: false,
             draining: false,
@@ -106,6 +115,7 @@ impl Server {
 
     /// Stops it in its tracks, for good.
     pub(super) fn die(&mut self) {
+        self.lift_cpu_limit();
         self.signal(Signal::STOP);
         self.life = Life::Down;
     }
@@ -126,10 +136,35 @@ impl Server {
 
     /// Freezes or wakes it.
     pub fn set_paused(&mut self, paused: bool) {
+        self.lift_cpu_limit();
         if self.life != Life::Down {
             self.signal(if paused { Signal::STOP } else { Signal::CONT });
             self.paused = paused;
         }
+    }
+
+    /// Gives it so many CPU seconds in each second, until that is lifted or it is paused or killed.
+    pub fn limit_cpu(&mut self, cores: f64) -> Result<()> {
+        self.lift_cpu_limit();
+        let pid = self.process.as_mut().and_then(Process::pid).filter(|_| self.is_answering());
+        self.quota = pid.map(|pid| Quota::start(pid, cores)).transpose()?;
+        Ok(())
+    }
+
+    pub fn lift_cpu_limit(&mut self) {
+        self.quota = None;
+    }
+
+    /// Its CPU time so far, over all its starts.
+    pub fn cpu_s(&self) -> f64 {
+        let running = self.process.as_ref().and_then(Process::cpu_s);
+        self.spent_before.cpu_s + running.unwrap_or(self.spent_now.cpu_s)
+    }
+
+    /// One direction of its link.
+    pub fn shaper(&self, direction: Direction) -> Result<&Shaper> {
+        let found = self.shapers.iter().find(|(it, _)| *it == direction);
+        found.map(|(_, shaper)| shaper).context("its link was not prepared for a throttle")
     }
 
     /// Whether its HTTP API should answer.
@@ -185,12 +220,13 @@ impl Server {
             let replication = metrics.sum("surefoot_sent_bytes_total", &[("link", "peers")]);
             self.spent_now.replication_bytes = replication;
             self.spent_now.disk_bytes = metrics.sum("surefoot_disk_written_bytes_total", &[]);
+            self.spent_now.moves = moves(&metrics);
         }
     }
 
     /// Over all its starts, as last read.
     pub fn spent(&self) -> Spent {
-        self.spent_before.plus(self.spent_now)
+        self.spent_before.clone().plus(self.spent_now.clone())
     }
 
     pub(super) fn seen_as(&mut self, incarnation: Incarnation) {
@@ -205,9 +241,31 @@ impl Server {
     }
 }
 
+/// Adds the workers' takeovers up by their `cause` label, or without one, by their kind.
+fn moves(metrics: &Metrics) -> BTreeMap<String, u64> {
+    let mut moves = BTreeMap::new();
+    for kind in ["failover", "handover"] {
+        for (labels, count) in metrics.series(&format!("surefoot_{kind}s_total")) {
+            let cause = labels.split_once("cause=\"").and_then(|(_, rest)| rest.split('"').next());
+            *moves.entry(cause.unwrap_or(kind).into()).or_default() += count as u64;
+        }
+    }
+    moves
+}
+
 impl Spent {
-    pub fn plus(self, other: Spent) -> Spent {
+    /// The moves that came after `earlier`.
+    pub fn moves_since(&self, earlier: &Spent) -> BTreeMap<String, u64> {
+        let before = |cause| earlier.moves.get(cause).copied().unwrap_or(0);
+        self.moves.iter().map(|(cause, count)| (cause.clone(), count - before(cause))).collect()
+    }
+
+    pub fn plus(mut self, other: Spent) -> Spent {
+        for (cause, count) in other.moves {
+            *self.moves.entry(cause).or_default() += count;
+        }
         Spent {
+            moves: self.moves,
             cpu_s: self.cpu_s + other.cpu_s,
             replication_bytes: self.replication_bytes + other.replication_bytes,
             disk_bytes: self.disk_bytes + other.disk_bytes,

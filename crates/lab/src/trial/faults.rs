@@ -12,6 +12,7 @@ use surefoot_node::map::ServerId;
 use surefoot_server::api::{AcceptLoss, ClusterStatus};
 
 use super::aim::{self, Struck};
+use super::throttle::{self, MEASURED_FOR, Reading};
 use crate::generator::Generators;
 use crate::rig::{Cause, Cut, End, Life, Rig, Server};
 
@@ -27,6 +28,8 @@ const AN_HOUR_BACK_S: i64 = -3_600;
 enum Step {
     /// Copy every disk, for a later restart with an old one.
     RememberDisks,
+    /// Note what the servers have used so far, for a later throttle.
+    Measure(usize),
     Undo(usize),
     /// Stop or wake a server that is being starved.
     Stutter(usize, bool),
@@ -47,6 +50,7 @@ pub struct Faults<'a> {
     list: &'a [Fault],
     agenda: BTreeSet<(Duration, Step)>,
     struck: BTreeMap<usize, Struck>,
+    readings: BTreeMap<usize, Reading>,
     random: StdRng,
     can_filter: bool,
 }
@@ -59,8 +63,18 @@ impl<'a> Faults<'a> {
         if list.iter().any(|fault| fault.disk == Disk::Old) {
             agenda.insert((list[0].at() / 2, Step::RememberDisks));
         }
+        for (index, fault) in list.iter().enumerate().filter(|(_, it)| it.throttle().is_some()) {
+            agenda.insert((fault.at().saturating_sub(MEASURED_FOR), Step::Measure(index)));
+        }
         let random = StdRng::seed_from_u64(scenario.seed);
-        Faults { list, agenda, struck: BTreeMap::new(), random, can_filter }
+        Faults {
+            list,
+            agenda,
+            struck: BTreeMap::new(),
+            readings: BTreeMap::new(),
+            random,
+            can_filter,
+        }
     }
 
     /// When there is next something to do.
@@ -78,6 +92,10 @@ impl<'a> Faults<'a> {
         let Some((_, step)) = self.agenda.pop_first() else { return Ok(None) };
         match step {
             Step::RememberDisks => rig.servers.iter().try_for_each(|it| it.disk.remember())?,
+            Step::Measure(index) => {
+                let reading = self.list[index].resource.map(|it| Reading::take(it, rig));
+                self.readings.extend(reading.transpose()?.map(|reading| (index, reading)));
+            }
             Step::Undo(index) => self.hold(index, rig, false)?,
             Step::Stutter(index, stop) => self.stutter(index, stop, rig, generators.elapsed()),
             Step::Revive(index, id) => self.revive(index, id, rig, generators.elapsed())?,
@@ -180,6 +198,19 @@ impl<'a> Faults<'a> {
             }
             (Action::Partition, false) => rig.filter.heal(Cause::Partition(index))?,
             _ => {}
+        }
+        match fault.throttle() {
+            Some(it) if on => {
+                let reading = self.readings.get(&index).context("its need was not measured")?;
+                reading.impose(it, &struck.servers, rig)?;
+            }
+            Some(it) => {
+                struck
+                    .servers
+                    .iter()
+                    .try_for_each(|&id| throttle::lift(it.resource, rig.server(id)))?;
+            }
+            None => {}
         }
         let by_s = fault.by_s.map_or(AN_HOUR_BACK_S, i64::from);
         for &id in &struck.servers {

@@ -9,6 +9,7 @@ mod needs;
 mod observers;
 mod offline;
 mod protection;
+mod throttle;
 
 use std::time::Duration;
 
@@ -225,7 +226,7 @@ impl<G: Playtest> Conductor<'_, G> {
     fn conclude(mut self) -> Result<Findings> {
         let mut tally = self.generators.finish()?;
         self.rig.servers.iter_mut().for_each(Server::read_meters);
-        let (before, after) = (self.spent_before, spent(self.rig));
+        let (before, after) = (&self.spent_before, spent(self.rig));
         if let Some(offline) = &self.offline {
             let loss_accepted =
                 self.scenario.faults.iter().any(|it| it.action == Action::AcceptLoss);
@@ -245,6 +246,7 @@ impl<G: Playtest> Conductor<'_, G> {
             server_rss_mb: rss_mb.fold(0.0, f64::max),
             replication_bytes: (after.replication_bytes - before.replication_bytes) as u64,
             disk_bytes: (after.disk_bytes - before.disk_bytes) as u64,
+            moves: after.moves_since(before),
             protected_after_ms: self.stopwatches.milliseconds(),
         };
         let mut findings = Findings::new(tally.report(&servers, self.play.rigour), self.seconds);

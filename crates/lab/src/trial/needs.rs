@@ -5,9 +5,10 @@ use surefoot_crowd::Scenario;
 use surefoot_crowd::scenario::{Action, Target};
 use surefoot_net::thread::allowed_cores;
 
-use crate::cli::{self, Coordinator};
+use super::throttle;
+use crate::cli::{self, Coordinator, Io};
 use crate::cores::Cores;
-use crate::rig::{self, Blueprint, Filter, Medium, Relays, Sandbox, WallClock};
+use crate::rig::{self, Blueprint, Direction, Filter, Medium, Relays, Sandbox, WallClock};
 
 /// A rig that can play the scenario.
 pub struct Needs {
@@ -46,6 +47,17 @@ impl Needs {
         if has(Action::Partition) {
             filter?;
         }
+        let is_throttled = |way: &Direction| {
+            scenario.faults.iter().any(|it| it.resource.and_then(throttle::direction) == Some(*way))
+        };
+        let shaped: Vec<_> =
+            [Direction::Out, Direction::In].into_iter().filter(is_throttled).collect();
+        if !shaped.is_empty() {
+            sandbox.require_private("a network throttle")?;
+            let has_queues =
+                options.fleet.io == Io::Sockets && options.fleet.route.relay_io == Io::Sockets;
+            ensure!(has_queues, "a network throttle needs sockets: AF_XDP goes around its queue");
+        }
         let medium = match (has(Action::DiskStall), has(Action::DiskFull)) {
             (true, _) => Medium::Image,
             (false, true) => Medium::Memory,
@@ -80,7 +92,7 @@ impl Needs {
             options.server_program = Some(buggy.into());
         }
         let blueprint =
-            Blueprint { options, coordinator, cores, medium, clock_library, offered, world };
+Blueprint { options, coordinator, cores, medium, clock_library, shaped, offered, world };
         Ok(Needs { blueprint, can_filter, notes })
     }
 }

@@ -87,3 +87,25 @@ fn a_stalled_disk_loses_nothing_or_the_lab_says_that_it_needs_root() {
         assert!(run(&mut bench.trial_command("", &scenario), 2).contains("needs root"));
     }
 }
+
+/// With a tenth of its need, a cluster is promised only safety while it lasts.
+#[test]
+fn a_throttle_slows_every_path_and_loses_nothing() {
+    let cases = [("network_out", "--bundled"), ("network_in", "--relays 1"), ("cpu", "")];
+    std::thread::scope(|scope| {
+        for (resource, path) in cases {
+            let scenario = format!(
+                "duration_s = 11\n[[fault]]\nat_s = 3\nfor_s = 2\naction = 'throttle'\n\
+                 target = 'all'\nresource = '{resource}'\nshare = 0.1"
+            );
+            scope.spawn(move || {
+                let report = trial(path, &scenario);
+                report.assert_nothing_lost();
+                assert!(report.fault(0, "disturbed") > 0.0 || resource == "cpu");
+                assert!(
+                    report.get("/generator_cpu_s") > 0.0 && report.get("/moves/failover") >= 0.0
+                );
+            });
+        }
+    });
+}
