@@ -27,7 +27,8 @@ pub struct Findings {
     pub states_undecided: u64,
     /// The same, by reason.
     pub undecided: BTreeMap<Undecided, u64>,
-    /// Those of honest players, but for an accepted loss. A run that has any has not passed.
+    /// Those of honest players, but for [`Undecided::BeforeTrustedState`].
+    /// A run that has any has not passed.
     pub honest_states_undecided: u64,
 }
 
@@ -51,7 +52,7 @@ impl Findings {
         let add = |count: &mut u64| *count = count.saturating_add_signed(change);
         add(&mut self.states_undecided);
         add(self.undecided.entry(why).or_default());
-        if honest && why != Undecided::LossAccepted {
+        if honest && why != Undecided::BeforeTrustedState {
             add(&mut self.honest_states_undecided);
         }
         self.undecided.retain(|_, count| *count > 0);
@@ -62,7 +63,7 @@ impl Findings {
 pub struct Audit<G> {
     pub(crate) game: Arc<G>,
     pub(crate) loss_accepted: bool,
-    /// Whether histories are kept whole, which only an offline check can afford.
+    /// Whether histories are kept whole, which a long run cannot afford.
     pub(crate) forgets_nothing: bool,
     findings: Findings,
     record: Option<Vec<Line>>,
@@ -80,6 +81,11 @@ impl<G: Playtest> Audit<G> {
         let (world_seed, identity) = (game.world_seed(), game.identity());
         let entry = Entry::Header { game: game.name().into(), world_seed, identity };
         Audit { record: Some(vec![Line { entry, session: None }]), ..Audit::new(game.shared()) }
+    }
+
+    /// Keeps every session's whole history, so that no state is too old. Only for short runs.
+    pub fn forget_nothing(&mut self) {
+        self.forgets_nothing = true;
     }
 
     /// What has been found so far.

@@ -41,6 +41,8 @@ pub struct Checker<G: Playtest> {
     lag: Lag,
     /// What the API has shown beyond the head.
     reads: Reads<G>,
+    /// The last state that was taken on trust. The way there is not known.
+    trusted: Tick,
     chain: Chain<G>,
 }
 
@@ -56,6 +58,7 @@ impl<G: Playtest> Checker<G> {
             views: Views::default(),
             lag: Lag::default(),
             reads: Reads::new(),
+            trusted: Tick(0),
             chain,
         }
     }
@@ -154,7 +157,7 @@ impl<G: Playtest> Checker<G> {
                     });
                     self.judge_reply(audit, now, client, reply, &state, &mut on_shown)
                 });
-                audit.judge_state(self.session, self.profile.honest, reply.account.tick, verdict);
+                self.conclude(audit, reply.account.tick, verdict);
                 if !self.reads.is_empty() && self.chain.tick > head {
                     self.hold_against_reads(audit, client, head);
                 }
@@ -253,7 +256,7 @@ impl<G: Playtest> Checker<G> {
             Some(player) => {
                 let verdict = self.judge_read(audit, asked, now, player);
                 let verdict = self.remember_read(asked, now, player, verdict);
-                audit.judge_state(self.session, self.profile.honest, player.tick, verdict);
+                self.conclude(audit, player.tick, verdict);
             }
             None if self.heard.is_none() || audit.loss_accepted => {}
             None => audit.judge(
@@ -262,6 +265,16 @@ impl<G: Playtest> Checker<G> {
                 broken(Promise::S1, "the player is gone"),
             ),
         }
+    }
+
+    #[inline]
+    fn conclude(&self, audit: &mut Audit<G>, tick: Tick, mut verdict: Result<(), Objection>) {
+        if let Err(Objection::Undecided(why @ Undecided::TooOld)) = &mut verdict
+            && tick < self.trusted
+        {
+            *why = Undecided::BeforeTrustedState;
+        }
+        audit.judge_state(self.session, self.profile.honest, tick, verdict);
     }
 
     /// Undoes the delta. `state` comes in as the head's.
@@ -308,6 +321,7 @@ impl<G: Playtest> Checker<G> {
             self.chain.jump(account, state, audit.forgets_nothing, on_shown);
             self.chain.allowance = Allowance::UNKNOWN;
             self.lag = Lag::default();
+            self.trusted = account.tick;
             self.heard = Some((reply.epoch, now));
             return verdict;
         }
@@ -406,7 +420,7 @@ impl<G: Playtest> Checker<G> {
         while let Some(Read { tick, fillers, state, undecided, .. }) = self.reads.pop_reached(head)
         {
             let verdict = if head.era() > before.era() && tick != head {
-                Err(Objection::Undecided(Undecided::LossAccepted))
+                Err(Objection::Undecided(Undecided::BeforeTrustedState))
             } else {
                 self.judge_old(
                     &audit.game,
@@ -417,7 +431,7 @@ impl<G: Playtest> Checker<G> {
             match undecided {
                 Some(why) => {
                     audit.reopen(why, honest);
-                    audit.judge_state(session, honest, tick, verdict);
+                    self.conclude(audit, tick, verdict);
                 }
                 None => audit.judge(session, tick, verdict),
             }

@@ -48,7 +48,7 @@ fn check_file<G: Playtest>(
         Loaded::<G>::load(world_seed, world_file).map_err(|why| Unreadable::at(name, why))?;
     identity.check(&ours.identity()).map_err(|why| Unreadable::at(name, why.to_string()))?;
     let mut audit = Audit::new(ours.shared());
-    audit.forgets_nothing = true;
+    audit.forget_nothing();
     let mut checkers = HashMap::new();
     for (line, number) in lines.zip(2u64..) {
         tell(&mut audit, &mut checkers, line?)

@@ -78,8 +78,9 @@ pub enum Undecided {
     TooManyPaths,
     /// A command may lie anywhere among the steps that lead to it.
     UnplacedCommand,
-    /// The API read it, and an accepted loss took the replies that would have explained it.
-    LossAccepted,
+    /// It came late, and lies before a state that had to be taken on trust: the first after an
+    /// accepted loss, or the first of a session that played before this run.
+    BeforeTrustedState,
 }
 
 /// Why something was not found good.

@@ -192,6 +192,11 @@ impl<G: Playtest> Crowd<G> {
         self.stage.sessions_may_exist = true;
     }
 
+    /// See [`Audit::forget_nothing`]. Call it after [`Crowd::record_to`].
+    pub fn forget_nothing(&mut self) {
+        self.stage.audit.forget_nothing();
+    }
+
     /// The world holds these players already. Call it before the first `advance`.
     pub fn expect_offline_players(&mut self, players: OfflinePlayers) {
         self.stage.offline = players;

@@ -55,6 +55,7 @@ impl<G: Playtest> World<G> {
         if tracing::enabled!(tracing::Level::TRACE) {
             crowd.record_to(Box::new(std::io::stderr()));
         }
+        crowd.forget_nothing();
         self.players = Some(Players { crowd, started_at: self.now, play_at: self.now });
         self.agenda.add(self.now, Event::Play);
     }

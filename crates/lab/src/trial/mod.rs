@@ -77,7 +77,9 @@ fn conduct<G: Playtest>(
     rig.start()?;
     let (mut admin, mut status) = until_ready(rig)?;
     let players = OfflinePlayers(rig.blueprint.options.offline_players);
-    let offline = (players.0 > 0).then(|| Offline::<G>::import(players, &admin)).transpose()?;
+    let offline = (players.0 > 0)
+        .then(|| Offline::<G>::import(players, play.world.as_deref(), &admin))
+        .transpose()?;
     if offline.is_some() {
         (admin, status) = until_ready(rig)?;
     }

@@ -1,16 +1,18 @@
 //! `--offline-players`: puts them into the world before a trial, as a restore would, and reads
 //! every one back after it.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use surefoot_check::{Promise, Violation};
 use surefoot_crowd::{OfflinePlayers, Tally};
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Playtest, SessionId, Tick};
+use surefoot_game::{Loaded, Playtest, SessionId, Tick};
 use surefoot_node::map::Cluster;
 use surefoot_server::AdminClient;
 use surefoot_server::api::{AcceptLoss, ClusterStatus, Player};
+use surefoot_server::config::read_world;
 
 use crate::wait;
 
@@ -20,7 +22,7 @@ const THREADS: usize = 8;
 /// The offline players of one trial.
 pub struct Offline<G> {
     players: OfflinePlayers,
-    game: G,
+    game: Loaded<G>,
     cluster: Cluster,
     /// The tick at which each shard's players were left.
     ticks: Vec<Tick>,
@@ -28,11 +30,16 @@ pub struct Offline<G> {
 
 impl<G: Playtest> Offline<G> {
     /// Imports the players, for which the cluster must first move to a new era.
-    pub fn import(players: OfflinePlayers, admin: &AdminClient) -> Result<Self> {
+    pub fn import(
+        players: OfflinePlayers,
+        world: Option<&Path>,
+        admin: &AdminClient,
+    ) -> Result<Self> {
         admin.accept_loss(AcceptLoss::All).context("cannot start a new era")?;
         let (cluster, ClusterStatus { shards, .. }) = (admin.cluster()?, admin.status()?);
         let ticks = shards.iter().map(|shard| shard.era.first_tick()).collect();
-        let offline = Offline { players, game: G::new(cluster.world_seed), cluster, ticks };
+        let game = Loaded::load(cluster.world_seed, &read_world(world)?).map_err(Error::msg)?;
+        let offline = Offline { players, game, cluster, ticks };
         offline
             .in_batches(|sessions, _| {
                 let batch: Vec<_> =
@@ -87,7 +94,7 @@ impl<G: Playtest> Offline<G> {
 
     fn as_left(&self, session: SessionId) -> Player {
         let tick = self.ticks[usize::from(self.cluster.shard_of(session).0)];
-        let state = bytes_of(&OfflinePlayers::state(&self.game, session)).to_vec();
+        let state = bytes_of(&OfflinePlayers::state::<G>(&self.game, session)).to_vec();
         Player { session, tick, fillers: 0, online: false, strikes: 0, state, view: None }
     }
 
