@@ -38,6 +38,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | Checking | |
 | --- | --- |
 | [The checker](checker.md), [timing the players](crowd.md), [the lab](lab.md) | How a run is judged |
+| [Loud stalls, judged reads and throttles](stalls-reads-throttles.md) | What readiness means; what the checker did not see; how a server is kept short |
 | [Full-size trials](trials.md) | What they broke |
 | [The simulator](simulator.md), [the model check](model-check.md), [fuzzing](fuzzing.md) | The bugs that each found |
 | [The witness](witness.md), [an attack](attack.md), [a newcomer's reading](reading.md) | Three independent checks |

@@ -414,7 +414,9 @@ impl<G: Playtest> Crowd<G> {
     /// Whether the play and the read-back are over.
     pub fn is_finished(&self) -> bool {
         let mut errands = self.stage.errands.iter().chain(self.requests.values());
-        self.seats_done == self.seats.len() && !errands.any(|errand| errand.is_repeat) && self.stage.reads_awaited == 0
+        self.seats_done == self.seats.len()
+            && !errands.any(|errand| errand.is_repeat)
+            && self.stage.reads_awaited == 0
     }
 
     /// The count so far, for live figures.

@@ -43,7 +43,9 @@ impl<G: Playtest> World<G> {
         let id = RequestId(self.backend.asked);
         let command_key = if let Request::Command { key, .. } = request { Some(key) } else { None };
         let reads = if let Request::Read { session } = request { Some(session) } else { None };
-        self.backend.unanswered.insert(id, Errand { asked_at: self.now, command_key, reads, for_crowd });
+        self.backend
+            .unanswered
+            .insert(id, Errand { asked_at: self.now, command_key, reads, for_crowd });
         let owner = self.coordinator.placement(shard).active.as_ref().map(|crew| crew.owner.worker);
         let worker = owner.filter(|_| !self.dice.chance(MISHAPS)).unwrap_or_else(|| WorkerId {
             server: ServerId(self.dice.within(0..self.servers.len() as u16)),

@@ -240,3 +240,11 @@ fn a_state_that_only_the_api_showed_must_not_be_undone() {
         rig.breaks(promise);
     }
 }
+
+#[test]
+fn an_offline_player_must_not_be_taken_for_new() {
+    let mut rig = Rig::new(HONEST);
+    rig.checker.begins_at(&mut rig.audit, Tick(0), Some(&played(100).owner.state));
+    rig.play(1);
+    rig.breaks(Promise::S1);
+}

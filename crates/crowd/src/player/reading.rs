@@ -24,7 +24,13 @@ impl<G: Playtest> Seat<G> {
         if session.checker.saved().is_some() {
             let (seat, session) = (self.number as usize, session.id);
             let request = Request::Read { session };
-            stage.errands.push_front(Errand { seat, session, request, not_before: now });
+            stage.errands.push_front(Errand {
+                seat,
+                session,
+                request,
+                not_before: now,
+                is_repeat: false,
+            });
             stage.reads_awaited += 1;
         }
     }

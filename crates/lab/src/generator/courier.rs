@@ -94,8 +94,8 @@ fn read_in_bulk(queue: &Receiver<Errand>, admin: &Mutex<AdminClient>) {
 }
 
 fn saved(player: api::Player) -> Player {
-    let api::Player { session, tick, fillers, online, strikes, state, .. } = player;
-    Player { session, tick, fillers, online, strikes, state }
+    let api::Player { session, tick, fillers, online, quarantined, strikes, state, .. } = player;
+    Player { session, tick, fillers, online, quarantined, strikes, state, commands: None }
 }
 
 fn carry<G: Game>(admin: &AdminClient, errand: &Errand) -> Response {

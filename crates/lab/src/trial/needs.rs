@@ -91,8 +91,16 @@ impl Needs {
             buggy.push("-buggy");
             options.server_program = Some(buggy.into());
         }
-        let blueprint =
-Blueprint { options, coordinator, cores, medium, clock_library, shaped, offered, world };
+        let blueprint = Blueprint {
+            options,
+            coordinator,
+            cores,
+            medium,
+            clock_library,
+            shaped,
+            offered,
+            world,
+        };
         Ok(Needs { blueprint, can_filter, notes })
     }
 }

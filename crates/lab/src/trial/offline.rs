@@ -95,7 +95,17 @@ impl<G: Playtest> Offline<G> {
     fn as_left(&self, session: SessionId) -> Player {
         let tick = self.ticks[usize::from(self.cluster.shard_of(session).0)];
         let state = bytes_of(&OfflinePlayers::state::<G>(&self.game, session)).to_vec();
-        Player { session, tick, fillers: 0, online: false, strikes: 0, state, view: None }
+        Player {
+            session,
+            tick,
+            fillers: 0,
+            online: false,
+            quarantined: false,
+            strikes: 0,
+            state,
+            view: None,
+            commands: None,
+        }
     }
 
     /// Gives all the IDs to `work`, a request's worth at a time, on threads with a tally each.
