@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use surefoot_game::fixed::Dice;
-use surefoot_game::{Era, SessionId, Tick, Time};
+use surefoot_game::{Era, SessionId, Time};
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::status::{Condition, Load, Status};
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
@@ -93,9 +93,9 @@ impl Fleet {
         *self.owners.get(usize::from(self.cluster.shard_of(session).0))?
     }
 
-    /// The tick of a player who has made no step since the run began.
-    pub fn first_tick(&self, session: SessionId) -> Tick {
-        self.first_eras[usize::from(self.cluster.shard_of(session).0)].first_tick()
+    /// The era that the session's shard was in when the run began.
+    pub fn first_era(&self, session: SessionId) -> Era {
+        self.first_eras[usize::from(self.cluster.shard_of(session).0)]
     }
 
     pub fn server_at(&self, door: SocketAddr) -> Option<ServerId> {

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use surefoot_game::{Playtest, SessionId};
+use surefoot_game::{Era, Playtest, SessionId, Tick};
 
 use crate::Scenario;
 use crate::scenario::{Ids, Population, Span};
@@ -22,6 +22,11 @@ impl OfflinePlayers {
     /// Their IDs.
     pub fn ids(self) -> Range<u64> {
         FIRST_ID..FIRST_ID + u64::from(self.0)
+    }
+
+    /// The tick that an import gives a player in this era.
+    pub fn tick(era: Era) -> Tick {
+        era.first_tick()
     }
 
     /// The state that one of them was left in. It is not a new player's.

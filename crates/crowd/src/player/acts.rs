@@ -165,7 +165,9 @@ impl<G: Playtest> Seat<G> {
         if stage.offline.0 > 0 {
             let was_offline = stage.offline.ids().contains(&id.0);
             let saved = was_offline.then(|| OfflinePlayers::state(&*stage.game, id));
-            checker.begins_at(&mut stage.audit, stage.fleet.first_tick(id), saved.as_ref());
+            let era = stage.fleet.first_era(id);
+            let tick = if was_offline { OfflinePlayers::tick(era) } else { era.first_tick() };
+            checker.begins_at(&mut stage.audit, tick, saved.as_ref());
             stage.books.tally.offline_logins.extend(was_offline.then_some(id.0));
         }
         stage.books.tally.populations[population].sessions_offered += 1;

@@ -37,7 +37,7 @@ impl<G: Playtest> Offline<G> {
     ) -> Result<Self> {
         admin.accept_loss(AcceptLoss::All).context("cannot start a new era")?;
         let (cluster, ClusterStatus { shards, .. }) = (admin.cluster()?, admin.status()?);
-        let ticks = shards.iter().map(|shard| shard.era.first_tick()).collect();
+        let ticks = shards.iter().map(|shard| OfflinePlayers::tick(shard.era)).collect();
         let game = Loaded::load(cluster.world_seed, &read_world(world)?).map_err(Error::msg)?;
         let offline = Offline { players, game, cluster, ticks };
         offline
