@@ -230,7 +230,7 @@ fn a_state_that_only_the_api_showed_must_not_be_undone() {
         (0..3).for_each(|_| rig.step_next());
         rig.read_back();
         rig.owner = before;
-        rig.now = rig.now + surefoot_game::TICK;
+        rig.now += TICK;
         rig.fill(steps);
         if steps == 1 {
             rig.read_back()
