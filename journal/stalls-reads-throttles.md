@@ -25,9 +25,12 @@ A read beyond the newest reply cannot simply become the checker's newest state: 
 It is replayed at once if that is possible, and kept. Later reads are held against it, and when the replies pass its tick it is compared with the
 exact history. A read that could not be replayed at first is counted as undecided until then.
 
-We guessed that honest players had no undecided states. Once that failed a run, 6 simulator seeds of 400 failed; the five that we looked at had a state
+We guessed that honest players had no undecided states. Once that failed a run, 6 simulator seeds of 400 failed; each had a state
 that the history did not hold. The simulator now keeps whole histories. A late state from before the first one of a new era has a reason of its own,
 and does not fail a run: the steps that led to it are exactly what the operator gave up.
+
+Then 2 seeds of 2,000 failed: a read came after a player's last reply, and showed a command whose answer had been lost. No reply would ever bring its mark.
+So the checker now tries such commands before each step of a read.
 
 ## Offline players
 

@@ -10,13 +10,15 @@ use surefoot_wire::state::{Account, Mark};
 use crate::allowance::Allowance;
 use crate::commands::{CommandBytes, Commands, listed_from};
 use crate::history::History;
-use crate::search::{Options, Path, Step, apply_command, find_path, same};
+use crate::search::{Options, Path, Step, apply_command, find_path, place, same};
 use crate::sent::Pending;
 use crate::violation::{Objection, broken};
 use crate::{ClientId, Promise, Sent, Shown, Undecided};
 
 /// A session is closed long before this many steps can pass unseen.
 const MAX_UNSEEN_STEPS: u64 = 100_000;
+/// How many ways of placing unanswered commands are replayed for one read.
+const MAX_PLACEMENTS: usize = 2_000;
 
 /// What a tick may have been, and what it was.
 type Explained<G> = (Options<G>, Step<<G as Game>::Input>);
@@ -264,6 +266,22 @@ impl<G: Playtest> Chain<G> {
             return broken(Promise::S1, format!("a new owner's state does not extend tick {head}"));
         }
         broken(Promise::S5, format!("no inputs that were sent lead here from tick {head}"))
+    }
+
+    /// Like [`Chain::explain`], for a read. It has no marks, and may be the last that is seen of
+    /// the session, so commands whose answers were lost are tried before each step in turn.
+    #[cold]
+    pub fn explain_read(&self, game: &G, claim: &Claim<G>) -> Result<(), Objection> {
+        let verdict = self.explain(game, claim).map(drop);
+        let Err(Objection::Undecided(Undecided::UnplacedCommand)) = verdict else { return verdict };
+        let (mut ticks, fillers) = self.options(claim)?;
+        let commands = Vec::from_iter(self.commands.iter().flat_map(|it| it.unplaced()));
+        let fits = |ticks: &[Options<G>]| {
+            matches!(find_path(game, &self.state, ticks, 0, claim.state), Path::Found(_))
+        };
+        let mut tries = if fillers == 0 { MAX_PLACEMENTS } else { 0 };
+        let found = (0..ticks.len()).any(|at| place(&mut ticks, at, &commands, &mut tries, &fits));
+        if found { Ok(()) } else { verdict }
     }
 
     /// The commands before the step for `tick`, in order: those that are marked, and by their

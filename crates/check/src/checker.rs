@@ -458,7 +458,7 @@ impl<G: Playtest> Checker<G> {
             self.chain.allowance.check(now, account)?;
             let claim =
                 Claim { account, state, marks: &[], marks_complete: false, new_owner: false };
-            return self.chain.explain(&audit.game, &claim).map(drop);
+            return self.chain.explain_read(&audit.game, &claim);
         }
         if player.tick < head
             && self.heard.is_some_and(|(_, moved_at)| moved_at.micros() <= asked.micros())

@@ -128,6 +128,11 @@ impl Commands {
         self.issued.iter().filter(|issued| issued.promised.is_none()).map(|issued| issued.bytes)
     }
 
+    /// Those that have neither been answered nor shown.
+    pub fn unplaced(&self) -> impl Iterator<Item = CommandBytes> {
+        self.unanswered().filter(|bytes| !self.has_shown(*bytes))
+    }
+
     /// The keys and bytes of those that were promised, and have not shown.
     pub fn unshown(&self) -> impl Iterator<Item = (u128, CommandBytes)> {
         let unshown = |it: &&Issued| it.promised.is_some() && !self.has_shown(it.bytes);
@@ -173,6 +178,6 @@ impl Commands {
     /// Whether a command may lie beyond `head` at a place that only marks could tell.
     pub fn in_doubt(&self, head: Tick) -> bool {
         self.carried.iter().any(|(receipt, _)| receipt.tick > head)
-            || self.unanswered().any(|bytes| !self.has_shown(bytes))
+            || self.unplaced().next().is_some()
     }
 }

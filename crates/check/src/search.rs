@@ -70,6 +70,30 @@ pub(crate) fn find_path<G: Game>(
     if search.budget == 0 { Path::TooMany } else { Path::None }
 }
 
+/// Whether some of `commands`, put in any order among those of the tick at `at`, give ticks that
+/// `fits` accepts. Each attempt costs one of `tries`.
+pub(crate) fn place<G: Game>(
+    ticks: &mut [Options<G>],
+    at: usize,
+    commands: &[CommandBytes],
+    tries: &mut usize,
+    fits: &impl Fn(&[Options<G>]) -> bool,
+) -> bool {
+    for (nth, bytes) in commands.iter().enumerate() {
+        for position in 0..=ticks[at].commands.len() {
+            let Some(left) = tries.checked_sub(1) else { return false };
+            *tries = left;
+            ticks[at].commands.insert(position, *bytes);
+            let found = fits(ticks) || place(ticks, at, &commands[nth + 1..], tries, fits);
+            ticks[at].commands.remove(position);
+            if found {
+                return true;
+            }
+        }
+    }
+    false
+}
+
 struct Search<'a, G: Game> {
     game: &'a G,
     ticks: &'a [Options<G>],
