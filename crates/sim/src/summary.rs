@@ -30,6 +30,8 @@ pub struct Summary {
     worst_pause_ms: Spread,
     idle_datagrams: Spread,
     idle_bytes: Spread,
+    /// The sum of the runs' fingerprints, which does not depend on the order in which they ended.
+    fingerprint: u64,
 }
 
 #[derive(Debug)]
@@ -51,6 +53,7 @@ impl Summary {
         run.worst_pause.iter().for_each(|pause| self.worst_pause_ms.0 += pause.as_millis() as u64);
         self.idle_datagrams.0 += run.idle_traffic.datagrams;
         self.idle_bytes.0 += run.idle_traffic.bytes;
+        self.fingerprint = self.fingerprint.wrapping_add(run.fingerprint);
         if run.breach.is_some() {
             self.failures.insert(run.seed, run);
         }
@@ -78,6 +81,7 @@ impl fmt::Display for Summary {
         writeln!(f, "a run's worst pause within the promise, ms: {}", self.worst_pause_ms)?;
         writeln!(f, "an idle worker's datagrams a second: {}", self.idle_datagrams)?;
         writeln!(f, "an idle worker's bytes a second: {}", self.idle_bytes)?;
+        writeln!(f, "fingerprint of all runs: {:016x}", self.fingerprint)?;
         write!(f, "seeds that failed: {}", self.failures.len())
     }
 }
