@@ -47,17 +47,7 @@ impl Needs {
         if has(Action::Partition) {
             filter?;
         }
-        let is_throttled = |way: &Direction| {
-            scenario.faults.iter().any(|it| it.resource.and_then(throttle::direction) == Some(*way))
-        };
-        let shaped: Vec<_> =
-            [Direction::Out, Direction::In].into_iter().filter(is_throttled).collect();
-        if !shaped.is_empty() {
-            sandbox.require_private("a network throttle")?;
-            let has_queues =
-                options.fleet.io == Io::Sockets && options.fleet.route.relay_io == Io::Sockets;
-            ensure!(has_queues, "a network throttle needs sockets: AF_XDP goes around its queue");
-        }
+        let shaped = shaped_links(scenario, options, sandbox)?;
         let medium = match (has(Action::DiskStall), has(Action::DiskFull)) {
             (true, _) => Medium::Image,
             (false, true) => Medium::Memory,
@@ -103,4 +93,23 @@ impl Needs {
         };
         Ok(Needs { blueprint, can_filter, notes })
     }
+}
+
+/// The directions in which the scenario throttles links. Fails if that cannot be done here.
+fn shaped_links(
+    scenario: &Scenario,
+    options: &cli::Cluster,
+    sandbox: &Sandbox,
+) -> Result<Vec<Direction>> {
+    let is_throttled = |way: &Direction| {
+        scenario.faults.iter().any(|it| it.resource.and_then(throttle::direction) == Some(*way))
+    };
+    let shaped: Vec<_> = [Direction::Out, Direction::In].into_iter().filter(is_throttled).collect();
+    if !shaped.is_empty() {
+        sandbox.require_private("a network throttle")?;
+        let has_queues =
+            options.fleet.io == Io::Sockets && options.fleet.route.relay_io == Io::Sockets;
+        ensure!(has_queues, "a network throttle needs sockets: AF_XDP goes around its queue");
+    }
+    Ok(shaped)
 }
