@@ -103,6 +103,12 @@ impl Studio {
         self.servers.drain(..).for_each(|mut server| assert!(server.wait().unwrap().success()));
     }
 
+    /// How many servers have ended by themselves.
+    #[allow(dead_code, reason = "not every test program that includes this file loses a server")]
+    pub fn servers_lost(&mut self) -> usize {
+        self.servers.iter_mut().filter_map(|server| server.try_wait().unwrap()).count()
+    }
+
     /// Runs a client for five seconds, and kills its owner after the first.
     pub fn play_through_a_kill(&mut self, admin: &AdminClient, client: &Path) {
         let mut command = Command::new(client);

@@ -127,6 +127,35 @@ fn a_server_with_another_layout_rules_or_world_is_refused_and_no_player_is_lost(
 }
 
 #[test]
+fn a_step_that_crashes_exits_or_loops_costs_one_player_and_one_server() {
+    for (bug, told) in [
+        ("*(volatile int *)(intptr_t)(rover->x - 49500) = 1;", "SIGSEGV"),
+        ("exit(0);", "`exit`"),
+        ("for (volatile int on = 1; on;) {}", "had not returned"),
+    ] {
+        let mut studio = Studio::new();
+        // Only session 99 starts there.
+        let planted = format!("if (rover->x == 49500) {{ {bug} }}\nconst RoverInput *asked");
+        let game = changed_rover(&studio, "buggy.so", ("const RoverInput *asked", &planted));
+        let arguments = format!("{PLAY} {}", library("libsurefoot_c.so").display());
+        let client = studio.cc("play", &arguments, &[]);
+        let admin = studio.serve(|| hosting(SERVER, &game));
+        let play = |seconds, session, code| {
+            let token = token(&admin, SessionId(session));
+            run(Command::new(&client).arg(seconds).env("SUREFOOT_TOKEN", token), code)
+        };
+        play("10", 99, 1);
+        let [incident] = admin.quarantine().unwrap().try_into().unwrap();
+        assert!(
+            incident.session == SessionId(99) && incident.message.contains(told),
+            "{incident:?}"
+        );
+        play("1", 1, 0);
+        assert_eq!(studio.servers_lost(), 1);
+    }
+}
+
+#[test]
 fn a_backup_is_refused_by_a_cluster_with_other_rules() {
     let mut studio = Studio::new();
     let game = rover(&studio, 2);
