@@ -43,10 +43,26 @@ thread's CPU clock, but it also counts the kernel's work on a page fault, and on
 taken the core away. The watchdog reads time in user space alone, which the kernel charges at its timer ticks, and credits at most
 10 ms for each look. A loop is 40 ms of that in one call: some 40,000 times a normal step. A signal sent by another process blames nobody.
 
+## What it showed
+
+In a loop of its own, the guard's work for one input took about 1 ns. We have not measured it inside a loaded server.
+
+We ran `poison-panic` and `poison-loop` once each, with 3,000 sessions on six servers. The machine had a load average over 150 on 32
+cores, and a quarter of the inputs left the generator late, so these runs say nothing about the 20 ms, and failed it.
+
+| Bug | Servers lost | Players quarantined | Safety violations | Worst pause | On time |
+| --- | --- | --- | --- | --- | --- |
+| Panic | 0 | the poisoner alone | 0 | 490 ms | 77% |
+| Loop | 1 | the poisoner alone | 0 | 547 ms | 80% |
+
+Rules in C that write through a null pointer, call `exit` or loop each cost one server of four (`sdk/host/tests/rover.rs`).
+The simulator draws panics only. It runs in one thread, so it cannot play a loop, a crash or the race below.
+
 ## What remains
 
 - The report races the takeover, which comes 250 ms after the owner falls silent. A looping thread that gets less than about a fifth of
   a core is convicted too late, and a second server runs the input. So does a report that the coordinator is slow to take.
 - Rules that block without running, on a lock or in a sleep, are not noticed. Nor is the loop in a game's own `Serialize`.
 - Rules that corrupt memory and fail later may blame the wrong player, or nobody.
+- After an accepted loss, a shard may have forgotten acting on its last report, and quarantine that player once more.
 - Each account that knows a loop or a crash can end one server.
