@@ -9,6 +9,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Stopped time](stopped-time.md) | How a player hovered by logging in, a token from the future, and the way back from a long silence |
 | [What "saved" means](saved.md) | Memory against disk, and what each survives |
 | [Takeover](takeover.md) | The owner, or every follower; why one disk is never proof |
+| [Accepting a loss](accepting-a-loss.md) | Each history of a shard has its own vault, so that old copies cannot leak into new ones |
 | [Placement without a planner](no-planner.md) | Gossip, circles of followers, and the receiver's last word |
 | [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
 | [Quarantine](quarantine.md) | A bug in the game costs one player, and one server at most |

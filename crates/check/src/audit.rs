@@ -62,7 +62,7 @@ impl Findings {
 /// Collects the findings of any number of [`Checker`](crate::Checker)s.
 pub struct Audit<G> {
     pub(crate) game: Arc<G>,
-    pub(crate) loss_accepted: bool,
+    pub(crate) losses_accepted: u32,
     /// Whether histories are kept whole, which a long run cannot afford.
     pub(crate) forgets_nothing: bool,
     findings: Findings,
@@ -73,7 +73,7 @@ impl<G: Playtest> Audit<G> {
     /// An audit that keeps no record.
     pub fn new(game: Arc<G>) -> Self {
         let findings = Findings::default();
-        Audit { game, loss_accepted: false, forgets_nothing: false, findings, record: None }
+        Audit { game, losses_accepted: 0, forgets_nothing: false, findings, record: None }
     }
 
     /// An audit that also keeps a record. Empty it often, with [`Audit::take_record`].
@@ -98,10 +98,10 @@ impl<G: Playtest> Audit<G> {
         self.record.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
-    /// An operator is about to accept a loss or restore a backup, so new eras are no violation.
+    /// An operator is about to accept a loss or restore a backup, which excuses one new era.
     pub fn accept_loss(&mut self, now: Time) {
         self.note(None, || Entry::LossAccepted { at_us: now.micros() });
-        self.loss_accepted = true;
+        self.losses_accepted += 1;
     }
 
     /// Notes a fault in the record. It excuses nothing.

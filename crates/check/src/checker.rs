@@ -14,6 +14,7 @@ use surefoot_wire::state::{Account, Reply};
 use crate::allowance::Allowance;
 use crate::chain::{Chain, Claim};
 use crate::lag::Lag;
+use crate::presence::Presence;
 use crate::reads::{Read, Reads};
 use crate::record::{Entry, Saved, State};
 use crate::search::same;
@@ -44,6 +45,7 @@ pub struct Checker<G: Playtest> {
     /// The last state that was taken on trust. The way there is not known.
     trusted: Tick,
     chain: Chain<G>,
+    presence: Presence,
 }
 
 impl<G: Playtest> Checker<G> {
@@ -60,6 +62,7 @@ impl<G: Playtest> Checker<G> {
             reads: Reads::new(),
             trusted: Tick(0),
             chain,
+            presence: Presence::default(),
         }
     }
 
@@ -71,6 +74,9 @@ impl<G: Playtest> Checker<G> {
         let state = *saved.unwrap_or(&self.chain.state);
         self.chain.jump(&Account { tick, ..Account::default() }, &state, false, &mut drop);
         self.heard = saved.map(|_| (Epoch(0), Time(0)));
+        if saved.is_some() {
+            self.presence.show(Time(0), tick.era());
+        }
     }
 
     /// Starts to load what an input touches, and with `reply`, what a reply does.
@@ -258,12 +264,10 @@ impl<G: Playtest> Checker<G> {
                 let verdict = self.remember_read(asked, now, player, verdict);
                 self.conclude(audit, player.tick, verdict);
             }
-            None if self.heard.is_none() || audit.loss_accepted => {}
-            None => audit.judge(
-                self.session,
-                self.chain.tick,
-                broken(Promise::S1, "the player is gone"),
-            ),
+            None => {
+                let verdict = self.presence.miss(asked, now, audit.losses_accepted);
+                audit.judge(self.session, self.chain.tick, verdict);
+            }
         }
     }
 
@@ -315,6 +319,9 @@ impl<G: Playtest> Checker<G> {
         on_shown: &mut impl FnMut(Shown),
     ) -> Result<(), Objection> {
         let (account, head) = (&reply.account, self.chain.tick);
+        if self.heard.is_none() || account.tick.era() > head.era() {
+            self.presence.show(now, account.tick.era());
+        }
         if self.is_unknown() || account.tick.era() > head.era() {
             let verdict = self.judge_new_era(audit);
             self.chain.end_era(&audit.game, account, state);
@@ -344,7 +351,7 @@ impl<G: Playtest> Checker<G> {
     }
 
     fn judge_new_era(&self, audit: &Audit<G>) -> Result<(), Objection> {
-        if self.is_unknown() || audit.loss_accepted {
+        if self.is_unknown() || audit.losses_accepted > 0 {
             return Ok(());
         }
         broken(
@@ -451,7 +458,16 @@ impl<G: Playtest> Checker<G> {
         };
         let account = &Account { tick: player.tick, fillers: player.fillers, ..Account::default() };
         let head = self.chain.tick;
-        if self.is_unknown() || player.tick.era() > head.era() {
+        let era = player.tick.era();
+        // A restored player is a tick further, and one that begins again has done nothing yet.
+        let is_old =
+            player.tick == era.first_tick() && !same::<G>(state, &audit.game.spawn(self.session));
+        let verdict = self.presence.find_old_progress(asked, audit.losses_accepted);
+        self.presence.show(now, era);
+        if is_old {
+            verdict?;
+        }
+        if self.is_unknown() || era > head.era() {
             return self.judge_new_era(audit);
         }
         if player.tick > head {

@@ -20,6 +20,7 @@ pub mod doctor;
 mod history;
 mod lag;
 mod offline;
+mod presence;
 mod reads;
 pub mod record;
 mod search;

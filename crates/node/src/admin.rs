@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::{MAX_COMMAND_BYTES, SessionId, Tick};
-use surefoot_wire::ShardId;
+use surefoot_wire::{Epoch, ShardId};
 
 use crate::commands::{CommandLog, MAX_PENDING_COMMANDS, Receipt};
 use crate::incident::Incident;
@@ -45,6 +45,8 @@ pub enum Request {
     /// A [`Request::Survey`] without the states, which are most of its cost. Gives
     /// [`Response::Positions`].
     Glance { shard: ShardId, region: [RangeInclusive<i64>; 3] },
+    /// Asks any worker, not only the owner, how far its copy has got. Gives [`Response::Copy`].
+    Copy { shard: ShardId },
 }
 
 /// The answer to a [`Request`].
@@ -64,6 +66,8 @@ pub enum Response {
     Failed(Failure),
     /// Who was seen, at what tick, and where in millimetres.
     Positions(Vec<(SessionId, Tick, [i64; 3])>),
+    /// The epoch and the length of the worker's log, if it has a copy. The highest is the best.
+    Copy(Option<(Epoch, u64)>),
 }
 
 /// Why a request failed.
@@ -120,6 +124,7 @@ impl Request {
             | Request::Glance { shard, .. }
             | Request::Suspects { shard }
             | Request::Quarantined { shard }
+            | Request::Copy { shard }
             | Request::Export { shard, .. } => *shard,
         }
     }

@@ -302,6 +302,12 @@ impl<G: Game> Worker<G> {
     pub fn handle_request(&mut self, now: Time, id: RequestId, request: Request, out: &mut Outbox) {
         self.cx.now = now;
         let shard = self.shards.get_mut(usize::from(request.shard(&self.cx.cluster).0));
+        if let Request::Copy { .. } = request {
+            let position = shard.and_then(|it| it.copy.as_ref()).map(|copy| copy.log.position());
+            return out
+                .responses
+                .push((id, Response::Copy(position.map(|it| (it.epoch, it.offset)))));
+        }
         match shard.and_then(|shard| shard.serving(&mut self.cx, out)) {
             Some(mut serving) => serving.handle_request(id, request),
             None => out.responses.push((id, Response::Failed(Failure::NotOwner))),

@@ -189,6 +189,11 @@ impl AdminClient {
         self.send(Method::POST, &format!("/v1/servers/{}/drain", server.0), |it| it).map(drop)
     }
 
+    /// What accepting the loss of each stalled shard would keep. It changes nothing.
+    pub fn preview_loss(&self) -> Result<Vec<LossPreview>, AdminError> {
+        self.get("/v1/loss-preview")
+    }
+
     /// Moves shards to a new era, whatever they have lost, and returns them.
     pub fn accept_loss(&self, which: AcceptLoss) -> Result<Vec<ShardId>, AdminError> {
         Ok(self.post::<LossAccepted>("/v1/accept-loss", &which)?.shards)

@@ -308,6 +308,26 @@ pub enum AcceptLoss {
     All,
 }
 
+/// What accepting the loss of one stalled shard would keep, and where more may be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LossPreview {
+    /// Which shard.
+    #[schema(value_type = u16)]
+    pub shard: ShardId,
+    /// The server with the best copy, of all that answered. Without one, the shard would be empty.
+    #[schema(value_type = Option<u16>)]
+    pub best_copy_on: Option<ServerId>,
+    /// How many epochs, which are terms of an owner, that copy has missed altogether. Even at 0 it
+    /// lacks whatever was saved after its server stopped following the shard.
+    pub epochs_behind: u32,
+    /// Servers of the shard's last owner and followers that did not answer. They likely hold more.
+    #[schema(value_type = Vec<u16>)]
+    pub absent_replicas: Vec<ServerId>,
+    /// Other servers that did not answer. They may have held the shard earlier.
+    #[schema(value_type = Vec<u16>)]
+    pub absent_others: Vec<ServerId>,
+}
+
 /// The shards that were moved to a new era.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LossAccepted {

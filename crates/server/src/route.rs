@@ -81,7 +81,8 @@ impl Hub {
         groups
     }
 
-    async fn deliver(&self, server: ServerId, errands: Vec<Errand>) -> Option<Vec<Response>> {
+    /// Asks one server's workers, once. `None` if it cannot be reached.
+    pub async fn deliver(&self, server: ServerId, errands: Vec<Errand>) -> Option<Vec<Response>> {
         if server == self.me.id {
             return Some(self.run_errands(errands).await);
         }

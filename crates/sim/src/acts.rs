@@ -50,6 +50,8 @@ impl<G: Playtest> World<G> {
             }
             Act::FailDisks(id) if self.server(id).process.is_none() => {}
             Act::FailDisks(id) => self.server(id).disks.iter_mut().for_each(|disk| disk.fail(now)),
+            Act::AcceptLoss => self.accept_losses(),
+            Act::Restore => self.restore(),
             Act::Weather(weather) => self.network.weather = weather,
         }
     }

@@ -8,6 +8,7 @@ use surefoot_node::admin::{Failure, Request, RequestId, Response};
 use surefoot_node::map::{ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
+use crate::losses::OFFLINE_IDS;
 use crate::plan::Story;
 use crate::server::Arrival;
 use crate::world::{Event, World};
@@ -46,6 +47,7 @@ impl<G: Playtest> World<G> {
         self.backend
             .unanswered
             .insert(id, Errand { asked_at: self.now, command_key, reads, for_crowd });
+        self.losses.note_request(id, self.now, &request);
         let owner = self.coordinator.placement(shard).active.as_ref().map(|crew| crew.owner.worker);
         let worker = owner.filter(|_| !self.dice.chance(MISHAPS)).unwrap_or_else(|| WorkerId {
             server: ServerId(self.dice.within(0..self.servers.len() as u16)),
@@ -65,6 +67,7 @@ impl<G: Playtest> World<G> {
                 self.breach("S11", format!("a command was kept out for {refused_for:.3?}"));
             }
         }
+        self.judge_offline_players(id, &response);
         if let Some(id) = errand.for_crowd {
             let lost = self.dice.chance(MISHAPS);
             self.answer_crowd(
@@ -98,7 +101,8 @@ impl<G: Playtest> World<G> {
             (0..40, Some(session)) => {
                 self.ask(self.cluster.shard_of(session), Request::Read { session }, None);
             }
-            (40, Some(session)) if may_kick => {
+            // A kick would make a lost offline player anew.
+            (40, Some(session)) if may_kick && !OFFLINE_IDS.contains(&session.0) => {
                 self.ask(self.cluster.shard_of(session), Request::Kick { session }, None);
             }
             (50..60, _) => self.ask(shard, Request::Export { shard, after: None }, None),

@@ -62,6 +62,11 @@ pub enum Fault {
     Limp,
     /// Every server is short of time, and sheds packets. Drawn only if asked for.
     Rush,
+    /// A server misses some play, and then all the others fail. An operator accepts the loss with
+    /// its old copies, and later the others come back with their newer ones.
+    Disaster,
+    /// An operator restores a backup while play goes on.
+    Restore,
 }
 
 /// What a server finds on its disks when it starts.
@@ -92,6 +97,8 @@ pub(crate) enum Act {
     StallDisks(ServerId, Duration),
     FailDisks(ServerId),
     Weather(Weather),
+    AcceptLoss,
+    Restore,
 }
 
 /// Whom a fault hits, and how it ends.
@@ -119,7 +126,9 @@ impl Fault {
         use Fault::*;
         match story {
             _ if matches!(self, Limp | Rush) => false,
-            Story::Within => !matches!(self, Split | Clog | Gale | CrashAll | StopAll),
+            Story::Within => {
+                !matches!(self, Split | Clog | Gale | CrashAll | StopAll | Disaster | Restore)
+            }
             Story::Beyond => true,
             Story::Drift => false,
             Story::Blackout => matches!(self, CrashAll | StopAll),
@@ -173,6 +182,8 @@ impl Fault {
                 let gale = Weather { loss, jitter, duplicates: 0.1, ..aim.usual_weather };
                 vec![(AT_ONCE, Act::Weather(gale)), (lasts, Act::Weather(aim.usual_weather))]
             }
+            Fault::Disaster => disaster(aim, dice),
+            Fault::Restore => vec![(AT_ONCE, Act::Restore)],
             Fault::CrashAll | Fault::StopAll => self.on_all(aim, dice),
             _ => cut_for(lasts, self.links(aim, dice)),
         }
@@ -230,6 +241,20 @@ impl Aim {
     fn everyone(&self) -> impl Iterator<Item = ServerId> {
         std::iter::once(self.target).chain(self.others.iter().copied())
     }
+}
+
+fn disaster(aim: &Aim, dice: &mut Dice) -> Script {
+    let [strikes, accepted] = [0.5, 0.6].map(|share| aim.lasts.mul_f64(share));
+    let mut script = vec![(AT_ONCE, Act::Crash(aim.target))];
+    script.extend(aim.others.iter().map(|server| (strikes, Act::Crash(*server))));
+    script.push((strikes, Act::Start(aim.target, Found::Kept)));
+    script.push((accepted, Act::AcceptLoss));
+    // A shard needs two servers, so one is replaced at once.
+    script.push((strikes, Act::Start(aim.others[0], Found::Empty)));
+    let returns =
+        |server: &ServerId| (dice.within(accepted..=aim.lasts), Act::Start(*server, Found::Kept));
+    script.extend(aim.others[1..].iter().map(returns));
+    script
 }
 
 fn limp(aim: &Aim, dice: &mut Dice) -> Script {

@@ -13,6 +13,7 @@ mod coordinator;
 mod dice;
 mod disk;
 mod fault;
+mod losses;
 mod nemesis;
 mod network;
 mod nonces;

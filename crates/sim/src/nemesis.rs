@@ -128,6 +128,11 @@ impl<G: Playtest> World<G> {
         let gone = matches!(fault, Fault::Crash | Fault::Stop) && lasts == FOR_EVER;
         let over_after = match fault {
             Fault::Add => return self.rest(),
+            // Otherwise one new era would follow another before any could be judged.
+            Fault::Disaster | Fault::Restore if self.nemesis.dice.chance(0.7) => {
+                self.nemesis.mood = Mood::Resting(self.now + lasts);
+                return;
+            }
             _ if self.plan.story != Story::Within => return self.rest(),
             _ if gone => Duration::from_secs(2),
             _ => lasts.max(Duration::from_secs(1)),
@@ -161,6 +166,8 @@ impl<G: Playtest> World<G> {
             self.coordinator.shards().any(|it| self.coordinator.placement(it).claim.is_some());
         let dice = &mut self.nemesis.dice;
         let lasts = match fault {
+            // Long enough for players to go offline while the first server is away.
+            Fault::Disaster => dice.millis(4_000..=7_000),
             Fault::Bounce => dice.any_scale_millis(1..=256),
             Fault::CoordinatorOutage if within && moving => dice.within(Duration::ZERO..=ELECTION),
             Fault::CoordinatorOutage => dice.any_scale_millis(64..=4_000),

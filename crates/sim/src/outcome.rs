@@ -29,6 +29,7 @@ pub struct Outcome {
     pub(crate) failovers: u64,
     pub(crate) handovers: u64,
     pub(crate) losses_accepted: u64,
+    pub(crate) players_restored: u64,
     pub(crate) proposals: u64,
     pub(crate) peer_traffic: Traffic,
     /// What each worker sent to its peers in a second, before any player came.
@@ -80,6 +81,7 @@ impl Outcome {
             failovers: 0,
             handovers: 0,
             losses_accepted: 0,
+            players_restored: 0,
             proposals: 0,
             peer_traffic: Traffic::default(),
             idle_traffic: Traffic::default(),

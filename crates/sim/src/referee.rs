@@ -99,6 +99,7 @@ impl<G: Playtest> World<G> {
             (Phase::Playing, status) => {
                 self.plot(protected);
                 self.run_errands();
+                self.tend_offline_players();
                 for (shard, health) in self.coordinator.shards().zip(&healths) {
                     self.operate(shard, health, in_trouble);
                 }
@@ -160,7 +161,7 @@ impl<G: Playtest> World<G> {
         })
     }
 
-    fn is_running(&self, peer: Peer) -> bool {
+    pub fn is_running(&self, peer: Peer) -> bool {
         self.servers[usize::from(peer.worker.server.0)].running(peer).is_some()
     }
 

@@ -25,6 +25,7 @@ pub struct Summary {
     failovers: u64,
     handovers: u64,
     losses_accepted: u64,
+    players_restored: u64,
     proposals: u64,
     takeover_ms: Spread,
     worst_pause_ms: Spread,
@@ -48,6 +49,7 @@ impl Summary {
         self.failovers += run.failovers;
         self.handovers += run.handovers;
         self.losses_accepted += run.losses_accepted;
+        self.players_restored += run.players_restored;
         self.proposals += run.proposals;
         run.takeover_times.iter().for_each(|took| self.takeover_ms.0 += took.as_millis() as u64);
         run.worst_pause.iter().for_each(|pause| self.worst_pause_ms.0 += pause.as_millis() as u64);
@@ -76,6 +78,7 @@ impl fmt::Display for Summary {
         writeln!(f, "restarts: {}", counts(&self.restarts))?;
         writeln!(f, "takeovers: {} failovers, {} handovers", self.failovers, self.handovers)?;
         writeln!(f, "losses accepted: {}", self.losses_accepted)?;
+        writeln!(f, "players sent to be restored: {}", self.players_restored)?;
         writeln!(f, "writes proposed to the coordinator: {}", self.proposals)?;
         writeln!(f, "single crash to new owner, ms: {}", self.takeover_ms)?;
         writeln!(f, "a run's worst pause within the promise, ms: {}", self.worst_pause_ms)?;

@@ -17,6 +17,7 @@ use crate::backend::Backend;
 use crate::coordinator::{Coordinator, News};
 use crate::dice::Dice;
 use crate::fault::Act;
+use crate::losses::Losses;
 use crate::nemesis::Nemesis;
 use crate::network::{End, Link, Network, worker_at};
 use crate::nonces::Nonces;
@@ -63,6 +64,7 @@ pub(crate) struct World<G: Playtest> {
     pub servers: Vec<Server<Buggy<G>>>,
     pub players: Option<Players<G>>,
     pub backend: Backend,
+    pub losses: Losses,
     pub nemesis: Nemesis,
     pub referee: Referee,
     pub nonces: Nonces,
@@ -92,6 +94,7 @@ impl<G: Playtest> World<G> {
             servers: Vec::new(),
             players: None,
             backend: Backend::default(),
+            losses: Losses::default(),
             nemesis: Nemesis::new(dice.split()),
             referee: Referee::new(plan.shards),
             nonces: Nonces::default(),

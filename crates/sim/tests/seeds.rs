@@ -68,3 +68,9 @@ fn a_draining_server_is_not_taken_back_in_place_of_one_that_failed_lately() {
         Some(vec![Limp, Limp, Rush, Crash, Pause, Isolate, Drain, Stop, DiskStall, OneLink]);
     check(Fixed { story: Some(Story::Within), faults, ..Fixed::default() }, 7_472..7_473);
 }
+
+#[test]
+fn no_lost_player_comes_back_with_a_server_that_was_absent() {
+    let (story, faults) = (Some(Story::Beyond), Some(vec![Fault::Disaster, Fault::Restore]));
+    check(Fixed { story, faults, ..Fixed::default() }, 0..100);
+}

@@ -248,3 +248,21 @@ fn an_offline_player_must_not_be_taken_for_new() {
     rig.play(1);
     rig.breaks(Promise::S1);
 }
+
+#[test]
+fn s1_a_player_vanishes_or_comes_back_after_the_loss_is_over() {
+    for vanishes_first in [false, true] {
+        let mut rig = played(10);
+        rig.audit.accept_loss(rig.now);
+        rig.owner.account.tick = Era(1).first_tick();
+        for is_missing in [vanishes_first, !vanishes_first] {
+            assert_eq!(rig.audit.findings().violation_count, 0);
+            rig.now += std::time::Duration::from_secs(1);
+            match is_missing {
+                true => rig.checker.read_back(&mut rig.audit, rig.now, rig.now, None),
+                false => rig.read_back(),
+            }
+        }
+        rig.breaks(Promise::S1);
+    }
+}

@@ -60,6 +60,8 @@ pub(crate) enum Change<'a> {
     Kick,
     /// An operator has given up the commands that are still to be applied.
     DropCommands,
+    /// A tick passes with no step, so that a restored state shares none with the state before it.
+    SkipTick,
     /// Time stops.
     Rest,
     /// The whole state at the session's tick, to spare followers the steps.
@@ -173,6 +175,7 @@ impl<'a> Change<'a> {
             }
             Change::DropCommands => out.put_u8(16),
             Change::Hangup => out.put_u8(5),
+            Change::SkipTick => out.put_u8(30),
             Change::Kick => out.put_u8(6),
             Change::Rest => out.put_u8(7),
             Change::Restore { state, commands } => {
@@ -198,6 +201,7 @@ impl<'a> Change<'a> {
             3 => Change::Confirm(Tick(body.varint()?)),
             4 => Change::Command { key: u128::from_le_bytes(body.array()?), bytes: body.array()? },
             16 => Change::DropCommands,
+            30 => Change::SkipTick,
             5 => Change::Hangup,
             6 => Change::Kick,
             7 => Change::Rest,

@@ -198,6 +198,7 @@ fn apply_change<G: Game>(
             session.change_commands(|log| log.drop_pending(tick));
         }
         Change::Hangup => session.connection = None,
+        Change::SkipTick => session.tick = session.tick + 1,
         Change::Kick => {
             session.connection = None;
             session.oldest_token_unix_ms = session.oldest_token_unix_ms.saturating_add(1);

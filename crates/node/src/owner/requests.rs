@@ -31,6 +31,7 @@ impl<G: Game> Serving<'_, G> {
             | Request::Import { session, .. } => {
                 return self.with_player(*session, Errand::Request(id, request));
             }
+            Request::Copy { .. } => unreachable!("the worker answers this itself"),
             Request::Export { after, .. } => return self.export(id, *after),
             Request::Quarantined { .. } => {
                 let incidents = self.copy.roster.quarantine.incidents.values().cloned().collect();
@@ -111,6 +112,11 @@ impl<G: Game> Serving<'_, G> {
                 let unseen = era > Era(0) && session.last_login_era < era;
                 if !unseen || state.len() != size_of::<G::State>() || !commands.is_plausible() {
                     return Err(Failure::NotImportable);
+                }
+                // The API may have shown the present state. A repeated import changes nothing.
+                if bytes_of(&session.state) != state {
+                    self.change(slot, Change::SkipTick);
+                    self.reseat(slot);
                 }
                 self.change(slot, Change::Restore { state, commands: commands.clone().into() });
                 let lost = self.session(slot).commands().map(|log| log.lost.clone());

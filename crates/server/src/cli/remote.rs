@@ -1,5 +1,6 @@
 //! How commands find a running cluster, and the two that change it and wait.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use clap::Args;
 use surefoot_node::map::ServerId;
 
 use super::{say, up};
-use crate::api::AcceptLoss;
+use crate::api::{AcceptLoss, LossPreview};
 use crate::{AdminClient, Secrets};
 
 /// A drain that moves nothing for this long is as far as it will get.
@@ -76,9 +77,39 @@ pub fn accept_loss(client: &AdminClient, yes: bool) -> Result<()> {
         return say("No shard is stalled.");
     }
     say(&stalls.join("\n"))?;
+    let mut by_outcome = BTreeMap::<_, Vec<_>>::new();
+    for preview in client.preview_loss()? {
+        by_outcome.entry(describe_loss(&preview)).or_default().push(preview.shard.0.to_string());
+    }
+    for (outcome, shards) in by_outcome {
+        say(&format!("Shards {}: {outcome}", shards.join(" ")))?;
+    }
     if !yes {
         bail!("nothing was done: bring the missing servers back, or add --yes to go on without");
     }
     let shards = client.accept_loss(AcceptLoss::Stalled)?;
     say(&format!("{} shards are served again, in a new era. Their players are told.", shards.len()))
+}
+
+fn describe_loss(preview: &LossPreview) -> String {
+    let mut text = match (preview.best_copy_on, preview.epochs_behind) {
+        (None, _) => "no server that answers has a copy, so EVERY PLAYER would be lost.".into(),
+        (Some(ServerId(id)), 0) => format!(
+            "the best copy is on server {id}, and dates from the last owner's term. \
+             Whatever was saved after that server stopped following would be lost."
+        ),
+        (Some(ServerId(id)), epochs) => format!(
+            "the best copy is on server {id}, and is {epochs} epochs old. \
+             All progress under later owners would be lost, and so would players who began then."
+        ),
+    };
+    let absent = [
+        (&preview.absent_replicas, "held them last, and likely hold more"),
+        (&preview.absent_others, "may hold older copies"),
+    ];
+    for (servers, what) in absent.iter().filter(|(servers, _)| !servers.is_empty()) {
+        let servers: Vec<_> = servers.iter().map(|server| server.0.to_string()).collect();
+        text += &format!("\n  Absent servers that {what}: {}.", servers.join(", "));
+    }
+    text
 }

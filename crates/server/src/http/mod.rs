@@ -4,6 +4,7 @@ mod cluster;
 pub mod dashboard;
 mod feed;
 mod frame;
+mod loss;
 mod metrics;
 mod players;
 pub mod problem;
@@ -72,6 +73,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::constants))
         .routes(routes!(cluster::drain))
+        .routes(routes!(loss::preview))
         .routes(routes!(cluster::accept_loss))
         .routes(routes!(players::token))
         .routes(routes!(players::locate))

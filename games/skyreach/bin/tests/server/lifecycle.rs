@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use surefoot_client::Status;
@@ -173,6 +174,45 @@ fn a_stall_shows_in_the_log_the_readiness_the_metrics_and_the_exit_code() {
     wait_until("its end is logged", || rig.log(0).contains("no shard is stalled any more"));
     wait_until("it is ready", || get(0, "readyz").0 == 200);
     rig.cli(&["status"]).unwrap();
+}
+
+#[test]
+fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
+    const UNTIL_PARKED: Duration = Duration::from_secs(4);
+    let mut rig = Rig::new(4);
+    rig.configs.iter_mut().for_each(|config| config.node.founding_servers = 3);
+    (0..3).for_each(|server| rig.start(server));
+    let (admin, everyone) = (rig.admin(2), sessions(24));
+    wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+    play_and_leave(&rig, &everyone[..16]);
+    std::thread::sleep(UNTIL_PARKED);
+    let first_visit = admin.players(&everyone).unwrap();
+    rig.kill(2);
+    play_and_leave(&rig, &everyone);
+    std::thread::sleep(UNTIL_PARKED);
+    [0, 1].into_iter().for_each(|server| rig.signal(server, Signal::STOP));
+    [0, 1].into_iter().for_each(|server| rig.kill(server));
+    [2, 3].into_iter().for_each(|server| rig.start(server));
+    wait_until("all have stalled, and both new servers are up", || {
+        let is_both =
+            |it: &api::LossPreview| it.absent_replicas.len() + it.absent_others.len() == 2;
+        admin.preview_loss().is_ok_and(|all| all.len() == 32 && all.iter().all(is_both))
+            && admin.status().is_ok_and(|it| it.doors().len() == 4)
+    });
+    let said = rig.cli(&["accept-loss", "--yes"]).unwrap();
+    assert!(
+        said.contains("the best copy is on server 2") && said.contains("likely hold more: 0, 1")
+    );
+    let salvaged = admin.players(&everyone).unwrap();
+    assert_eq!(states(&salvaged), states(&first_visit));
+
+    [0, 1].into_iter().for_each(|server| rig.start(server));
+    wait_until("all are back", || admin.status().is_ok_and(|it| it.doors().len() == 8));
+    for server in ["2", "3"] {
+        rig.cli(&["drain", server]).unwrap();
+        assert_eq!(rig.admin(0).players(&everyone).unwrap(), salvaged);
+    }
+    assert!(rig.log(0).contains("keeping the players of a copy from before an accepted loss"));
 }
 
 #[test]

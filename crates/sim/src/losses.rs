@@ -1,0 +1,126 @@
+//! An operator who accepts losses without waiting for absent servers, and restores backups. And
+//! players who are never online, whom nothing but such an act may take away or bring back.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use surefoot_game::{Era, Playtest, SessionId, Time};
+use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
+use surefoot_node::map::Proposal;
+use surefoot_wire::ShardId;
+
+use crate::fault::Fault;
+use crate::world::World;
+
+/// The crowd has none of these. They all fit in one page of an export.
+pub(crate) const OFFLINE_IDS: Range<u64> = 0x0ff1 << 48..(0x0ff1 << 48) + 100;
+
+#[derive(Default)]
+pub(crate) struct Losses {
+    created: u64,
+    /// The exports, creations and imports that are under way, and when each was sent.
+    asked: BTreeMap<RequestId, (Time, Request)>,
+    /// The offline players whose creation has been confirmed, and when.
+    offline: BTreeMap<SessionId, Time>,
+    /// Whether each of those exists in an era, as the first export in that era showed.
+    exists: BTreeMap<(SessionId, Era), bool>,
+    /// Each player as it was first exported.
+    backup: BTreeMap<SessionId, Player>,
+    /// Imports bring players back, and may be repeated until the faults end.
+    restored: bool,
+}
+
+impl Losses {
+    pub fn note_request(&mut self, id: RequestId, now: Time, request: &Request) {
+        if matches!(request, Request::Export { .. } | Request::Kick { .. } | Request::Import { .. })
+        {
+            self.asked.insert(id, (now, request.clone()));
+        }
+    }
+}
+
+impl<G: Playtest> World<G> {
+    /// Gives up on each shard that has lost its owner and a follower, though they may come back.
+    pub fn accept_losses(&mut self) {
+        let is_stalled = |shard: &ShardId| {
+            self.coordinator.placement(*shard).active.as_ref().is_some_and(|crew| {
+                !self.is_running(crew.owner)
+                    && !crew.followers.iter().all(|it| self.is_running(*it))
+            })
+        };
+        self.begin_eras(self.coordinator.shards().filter(is_stalled).collect());
+    }
+
+    pub fn restore(&mut self) {
+        self.begin_eras(self.coordinator.shards().collect());
+        self.losses.restored = true;
+        for Player { session, state, commands, .. } in self.losses.backup.clone().into_values() {
+            self.outcome.players_restored += 1;
+            let import = Request::Import { session, state, commands: commands.unwrap_or_default() };
+            self.ask(self.cluster.shard_of(session), import, None);
+        }
+    }
+
+    fn begin_eras(&mut self, shards: Vec<ShardId>) {
+        self.tell_players_of_loss();
+        for shard in shards {
+            let placement =
+                self.coordinator.placement(shard).with_loss_accepted(self.unix_ms() / 1_000);
+            self.outcome.losses_accepted += 1;
+            self.write(Proposal { shard, expected: self.coordinator.version(shard), placement });
+        }
+    }
+
+    /// Called at each inspection. A kick is the cheapest way to make a player that has never played.
+    pub fn tend_offline_players(&mut self) {
+        if !self.plan.faults.iter().any(|it| matches!(it, Fault::Disaster | Fault::Restore)) {
+            return;
+        }
+        let session = SessionId(OFFLINE_IDS.start + self.losses.created);
+        if self.now < self.nemesis.ends_at && OFFLINE_IDS.contains(&session.0) {
+            self.losses.created += 1;
+            self.ask(self.cluster.shard_of(session), Request::Kick { session }, None);
+        }
+        let shard = ShardId(self.dice.within(0..self.plan.shards));
+        self.ask(shard, Request::Export { shard, after: None }, None);
+    }
+
+    pub fn judge_offline_players(&mut self, id: RequestId, response: &Response) {
+        let Some((asked_at, request)) = self.losses.asked.remove(&id) else { return };
+        match (request, response) {
+            (Request::Kick { session }, Response::Done) if OFFLINE_IDS.contains(&session.0) => {
+                self.losses.offline.entry(session).or_insert(self.now);
+            }
+            (
+                request @ Request::Import { .. },
+                Response::Failed(Failure::Busy | Failure::NotOwner),
+            ) if self.now < self.nemesis.ends_at => {
+                self.ask(request.shard(&self.cluster), request, None);
+            }
+            (Request::Export { shard, after: None }, Response::Players(players)) => {
+                for player in players {
+                    self.losses.backup.entry(player.session).or_insert_with(|| player.clone());
+                }
+                self.judge_export(shard, asked_at, players);
+            }
+            _ => {}
+        }
+    }
+
+    /// Within one era, every export must agree on who exists, whichever server gives it.
+    fn judge_export(&mut self, shard: ShardId, asked_at: Time, players: &[Player]) {
+        let Some(era) = players.first().map(|player| player.tick.era()) else { return };
+        let offline = self.losses.offline.clone().into_iter();
+        for (session, _) in offline.filter(|(_, created_at)| *created_at < asked_at) {
+            let exists = players.iter().any(|player| player.session == session);
+            let may_be_restored = self.losses.restored && self.losses.backup.contains_key(&session);
+            if !may_be_restored
+                && self.cluster.shard_of(session) == shard
+                && *self.losses.exists.entry((session, era)).or_insert(exists) != exists
+            {
+                let change = if exists { "has come back from an old copy" } else { "is gone" };
+                self.breach("S1", format!("offline player {session} {change}, in era {}", era.0));
+            }
+        }
+    }
+}
