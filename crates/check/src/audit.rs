@@ -63,6 +63,7 @@ impl Findings {
 pub struct Audit<G> {
     pub(crate) game: Arc<G>,
     pub(crate) losses_accepted: u32,
+    pub(crate) is_restoring: bool,
     /// Whether histories are kept whole, which a long run cannot afford.
     pub(crate) forgets_nothing: bool,
     findings: Findings,
@@ -73,7 +74,14 @@ impl<G: Playtest> Audit<G> {
     /// An audit that keeps no record.
     pub fn new(game: Arc<G>) -> Self {
         let findings = Findings::default();
-        Audit { game, losses_accepted: 0, forgets_nothing: false, findings, record: None }
+        Audit {
+            game,
+            losses_accepted: 0,
+            is_restoring: false,
+            forgets_nothing: false,
+            findings,
+            record: None,
+        }
     }
 
     /// An audit that also keeps a record. Empty it often, with [`Audit::take_record`].
@@ -102,6 +110,11 @@ impl<G: Playtest> Audit<G> {
     pub fn accept_loss(&mut self, now: Time) {
         self.note(None, || Entry::LossAccepted { at_us: now.micros() });
         self.losses_accepted += 1;
+    }
+
+    /// The loss that was accepted is for a restore, so players will be imported from now on.
+    pub fn restore(&mut self) {
+        self.is_restoring = true;
     }
 
     /// Notes a fault in the record. It excuses nothing.

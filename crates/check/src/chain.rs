@@ -292,7 +292,8 @@ impl<G: Playtest> Chain<G> {
             self.commands.iter().flat_map(|it| it.promised_for(tick, unlisted.is_some()));
         let mut by_number = BTreeMap::new();
         for (number, bytes) in promised {
-            if !claim.marks_complete || Some(number) < unlisted {
+            // A full list has all the later commands, even if a cheat has confirmed marks unseen.
+            if unlisted.map_or(!claim.marks_complete, |listed_from| number < listed_from) {
                 by_number.entry(number).or_insert(bytes);
             }
         }

@@ -222,6 +222,11 @@ impl<G: Playtest> Checker<G> {
             tick,
             number,
         });
+        // Until a player's first step in an era, an import may move its commands on by a tick, or
+        // bring a state that has them already. The answer then says nothing of where they show.
+        if audit.is_restoring && tick.era().0 > 0 && tick <= tick.era().first_tick() + 2 {
+            return;
+        }
         let commands = self.chain.commands.get_or_insert_default();
         let verdict =
             commands.promise(key, receipt).and_then(|()| commands.check_due(self.chain.tick));

@@ -125,7 +125,8 @@ impl Commands {
     }
 
     pub fn unanswered(&self) -> impl Iterator<Item = CommandBytes> {
-        self.issued.iter().filter(|issued| issued.promised.is_none()).map(|issued| issued.bytes)
+        let unanswered = self.issued.iter().filter(|issued| issued.promised.is_none());
+        unanswered.map(|issued| issued.bytes).filter(|bytes| !self.has_shown(*bytes))
     }
 
     /// Those that have neither been answered nor shown.

@@ -384,6 +384,11 @@ impl<G: Playtest> Crowd<G> {
         self.seats[seat].judge_read(during, session, found, &mut self.stage);
     }
 
+    /// Players are about to be imported from a backup, after a loss has been accepted.
+    pub fn restore_began(&mut self) {
+        self.stage.audit.restore();
+    }
+
     /// The scenario's fault number `index` struck at `at`. Say so just before, or at once after.
     pub fn fault_hit(&mut self, at: Time, index: usize, hit: &Hit) {
         (0..self.seats.len()).for_each(|number| self.read_mail(number));

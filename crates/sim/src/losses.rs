@@ -54,6 +54,7 @@ impl<G: Playtest> World<G> {
     pub fn restore(&mut self) {
         self.begin_eras(self.coordinator.shards().collect());
         self.losses.restored = true;
+        self.tell_players_of_restore();
         for Player { session, state, commands, .. } in self.losses.backup.clone().into_values() {
             self.outcome.players_restored += 1;
             let import = Request::Import { session, state, commands: commands.unwrap_or_default() };

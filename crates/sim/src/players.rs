@@ -118,6 +118,10 @@ impl<G: Playtest> World<G> {
         self.with_crowd(|_, crowd, now| crowd.judge_read(asked..now, session, found));
     }
 
+    pub fn tell_players_of_restore(&mut self) {
+        self.with_crowd(|_, crowd, _| crowd.restore_began());
+    }
+
     pub fn tell_players_of_loss(&mut self) {
         self.with_crowd(|_, crowd, now| crowd.fault_hit(now, cast::ACCEPT_LOSS, &Hit::default()));
     }
