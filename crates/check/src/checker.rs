@@ -228,6 +228,10 @@ impl<G: Playtest> Checker<G> {
             return;
         }
         let commands = self.chain.commands.get_or_insert_default();
+        // A salvaged copy may have had the command where no client saw it, in a past of its own.
+        if audit.losses_accepted > 0 && tick <= self.chain.tick {
+            commands.excuse_key(key, tick);
+        }
         let verdict =
             commands.promise(key, receipt).and_then(|()| commands.check_due(self.chain.tick));
         audit.judge(self.session, tick, verdict);

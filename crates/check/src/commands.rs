@@ -144,6 +144,11 @@ impl Commands {
         self.shown.iter().any(|shown| shown.1 == bytes)
     }
 
+    pub fn excuse_key(&mut self, key: u128, tick: Tick) {
+        let issued = self.issued.iter().filter(|issued| issued.key == key);
+        self.excused.extend(issued.map(|issued| (tick, issued.bytes)));
+    }
+
     pub fn excuse(&mut self, tick: Tick, bytes: CommandBytes) {
         self.excused.push((tick, bytes));
     }
