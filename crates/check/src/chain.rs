@@ -96,7 +96,7 @@ impl<G: Playtest> Chain<G> {
     /// So a command whose answer is still missing is excused wherever it would have left no trace.
     #[cold]
     fn excuse_hidden_commands(&mut self, game: &G, claim: &Claim<G>) {
-        let unanswered = Vec::from_iter(self.commands.iter().flat_map(|it| it.unanswered()));
+        let unanswered = Vec::from_iter(self.commands.iter().flat_map(|it| it.unplaced()));
         if unanswered.is_empty() {
             return;
         }

@@ -483,7 +483,17 @@ impl<G: Playtest> Checker<G> {
             self.chain.allowance.check(now, account)?;
             let claim =
                 Claim { account, state, marks: &[], marks_complete: false, new_owner: false };
-            return self.chain.explain_read(&audit.game, &claim);
+            let may_repeat_commands =
+                era.0 > 0 && self.chain.commands.as_ref().is_some_and(|it| it.any_issued());
+            return match self.chain.explain_read(&audit.game, &claim) {
+                // A loss can make an applied command pending again, or let a repeat apply anew.
+                // A read has no marks to say where, so it waits to be held against the replies.
+                Err(
+                    Objection::Broken(Promise::S5, _)
+                    | Objection::Undecided(Undecided::UnplacedCommand),
+                ) if may_repeat_commands => Err(Objection::Undecided(Undecided::CommandAfterLoss)),
+                verdict => verdict,
+            };
         }
         if player.tick < head
             && self.heard.is_some_and(|(_, moved_at)| moved_at.micros() <= asked.micros())

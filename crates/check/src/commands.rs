@@ -125,8 +125,7 @@ impl Commands {
     }
 
     pub fn unanswered(&self) -> impl Iterator<Item = CommandBytes> {
-        let unanswered = self.issued.iter().filter(|issued| issued.promised.is_none());
-        unanswered.map(|issued| issued.bytes).filter(|bytes| !self.has_shown(*bytes))
+        self.issued.iter().filter(|issued| issued.promised.is_none()).map(|issued| issued.bytes)
     }
 
     /// Those that have neither been answered nor shown.
@@ -142,6 +141,10 @@ impl Commands {
 
     fn has_shown(&self, bytes: CommandBytes) -> bool {
         self.shown.iter().any(|shown| shown.1 == bytes)
+    }
+
+    pub fn any_issued(&self) -> bool {
+        !self.issued.is_empty()
     }
 
     pub fn excuse_key(&mut self, key: u128, tick: Tick) {
