@@ -50,6 +50,19 @@ An import that changes the state now takes a tick of its own.
 The checker now lets each accepted loss take a player back or away once. It counts losses for the whole cluster, not by shard, so with several it is
 lenient. The simulator's own check is exact: within one era, all exports of a shard must agree on which offline players exist.
 
+## What the simulator found
+
+With the new `restore` fault and before imports had a tick of their own, 27 of the first 51 seeds gave two states for one tick. With the lineage
+taken out again (`vaults-merged-after-a-loss.patch`), the default sweep reports S1: an offline player has come back from an old copy.
+
+Most other failures were the checker's, and all concerned commands. A salvaged or restored copy can hold a command at a place that no client saw.
+So after a loss, a receipt for a tick that has already passed is not checked, nor during a restore one for an era's first two steps. A read that
+commands keep from being replayed is counted, and is held against the replies once they reach it.
+
+Two of 306 seeds with only restores failed to recover in time. Both had 20 ms of jitter and 512-byte datagrams, and several restores of about a
+hundred players in a few seconds. The likely cause is that links drop whatever was overtaken, so that a backlog of log drains very slowly.
+That was not confirmed or mended. Later changes to the draws gave those seeds other runs.
+
 ## Wrong guesses
 
 - The first design began a lineage only when the proof was missing. But an attempt without proof can be followed by one with it, which would revive

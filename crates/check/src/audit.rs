@@ -27,7 +27,7 @@ pub struct Findings {
     pub states_undecided: u64,
     /// The same, by reason.
     pub undecided: BTreeMap<Undecided, u64>,
-    /// Those of honest players, but for [`Undecided::BeforeTrustedState`].
+    /// Those of honest players, but for the two reasons that an accepted loss can give.
     /// A run that has any has not passed.
     pub honest_states_undecided: u64,
 }

@@ -79,7 +79,7 @@ pub struct Report {
     pub states_undecided: u64,
     /// The same, by reason.
     pub states_undecided_by_reason: BTreeMap<Undecided, u64>,
-    /// Those of honest players, but for [`Undecided::BeforeTrustedState`]. Any fails the run.
+    /// Those of honest players, but for what an accepted loss can cause. Any fails the run.
     pub honest_states_undecided: u64,
     /// The admin API's answers that the checker judged.
     pub reads_checked: u64,
