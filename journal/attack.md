@@ -3,8 +3,8 @@
 The fuzzers find panics, and the simulator finds what random faults reach. Neither has a purpose. So
 a reviewer read the protocol, the node, the client, the relay, the store, the coordinator and the
 HTTP API against the promises, without the journal, and scripted each suspicion against real workers and clients. Each test below
-failed before its fix. They run in under a second, with `cargo test -p surefoot-fuzz --lib`
-(`crates/fuzz/src/attacks`); the last is among the server's tests.
+failed before its fix. They run in under a second, with `cargo test -p surefoot-node --test behaviour`
+(`crates/node/tests/behaviour`); the last is among the server's tests.
 
 ## What broke
 
@@ -24,7 +24,7 @@ failed before its fix. They run in under a second, with `cargo test -p surefoot-
 
 The first idea was the client's: it knows whether states arrive, so it need answer a challenge only
 after 50 ms without one. That stopped the thief, and failed an existing test. With a new port every
-second, only 94.4% of inputs were on time (`cargo test -p surefoot-crowd new_ports`). An honest move
+second, only 94.4% of inputs were on time (`cargo test -p surefoot-load new_ports`). An honest move
 must cost nothing, so it was dropped.
 
 What stayed is QUIC's idea, in `owner/path.rs`. The thief cannot stop the originals, which arrive as

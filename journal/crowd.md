@@ -22,7 +22,7 @@ with its buffer full or after fillers have passed it, counts as an input that is
 **The read-back is a login**, not a request to the admin API. It is the path that a returning player takes, it proves that the state can be
 played on and not only read, and it needs nothing more from the lab or the simulator.
 
-**Each verdict has a test that spoils just its own thing** (`crates/crowd/tests/play/judging.rs`): one slow server under a good average, one session of
+**Each verdict has a test that spoils just its own thing** (`testing/load/tests/play/judging.rs`): one slow server under a good average, one session of
 200 silent for 260 ms, every thirteenth reply lost, one login ignored. A review of the rules showed that sessions which never came back after an *orderly* stop of
 every server would have passed as "stalled". They now count as lost.
 

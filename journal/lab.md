@@ -34,7 +34,7 @@ the busiest server ended at 1.93 and 1.67 times the mean in two runs (1.10 with 
 ## What `capacity` counts
 
 Searching without a kill and then checking the winner with one would be quicker, and would nearly always fail: three servers must carry what four did.
-So every probe has the kill. `surefoot-lab trial crates/lab/src/capacity.toml --servers 4 --workers 1` on 12 cores, one run each:
+So every probe has the kill. `surefoot-lab trial testing/lab/src/capacity.toml --servers 4 --workers 1` on 12 cores, one run each:
 
 | Sessions | On time | p99 | Worst pause | Inputs that left over 2 ms late |
 | --- | --- | --- | --- | --- |

@@ -73,7 +73,7 @@ Both rules had already let in enough to miss T2, with 75% to 95% of inputs getti
 
 ## What a review found
 
-An independent reader wrote six failing tests against the first version; they are in `crates/fuzz/src/attacks/pressure.rs`. A crowded, uneven worker neither admitted nor refused, for ever.
+An independent reader wrote six failing tests against the first version; they are in `crates/node/tests/behaviour/pressure.rs`. A crowded, uneven worker neither admitted nor refused, for ever.
 A crowded one admitted while the others were 99% busy. A recovered one rested for 80 s beside two that were overloaded. Two that limped at once changed their minds 31 times in 3 s.
 And a queue that was never long could put fillers off for ever. Every one was a rule with a way in and no way out.
 

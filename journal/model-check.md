@@ -1,7 +1,7 @@
 # Checking takeover in every order
 
 The simulator samples runs of the real code. A mistake in the *rules* may need twenty steps in one
-order, and sampling can miss it. So `crates/model` states the rules for one shard again, and
+order, and sampling can miss it. So `testing/model` states the rules for one shard again, and
 stateright visits every state within small bounds: false suspicions, late and lost messages, late
 compare-and-sets, changes of followers, and restarts with a kept, empty or old disk.
 

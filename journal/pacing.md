@@ -68,7 +68,7 @@ It now makes them first, while the owner still serves, and claims when it is don
 
 | | Before | After |
 | --- | --- | --- |
-| `trial crates/lab/src/capacity.toml --bundled --servers 6 --sessions 15300`: bystanders on time, % | 99.04, **98.85**, 99.39 | 99.97, 99.99, 99.98 |
+| `trial testing/lab/src/capacity.toml --bundled --servers 6 --sessions 15300`: bystanders on time, % | 99.04, **98.85**, 99.39 | 99.97, 99.99, 99.98 |
 | Its p99, ms | 11.1, 12.4, 10.7 | 7.1, 7.2, 7.3 |
 | Its worst pause, ms | 437, 443, 438 | 358, 359, 390 |
 | Protected again, ms | 406, 408, 507 | 609, 608, 608 |

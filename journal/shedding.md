@@ -26,7 +26,7 @@ No client loses two in a row. The input arrives 10 ms later, in the next packet,
 
 ## Figures
 
-`trial crates/lab/src/capacity.toml --servers 8 --workers 1 --sessions N`, default seats, on the Xeon VM. One run each, at `c761e54` and `24fa756`.
+`trial testing/lab/src/capacity.toml --servers 8 --workers 1 --sessions N`, default seats, on the Xeon VM. One run each, at `c761e54` and `24fa756`.
 
 | Offered | Before: joined, on time | After: joined, on time | Fresh states an input, after |
 | --- | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 A takeover lasts a few tens of milliseconds, and most of what can go wrong needs a second fault
 inside that window. Real processes meet that case too rarely, and never twice alike. So
-`crates/sim` runs the real workers, clients and checker in one thread, with a made-up network,
+`testing/sim` runs the real workers, clients and checker in one thread, with a made-up network,
 disks, clocks and coordinator, all driven by one seed.
 
 ```
@@ -75,7 +75,7 @@ Three failures were not the cluster's:
 
 ## Planted bugs
 
-Each is a patch of a line or three in `crates/sim/planted-bugs`. On commit 4c55b26:
+Each is a patch of a line or three in `testing/sim/planted-bugs`. On commit 4c55b26:
 
 | Bug | First seed | Caught by |
 | --- | --- | --- |

@@ -11,7 +11,7 @@ Identical runs differed by up to 1.7×, so variants were run in turn, and every 
 Against a separate C echo (`recvmmsg`, `sendmmsg`, the same sizes), 6 worker and 6 generator cores,
 12,000 sessions with an address each, 48 bytes up and 96 down, 2 s:
 
-    cargo run --release -p surefoot-net --example echo -- --workers 6 --generators 6 --seconds 2 12000
+    cargo run --release -p surefoot-testbed --example echo -- --workers 6 --generators 6 --seconds 2 12000
 
 | | Worker CPU an echo, µs | p99, ms |
 | --- | --- | --- |

@@ -37,7 +37,7 @@ lost 108 of 845,663 in 30 s, against none. Each was one run. The scenario's aim,
 
 **The checker** cannot take a reply's arrival for the session's present, because a delayed reply makes anyone look behind. It judges only states that answer a
 login or an input, against the time when that was sent, and only across unbroken runs of answers from one owner. It allows 2.5 s, since a record
-does not show when an owner was holding fillers. The half second of grace is asserted by the tests in `crates/fuzz/src/attacks/time.rs`.
+does not show when an owner was holding fillers. The half second of grace is asserted by the tests in `crates/node/tests/behaviour/time.rs`.
 
 The simulator finds the planted bug `hover-by-logging-in` as S11 within its first few hundred seeds.
 

@@ -7,7 +7,7 @@ Figures are from a shared 32-core Xeon VM, on veth, in copy mode, where the send
 the receiver's interrupt work. They are not NIC figures. Unless said otherwise: 6 worker and 6
 generator cores, 48 bytes up and 96 down, 18,750 sessions (the goal's 3,125 a core):
 
-    cargo run --release -p surefoot-net --example echo -- --xdp --servers 3 --workers 2 --generators 6 18750
+    cargo run --release -p surefoot-testbed --example echo -- --xdp --servers 3 --workers 2 --generators 6 18750
 
 ## Getting a frame to the right worker
 

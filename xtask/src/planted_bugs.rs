@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
-const PATCHES: &str = "crates/sim/planted-bugs";
+const PATCHES: &str = "testing/sim/planted-bugs";
 const SCRATCH: &str = "target/planted-bugs";
 
 #[derive(clap::Args)]

@@ -7,7 +7,7 @@ use crate::tools::passes;
 use crate::web::target_dir;
 
 const PROGRAMS: [&str; 2] = ["surefoot", "surefoot-lab"];
-const SCENARIO: &str = "crates/lab/src/capacity.toml";
+const SCENARIO: &str = "testing/lab/src/capacity.toml";
 /// What no trial runs is compiled for size, so each path has one.
 const PATHS: [&str; 3] = ["--bundled", "--relays 2 --bundle-wait-us 4000", ""];
 const PATHS_FOR_ROOT: [&str; 2] = ["--io xdp", "--relays 2 --relay-io xdp"];

@@ -4,7 +4,7 @@
 
 mod clients;
 /// The very search that `surefoot-lab capacity` uses.
-#[path = "../../../crates/lab/src/search.rs"]
+#[path = "../../../testing/lab/src/search.rs"]
 mod search;
 mod server;
 

@@ -23,14 +23,12 @@
 //! # std::io::Result::Ok(())
 //! ```
 
-pub mod echo;
 mod endpoint;
 pub mod heap;
 mod inbox;
 mod socket;
 #[allow(unsafe_code, reason = "system calls and shared rings that no safe wrapper offers")]
 mod sys;
-pub mod testbed;
 pub mod thread;
 mod xdp;
 
@@ -38,6 +36,12 @@ pub use endpoint::{Counters, Endpoint, wait_readable};
 pub use inbox::{Datagram, Inbox};
 pub use socket::{SocketOptions, UdpEndpoint};
 pub use xdp::{XdpEndpoint, XdpError, XdpInterface};
+
+/// The parts of an [`XdpEndpoint`], for the far end of a link: a load generator that chooses its
+/// own queues and next hops. A server needs only [`XdpInterface`].
+pub mod wiring {
+    pub use crate::xdp::{Hop, Hops, Redirect};
+}
 
 /// The most datagrams that one call into the kernel carries.
 pub const BATCH: usize = 64;

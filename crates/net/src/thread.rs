@@ -62,6 +62,11 @@ pub fn pin_to_cores(cores: &[usize]) -> io::Result<()> {
     Ok(sched_setaffinity(None, &set)?)
 }
 
+/// Moves this thread into a new, empty network namespace. Needs root.
+pub fn unshare_network() -> io::Result<()> {
+    crate::sys::unshare_network()
+}
+
 /// Sleeps for `duration`, without the 50 µs of slack that the kernel adds by default.
 pub fn nap(duration: Duration) {
     thread_local! {

@@ -3,10 +3,10 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use surefoot_net::echo::{Plan, Rig};
 use surefoot_net::{
     Endpoint, Inbox, MAX_DATAGRAM_BYTES, SocketOptions, UdpEndpoint, thread, wait_readable,
 };
+use surefoot_testbed::echo::{Plan, Rig};
 
 fn bind(address: &str, options: SocketOptions) -> UdpEndpoint {
     UdpEndpoint::bind(address.parse().unwrap(), options).unwrap()

@@ -4,11 +4,11 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
-use surefoot_net::echo::{Plan, Rig};
-use surefoot_net::testbed::{HUB_IP, PLAYER_INTERFACE, Shape, Testbed};
 use surefoot_net::{
     Endpoint, Inbox, SocketOptions, XdpEndpoint, XdpError, XdpInterface, wait_readable,
 };
+use surefoot_testbed::echo::{Plan, Rig};
+use surefoot_testbed::{HUB_IP, PLAYER_INTERFACE, Shape, Testbed};
 
 const PORT: u16 = 7000;
 const SHAPE: Shape = Shape { servers: 2, workers: 2, generators: 2, first_port: PORT };

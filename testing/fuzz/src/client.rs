@@ -9,8 +9,8 @@ use surefoot_game::{SessionId, Tick, Time};
 use surefoot_wire::join::Request;
 use surefoot_wire::{Key, Kind, MAX_PACKET_BYTES, SealedToken, Token};
 
+use crate::cluster::toy::{TOY, Toy};
 use crate::edit::nonce;
-use crate::toy::{TOY, Toy};
 
 const TOKEN_KEY: Key = Key([1; 16]);
 

@@ -3,16 +3,13 @@
 //! A fuzzer cannot guess a tag or a checksum, so each target also seals what it has made up. Most
 //! read their bytes as a script of moves, played against the real code with a clock moved by hand.
 
-#[cfg(test)]
-mod attacks;
 mod client;
+#[path = "../../../crates/node/tests/behaviour/cluster/mod.rs"]
 mod cluster;
 mod edit;
 mod formats;
-mod player;
 mod relays;
 mod targets;
-mod toy;
 
 pub use client::client;
 pub use formats::{journal, token};

@@ -4,8 +4,8 @@
 //! only if every promise does, before and after its kill.
 
 use anyhow::{Result, ensure};
-use surefoot_crowd::{Rigour, Scenario};
 use surefoot_game::Playtest;
+use surefoot_load::{Rigour, Scenario};
 
 use crate::cli::{Capacity, Play};
 use crate::findings::Findings;

@@ -8,12 +8,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Args, Parser, ValueEnum, value_parser};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
-use surefoot_crowd::{Rigour, Scenario};
-use surefoot_net::testbed;
+use surefoot_load::{Rigour, Scenario};
 use surefoot_node::map::ServerId;
 use surefoot_node::settings::Saved;
 use surefoot_relay::Shape;
 use surefoot_server::Config;
+use surefoot_testbed as testbed;
 
 use crate::cores::{Cores, Demand};
 

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use surefoot_net::echo::{self, Outcome, Plan, Rig};
 use surefoot_net::{SocketOptions, thread};
+use surefoot_testbed::echo::{self, Outcome, Plan, Rig};
 use surefoot_wire::bundle::{LABEL_BYTES, OVERHEAD_BYTES};
 
 use crate::cli::{Fleet, Floor, Io, Route};

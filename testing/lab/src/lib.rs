@@ -1,7 +1,7 @@
 //! `surefoot-lab`: load, faults and verdicts for a cluster of real processes. `docs/lab.md` is
 //! its manual.
 //!
-//! The players and the judge are [`surefoot_crowd`]'s. This crate gives them sockets, threads
+//! The players and the judge are [`surefoot_load`]'s. This crate gives them sockets, threads
 //! and a cluster, and breaks the cluster from outside. A game gets its own lab with a `main`
 //! that calls [`main`], built beside its server.
 

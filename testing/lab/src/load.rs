@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use surefoot_crowd::{Hit, OfflinePlayers, Rigour, Scenario, ServerSide, Tally};
 use surefoot_game::Playtest;
+use surefoot_load::{Hit, OfflinePlayers, Rigour, Scenario, ServerSide, Tally};
 use surefoot_net::thread::allowed_cores;
 use surefoot_node::map::ServerId;
 use surefoot_server::api::ClusterStatus;

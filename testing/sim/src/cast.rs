@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use surefoot_crowd::Scenario;
-use surefoot_crowd::scenario::{
+use surefoot_load::Scenario;
+use surefoot_load::scenario::{
     Action, Behaviour, Event, EventAction, Fault, Intrusion, Moments, Network, Outsider,
     Population, Span, Target, Windows,
 };

@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use strum::IntoEnumIterator;
-use surefoot_crowd::Scenario;
+use surefoot_load::Scenario;
 use surefoot_node::settings::{Saved, Settings};
 
 use crate::cast;

@@ -3,8 +3,8 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use surefoot_crowd::{Crowd, Endpoint, Hit, Report, Rigour, ServerSide, Setup};
 use surefoot_game::{Playtest, SessionId, Time};
+use surefoot_load::{Crowd, Endpoint, Hit, Report, Rigour, ServerSide, Setup};
 use surefoot_node::admin::{Player, RequestId, Response};
 use surefoot_node::map::WorkerId;
 use surefoot_node::status::Status;

@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use clap::Parser;
-use surefoot_net::echo::{Plan, Rig};
-use surefoot_net::testbed::Shape;
 use surefoot_net::{SocketOptions, thread};
+use surefoot_testbed::Shape;
+use surefoot_testbed::echo::{Plan, Rig};
 
 #[derive(Parser)]
 struct Args {

@@ -10,7 +10,10 @@
 //! on the way. So each pair of generator and worker gets a queue of its own,
 //! `generator × workers + worker`: any generator reaches any worker in one hop, and no two cores
 //! ever write to one ring. The machine's own network is never touched.
+//!
+//! [`echo`] is the least that a server could do, over this network or over loopback.
 
+pub mod echo;
 mod namespace;
 mod street;
 
@@ -22,11 +25,10 @@ use std::sync::Arc;
 pub use namespace::Namespace;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use street::Street;
+use surefoot_net::wiring::{Hop, Hops, Redirect};
+use surefoot_net::{SocketOptions, XdpEndpoint};
 
-use crate::xdp::{Hop, Hops, Redirect};
-use crate::{SocketOptions, XdpEndpoint};
-
-/// The interface, in each server's namespace, to pass to [`XdpInterface`](crate::XdpInterface).
+/// The interface, in each server's namespace, to pass to [`XdpInterface`](surefoot_net::XdpInterface).
 pub const PLAYER_INTERFACE: &str = "players";
 
 /// Where the servers can reach whatever listens in the hub.

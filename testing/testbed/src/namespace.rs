@@ -8,15 +8,13 @@ use std::process::{Command, Stdio};
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use crate::sys;
-
 /// A host of its own, as far as the network can tell.
 pub struct Namespace(File);
 
 impl Namespace {
     pub(super) fn new() -> io::Result<Self> {
         let home = Self::current()?;
-        sys::unshare_network().map_err(|error| {
+        surefoot_net::thread::unshare_network().map_err(|error| {
             io::Error::new(error.kind(), format!("making a network namespace needs root: {error}"))
         })?;
         let created = Self::current();

@@ -12,9 +12,10 @@ use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
+use surefoot_net::wiring::{Hop, Hops, Redirect};
+use surefoot_net::{PATIENT_XDP_FRAMES, SocketOptions, XdpEndpoint};
+
 use super::{Namespace, Testbed, generator_address};
-use crate::xdp::{Hop, Hops, Redirect};
-use crate::{PATIENT_XDP_FRAMES, SocketOptions, XdpEndpoint};
 
 /// Set aside for benchmarks, by RFC 2544.
 const RELAY_NETWORK: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);

@@ -36,7 +36,8 @@ pub struct XdpEndpoint {
 }
 
 impl XdpEndpoint {
-    pub(crate) fn open(
+    /// Listens at `address`, on these queues of these interfaces.
+    pub fn open(
         address: SocketAddrV4,
         queues: Vec<(Arc<Redirect>, u32)>,
         hops: Hops,

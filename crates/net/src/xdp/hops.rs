@@ -14,10 +14,12 @@ const GENERATION: usize = 50_000;
 
 /// How to reach one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Hop {
+pub struct Hop {
     /// An index into the endpoint's queues.
     pub lane: u16,
+    /// The source of the frames that we send.
     pub our_mac: Mac,
+    /// Their destination.
     pub next_mac: Mac,
     /// The address at which the peer knows us.
     pub our_ip: Ipv4Addr,
@@ -25,7 +27,7 @@ pub(crate) struct Hop {
 
 /// Remembers at least the last [`GENERATION`] distinct peers, and at most twice as many.
 #[derive(Default)]
-pub(crate) struct Hops {
+pub struct Hops {
     recent: HashMap<u64, Hop>,
     older: HashMap<u64, Hop>,
     fixed: bool,
@@ -39,7 +41,7 @@ impl Hops {
         Self { recent, older: HashMap::default(), fixed: true }
     }
 
-    pub fn learn(&mut self, peer: SocketAddrV4, hop: Hop) {
+    pub(crate) fn learn(&mut self, peer: SocketAddrV4, hop: Hop) {
         if self.fixed {
             return;
         }
@@ -50,7 +52,7 @@ impl Hops {
         self.recent.insert(key(peer), hop);
     }
 
-    pub fn get(&self, peer: SocketAddrV4) -> Option<Hop> {
+    pub(crate) fn get(&self, peer: SocketAddrV4) -> Option<Hop> {
         self.recent.get(&key(peer)).or_else(|| self.older.get(&key(peer))).copied()
     }
 }

@@ -16,8 +16,8 @@ use std::sync::Arc;
 
 pub use endpoint::XdpEndpoint;
 pub use error::XdpError;
-pub(crate) use hops::{Hop, Hops};
-pub(crate) use redirect::Redirect;
+pub use hops::{Hop, Hops};
+pub use redirect::Redirect;
 
 use crate::SocketOptions;
 

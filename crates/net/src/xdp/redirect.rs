@@ -18,7 +18,7 @@ use crate::sys::{Xsk, bpf};
 const BUSY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The redirect program, attached to one interface for as long as this lives.
-pub(crate) struct Redirect {
+pub struct Redirect {
     interface: String,
     index: u32,
     queues: u32,
@@ -29,6 +29,7 @@ pub(crate) struct Redirect {
 }
 
 impl Redirect {
+    /// Takes over `ports` ports of `interface`, from `first` on.
     pub fn attach(interface: &str, first: SocketAddrV4, ports: u16) -> Result<Self, XdpError> {
         let first_port = first.port();
         if first_port == 0 || ports == 0 || first_port.checked_add(ports - 1).is_none() {
@@ -63,12 +64,12 @@ impl Redirect {
         })
     }
 
-    pub fn queues(&self) -> u32 {
+    pub(crate) fn queues(&self) -> u32 {
         self.queues
     }
 
     /// Opens a socket that gets whatever lands on `queue` for `port`, which must be one of ours.
-    pub fn open(
+    pub(crate) fn open(
         &self,
         queue: u32,
         port: u16,

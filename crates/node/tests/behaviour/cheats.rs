@@ -6,8 +6,8 @@ use surefoot_node::counters::Count;
 use surefoot_node::status::Condition;
 use surefoot_wire::input::Report;
 
+use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, ports};
-use crate::player::Player;
 
 #[test]
 fn unconfirmed_fillers_do_not_ward_off_commands() {

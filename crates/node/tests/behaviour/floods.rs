@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use surefoot_node::counters::{Count, Dropped};
 use surefoot_node::pressure::{Pressure, Queue};
 
-use super::pressure::press;
 use crate::cluster::{Cluster, Datagram};
+use crate::pressure::press;
 
 fn with(queue: Queue) -> Pressure {
     Pressure { queue, ..Pressure::default() }

@@ -8,10 +8,10 @@ use surefoot_node::pressure::Pressure;
 use surefoot_wire::join::{Attempt, Rebuff, Refusal, Request};
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
-use super::pressure::press;
+use crate::cluster::player::Player;
+use crate::cluster::toy::TOY;
 use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, UNIX_MS, ports};
-use crate::player::Player;
-use crate::toy::TOY;
+use crate::pressure::press;
 
 fn join(session: u64, attempt: u64, expires_unix_ms: u64) -> Vec<u8> {
     let (session, key, entropy) = (SessionId(session), Key([9; 16]), &mut Entropy::new([9; 32]));

@@ -1,7 +1,8 @@
-//! Attacks that once worked, scripted against the real workers and clients. Each needs more
-//! purpose than a fuzzer or the simulator has.
+//! Real workers and clients in memory, on a clock that moves by hand. Many of these scripts are
+//! attacks that once worked: each needs more purpose than a fuzzer or the simulator has.
 
 mod cheats;
+mod cluster;
 mod damage;
 mod floods;
 mod logins;

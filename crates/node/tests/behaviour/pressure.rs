@@ -6,8 +6,8 @@ use surefoot_node::counters::Count;
 use surefoot_node::pressure::{Gait, Pressure, Queue};
 use surefoot_node::status::Condition;
 
+use crate::cluster::player::Player;
 use crate::cluster::{Cluster, SERVERS, ports};
-use crate::player::Player;
 
 pub(super) fn press(cluster: &mut Cluster, server: usize, pressure: Pressure) {
     cluster.servers[server].worker.as_mut().unwrap().set_pressure(pressure);

@@ -10,8 +10,8 @@ use surefoot_node::pressure::{Pressure, Queue};
 use surefoot_wire::input::Report;
 use surefoot_wire::{Claims, Entropy, Keyring};
 
-use super::pressure::press;
 use crate::cluster::{Cluster, Datagram, SECRET, UNIX_MS, ports};
+use crate::pressure::press;
 
 const YEAR_MS: u64 = 365 * 86_400_000;
 /// The grace, and what passes between two sweeps.

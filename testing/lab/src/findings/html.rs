@@ -4,8 +4,8 @@
 use anyhow::Result;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use plotters::style::RGBColor;
-use surefoot_crowd::Report;
-use surefoot_crowd::report::{SecondFigures, Table, percent};
+use surefoot_load::Report;
+use surefoot_load::report::{SecondFigures, Table, percent};
 
 use super::plot::{Line, Scale, Timeline};
 use super::{Findings, Second};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use surefoot_crowd::Report;
+use surefoot_load::Report;
 use surefoot_node::status::{Condition, Health, ServerStatus};
 use surefoot_server::api::ClusterStatus;
 

@@ -6,8 +6,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use surefoot_crowd::Endpoint;
 use surefoot_game::Time;
+use surefoot_load::Endpoint;
 use surefoot_net::{BATCH, wait_readable};
 use surefoot_relay::{Setup, Station};
 

@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Sender, bounded, unbounded};
-use surefoot_crowd::{Crowd, Hit, OfflinePlayers, Scenario, Setup, Tally};
 use surefoot_game::{Loaded, Playtest};
+use surefoot_load::{Crowd, Hit, OfflinePlayers, Scenario, Setup, Tally};
 use surefoot_net::thread::pin_to_cores;
 use surefoot_node::status::Status;
 use surefoot_server::api::ClusterStatus;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
-use surefoot_crowd::{Crowd, Hit, Tally};
 use surefoot_game::{Playtest, Time};
+use surefoot_load::{Crowd, Hit, Tally};
 use surefoot_net::thread::{cpu_time, nap};
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::status::Status;

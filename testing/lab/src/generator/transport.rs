@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use surefoot_crowd::Endpoint;
+use surefoot_load::Endpoint;
 use surefoot_net::{BATCH, Inbox, SocketOptions, UdpEndpoint};
 use surefoot_wire::MAX_PACKET_BYTES;
 

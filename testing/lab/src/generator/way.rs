@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use surefoot_net::testbed::Testbed;
 use surefoot_relay::{Limits, Setup};
 use surefoot_server::Secrets;
+use surefoot_testbed::Testbed;
 
 use super::{Connect, bundled, transport, xdp};
 use crate::cli::Route;

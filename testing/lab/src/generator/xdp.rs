@@ -6,8 +6,8 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use surefoot_crowd::Endpoint;
-use surefoot_net::testbed::{CLIENT_ADDRESSES, Street, Testbed};
+use surefoot_load::Endpoint;
+use surefoot_testbed::{CLIENT_ADDRESSES, Street, Testbed};
 
 use super::transport::{Deliver, Lane, OwnAddresses, Transport};
 use crate::rig::PlayerLinks;

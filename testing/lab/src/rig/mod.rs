@@ -19,11 +19,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
-use surefoot_net::testbed::PLAYER_INTERFACE;
 use surefoot_node::map::ServerId;
 use surefoot_server::api::ClusterStatus;
 use surefoot_server::config::{CoordinatorConfig, Io, Listen};
 use surefoot_server::{AdminClient, Config, Secrets};
+use surefoot_testbed::PLAYER_INTERFACE;
 
 pub use clock::WallClock;
 pub use disk::Medium;

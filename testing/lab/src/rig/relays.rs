@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
-use surefoot_crowd::scenario::{Action, Fault, Target};
-use surefoot_crowd::{Hit, Scenario};
-use surefoot_net::testbed::Street;
+use surefoot_load::scenario::{Action, Fault, Target};
+use surefoot_load::{Hit, Scenario};
 use surefoot_server::Secrets;
+use surefoot_testbed::Street;
 
 use super::process::Process;
 use super::sandbox::{Role, Sandbox};

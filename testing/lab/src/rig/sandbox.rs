@@ -7,7 +7,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use surefoot_net::testbed::{CLUSTER_NETWORK, Shape, Testbed};
+use surefoot_testbed::{CLUSTER_NETWORK, Shape, Testbed};
 
 use super::process::run_tool;
 

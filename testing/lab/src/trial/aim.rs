@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use surefoot_crowd::scenario::Target;
+use surefoot_load::scenario::Target;
 use surefoot_node::map::ServerId;
 use surefoot_node::status::ShardStatus;
 use surefoot_server::api::ClusterStatus;

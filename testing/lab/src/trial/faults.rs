@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use surefoot_crowd::scenario::{self, Action, Disk, Fault};
-use surefoot_crowd::{Hit, Scenario};
+use surefoot_load::scenario::{self, Action, Disk, Fault};
+use surefoot_load::{Hit, Scenario};
 use surefoot_node::map::ServerId;
 use surefoot_server::api::{AcceptLoss, ClusterStatus};
 

@@ -14,9 +14,9 @@ mod throttle;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use surefoot_crowd::scenario::Action;
-use surefoot_crowd::{OfflinePlayers, Scenario, ServerSide};
 use surefoot_game::Playtest;
+use surefoot_load::scenario::Action;
+use surefoot_load::{OfflinePlayers, Scenario, ServerSide};
 use surefoot_net::thread::{allowed_cores, pin_to_cores};
 use surefoot_server::AdminClient;
 use surefoot_server::api::ClusterStatus;

@@ -1,8 +1,8 @@
 //! What a scenario needs of the machine and the cluster, settled before anything starts.
 
 use anyhow::{Result, ensure};
-use surefoot_crowd::Scenario;
-use surefoot_crowd::scenario::{Action, Target};
+use surefoot_load::Scenario;
+use surefoot_load::scenario::{Action, Target};
 use surefoot_net::thread::allowed_cores;
 
 use super::throttle;

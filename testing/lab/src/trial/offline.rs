@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Error, Result, ensure};
 use surefoot_check::{Promise, Violation};
-use surefoot_crowd::{OfflinePlayers, Tally};
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Loaded, Playtest, SessionId, Tick};
+use surefoot_load::{OfflinePlayers, Tally};
 use surefoot_node::map::Cluster;
 use surefoot_server::AdminClient;
 use surefoot_server::api::{AcceptLoss, ClusterStatus, Player};

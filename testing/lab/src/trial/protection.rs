@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surefoot_crowd::scenario::CRASH_SPACING;
+use surefoot_load::scenario::CRASH_SPACING;
 use surefoot_node::status::{Health, ShardStatus};
 use surefoot_server::api::ClusterStatus;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use surefoot_crowd::scenario::{Resource, Throttle};
+use surefoot_load::scenario::{Resource, Throttle};
 use surefoot_node::map::ServerId;
 
 use crate::rig::{Direction, Rig, Server};

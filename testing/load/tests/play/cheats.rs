@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use skyreach::Skyreach;
 use surefoot_check::check_lines;
 use surefoot_check::record::Entry;
-use surefoot_crowd::Report;
 use surefoot_game::Tick;
+use surefoot_load::Report;
 
 use crate::rig::Rig;
 

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use surefoot_crowd::Scenario;
-use surefoot_crowd::scenario::{Action, Fault, Span, Target};
+use surefoot_load::Scenario;
+use surefoot_load::scenario::{Action, Fault, Span, Target};
 
 use crate::rig::Rig;
 

@@ -1,7 +1,7 @@
 //! The tally raises no false alarm, and has no blind spot: each test spoils one thing, and the
 //! verdict that speaks of that thing must fail.
 
-use surefoot_crowd::{Rigour, ServerSide, Tally};
+use surefoot_load::{Rigour, ServerSide, Tally};
 use surefoot_wire::Kind;
 
 use crate::rig::{Passing, Rig};

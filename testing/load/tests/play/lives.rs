@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use surefoot_check::record::Entry;
-use surefoot_crowd::Report;
+use surefoot_load::Report;
 
 use crate::rig::Rig;
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use skyreach::Skyreach;
 use surefoot_check::record::Line;
-use surefoot_crowd::{Crowd, Endpoint, Hit, Report, Rigour, Scenario, ServerSide, Setup, Tally};
 use surefoot_game::{Loaded, Time};
+use surefoot_load::{Crowd, Endpoint, Hit, Report, Rigour, Scenario, ServerSide, Setup, Tally};
 use surefoot_node::admin::{Failure, Response};
 use surefoot_node::disk::Batch;
 use surefoot_node::map::*;

@@ -6,8 +6,9 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
+use surefoot_net::{BATCH, Endpoint, Inbox, thread};
+
 use super::{Outcome, Plan};
-use crate::{BATCH, Endpoint, Inbox, thread};
 
 /// A request starts with the time at which it was due, in nanoseconds.
 const STAMP_BYTES: usize = 8;

@@ -10,11 +10,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
-
-use crate::testbed::{PLAYER_INTERFACE, Shape, Testbed};
-use crate::{
+use surefoot_net::{
     Counters, Endpoint, Inbox, MAX_DATAGRAM_BYTES, SocketOptions, UdpEndpoint, XdpInterface, thread,
 };
+
+use crate::{PLAYER_INTERFACE, Shape, Testbed};
 
 /// What to offer.
 #[derive(Clone, Debug)]

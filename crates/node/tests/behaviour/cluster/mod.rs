@@ -1,5 +1,8 @@
 //! The least cluster that works: three live workers, two players, and a network with no delay.
 
+pub mod player;
+pub mod toy;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +18,8 @@ use surefoot_node::settings::{Keys, Settings};
 use surefoot_node::{MemoryDisk, Setup, Worker};
 use surefoot_wire::{Keyring, MAX_PACKET_BYTES, Secret, ShardId};
 
-use crate::player::Player;
-use crate::toy::{TOY, Toy};
+use self::player::Player;
+use self::toy::{TOY, Toy};
 
 pub const SERVERS: usize = 3;
 pub const CLUSTER_ID: u64 = 1;

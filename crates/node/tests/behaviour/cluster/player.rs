@@ -7,8 +7,8 @@ use surefoot_client::Client;
 use surefoot_game::{Playtest, SessionId, Time};
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
 
-use crate::cluster::{SECRET, SERVERS, UNIX_MS, ports};
-use crate::toy::{TOY, Toy};
+use super::toy::{TOY, Toy};
+use super::{SECRET, SERVERS, UNIX_MS, ports};
 
 pub struct Player {
     pub address: SocketAddr,
