@@ -9,6 +9,7 @@ mod logins;
 mod losses;
 mod paths;
 mod pressure;
+mod takeover;
 mod time;
 
 use surefoot_game::Tick;

@@ -1,0 +1,92 @@
+//! An owner dies or freezes, and a follower carries on. Each player's checker replays every state.
+
+use surefoot_game::Tick;
+use surefoot_node::counters::Count;
+use surefoot_wire::input::Report;
+
+use crate::cluster::Cluster;
+
+/// Passes, of 10 ms each.
+const TWO_SECONDS: u8 = 200;
+
+fn playing_for_a_second() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.run(100);
+    cluster
+}
+
+fn ticks(cluster: &Cluster) -> [Tick; 2] {
+    [0, 1].map(|player| cluster.confirmed(player).unwrap())
+}
+
+#[track_caller]
+fn assert_promises_kept(cluster: &Cluster) {
+    for player in &cluster.players {
+        assert_eq!(player.audit.findings().violations, []);
+    }
+}
+
+#[test]
+fn a_follower_takes_over_from_a_dead_owner_and_no_input_is_lost() {
+    let mut cluster = playing_for_a_second();
+    let (dead, before) = (cluster.owner(), ticks(&cluster));
+    cluster.servers[dead].worker = None;
+    cluster.run(TWO_SECONDS);
+
+    assert_ne!(cluster.owner(), dead);
+    for (after, before) in ticks(&cluster).into_iter().zip(before) {
+        assert!(after.since(before) >= 190, "it has not caught up: {before:?} to {after:?}");
+    }
+    assert_eq!(cluster.count(Count::Fillers), 0);
+    assert_promises_kept(&cluster);
+}
+
+#[test]
+fn nobody_takes_over_without_the_coordinator() {
+    let mut cluster = playing_for_a_second();
+    let dead = cluster.owner();
+    cluster.coordinator_is_down = true;
+    cluster.servers[dead].worker = None;
+    let before = ticks(&cluster);
+    cluster.run(100);
+    assert_eq!(ticks(&cluster), before);
+
+    cluster.coordinator_is_down = false;
+    cluster.run_until(|it| ticks(it)[0] > before[0]);
+    assert_promises_kept(&cluster);
+}
+
+#[test]
+fn play_goes_on_when_a_deposed_owner_wakes() {
+    let mut cluster = playing_for_a_second();
+    let old = cluster.owner();
+    let frozen = cluster.servers[old].worker.take();
+    cluster.run(100);
+    assert_ne!(cluster.owner(), old);
+
+    cluster.servers[old].worker = frozen;
+    let before = ticks(&cluster);
+    cluster.run(TWO_SECONDS);
+    assert!(ticks(&cluster)[0].since(before[0]) >= 190);
+    assert_promises_kept(&cluster);
+}
+
+#[test]
+fn a_takeover_earns_a_player_no_credit() {
+    let mut cluster = playing_for_a_second();
+    cluster.players.truncate(1);
+    // It asks for 40 ticks in every pass. Its zeros are inputs that the checker has not seen.
+    let rush = |cluster: &mut Cluster, passes| {
+        for _ in 0..passes {
+            let report = Report { confirmed: cluster.confirmed(0), ..Report::default() };
+            cluster.from_players = vec![cluster.forge(0, report, 40)];
+            cluster.run(1);
+        }
+        cluster.confirmed(0).unwrap()
+    };
+    let before = rush(&mut cluster, 50);
+    let dead = cluster.owner();
+    cluster.servers[dead].worker = None;
+    let gained = rush(&mut cluster, TWO_SECONDS).since(before);
+    assert!((190..=202).contains(&gained), "{gained} ticks in two seconds");
+}
