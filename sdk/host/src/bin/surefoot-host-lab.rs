@@ -3,6 +3,9 @@
 use surefoot_c::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};
 use surefoot_lab::main as run;
 
+#[global_allocator]
+static ALLOCATOR: surefoot_lab::Allocator = surefoot_lab::Allocator;
+
 fn main() -> std::process::ExitCode {
     host(Hosted::ByLab, run::<Foreign<SMALL_INPUT>>, run::<Foreign<ANY_INPUT>>)
 }
