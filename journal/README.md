@@ -47,4 +47,5 @@ One entry for each key decision: the problem, the options and their numbers, the
 | For studios | |
 | --- | --- |
 | [Commands](commands.md) | Why no client can keep one out, and what a restore does to them |
+| [One crate to import](layout.md) | The facade, and what moved to `testing/` |
 | [The browser](browser.md), [the C ABI](c-abi.md), [the feed](feed.md) | |

@@ -7,9 +7,9 @@ use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use surefoot_game::SessionId;
-use surefoot_server::api::TokenRequest;
-use surefoot_server::{AdminClient, Secrets};
+use surefoot::SessionId;
+use surefoot::server::api::TokenRequest;
+use surefoot::server::{AdminClient, Secrets};
 use tempfile::TempDir;
 
 const SERVERS: u8 = 4;

@@ -4,8 +4,8 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
-use surefoot_game::fixed::{Dice, ONE, cos, sin};
-use surefoot_game::{Game, Movement, Playtest, SessionId};
+use surefoot::fixed::{Dice, ONE, cos, sin};
+use surefoot::{Game, Movement, Playtest, SessionId};
 
 const USUAL_RINK: i32 = 30_000;
 const FULL_THRUST: i64 = 8;
@@ -128,5 +128,5 @@ impl Playtest for Puck {
 
 #[test]
 fn replays_exactly_within_its_limits() {
-    surefoot_game::assert_deterministic::<Puck>();
+    surefoot::assert_deterministic::<Puck>();
 }

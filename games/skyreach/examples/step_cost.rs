@@ -7,7 +7,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use skyreach::{Input, Skyreach, State};
-use surefoot_game::{Game, Movement, Playtest, SessionId};
+use surefoot::{Game, Movement, Playtest, SessionId};
 
 /// Long enough for the bots to spread over the ground, the air and the islands.
 const WARM_UP_TICKS: u32 = 4_000;

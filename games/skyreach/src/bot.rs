@@ -1,7 +1,7 @@
 //! A simulated player. It roams on foot, rides an updraft, flies at an island, and starts again.
 
-use surefoot_game::Movement;
-use surefoot_game::fixed::Dice;
+use surefoot::Movement;
+use surefoot::fixed::Dice;
 
 use crate::terrain::TERRAIN_TOP;
 use crate::units::{MAX_STAMINA, METRE, Vector};

@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
-use surefoot_game::fixed::Dice;
+use surefoot::fixed::Dice;
 
 use crate::State;
 

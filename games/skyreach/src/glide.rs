@@ -1,6 +1,6 @@
 //! The glider: opening it, banking it, diving, and riding wind and updrafts.
 
-use surefoot_game::fixed::ONE;
+use surefoot::fixed::ONE;
 
 use crate::gear::{Ability, Slot};
 use crate::state::count;

@@ -1,7 +1,7 @@
 //! What a player asks for in one tick.
 
 use bytemuck::{Pod, Zeroable};
-use surefoot_game::fixed::ONE;
+use surefoot::fixed::ONE;
 
 use crate::units::Vector;
 

@@ -5,8 +5,8 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::Serialize;
-use surefoot_game::Blocks;
-use surefoot_game::fixed::Dice;
+use surefoot::Blocks;
+use surefoot::fixed::Dice;
 
 use crate::gear::{Effect, Item};
 use crate::units::{MAX_STAMINA, Vector};

@@ -1,6 +1,6 @@
 //! One step: buttons, then forces, then movement and what comes of it.
 
-use surefoot_game::fixed::ONE;
+use surefoot::fixed::ONE;
 
 use crate::collide::{self, Footing, Moved};
 use crate::gear::{Abilities, Ability, Slot};

@@ -4,7 +4,7 @@
 
 use std::ops::{Add, Sub};
 
-use surefoot_game::fixed::{ONE, cos, sin, sqrt};
+use surefoot::fixed::{ONE, cos, sin, sqrt};
 
 /// One metre, in the unit of every length here. Speeds are in these units per step.
 pub const METRE: i64 = 1 << 14;

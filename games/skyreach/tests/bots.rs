@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use skyreach::{Contact, Mode, Skyreach, State};
-use surefoot_game::{Game, Movement, Playtest, SessionId};
+use surefoot::{Game, Movement, Playtest, SessionId};
 
 const BOTS: u64 = 100;
 const STEPS: u64 = 12_000;

@@ -1,7 +1,7 @@
 //! Skyreach replays exactly, and its rules do not change by accident.
 
 use skyreach::Skyreach;
-use surefoot_game::{Game, assert_deterministic};
+use surefoot::{Game, assert_deterministic};
 
 /// Saved logs replay only under the rules that wrote them, and benchmarks compare only under the
 /// same rules and bots. If a change to the rules moves this hash, raise `Skyreach::VERSION` too.

@@ -3,8 +3,8 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use skyreach::{Ability, Command, Input, METRE, Skyreach, State, WORLD_EDGE, to_metres};
-use surefoot_game::fixed::Dice;
-use surefoot_game::{Game, Playtest, SessionId};
+use surefoot::fixed::Dice;
+use surefoot::{Game, Playtest, SessionId};
 
 /// Any inputs, each held for a while, because noise that changes at every step goes nowhere.
 fn inputs() -> impl Strategy<Value = Vec<(Input, u32)>> {

@@ -1,7 +1,7 @@
 //! What a player would notice: speeds, jumps, reachable islands, and commands.
 
 use skyreach::{Ability, Command, Contact, Input, Island, METRE, Mode, Skyreach, State, to_metres};
-use surefoot_game::{Game, SessionId};
+use surefoot::{Game, SessionId};
 
 /// A player with no bonuses, and an island to try things on.
 struct Trial {

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use studio::{Studio, run, token, trial};
-use surefoot_game::SessionId;
-use surefoot_server::api::CommandRequest;
+use surefoot::SessionId;
+use surefoot::server::api::CommandRequest;
 
 const SERVER: &str = env!("CARGO_BIN_EXE_surefoot-host");
 const LAB: &str = env!("CARGO_BIN_EXE_surefoot-host-lab");

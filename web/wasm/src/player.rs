@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use skyreach::{Input, Skyreach, State, View};
-use surefoot_client::{Client, Ending, Event, Status, Token};
-use surefoot_game::{Game, Loaded, Tick, Time};
+use surefoot::client::{Client, Ending, Event, Status, Token};
+use surefoot::{Game, Loaded, Tick, Time};
 use wasm_bindgen::prelude::{JsError, wasm_bindgen};
 
 /// A connection, a prediction and a clock. Call it in the order that [`Client`] describes.

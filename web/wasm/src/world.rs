@@ -2,8 +2,8 @@
 
 use serde_json::json;
 use skyreach::{Command, Input, Skyreach, from_metres, to_metres};
-use surefoot_game::bytemuck::{bytes_of, pod_read_unaligned};
-use surefoot_game::{Game, SessionId};
+use surefoot::bytemuck::{bytes_of, pod_read_unaligned};
+use surefoot::{Game, SessionId};
 use wasm_bindgen::prelude::wasm_bindgen;
 
 /// An island's outline is given at this many steps from its axis to its wall.

@@ -1,3 +1,3 @@
 //! Puck's client as a shared library, for an engine that is written in C or C++.
 
-surefoot_c::export_game!(puck_game, puck::Puck);
+surefoot::c::export_game!(puck_game, puck::Puck);

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Command;
 
 use studio::{Studio, root, run, token, trial};
-use surefoot_game::SessionId;
+use surefoot::SessionId;
 
 const SERVER: &str = env!("CARGO_BIN_EXE_puck");
 

@@ -1,10 +1,10 @@
 //! The lab, for the game in the shared library that `SUREFOOT_GAME` names.
 
-use surefoot_c::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};
-use surefoot_lab::main as run;
+use surefoot::c::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};
+use surefoot::lab::main as run;
 
 #[global_allocator]
-static ALLOCATOR: surefoot_lab::Allocator = surefoot_lab::Allocator;
+static ALLOCATOR: surefoot::lab::Allocator = surefoot::lab::Allocator;
 
 fn main() -> std::process::ExitCode {
     host(Hosted::ByLab, run::<Foreign<SMALL_INPUT>>, run::<Foreign<ANY_INPUT>>)

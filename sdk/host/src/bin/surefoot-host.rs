@@ -1,7 +1,7 @@
 //! The server, for the game in the shared library that `SUREFOOT_GAME` names.
 
-use surefoot_c::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};
-use surefoot_server::main as run;
+use surefoot::c::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};
+use surefoot::server::main as run;
 
 fn main() -> std::process::ExitCode {
     host(Hosted::ByServer, run::<Foreign<SMALL_INPUT>>, run::<Foreign<ANY_INPUT>>)

@@ -5,8 +5,8 @@ use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use puck::{Input, Puck};
-use surefoot_client::{Client, Event, Token};
-use surefoot_game::{Loaded, Time};
+use surefoot::client::{Client, Event, Token};
+use surefoot::{Loaded, Time};
 
 const USAGE: &str = "usage: SUREFOOT_TOKEN=... puck-client SECONDS [WORLD_FILE]";
 

@@ -1,8 +1,8 @@
 //! The lab, for Puck.
 
 #[global_allocator]
-static ALLOCATOR: surefoot_lab::Allocator = surefoot_lab::Allocator;
+static ALLOCATOR: surefoot::lab::Allocator = surefoot::lab::Allocator;
 
 fn main() -> std::process::ExitCode {
-    surefoot_lab::main::<puck::Puck>()
+    surefoot::lab::main::<puck::Puck>()
 }

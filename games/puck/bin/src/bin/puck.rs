@@ -1,5 +1,5 @@
 //! The server, for Puck.
 
 fn main() -> std::process::ExitCode {
-    surefoot_server::main::<puck::Puck>()
+    surefoot::server::main::<puck::Puck>()
 }
