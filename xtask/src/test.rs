@@ -105,7 +105,7 @@ struct Suite {
 fn suites(shell: &Shell) -> Result<Vec<Suite>> {
     let build = format!("{BUILD} --quiet --message-format json");
     let messages = cmd!(shell, "sh -c {build}").read()?;
-    let root = shell.current_dir().canonicalize()?;
+    let root = shell.current_dir();
     let suite = |artifact: &Value| {
         let program = artifact["executable"].as_str()?.into();
         let package = Path::new(artifact["manifest_path"].as_str()?).parent()?.into();
