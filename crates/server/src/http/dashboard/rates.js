@@ -14,14 +14,25 @@ function percentile(part, held, boundsUs) {
 
 const holds = (held, boundsUs) => ({ p50: percentile(0.5, held, boundsUs), p99: percentile(0.99, held, boundsUs) });
 
+/** Counts as `ClusterStatus::sessions` does: a dead worker's last report outlives the takeover of its shards. */
+function sessions(server, shards) {
+  const served = shards.filter((shard) => ['protected', 'unprotected'].includes(shard.health.is));
+  const counts = server.loads.map((load, index) => {
+    const owned = served.filter((shard) => shard.owner?.index === index).length;
+    return load.shards && Math.floor(load.sessions * Math.min(1, owned / load.shards));
+  });
+  return sum(counts, (count) => count);
+}
+
 function serverRates(server, before, now) {
+  const shards = now.status.shards.filter((shard) => shard.owner?.server === server.id);
   const live = server.loads.filter((load) => load.condition !== 'down');
   const row = {
     ...server,
     condition: server.loads.find((load) => load.condition !== 'fit')?.condition ?? 'fit',
-    sessions: sum(live, (load) => load.sessions),
+    sessions: sessions(server, shards),
     seats: sum(live, (load) => load.seats),
-    shards: now.status.shards.filter((shard) => shard.owner?.server === server.id),
+    shards,
   };
   const [old, fresh] = [before?.totals[server.id], now.totals[server.id]];
   // A restart begins its counters again.
