@@ -175,9 +175,9 @@ tests:
     interval: 15s
     input_series:
       - { series: 'surefoot_sessions', values: 1700x60 }
-      - { series: 'surefoot_seats{instance="a"}', values: 1000x60 }
-      - { series: 'surefoot_seats{instance="b"}', values: 1000x60 }
-      - { series: 'surefoot_seats{instance="c"}', values: 1000x60 }
+      - { series: 'surefoot_session_limit{instance="a"}', values: 1000x60 }
+      - { series: 'surefoot_session_limit{instance="b"}', values: 1000x60 }
+      - { series: 'surefoot_session_limit{instance="c"}', values: 1000x60 }
     promql_expr_test:
       - expr: count(ALERTS{alertname="SurefootNearlyFull", alertstate="firing"}) or vector(0)
         eval_time: 15m
@@ -186,9 +186,9 @@ tests:
     interval: 15s
     input_series:
       - { series: 'surefoot_sessions', values: 1500x60 }
-      - { series: 'surefoot_seats{instance="a"}', values: 1000x60 }
-      - { series: 'surefoot_seats{instance="b"}', values: 1000x60 }
-      - { series: 'surefoot_seats{instance="c"}', values: 1000x60 }
+      - { series: 'surefoot_session_limit{instance="a"}', values: 1000x60 }
+      - { series: 'surefoot_session_limit{instance="b"}', values: 1000x60 }
+      - { series: 'surefoot_session_limit{instance="c"}', values: 1000x60 }
     promql_expr_test:
       - expr: count(ALERTS{alertname="SurefootNearlyFull", alertstate="firing"}) or vector(0)
         eval_time: 15m
@@ -213,20 +213,20 @@ tests:
         eval_time: 15m
         exp_samples: [{ value: 0 }]
 
-  - name: SurefootLoginsRebuffed fires
+  - name: SurefootLoginsRejected fires
     interval: 15s
     input_series:
-      - { series: 'surefoot_dropped_total{cause="rebuffed"}', values: 0+150x60 }
+      - { series: 'surefoot_dropped_total{cause="login_rejected"}', values: 0+150x60 }
     promql_expr_test:
-      - expr: count(ALERTS{alertname="SurefootLoginsRebuffed", alertstate="firing"}) or vector(0)
+      - expr: count(ALERTS{alertname="SurefootLoginsRejected", alertstate="firing"}) or vector(0)
         eval_time: 15m
         exp_samples: [{ value: 1 }]
-  - name: SurefootLoginsRebuffed is quiet
+  - name: SurefootLoginsRejected is quiet
     interval: 15s
     input_series:
-      - { series: 'surefoot_dropped_total{cause="rebuffed"}', values: 0+15x60 }
+      - { series: 'surefoot_dropped_total{cause="login_rejected"}', values: 0+15x60 }
     promql_expr_test:
-      - expr: count(ALERTS{alertname="SurefootLoginsRebuffed", alertstate="firing"}) or vector(0)
+      - expr: count(ALERTS{alertname="SurefootLoginsRejected", alertstate="firing"}) or vector(0)
         eval_time: 15m
         exp_samples: [{ value: 0 }]
 

@@ -19,7 +19,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: Shards have been between owners for a minute.
+          summary: Shards have been between leaders for a minute.
           runbook: docs/runbook.md#surefootshardsunserved
 
       - alert: SurefootShardsUnprotected
@@ -78,11 +78,11 @@ groups:
           runbook: docs/runbook.md#surefootplayersquarantined
 
       - alert: SurefootNearlyFull
-        expr: sum(surefoot_sessions) > 0.8 * (sum(surefoot_seats) - max(sum by (instance) (surefoot_seats)))
+        expr: sum(surefoot_sessions) > 0.8 * (sum(surefoot_session_limit) - max(sum by (instance) (surefoot_session_limit)))
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: Over 80% of the seats that would survive the loss of a server are taken.
+          summary: Over 80% of the session limit that would survive the loss of a server is used.
           runbook: docs/runbook.md#surefootnearlyfull
 
       - alert: SurefootLoginsRefused
@@ -93,13 +93,13 @@ groups:
           summary: Many logins are refused.
           runbook: docs/runbook.md#surefootloginsrefused
 
-      - alert: SurefootLoginsRebuffed
-        expr: sum(rate(surefoot_dropped_total{cause="rebuffed"}[2m])) > 5
+      - alert: SurefootLoginsRejected
+        expr: sum(rate(surefoot_dropped_total{cause="login_rejected"}[2m])) > 5
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: Clients knock with the wrong version, or with bad tokens.
-          runbook: docs/runbook.md#surefootloginsrebuffed
+          runbook: docs/runbook.md#surefootloginsrejected
 
       - alert: SurefootWorkerOverloaded
         expr: avg_over_time(surefoot_worker_strained[2m]) > 0.25 or rate(surefoot_worker_cpu_seconds_total[2m]) > 0.9

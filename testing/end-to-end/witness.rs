@@ -1,4 +1,4 @@
-//! The witness watches one small cluster through a kill. Then its record is doctored, once for
+//! The witness watches one small cluster through a kill. Then its record is mutated, once for
 //! each promise, to show that the judge can fail.
 
 use std::path::Path;
@@ -155,9 +155,9 @@ fn promises_are_kept_through_a_kill_and_forgeries_are_caught() {
     let steady = record.sessions.iter().find(|(_, events)| is_steady(events)).unwrap();
     record.sessions = [(*steady.0, steady.1.clone())].into();
     for (promise, what, forge) in FORGERIES {
-        let mut doctored = record.clone();
-        doctored.sessions.values_mut().for_each(forge);
-        let verdict = judge::<Skyreach>(&doctored, 0);
+        let mut mutated = record.clone();
+        mutated.sessions.values_mut().for_each(forge);
+        let verdict = judge::<Skyreach>(&mutated, 0);
         assert!(verdict.broken.contains_key(promise), "not caught: {what}\n{verdict}");
     }
 }

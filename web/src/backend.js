@@ -13,7 +13,7 @@ async function post(path, body = {}) {
   return (await call(path, { method: 'POST', headers, body: JSON.stringify(body) })).json();
 }
 
-/** A connect `token`, the `world_seed`, the `relays`' URLs by door, and whether it is `local`. */
+/** A connect `token`, the `world_seed`, the `relays`' URLs by endpoint, and whether it is `local`. */
 export const ticket = (session) => post(`${session}/ticket`);
 
 /** The session's `shard` and `owner`. */

@@ -52,10 +52,10 @@ async function kill({ session, client }) {
   );
 }
 
-function setWeather(client) {
+function setLinkProfile(client) {
   const [lagMs, percent] = [$('lag').valueAsNumber, $('loss').valueAsNumber];
   [$('lag-shown').value, $('loss-shown').value] = [`${lagMs} ms`, `${percent}% each way`];
-  client.tell('weather', { lagMs, loss: percent / 100 });
+  client.tell('linkProfile', { lagMs, loss: percent / 100 });
 }
 
 export const isPredicting = () => $('prediction').checked;
@@ -72,10 +72,10 @@ export function wireTools(game, isLocal) {
     };
   }
   for (const slider of [$('lag'), $('loss')]) {
-    slider.oninput = () => setWeather(game.client);
+    slider.oninput = () => setLinkProfile(game.client);
     slider.onpointerup = () => slider.blur();
   }
-  setWeather(game.client);
+  setLinkProfile(game.client);
   $('prediction').onchange = () => {
     if (!isPredicting()) toast('Prediction is off', 'You see only what the server has saved. Add some lag to feel it.');
   };

@@ -26,7 +26,7 @@ const JOIN_LIMIT: Duration = Duration::from_secs(10);
 const WARM_UP: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_millis(100);
 /// The same as in Surefoot's generator.
-const NAP: Duration = Duration::from_micros(400);
+const SLEEP: Duration = Duration::from_micros(400);
 const BATCH: usize = 64;
 
 pub struct Crowd {
@@ -55,15 +55,15 @@ impl Crowd {
     pub fn new(
         numbers: impl Iterator<Item = u32>,
         all: u32,
-        doors: &[SocketAddr],
+        endpoints: &[SocketAddr],
     ) -> Result<Crowd> {
         let sockets = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let mut clients = Vec::new();
         for (index, number) in (0..).zip(numbers) {
             let socket = UdpSocket::bind("127.0.0.1:0").context("each client needs a socket")?;
             epoll::add(&sockets, &socket, epoll::EventData::new_u64(index), epoll::EventFlags::IN)?;
-            let (now, id, door) =
-                (Duration::ZERO, number.into(), doors[number as usize % doors.len()]);
+            let (now, id, endpoint) =
+                (Duration::ZERO, number.into(), endpoints[number as usize % endpoints.len()]);
             let (valid_s, timeout_s) = (300, 15);
             let connect_token = ConnectToken::generate(
                 now,
@@ -71,7 +71,7 @@ impl Crowd {
                 valid_s,
                 id,
                 timeout_s,
-                vec![door],
+                vec![endpoint],
                 None,
                 &KEY,
             )?;
@@ -127,7 +127,7 @@ impl Crowd {
                 client.replies(|due| tally.note(counted.contains(&due), start.elapsed() - due));
             }
             if sent - sent_before < BATCH && readable.len() < BATCH {
-                std::thread::sleep(NAP.saturating_sub(start.elapsed() - now));
+                std::thread::sleep(SLEEP.saturating_sub(start.elapsed() - now));
             }
         }
         tally

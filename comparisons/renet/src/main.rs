@@ -79,9 +79,9 @@ fn probe(
     let count = per_core * options.cores;
     let echoes = (0..count).map(|_| Echo::bind(sessions.div_ceil(count)));
     let mut echoes = echoes.collect::<Result<Vec<_>>>()?;
-    let doors: Vec<_> = echoes.iter().map(Echo::address).collect();
+    let endpoints: Vec<_> = echoes.iter().map(Echo::address).collect();
     let crowds = (0..for_clients.len() as u32)
-        .map(|part| Crowd::new((part..sessions).step_by(for_clients.len()), sessions, &doors));
+        .map(|part| Crowd::new((part..sessions).step_by(for_clients.len()), sessions, &endpoints));
     let crowds = crowds.collect::<Result<Vec<_>>>()?;
 
     let (tick, measured) =

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use surefoot_game::{Game, Identity, Lead, Loaded, Tick, Time, prefetch};
 use surefoot_wire::input::Uplink;
-use surefoot_wire::join::{Answer, Rebuff, Refusal};
+use surefoot_wire::join::{Answer, Refusal, StatelessReject};
 use surefoot_wire::notice::{Notice, Reset};
 use surefoot_wire::state::{PathChallenge, Reply};
 use surefoot_wire::{Entropy, Kind, Rejected, Token};
@@ -52,7 +52,7 @@ impl<G: Game> Client<G> {
         const { surefoot_game::fits::<G>() };
         let mut entropy = Entropy::new(random_seed);
         Client {
-            login: Some(Box::new(Login::new(now, token.doors.clone(), &mut entropy))),
+            login: Some(Box::new(Login::new(now, token.endpoints.clone(), &mut entropy))),
             game: game.shared(),
             identity: Box::new(game.identity()),
             token: Box::new(token),
@@ -165,8 +165,8 @@ impl<G: Game> Client<G> {
                     self.handle_outcome(now, from, outcome, &mut on_event);
                 }
             }
-            Kind::Rebuff => {
-                let Rebuff { attempt, why } = Rebuff::read(packet)?;
+            Kind::StatelessReject => {
+                let StatelessReject { attempt, why } = StatelessReject::read(packet)?;
                 // It is not sealed, so it may delay the next request, once, but never end a login.
                 let plausible =
                     !matches!(why, Refusal::Expired | Refusal::Superseded | Refusal::Quarantined);
@@ -194,10 +194,10 @@ impl<G: Game> Client<G> {
     }
 
     fn start_login(&mut self, now: Time) {
-        let known = self.connection.as_ref().map_or(&[][..], Connection::doors);
-        let others = self.token.doors.iter().filter(|door| !known.contains(door));
-        let doors = known.iter().chain(others).copied().collect();
-        self.login = Some(Box::new(Login::new(now, doors, &mut self.entropy)));
+        let known = self.connection.as_ref().map_or(&[][..], Connection::endpoints);
+        let others = self.token.endpoints.iter().filter(|endpoint| !known.contains(endpoint));
+        let endpoints = known.iter().chain(others).copied().collect();
+        self.login = Some(Box::new(Login::new(now, endpoints, &mut self.entropy)));
     }
 
     fn handle_outcome(
@@ -210,7 +210,7 @@ impl<G: Game> Client<G> {
         match (outcome, &mut self.login) {
             (Outcome::Welcomed(uplink, route), _) => {
                 let relays = self.token.relayed.then(|| {
-                    let mut relays = self.token.doors.clone();
+                    let mut relays = self.token.endpoints.clone();
                     relays.sort_by_key(|relay| *relay != from);
                     relays
                 });
@@ -344,8 +344,8 @@ impl<G: Game> Client<G> {
     }
 
     /// Where inputs are being sent: the owner, or a relay.
-    pub fn door(&self) -> Option<SocketAddr> {
-        self.connection.as_ref()?.doors().first().copied()
+    pub fn endpoint(&self) -> Option<SocketAddr> {
+        self.connection.as_ref()?.endpoints().first().copied()
     }
 
     /// Starts to load what the next input and reply touch, beyond the client itself. It only saves
@@ -354,7 +354,7 @@ impl<G: Game> Client<G> {
     pub fn prefetch(&self, lead: Lead) {
         self.prediction.iter().for_each(|prediction| prediction.prefetch(lead));
         if let (Some(connection), Lead::Far) = (&self.connection, lead) {
-            connection.doors().first().into_iter().for_each(prefetch);
+            connection.endpoints().first().into_iter().for_each(prefetch);
         }
     }
 

@@ -21,8 +21,8 @@ const LOGIN_ANYWAY_AFTER: Duration = Duration::from_secs(4);
 pub(crate) struct Connection {
     pub uplink: Uplink,
     route_version: u32,
-    /// The door in use comes first.
-    doors: Vec<SocketAddr>,
+    /// The endpoint in use comes first.
+    endpoints: Vec<SocketAddr>,
     relayed: bool,
     newest_reply: Option<(Epoch, u32)>,
     state_heard: Time,
@@ -31,10 +31,10 @@ pub(crate) struct Connection {
     is_reset: bool,
     send_at: Time,
     probed_at: Time,
-    /// How many doors the present round of probes has still to try.
+    /// How many endpoints the present round of probes has still to try.
     probes_left: usize,
     path_proof: Option<u64>,
-    door_chosen_at: Time,
+    endpoint_chosen_at: Time,
 }
 
 impl Connection {
@@ -44,7 +44,7 @@ impl Connection {
             uplink,
             route_version: route.version,
             relayed: relays.is_some(),
-            doors: relays.unwrap_or(route.doors),
+            endpoints: relays.unwrap_or(route.endpoints),
             newest_reply: None,
             state_heard: now,
             route_heard: now,
@@ -53,12 +53,12 @@ impl Connection {
             probed_at: now,
             probes_left: 0,
             path_proof: None,
-            door_chosen_at: now,
+            endpoint_chosen_at: now,
         }
     }
 
-    pub fn doors(&self) -> &[SocketAddr] {
-        &self.doors
+    pub fn endpoints(&self) -> &[SocketAddr] {
+        &self.endpoints
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
@@ -99,28 +99,31 @@ impl Connection {
 
     pub fn route_heard(&mut self, now: Time, route: Route) {
         self.route_heard = now;
-        if route.version <= self.route_version || route.doors.is_empty() {
+        if route.version <= self.route_version || route.endpoints.is_empty() {
             return;
         }
         self.route_version = route.version;
         if !self.relayed {
-            if route.doors.first() != self.doors.first() {
+            if route.endpoints.first() != self.endpoints.first() {
                 self.send_now(now);
             }
-            (self.doors, self.probes_left) = (route.doors, 0);
+            (self.endpoints, self.probes_left) = (route.endpoints, 0);
         }
     }
 
     /// The owner sees us at a new address: a changed port, or another relay.
     pub fn challenged(&mut self, now: Time, from: SocketAddr, proof: u64) {
-        let Some(door) = self.doors.iter().position(|door| *door == from) else { return };
-        if door != 0 {
+        let Some(endpoint) = self.endpoints.iter().position(|endpoint| *endpoint == from) else {
+            return;
+        };
+        if endpoint != 0 {
             // Probes went through every relay. The first to bring an answer is kept.
-            if !self.relayed || !self.is_silent(now) || now - self.door_chosen_at < PROBE_AFTER {
+            if !self.relayed || !self.is_silent(now) || now - self.endpoint_chosen_at < PROBE_AFTER
+            {
                 return;
             }
-            self.doors.swap(0, door);
-            self.door_chosen_at = now;
+            self.endpoints.swap(0, endpoint);
+            self.endpoint_chosen_at = now;
         }
         self.path_proof = Some(proof);
         self.send_now(now);
@@ -145,23 +148,23 @@ impl Connection {
         if self.send_at <= now {
             self.send_at = now + RESEND;
             report.path_proof = self.path_proof.take();
-            let door = *self.doors.first()?;
+            let endpoint = *self.endpoints.first()?;
             self.uplink.write_inputs(&report, inputs, out);
-            return Some(door);
+            return Some(endpoint);
         }
         if self.next_probe() <= now {
-            (self.probed_at, self.probes_left) = (now, self.doors.len());
+            (self.probed_at, self.probes_left) = (now, self.endpoints.len());
         }
         self.probes_left = self.probes_left.checked_sub(1)?;
         self.uplink.write_probe(&report, out);
-        Some(self.doors[self.probes_left])
+        Some(self.endpoints[self.probes_left])
     }
 
     pub fn goodbye(mut self, confirmed: Option<Tick>, out: &mut Vec<u8>) -> Option<SocketAddr> {
-        let door = *self.doors.first()?;
+        let endpoint = *self.endpoints.first()?;
         let route = self.route_version as u8;
         let report = Report { confirmed, route, path_proof: None, goodbye: true };
         self.uplink.write_inputs(&report, [], out);
-        Some(door)
+        Some(endpoint)
     }
 }

@@ -1,4 +1,4 @@
-//! One attempt to log in: knocking on doors until the owner's welcome arrives.
+//! One attempt to log in: knocking on endpoints until the owner's welcome arrives.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -15,13 +15,13 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const SLOW_RETRY: Duration = Duration::from_millis(400);
 /// Servers whose maps disagree could otherwise bounce a client between them at full speed.
 const HOPS_PER_RETRY: u8 = 4;
-const MAX_DOORS: usize = 16;
+const MAX_ENDPOINTS: usize = 16;
 
 pub(crate) struct Login {
     pub attempt: Attempt,
     started: Time,
     /// The next request goes to the first. The last one went to the last.
-    doors: Vec<SocketAddr>,
+    endpoints: Vec<SocketAddr>,
     shard: Option<ShardId>,
     cookie: Option<Cookie>,
     hops: u8,
@@ -38,13 +38,13 @@ pub(crate) enum Outcome {
 }
 
 impl Login {
-    pub fn new(now: Time, doors: Vec<SocketAddr>, entropy: &mut Entropy) -> Login {
+    pub fn new(now: Time, endpoints: Vec<SocketAddr>, entropy: &mut Entropy) -> Login {
         let attempt = Attempt(u64::from_le_bytes(entropy.bytes()));
         let send_at = Some(now);
         Login {
             attempt,
             started: now,
-            doors,
+            endpoints,
             shard: None,
             cookie: None,
             hops: 0,
@@ -69,12 +69,12 @@ impl Login {
         self.send_at.filter(|at| *at <= now)?;
         let wait = if now - self.started < PATIENCE { RETRY } else { SLOW_RETRY };
         self.send_at = Some(now + wait + jitter(wait, entropy));
-        let door = *self.doors.first()?;
-        self.doors.rotate_left(1);
+        let endpoint = *self.endpoints.first()?;
+        self.endpoints.rotate_left(1);
         (self.hops, self.unanswered) = (self.hops.saturating_sub(1), true);
         let request = Request::new(self.attempt, game, self.shard, token.sealed);
         request.write(self.cookie, &token.key, entropy, out);
-        Some(door)
+        Some(endpoint)
     }
 
     pub fn handle(
@@ -88,14 +88,15 @@ impl Login {
         match answer {
             Answer::Redirect { shard, route } => {
                 self.shard = Some(shard);
-                self.hop(now, if token.relayed { &[] } else { &route.doors }, from);
+                self.hop(now, if token.relayed { &[] } else { &route.endpoints }, from);
             }
             Answer::Challenge { shard, cookie } => {
                 (self.shard, self.cookie) = (Some(shard), Some(cookie));
                 self.hop(now, &[], from);
             }
-            // With no door, the connection could send nothing. The next try gets another welcome.
-            Answer::Welcome { route, .. } if route.doors.is_empty() && !token.relayed => {}
+            // With no endpoint, the connection could send nothing. The next try gets another
+            // welcome.
+            Answer::Welcome { route, .. } if route.endpoints.is_empty() && !token.relayed => {}
             Answer::Welcome { shard, slot, stamp, route } => {
                 let key = connection_key(&token.key, self.attempt, stamp);
                 return Outcome::Welcomed(Uplink { key, shard, slot, sent: 0 }, route);
@@ -115,18 +116,18 @@ impl Login {
         }
     }
 
-    /// Asks again at once: at the first of `doors`, or else where the answer came from.
-    fn hop(&mut self, now: Time, doors: &[SocketAddr], from: SocketAddr) {
+    /// Asks again at once: at the first of `endpoints`, or else where the answer came from.
+    fn hop(&mut self, now: Time, endpoints: &[SocketAddr], from: SocketAddr) {
         if self.hops >= HOPS_PER_RETRY || self.send_at.is_none() {
             return;
         }
-        // The source address is not authenticated, so it may only pick among known doors.
-        let known = Some(from).filter(|from| doors.is_empty() && self.doors.contains(from));
-        for door in doors.iter().rev().chain(&known) {
-            self.doors.retain(|other| other != door);
-            self.doors.insert(0, *door);
+        // The source address is not authenticated, so it may only pick among known endpoints.
+        let known = Some(from).filter(|from| endpoints.is_empty() && self.endpoints.contains(from));
+        for endpoint in endpoints.iter().rev().chain(&known) {
+            self.endpoints.retain(|other| other != endpoint);
+            self.endpoints.insert(0, *endpoint);
         }
-        self.doors.truncate(MAX_DOORS);
+        self.endpoints.truncate(MAX_ENDPOINTS);
         self.hops += 2;
         self.send_at = Some(now);
     }

@@ -2,7 +2,7 @@
 
 mod rig;
 
-use rig::{DOORS, Rig};
+use rig::{ENDPOINTS, Rig};
 use surefoot_client::{Ending, MAX_UNCONFIRMED, Status};
 use surefoot_game::{Era, Tick};
 use surefoot_wire::Kind;
@@ -81,17 +81,17 @@ fn a_command_is_one_correction_and_later_inputs_are_replayed_on_top() {
 fn through_a_failover_it_predicts_to_its_limit_finds_the_heir_and_loses_nothing() {
     let mut rig = Rig::joined();
     rig.run_ms(500);
-    rig.owner.door = None;
+    rig.owner.endpoint = None;
     rig.run_ms(2_200);
     assert_eq!(
         (rig.client.status(rig.client_time()), rig.unconfirmed()),
         (Status::Searching, MAX_UNCONFIRMED as u64)
     );
-    rig.owner.door = Some(DOORS[1]);
+    rig.owner.endpoint = Some(ENDPOINTS[1]);
     rig.run_ms(200);
     assert_eq!(
-        (rig.client.status(rig.client_time()), rig.client.door()),
-        (Status::Playing, Some(DOORS[1]))
+        (rig.client.status(rig.client_time()), rig.client.endpoint()),
+        (Status::Playing, Some(ENDPOINTS[1]))
     );
     assert_eq!((rig.corrections, rig.owner.logins), (0, 1));
     assert!(rig.unconfirmed() < 5);
@@ -101,7 +101,7 @@ fn through_a_failover_it_predicts_to_its_limit_finds_the_heir_and_loses_nothing(
 fn replayed_packets_change_nothing() {
     let mut rig = Rig::joined();
     rig.run_ms(500);
-    (rig.owner.door, rig.game_is_away) = (None, true);
+    (rig.owner.endpoint, rig.game_is_away) = (None, true);
     rig.run_ms(200);
     let before = (rig.client.confirmed().unwrap().0, rig.client.next_input_at(rig.client_time()));
     for packet in rig.owner.said.clone() {
@@ -117,9 +117,10 @@ fn replayed_packets_change_nothing() {
 #[test]
 fn an_old_route_is_ignored_and_a_replacement_is_final() {
     let mut rig = Rig::joined();
-    let notice = rig.owner.notice(Notice::Route(Route { version: 0, doors: vec![DOORS[1]] }));
+    let notice =
+        rig.owner.notice(Notice::Route(Route { version: 0, endpoints: vec![ENDPOINTS[1]] }));
     rig.deliver(notice);
-    assert_eq!(rig.client.door(), Some(DOORS[0]));
+    assert_eq!(rig.client.endpoint(), Some(ENDPOINTS[0]));
     let notice = rig.owner.notice(Notice::Replaced);
     rig.deliver(notice);
     rig.run_ms(10_000);
@@ -145,7 +146,7 @@ fn leaving_says_goodbye_once() {
     rig.client.leave();
     let (now, mut packet) = (rig.client_time(), Vec::new());
     assert!(rig.client.next_transmit_at().is_some_and(|at| at <= now));
-    assert_eq!(rig.client.poll_transmit(now, &mut packet), Some(DOORS[0]));
+    assert_eq!(rig.client.poll_transmit(now, &mut packet), Some(ENDPOINTS[0]));
     assert_eq!(Kind::of(&packet), Ok(Kind::Input));
     assert_eq!(
         (rig.client.poll_transmit(now, &mut packet), rig.client.next_transmit_at()),

@@ -23,7 +23,7 @@ pub enum Record {
     Member(Member),
     /// A shard's placement was written.
     Placement(ShardId, Version, Placement),
-    /// The game's code ended a shard's owner, in a call for this player.
+    /// The game's code ended a shard's leader, in a call for this player.
     CrashReport(ShardId, Version, Incident),
 }
 
@@ -103,7 +103,7 @@ impl Coordinator {
         }
     }
 
-    /// Tells a shard's next owner which player to quarantine, and waits until that is written.
+    /// Tells a shard's next leader which player to quarantine, and waits until that is written.
     pub fn report_crash(&self, shard: ShardId, incident: &Incident) -> Result<()> {
         let key = format!("crash/{}", shard.0);
         loop {
@@ -158,7 +158,7 @@ impl Map {
     }
 
     /// The worker that last answered a shard's players.
-    pub fn owner(&self, shard: ShardId) -> Option<Peer> {
-        Some(self.placements.get(&shard)?.1.active.as_ref()?.owner)
+    pub fn leader(&self, shard: ShardId) -> Option<Peer> {
+        Some(self.placements.get(&shard)?.1.active.as_ref()?.leader)
     }
 }

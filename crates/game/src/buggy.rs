@@ -5,7 +5,7 @@ use std::hint::black_box;
 use bytemuck::{Pod, bytes_of, bytes_of_mut};
 use serde::{Deserialize, Serialize};
 
-use crate::fixed::Dice;
+use crate::fixed::Rng;
 use crate::{Blocks, Game, Layout, SessionId};
 
 /// The rules of `G`, except that they fail on each [`Bug::trigger`]. It goes by the name of `G`,
@@ -91,8 +91,8 @@ impl<G: Game> Game for Buggy<G> {
         G::load(world_seed, world_file).map(Buggy)
     }
 
-    fn sample_input(&self, dice: &mut Dice) -> G::Input {
-        self.0.sample_input(dice)
+    fn sample_input(&self, rng: &mut Rng) -> G::Input {
+        self.0.sample_input(rng)
     }
 
     fn spawn(&self, session: SessionId) -> G::State {

@@ -1,6 +1,6 @@
 //! The test that every game should run: play, roll back, replay and compare.
 
-use crate::fixed::{Dice, mix};
+use crate::fixed::{Rng, mix};
 use crate::{Game, Movement, Playtest, SessionId, fits};
 
 const PLAYERS: u64 = 24;
@@ -55,19 +55,19 @@ fn advance<G: Game>(game: &G, state: &mut G::State, played: &Played<G>) {
 /// Every second player is honest. The others hold random inputs and suffer random commands.
 fn play<G: Playtest>(game: &G, player: u64) -> Vec<Played<G>> {
     let honest = player.is_multiple_of(2);
-    let mut dice = Dice::new(player);
+    let mut rng = Rng::new(player);
     let mut bot = game.bot(player, if player == 0 { Movement::Idle } else { Movement::Active });
     let mut state = game.spawn(SessionId(player));
-    let mut held = dice.any();
+    let mut held = rng.any();
     let next = |_| {
-        if dice.one_in(20) {
-            held = dice.any();
+        if rng.one_in(20) {
+            held = rng.any();
         }
         let input = if honest { game.play(&mut bot, &state) } else { held };
-        let input = if dice.one_in(500) { game.filler(&state) } else { input };
+        let input = if rng.one_in(500) { game.filler(&state) } else { input };
         let command = match honest {
-            true => dice.one_in(3_000).then(|| game.sample_command(dice.roll())),
-            false => dice.one_in(100).then(|| dice.any()),
+            true => rng.one_in(3_000).then(|| game.sample_command(rng.roll())),
+            false => rng.one_in(100).then(|| rng.any()),
         };
         let mut played = Played { command, input, state };
         advance(game, &mut state, &played);
@@ -79,9 +79,9 @@ fn play<G: Playtest>(game: &G, player: u64) -> Vec<Played<G>> {
 
 fn replay<G: Playtest>(game: &G, player: u64, history: &[Played<G>]) {
     let name = game.name();
-    let mut dice = Dice::new(!player);
+    let mut rng = Rng::new(!player);
     for done in 0..history.len() {
-        let depth = if dice.one_in(50) { dice.between(2, DEEPEST_ROLLBACK) as usize } else { 1 };
+        let depth = if rng.one_in(50) { rng.between(2, DEEPEST_ROLLBACK) as usize } else { 1 };
         let before = match done.checked_sub(1) {
             Some(last) => history[last].state,
             None => game.spawn(SessionId(player)),

@@ -42,12 +42,12 @@ pub fn mix(value: u64) -> u64 {
 
 /// Seeded random numbers that no platform or library upgrade can change. Not for secrets.
 #[derive(Clone, Debug)]
-pub struct Dice(u64);
+pub struct Rng(u64);
 
-impl Dice {
-    /// Dice whose every roll follows from `seed`.
-    pub fn new(seed: u64) -> Dice {
-        Dice(mix(seed))
+impl Rng {
+    /// Rng whose every roll follows from `seed`.
+    pub fn new(seed: u64) -> Rng {
+        Rng(mix(seed))
     }
 
     /// Sixty-four random bits.
@@ -101,9 +101,9 @@ mod tests {
     }
 
     #[test]
-    fn dice_reach_both_ends_and_no_further() {
-        let mut dice = Dice::new(1);
-        let seen: std::collections::BTreeSet<_> = (0..200).map(|_| dice.between(-2, 2)).collect();
+    fn rng_reach_both_ends_and_no_further() {
+        let mut rng = Rng::new(1);
+        let seen: std::collections::BTreeSet<_> = (0..200).map(|_| rng.between(-2, 2)).collect();
         assert!(seen.into_iter().eq(-2..=2));
     }
 }

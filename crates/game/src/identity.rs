@@ -6,10 +6,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use bytemuck::bytes_of;
 use serde::{Deserialize, Serialize};
 
-use crate::fixed::Dice;
+use crate::fixed::Rng;
 use crate::{Game, SessionId};
 
-// The fingerprint's run. Every saved identity depends on these numbers, and on `Dice`.
+// The fingerprint's run. Every saved identity depends on these numbers, and on `Rng`.
 const PLAYERS: u64 = 8;
 const INPUTS_PER_PLAYER: u32 = 16;
 /// Each input is held for long enough that a player gathers speed and meets obstacles.
@@ -107,13 +107,13 @@ impl Digest {
 fn fingerprint<G: Game>(game: &G) -> Digest {
     let mut hasher = blake3::Hasher::new();
     for player in 0..PLAYERS {
-        let mut dice = Dice::new(player);
+        let mut rng = Rng::new(player);
         let Some(mut state) = attempt(|| game.spawn(SessionId(player))) else { continue };
         hasher.update(bytes_of(&state));
         for turn in 1..=INPUTS_PER_PLAYER {
             // Random commands may leave a player far from the level, so only half get any.
-            let command = (player % 2 == 1 && turn % 4 == 0).then(|| dice.any());
-            let input = game.sample_input(&mut dice);
+            let command = (player % 2 == 1 && turn % 4 == 0).then(|| rng.any());
+            let input = game.sample_input(&mut rng);
             let played = attempt(|| {
                 let mut next = state;
                 command.iter().for_each(|command| game.command(&mut next, command));

@@ -3,7 +3,7 @@
 use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
 
-use crate::fixed::Dice;
+use crate::fixed::Rng;
 use crate::{Blocks, Layout};
 
 /// The largest state. With its headers, it still fits one datagram.
@@ -76,8 +76,8 @@ pub trait Game: Send + Sync + Sized + 'static {
 
     /// An input for the run of steps that fingerprints the rules. Override it if random bytes
     /// would seldom do anything, or might stop a program that cannot catch a panic.
-    fn sample_input(&self, dice: &mut Dice) -> Self::Input {
-        dice.any()
+    fn sample_input(&self, rng: &mut Rng) -> Self::Input {
+        rng.any()
     }
 
     /// The state of a player who has never played.

@@ -9,7 +9,7 @@
 //! gateway never knows what the bytes mean. `docs/browser.md` is its manual.
 
 mod certificate;
-mod seats;
+mod connection_slots;
 mod websocket;
 mod webtransport;
 
@@ -22,8 +22,8 @@ use wtransport::endpoint::endpoint_side::Server;
 
 pub use certificate::Certificate;
 use certificate::Credentials;
-pub use seats::Counters;
-use seats::Seats;
+use connection_slots::ConnectionSlots;
+pub use connection_slots::Counters;
 
 /// What a gateway needs to start.
 #[derive(Clone, Debug)]
@@ -31,7 +31,7 @@ pub struct Setup {
     /// WebTransport takes this UDP port, and WebSockets the TCP port with the same number.
     pub address: SocketAddr,
     /// The relay's UDP ports. Browsers are dealt round them.
-    pub doors: Vec<SocketAddr>,
+    pub endpoints: Vec<SocketAddr>,
     /// What it shows to browsers.
     pub certificate: Certificate,
     /// The most browsers at once. Each takes one or two file descriptors.
@@ -43,7 +43,7 @@ pub struct Gateway {
     quic: Endpoint<Server>,
     tcp: TcpListener,
     credentials: Arc<Credentials>,
-    seats: Arc<Seats>,
+    connection_slots: Arc<ConnectionSlots>,
 }
 
 impl Gateway {
@@ -58,21 +58,21 @@ impl Gateway {
             quic: quic.with_context(|| format!("cannot bind UDP {address}"))?,
             tcp,
             credentials: Arc::new(credentials),
-            seats: Arc::new(Seats::new(setup.doors, setup.max_browsers)?),
+            connection_slots: Arc::new(ConnectionSlots::new(setup.endpoints, setup.max_browsers)?),
         })
     }
 
     /// Its figures, which stay live while it serves.
     pub fn counters(&self) -> Arc<Counters> {
-        self.seats.counters.clone()
+        self.connection_slots.counters.clone()
     }
 
     /// Returns only if it fails.
     pub async fn serve(self) -> Result<()> {
-        let Gateway { quic, tcp, credentials, seats } = self;
+        let Gateway { quic, tcp, credentials, connection_slots } = self;
         tokio::select! {
-            failed = websocket::serve(tcp, seats.clone(), credentials.clone()) => failed,
-            () = webtransport::serve(&quic, &seats) => Ok(()),
+            failed = websocket::serve(tcp, connection_slots.clone(), credentials.clone()) => failed,
+            () = webtransport::serve(&quic, &connection_slots) => Ok(()),
             () = credentials.keep_fresh(&quic) => Ok(()),
         }
     }

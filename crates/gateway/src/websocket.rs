@@ -18,16 +18,16 @@ use surefoot_wire::MAX_PACKET_BYTES;
 use tokio::time::timeout;
 
 use crate::certificate::Credentials;
-use crate::seats::{PATIENCE, Seat, Seats};
+use crate::connection_slots::{ConnectionSlot, ConnectionSlots, PATIENCE};
 
 pub(crate) async fn serve(
     listener: TcpListener,
-    seats: Arc<Seats>,
+    connection_slots: Arc<ConnectionSlots>,
     credentials: Arc<Credentials>,
 ) -> Result<()> {
     let tls = credentials.tcp_tls.clone().map(RustlsAcceptor::new);
     let app = Router::new()
-        .route("/", get(upgrade).with_state(seats))
+        .route("/", get(upgrade).with_state(connection_slots))
         .route("/certificate", get(certificate).with_state(credentials))
         .into_make_service();
     let server = axum_server::from_tcp(listener)?;
@@ -45,26 +45,27 @@ async fn certificate(State(credentials): State<Arc<Credentials>>) -> impl IntoRe
 }
 
 async fn upgrade(
-    State(seats): State<Arc<Seats>>,
+    State(connection_slots): State<Arc<ConnectionSlots>>,
     request: WebSocketUpgrade,
 ) -> Result<Response, StatusCode> {
-    let seat = seats.take().ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    let connection_slot = connection_slots.take().ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let request = request.max_message_size(MAX_PACKET_BYTES).max_frame_size(MAX_PACKET_BYTES);
-    Ok(request.read_buffer_size(4 << 10).on_upgrade(|browser| carry(browser, seat)))
+    Ok(request.read_buffer_size(4 << 10).on_upgrade(|browser| carry(browser, connection_slot)))
 }
 
-async fn carry(browser: WebSocket, seat: Seat) {
+async fn carry(browser: WebSocket, connection_slot: ConnectionSlot) {
     let (mut to_browser, mut from_browser) = browser.split();
     let up = async {
         while let Some(Ok(message)) = from_browser.next().await {
             if let Message::Binary(packet) = message {
-                seat.send(&packet).await;
+                connection_slot.send(&packet).await;
             }
         }
     };
-    // While TCP is stalled, packets wait in the seat's socket, which drops what it cannot hold.
+    // While TCP is stalled, packets wait in the connection slot's socket, which drops what it
+    // cannot hold.
     let down = async {
-        while let Some(packet) = seat.receive().await
+        while let Some(packet) = connection_slot.receive().await
             && let Ok(Ok(())) = timeout(PATIENCE, to_browser.send(Message::binary(packet))).await
         {
         }

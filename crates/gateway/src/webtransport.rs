@@ -17,7 +17,7 @@ use wtransport::error::SendDatagramError;
 use wtransport::quinn::TransportConfig;
 use wtransport::{Connection, Endpoint, Identity, ServerConfig};
 
-use crate::seats::{PATIENCE, Seat, Seats};
+use crate::connection_slots::{ConnectionSlot, ConnectionSlots, PATIENCE};
 
 /// What one browser can make us hold, of each kind. The defaults are megabytes.
 const BUFFER_BYTES: u32 = 32 << 10;
@@ -37,14 +37,14 @@ pub(crate) fn config(address: SocketAddr, identity: Identity) -> ServerConfig {
     builder.with_custom_transport(identity, transport).build()
 }
 
-pub(crate) async fn serve(endpoint: &Endpoint<Server>, seats: &Arc<Seats>) {
+pub(crate) async fn serve(endpoint: &Endpoint<Server>, connection_slots: &Arc<ConnectionSlots>) {
     loop {
         let incoming = endpoint.accept().await;
-        // Otherwise a forged source address could take a seat.
+        // Otherwise a forged source address could take a connection slot.
         if !incoming.remote_address_validated() {
             incoming.retry();
-        } else if let Some(seat) = seats.take() {
-            tokio::spawn(carry(incoming, seat));
+        } else if let Some(connection_slot) = connection_slots.take() {
+            tokio::spawn(carry(incoming, connection_slot));
         } else {
             incoming.refuse();
         }
@@ -52,33 +52,33 @@ pub(crate) async fn serve(endpoint: &Endpoint<Server>, seats: &Arc<Seats>) {
 }
 
 /// Every browser leaves by an error of some kind, so nobody is told which.
-async fn carry(incoming: IncomingSession, seat: Seat) -> Result<()> {
+async fn carry(incoming: IncomingSession, connection_slot: ConnectionSlot) -> Result<()> {
     let browser = timeout(PATIENCE, async { incoming.await?.accept().await }).await??;
     tokio::select! {
-        ended = datagrams_up(&browser, &seat) => ended,
-        ended = streams_up(&browser, &seat) => ended,
-        ended = down(&browser, &seat) => ended,
+        ended = datagrams_up(&browser, &connection_slot) => ended,
+        ended = streams_up(&browser, &connection_slot) => ended,
+        ended = down(&browser, &connection_slot) => ended,
     }
 }
 
-async fn datagrams_up(browser: &Connection, seat: &Seat) -> Result<()> {
+async fn datagrams_up(browser: &Connection, connection_slot: &ConnectionSlot) -> Result<()> {
     loop {
-        seat.send(&browser.receive_datagram().await?).await;
+        connection_slot.send(&browser.receive_datagram().await?).await;
     }
 }
 
-async fn streams_up(browser: &Connection, seat: &Seat) -> Result<()> {
+async fn streams_up(browser: &Connection, connection_slot: &ConnectionSlot) -> Result<()> {
     loop {
         let mut stream = browser.accept_uni().await?.take(MAX_PACKET_BYTES as u64 + 1);
         let mut packet = Vec::new();
         if let Ok(Ok(_)) = timeout(STREAM_WITHIN, stream.read_to_end(&mut packet)).await {
-            seat.send(&packet).await;
+            connection_slot.send(&packet).await;
         }
     }
 }
 
-async fn down(browser: &Connection, seat: &Seat) -> Result<()> {
-    while let Some(packet) = seat.receive().await {
+async fn down(browser: &Connection, connection_slot: &ConnectionSlot) -> Result<()> {
+    while let Some(packet) = connection_slot.receive().await {
         match browser.send_datagram(&packet) {
             Err(SendDatagramError::TooLarge) => {
                 // Dropping the stream finishes it, without waiting for the browser's ack.

@@ -17,7 +17,7 @@ use wtransport::{ClientConfig, Connection, Endpoint, Identity};
 /// Tries ports until one is free for both UDP and TCP.
 async fn start(certificate: Certificate, max_browsers: u32) -> (SocketAddr, Arc<Counters>) {
     let echo = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    let doors = vec![echo.local_addr().unwrap()];
+    let endpoints = vec![echo.local_addr().unwrap()];
     tokio::spawn(async move {
         let mut packet = [0; 2_000];
         while let Ok((len, from)) = echo.recv_from(&mut packet).await {
@@ -26,9 +26,9 @@ async fn start(certificate: Certificate, max_browsers: u32) -> (SocketAddr, Arc<
     });
     for _ in 0..20 {
         let address = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let (doors, certificate) = (doors.clone(), certificate.clone());
+        let (endpoints, certificate) = (endpoints.clone(), certificate.clone());
         if let Ok(gateway) =
-            Gateway::bind(Setup { address, doors, certificate, max_browsers }).await
+            Gateway::bind(Setup { address, endpoints, certificate, max_browsers }).await
         {
             let counters = gateway.counters();
             tokio::spawn(gateway.serve());
@@ -65,7 +65,7 @@ async fn webtransport_carries_small_packets_as_datagrams_and_large_ones_as_strea
 }
 
 #[tokio::test]
-async fn a_websocket_holds_its_seat_until_it_sends_too_much() {
+async fn a_websocket_holds_its_connection_slot_until_it_sends_too_much() {
     let (address, counters) = start(Certificate::SelfSigned, 1).await;
     let url = format!("ws://{address}");
     let (mut browser, _) = connect_async(&url).await.unwrap();
@@ -98,6 +98,6 @@ async fn a_given_certificate_serves_tls_and_needs_no_pin_and_a_wrong_key_is_refu
     assert_eq!(answer.text().await.unwrap(), r#"{"sha256":null}"#);
 
     std::fs::write(&key, other.private_key().to_secret_pem()).unwrap();
-    let setup = Setup { address, doors: vec![address], certificate, max_browsers: 1 };
+    let setup = Setup { address, endpoints: vec![address], certificate, max_browsers: 1 };
     assert!(Gateway::bind(setup).await.is_err_and(|why| why.to_string().contains("certificate")));
 }

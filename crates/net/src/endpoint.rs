@@ -83,8 +83,8 @@ impl std::ops::Add for Counters {
 
 /// Sleeps until one of the endpoints has a datagram (`true`), or the timeout or a signal (`false`).
 ///
-/// For an idle thread. A busy one should [`nap`](crate::thread::nap): each wake-up from here costs
-/// the core that delivers the datagram an interrupt.
+/// For an idle thread. A busy one should [`sleep`](crate::thread::sleep): each wake-up from here
+/// costs the core that delivers the datagram an interrupt.
 pub fn wait_readable(endpoints: &[&dyn Endpoint], timeout: Duration) -> bool {
     let mut watched: Vec<_> = endpoints
         .iter()

@@ -17,7 +17,7 @@
 //! if received == 0 {
 //!     wait_readable(&[&endpoint], Duration::from_millis(10)); // Idle: use no CPU.
 //! } else if !inbox.is_full() {
-//!     thread::nap(Duration::from_micros(500)); // Busy: a timer is cheaper than a wake-up each.
+//!     thread::sleep(Duration::from_micros(500)); // Busy: a timer is cheaper than a wake-up each.
 //! }
 //! # }
 //! # std::io::Result::Ok(())

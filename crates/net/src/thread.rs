@@ -68,7 +68,7 @@ pub fn unshare_network() -> io::Result<()> {
 }
 
 /// Sleeps for `duration`, without the 50 µs of slack that the kernel adds by default.
-pub fn nap(duration: Duration) {
+pub fn sleep(duration: Duration) {
     thread_local! {
         static SLACK_REMOVED: bool = set_current_timer_slack(Some(NonZeroU64::MIN)).is_ok();
     }

@@ -1,6 +1,6 @@
-//! What the studio's backend and operators can ask of a shard's owner.
+//! What the studio's backend and operators can ask of a shard's leader.
 //!
-//! Each request gets exactly one response, and only once all that it reveals is saved.
+//! Each request gets exactly one response, and only once all that it reveals is committed.
 
 use std::ops::RangeInclusive;
 
@@ -16,7 +16,7 @@ use crate::map::Cluster;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
-/// A request for the owner of one shard.
+/// A request for the leader of one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Request {
@@ -45,7 +45,7 @@ pub enum Request {
     /// A [`Request::Survey`] without the states, which are most of its cost. Gives
     /// [`Response::Positions`].
     Glance { shard: ShardId, region: [RangeInclusive<i64>; 3] },
-    /// Asks any worker, not only the owner, how far its copy has got. Gives [`Response::Copy`].
+    /// Asks any worker, not only the leader, how far its replica has got. Gives [`Response::Copy`].
     Copy { shard: ShardId },
 }
 
@@ -54,11 +54,11 @@ pub enum Request {
 pub enum Response {
     /// What was read.
     Players(Vec<Player>),
-    /// The command is saved.
+    /// The command is committed.
     Commanded(Receipt),
-    /// The import is saved. These are the player's [lost](CommandLog::lost) commands.
+    /// The import is committed. These are the player's [lost](CommandLog::lost) commands.
     Imported(Vec<(u128, Receipt)>),
-    /// The kick or the release is saved.
+    /// The kick or the release is committed.
     Done,
     /// Why each quarantined player is so.
     Incidents(Vec<Incident>),
@@ -66,16 +66,16 @@ pub enum Response {
     Failed(Failure),
     /// Who was seen, at what tick, and where in millimetres.
     Positions(Vec<(SessionId, Tick, [i64; 3])>),
-    /// The epoch and the length of the worker's log, if it has a copy. The highest is the best.
+    /// The epoch and the length of the worker's log, if it has a replica. The highest is the best.
     Copy(Option<(Epoch, u64)>),
 }
 
 /// Why a request failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
-    /// The request may or may not have taken effect. Repeat it at the shard's owner.
+    /// The request may or may not have taken effect. Repeat it at the shard's leader.
     #[error("this worker does not own the shard")]
-    NotOwner,
+    NotLeader,
     /// Repeat it later.
     #[error("too much is waiting for this player or shard")]
     Busy,
@@ -90,7 +90,7 @@ pub enum Failure {
     TooManyCommands,
 }
 
-/// A saved state.
+/// A committed state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Player {
     /// Whose it is.
@@ -103,7 +103,7 @@ pub struct Player {
     pub online: bool,
     /// Whether the game's code has failed on it, and no operator has released it since.
     pub quarantined: bool,
-    /// How many suspicious packets its present owner has had from it.
+    /// How many suspicious packets its present leader has had from it.
     pub strikes: u32,
     /// Every byte.
     pub state: Vec<u8>,
@@ -112,7 +112,7 @@ pub struct Player {
 }
 
 impl Request {
-    /// The shard whose owner must answer it.
+    /// The shard whose leader must answer it.
     pub fn shard(&self, cluster: &Cluster) -> ShardId {
         match self {
             Request::Read { session }

@@ -11,12 +11,12 @@ use surefoot_wire::{Entropy, Epoch, ShardId};
 
 use crate::counters::{Count, Counters};
 use crate::disk_queue::DiskQueue;
-use crate::fleet::circle::Circle;
+use crate::fleet::copyset::Copyset;
 use crate::fleet::gossip::Fleet;
 use crate::guard::Guard;
 use crate::map::{Cluster, Peer, Placement, ServerId, Version};
 use crate::peer::links::Links;
-use crate::peer::message::{Message, Word};
+use crate::peer::message::{Frame, Message};
 use crate::pressure::Pressure;
 use crate::settings::{Keys, Settings};
 use crate::shard::transfer::Transfers;
@@ -30,7 +30,7 @@ pub(crate) struct Context<G: Game> {
     pub now: Time,
     pub wall_clock: WallClock,
     pub game: Arc<G>,
-    /// An owner calls `game` only through this.
+    /// A leader calls `game` only through this.
     pub guard: Arc<Guard>,
     pub me: Peer,
     pub cluster: Cluster,
@@ -41,13 +41,13 @@ pub(crate) struct Context<G: Game> {
     pub mac_key: [u8; 16],
     pub links: Links,
     pub fleet: Fleet,
-    pub circle: Circle,
+    pub copyset: Copyset,
     pub disk: DiskQueue,
     pub transfers: Transfers,
     pub counters: Counters,
     /// Recounted at each round of timers, and raised in between by each login.
     pub load: Load,
-    /// The weight of the shards that this worker owns or is about to.
+    /// The weight of the shards that this worker leads or is about to.
     pub weight: u32,
     pub pressure: Pressure,
     /// Since when it has had no time for more players.
@@ -56,7 +56,7 @@ pub(crate) struct Context<G: Game> {
     pub has_slow_links: bool,
     pub fillers_held_until: Time,
     /// How many steps that were left for later may still be made in this pass.
-    pub settle_budget: usize,
+    pub deferred_budget: usize,
     /// Scratch space, for the blocks of a state that are about to be stepped.
     pub before_step: G::State,
 }
@@ -68,8 +68,8 @@ impl<G: Game> Context<G> {
     }
 
     #[inline]
-    pub fn send(&mut self, to: Peer, shard: ShardId, epoch: Epoch, word: Word) {
-        self.links.send(to, &Message::Shard { shard, epoch, word });
+    pub fn send(&mut self, to: Peer, shard: ShardId, epoch: Epoch, message: Message) {
+        self.links.send(to, &Frame::Shard { shard, epoch, message });
     }
 
     pub fn is_down(&mut self, peer: Peer) -> bool {
@@ -106,9 +106,9 @@ impl<G: Game> Context<G> {
     }
 
     pub fn route(&self, version: Version, placement: &Placement) -> Route {
-        let crew = placement.active.iter().flat_map(|crew| crew.members());
-        let doors = crew.filter_map(|peer| self.fleet.ports(peer.worker));
-        Route { version: version.0, doors: doors.map(|ports| ports.players).collect() }
+        let replica_set = placement.active.iter().flat_map(|replica_set| replica_set.members());
+        let endpoints = replica_set.filter_map(|peer| self.fleet.ports(peer.worker));
+        Route { version: version.0, endpoints: endpoints.map(|ports| ports.players).collect() }
     }
 }
 

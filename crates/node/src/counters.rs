@@ -9,11 +9,11 @@ use strum::IntoStaticStr;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Count {
-    /// Steps with a client's input, as owner.
+    /// Steps with a client's input, as leader.
     Inputs,
-    /// Steps with a made-up input, as owner.
+    /// Steps with a made-up input, as leader.
     Fillers,
-    /// Commands taken, as owner.
+    /// Commands taken, as leader.
     Commands,
     /// States sealed for clients.
     Replies,
@@ -27,9 +27,9 @@ pub enum Count {
     Strikes,
     /// Players quarantined because the game's code failed on them.
     Quarantines,
-    /// Shards taken over because their owner was lost.
+    /// Shards taken over because their leader was lost.
     Failovers,
-    /// Shards taken over from a willing owner.
+    /// Shards taken over from a willing leader.
     Handovers,
     /// Whole shards copied to a peer.
     SnapshotsSent,
@@ -49,10 +49,10 @@ pub enum Dropped {
     Replayed,
     /// It names no connection that this worker holds.
     UnknownSession,
-    /// Its shard is owned elsewhere, or is being taken over.
-    NotOwner,
-    /// Its shard's followers are not keeping up, so nothing more can be saved yet.
-    Unsaved,
+    /// Its shard is led elsewhere, or is being taken over.
+    NotLeader,
+    /// Its shard's followers are not keeping up, so nothing more can be committed yet.
+    Uncommitted,
     /// The worker is behind. The sender's next packet will be taken, and repeats this one's inputs.
     Shed,
     /// It claims to hold a state that has not been made.
@@ -60,12 +60,12 @@ pub enum Dropped {
     /// Its inputs run far ahead of real time. Those that had credit were applied.
     NoCredit,
     /// It asks to join with a bad token, or with another version of the protocol or the game.
-    Rebuffed,
+    LoginRejected,
     /// Logins have used up their share of the worker's time.
     LoginBacklog,
     /// It is from a worker that the coordinator has not named, or has replaced.
     UnknownPeer,
-    /// It is from a deposed owner.
+    /// It is from a deposed leader.
     StaleEpoch,
 }
 
@@ -76,7 +76,7 @@ pub struct Counters {
     pub counts: EnumMap<Count, u64>,
     /// What was ignored.
     pub dropped: EnumMap<Dropped, u64>,
-    /// How long each packet for a client waited for what it reveals to be saved.
+    /// How long each packet for a client waited for what it reveals to be committed.
     pub reply_holds: Durations,
 }
 

@@ -1,7 +1,7 @@
 //! What a worker asks of its disk, and what the disk answers.
 //!
 //! Each worker has a disk of its own, with two parts. The *journal* holds, for each shard, a
-//! checkpoint and the log that follows it. A *vault* holds a shard's offline players, and each
+//! checkpoint and the log that follows it. A *cold store* holds a shard's offline players, and each
 //! [`Lineage`] of the shard has its own. The disk never looks inside the bytes.
 
 use std::ops::Range;
@@ -18,8 +18,8 @@ pub struct BatchNumber(pub u64);
 pub struct ReadId(pub u64);
 
 /// Names one history of a shard. A takeover under an accepted loss begins another, and numbers it
-/// with its epoch. Two versions of a player can be compared only within one lineage, so vaults of
-/// different lineages are never merged.
+/// with its epoch. Two versions of a player can be compared only within one lineage, so cold stores
+/// of different lineages are never merged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lineage(pub u32);
 
@@ -32,25 +32,27 @@ pub enum Op {
     Checkpoint { shard: ShardId, bytes: Range<usize> },
     /// Extends the log that follows the shard's checkpoint, atomically.
     Append { shard: ShardId, bytes: Range<usize> },
-    /// Removes the shard's checkpoint, its log, and the vault of this lineage only.
+    /// Removes the shard's checkpoint, its log, and the cold store of this lineage only.
     Forget { shard: ShardId, lineage: Lineage },
-    /// Parks every player of the shard's vault `from` in its vault `to` as well.
-    CopyVault { shard: ShardId, from: Lineage, to: Lineage },
-    /// Removes a copy that the worker cannot use, with the vaults of every lineage of its shard.
-    /// First the disk keeps those vaults and `bytes`, which are the rest of the copy, for an operator.
+    /// Keeps every player of the shard's cold store `from` in its cold store `to` as well.
+    CopyColdStore { shard: ShardId, from: Lineage, to: Lineage },
+    /// Removes a replica that the worker cannot use, with the cold stores of every lineage of its
+    /// shard. First the disk keeps those cold stores and `bytes`, which are the rest of the
+    /// replica, for an operator.
     Quarantine { shard: ShardId, bytes: Range<usize> },
-    /// Keeps an offline player, unless the vault has that player at the same or a higher version.
-    Park {
+    /// Keeps an offline player, unless the cold store has that player at the same or a higher
+    /// version.
+    Evict {
         shard: ShardId,
         lineage: Lineage,
         session: SessionId,
         version: u128,
         bytes: Range<usize>,
     },
-    /// Reads one offline player. It sees every earlier `Park`, synced or not.
+    /// Reads one offline player. It sees every earlier `Evict`, synced or not.
     Fetch { read: ReadId, shard: ShardId, lineage: Lineage, session: SessionId },
     /// Reads the shard's first `limit` offline players with an ID above `after`, in order of ID.
-    /// It sees every earlier `Park`, synced or not.
+    /// It sees every earlier `Evict`, synced or not.
     Scan { read: ReadId, shard: ShardId, lineage: Lineage, after: Option<SessionId>, limit: usize },
 }
 
@@ -66,12 +68,12 @@ pub struct Batch {
     pub bytes: Vec<u8>,
 }
 
-/// An offline player, as the vault keeps it.
+/// An offline player, as the cold store keeps it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Parked {
+pub struct Evicted {
     /// Who it is.
     pub session: SessionId,
-    /// What [`Op::Park`] was given.
+    /// What [`Op::Evict`] was given.
     pub bytes: Vec<u8>,
 }
 
@@ -81,7 +83,7 @@ pub enum Event {
     /// This batch and all before it would survive a loss of power.
     Synced(BatchNumber),
     /// The players that a `Fetch` (none or one) or a `Scan` found.
-    Read(ReadId, Vec<Parked>),
+    Read(ReadId, Vec<Evicted>),
     /// The disk is full or broken, for the reason given. No other event will follow.
     Failed(String),
 }

@@ -8,8 +8,8 @@ use surefoot_game::{Game, SessionId, Time};
 use surefoot_wire::ShardId;
 use surefoot_wire::codec::Writer;
 
-use crate::copy::session::Session;
 use crate::disk::{Batch, BatchNumber, Lineage, Op, ReadId};
+use crate::replica::session::Session;
 
 /// Past this many unsynced bytes, snapshots from peers must wait.
 const BACKLOG_BYTES: usize = 16 << 20;
@@ -98,7 +98,7 @@ impl DiskQueue {
     }
 
     /// Batches were dropped if the disk has failed, and no op may be written after such a gap: a
-    /// checkpoint would vouch for a vault that lacks the players parked in it.
+    /// checkpoint would vouch for a cold store that lacks the players evicted in it.
     pub fn into_last_batch(mut self) -> Batch {
         if self.failed {
             self.open.ops.clear();
@@ -116,14 +116,14 @@ impl DiskQueue {
         self.open.ops.push(Op::Append { shard, bytes });
     }
 
-    pub fn park<G: Game>(&mut self, shard: ShardId, lineage: Lineage, session: &Session<G>) {
+    pub fn evict<G: Game>(&mut self, shard: ShardId, lineage: Lineage, session: &Session<G>) {
         let bytes = self.put(|out| session.write(out));
         let (version, session) = (session.version(), session.id);
-        self.open.ops.push(Op::Park { shard, lineage, session, version, bytes });
+        self.open.ops.push(Op::Evict { shard, lineage, session, version, bytes });
     }
 
-    pub fn copy_vault(&mut self, shard: ShardId, from: Lineage, to: Lineage) {
-        self.open.ops.push(Op::CopyVault { shard, from, to });
+    pub fn copy_cold_store(&mut self, shard: ShardId, from: Lineage, to: Lineage) {
+        self.open.ops.push(Op::CopyColdStore { shard, from, to });
     }
 
     pub fn forget(&mut self, shard: ShardId, lineage: Lineage) {

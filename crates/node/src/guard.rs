@@ -1,8 +1,8 @@
-//! The one place through which an owner calls the game's code, which may have bugs.
+//! The one place through which a leader calls the game's code, which may have bugs.
 //!
 //! A panic is caught here. A loop or a crash cannot be caught, so the worker also publishes whose
 //! call it is in, and a watchdog on another thread reads that. Followers need no guard: they
-//! replay only the steps that the owner has finished.
+//! replay only the steps that the leader has finished.
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -14,7 +14,7 @@ use surefoot_game::{MAX_INPUT_BYTES, SessionId, Tick};
 use crate::incident::{Call, Cause, Incident};
 
 /// How many of a session's inputs are kept, if the worker steps them one after another. Those
-/// before the failing input were never saved, so a replay needs them too.
+/// before the failing input were never committed, so a replay needs them too.
 const KEPT_INPUTS: usize = 32;
 const MAX_INPUT_WORDS: usize = MAX_INPUT_BYTES.div_ceil(8);
 const MAX_MESSAGE_CHARS: usize = 200;
@@ -58,10 +58,10 @@ impl Guard {
             && self.last_input_tick.load(Relaxed).wrapping_add(1) == tick.0;
         let count = if follows { self.input_count.load(Relaxed) % KEPT_INPUTS } else { 0 };
         let words = &self.inputs[count * input.len().div_ceil(8)..];
-        for (word, chunk) in words.iter().zip(input.chunks(8)) {
+        for (message, chunk) in words.iter().zip(input.chunks(8)) {
             let mut bytes = [0; 8];
             bytes[..chunk.len()].copy_from_slice(chunk);
-            word.store(u64::from_le_bytes(bytes), Relaxed);
+            message.store(u64::from_le_bytes(bytes), Relaxed);
         }
         self.input_session.store(session.0, Relaxed);
         self.last_input_tick.store(tick.0, Relaxed);
@@ -113,7 +113,7 @@ impl Guard {
         let last_tick = self.last_input_tick.load(Relaxed);
         let ticks = (0..count as u64).rev().map(|back| Tick(last_tick.wrapping_sub(back)));
         let inputs = self.inputs.chunks(self.input_bytes.div_ceil(8)).map(|words| {
-            let bytes = words.iter().flat_map(|word| word.load(Relaxed).to_le_bytes());
+            let bytes = words.iter().flat_map(|message| message.load(Relaxed).to_le_bytes());
             bytes.take(self.input_bytes).collect()
         });
         let session = SessionId(self.session.load(Relaxed));

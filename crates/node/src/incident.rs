@@ -6,7 +6,7 @@ use surefoot_game::{SessionId, Tick};
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
-/// What failed, and all that the studio needs beside the saved player to make it fail again.
+/// What failed, and all that the studio needs beside the committed player to make it fail again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incident {
     /// Whose call it was.
@@ -17,7 +17,7 @@ pub struct Incident {
     pub call: Call,
     /// The panic's message, or what the watchdog saw.
     pub message: String,
-    /// For a [`Call::Step`], the inputs after the saved state. The last one failed.
+    /// For a [`Call::Step`], the inputs after the committed state. The last one failed.
     pub inputs: Vec<(Tick, Vec<u8>)>,
 }
 

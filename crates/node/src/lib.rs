@@ -3,8 +3,8 @@
 //!
 //! | Folder | Owns |
 //! | --- | --- |
-//! | `copy` | a shard's replicated state: sessions, log entries, checkpoints |
-//! | `owner` | answering players: logins, inputs, fillers, held replies, the choice of followers |
+//! | `replica` | a shard's replicated state: sessions, log entries, checkpoints |
+//! | `leader` | answering players: logins, inputs, fillers, held replies, the choice of followers |
 //! | `shard` | one replica's part in replication and takeover |
 //! | `peer` | sealed links between workers, and telling when one is down |
 //! | `fleet` | gossip, who is fit, and deciding where shards should be |
@@ -12,21 +12,21 @@
 pub mod admin;
 pub mod commands;
 mod context;
-mod copy;
 pub mod counters;
 pub mod disk;
 mod disk_queue;
 mod fleet;
+mod gate;
 pub mod guard;
 pub mod incident;
+mod leader;
 pub mod map;
 mod memory_disk;
 pub mod outbox;
-mod owner;
 mod peer;
 pub mod players_port;
 pub mod pressure;
-mod reception;
+mod replica;
 pub mod settings;
 mod shard;
 pub mod status;

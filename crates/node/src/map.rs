@@ -80,9 +80,9 @@ pub struct Version(pub u32);
 /// Who holds a shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    /// The last owner that was allowed to answer players, and its followers. Every saved entry
-    /// is on the owner and at least one of the followers. `None` until the first owner.
-    pub active: Option<Crew>,
+    /// The last leader that was allowed to answer players, and its followers. Every committed entry
+    /// is on the leader and at least one of the followers. `None` until the first leader.
+    pub active: Option<ReplicaSet>,
     /// A takeover in progress.
     pub claim: Option<Claim>,
     /// The era that the shard's sessions are in, or are about to enter.
@@ -91,23 +91,23 @@ pub struct Placement {
     pub loss_accepted: bool,
 }
 
-/// An owner and its followers.
+/// A leader and its followers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Crew {
-    /// The owner's term.
+pub struct ReplicaSet {
+    /// The leader's term.
     pub epoch: Epoch,
     /// The only worker that steps the shard's sessions.
-    pub owner: Peer,
-    /// One or two, on other servers. The first is the heir.
+    pub leader: Peer,
+    /// One or two, on other servers. The first is the preferred successor.
     pub followers: Vec<Peer>,
 }
 
-/// The right to fence a shard's crew and succeed its owner.
+/// The right to fence a shard's replica set and succeed its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     /// Higher than any before.
     pub epoch: Epoch,
-    /// The claimant.
+    /// The candidate.
     pub by: Peer,
 }
 
@@ -150,21 +150,24 @@ impl Member {
     }
 }
 
-impl Crew {
-    /// The owner, then the followers.
+impl ReplicaSet {
+    /// The leader, then the followers.
     pub fn members(&self) -> impl Iterator<Item = Peer> + '_ {
-        std::iter::once(self.owner).chain(self.followers.iter().copied())
+        std::iter::once(self.leader).chain(self.followers.iter().copied())
     }
 }
 
 impl Placement {
     /// The worker that leads the shard or is taking it over, and its epoch.
-    pub fn leader(&self) -> Option<Claim> {
-        self.claim.or(self.active.as_ref().map(|crew| Claim { epoch: crew.epoch, by: crew.owner }))
+    pub fn latest_claim(&self) -> Option<Claim> {
+        self.claim.or(self
+            .active
+            .as_ref()
+            .map(|replica_set| Claim { epoch: replica_set.epoch, by: replica_set.leader }))
     }
 
     /// What an operator writes to accept a loss, or before restoring a backup: the shard moves
-    /// to a new era, with whatever copy can be found, and all its clients are told.
+    /// to a new era, with whatever replica can be found, and all its clients are told.
     pub fn with_loss_accepted(&self, unix_s: u64) -> Placement {
         Placement { era: self.era.next(unix_s), loss_accepted: true, ..self.clone() }
     }

@@ -6,16 +6,16 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use surefoot_game::SessionId;
 use surefoot_wire::ShardId;
 
-use crate::disk::{Batch, Event, Lineage, Op, Parked, Recovered};
+use crate::disk::{Batch, Event, Evicted, Lineage, Op, Recovered};
 
 /// One shard's offline players, each with its version.
-type Vault = BTreeMap<SessionId, (u128, Vec<u8>)>;
+type ColdStore = BTreeMap<SessionId, (u128, Vec<u8>)>;
 
 /// A disk that is never slow, and loses nothing.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
     journal: BTreeMap<ShardId, Recovered>,
-    vaults: BTreeMap<(ShardId, Lineage), Vault>,
+    cold_stores: BTreeMap<(ShardId, Lineage), ColdStore>,
     /// The bytes of each [`Op::Quarantine`].
     pub quarantined: Vec<Vec<u8>>,
 }
@@ -43,21 +43,21 @@ impl MemoryDisk {
             }
             Op::Forget { shard, lineage } => {
                 self.journal.remove(&shard);
-                self.vaults.remove(&(shard, lineage));
+                self.cold_stores.remove(&(shard, lineage));
             }
             Op::Quarantine { shard, bytes } => {
                 self.journal.remove(&shard);
-                self.vaults.retain(|(of, _), _| *of != shard);
+                self.cold_stores.retain(|(of, _), _| *of != shard);
                 self.quarantined.push(data[bytes].to_vec());
             }
-            Op::CopyVault { shard, from, to } => {
-                let players = self.vaults.get(&(shard, from)).cloned().unwrap_or_default();
+            Op::CopyColdStore { shard, from, to } => {
+                let players = self.cold_stores.get(&(shard, from)).cloned().unwrap_or_default();
                 for (session, (version, bytes)) in players {
-                    self.park((shard, to), session, version, bytes);
+                    self.evict((shard, to), session, version, bytes);
                 }
             }
-            Op::Park { shard, lineage, session, version, bytes } => {
-                self.park((shard, lineage), session, version, data[bytes].to_vec());
+            Op::Evict { shard, lineage, session, version, bytes } => {
+                self.evict((shard, lineage), session, version, data[bytes].to_vec());
             }
             Op::Fetch { read, shard, lineage, session } => {
                 let ids = (Included(session), Included(session));
@@ -79,33 +79,37 @@ impl MemoryDisk {
     /// Every checkpoint, log and offline player, for a test to damage.
     pub fn contents(&mut self) -> Vec<&mut Vec<u8>> {
         let journal = self.journal.values_mut().flat_map(|it| [&mut it.checkpoint, &mut it.log]);
-        let players = self.vaults.values_mut().flat_map(Vault::values_mut);
+        let players = self.cold_stores.values_mut().flat_map(ColdStore::values_mut);
         journal.chain(players.map(|(_, bytes)| bytes)).collect()
     }
 
-    fn park(
+    fn evict(
         &mut self,
-        vault: (ShardId, Lineage),
+        cold_store: (ShardId, Lineage),
         session: SessionId,
         version: u128,
         bytes: Vec<u8>,
     ) {
-        let vault = self.vaults.entry(vault).or_default();
-        if vault.get(&session).is_none_or(|(kept, _)| *kept < version) {
-            vault.insert(session, (version, bytes));
+        let cold_store = self.cold_stores.entry(cold_store).or_default();
+        if cold_store.get(&session).is_none_or(|(kept, _)| *kept < version) {
+            cold_store.insert(session, (version, bytes));
         }
     }
 
     fn find(
         &self,
-        vault: (ShardId, Lineage),
+        cold_store: (ShardId, Lineage),
         ids: (Bound<SessionId>, Bound<SessionId>),
         limit: usize,
-    ) -> Vec<Parked> {
-        let found = self.vaults.get(&vault).into_iter().flat_map(|vault| vault.range(ids));
+    ) -> Vec<Evicted> {
+        let found = self
+            .cold_stores
+            .get(&cold_store)
+            .into_iter()
+            .flat_map(|cold_store| cold_store.range(ids));
         found
             .take(limit)
-            .map(|(&session, kept)| Parked { session, bytes: kept.1.clone() })
+            .map(|(&session, kept)| Evicted { session, bytes: kept.1.clone() })
             .collect()
     }
 }

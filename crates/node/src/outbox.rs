@@ -12,7 +12,7 @@ pub struct PlayerAddress {
     /// The player's own address, or its relay's.
     pub socket: SocketAddr,
     /// For a relayed player, the relay's name for it.
-    pub ticket: Option<NonZeroU32>,
+    pub connection_id: Option<NonZeroU32>,
 }
 
 /// Datagrams laid end to end, so that making one allocates nothing.
@@ -37,7 +37,7 @@ pub struct Outbox {
 
 impl From<SocketAddr> for PlayerAddress {
     fn from(socket: SocketAddr) -> Self {
-        PlayerAddress { socket, ticket: None }
+        PlayerAddress { socket, connection_id: None }
     }
 }
 

@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 
 use surefoot_game::{Game, Lookahead, Time};
-use surefoot_wire::bundle::map::{Answer, Bearings, GROUPS, Query, digest};
+use surefoot_wire::bundle::map::{Answer, ClusterInfo, GROUPS, Query, digest};
 use surefoot_wire::bundle::{Bundler, Direction, Unbundler, Unopened};
 use surefoot_wire::{Entropy, Keyring, Kind, MAX_PACKET_BYTES};
 
@@ -88,10 +88,14 @@ impl PlayersPort {
         bundler.open_lane(now, socket, contents.shape);
         let (mut packets, mut query) = (0, None);
         let mut contents = Lookahead::new(contents);
-        while let Some((ticket, packet)) = contents.next(|it, lead| worker.foresee(it.1, lead)) {
+        while let Some((connection_id, packet)) =
+            contents.next(|it, lead| worker.prefetch(it.1, lead))
+        {
             packets += 1;
-            match ticket {
-                Some(_) => worker.handle_player(now, PlayerAddress { socket, ticket }, packet, out),
+            match connection_id {
+                Some(_) => {
+                    worker.handle_player(now, PlayerAddress { socket, connection_id }, packet, out)
+                }
                 None => query = Some(packet),
             }
         }
@@ -103,9 +107,9 @@ impl PlayersPort {
 
     fn answer<G: Game>(&mut self, worker: &Worker<G>, to: SocketAddr, query: &Query) {
         let (cluster, relay) = (worker.cluster(), SocketAddr::new(to.ip(), 0));
-        let bearings = Bearings { cluster: cluster.id, shards: cluster.shards, relay };
+        let cluster_info = ClusterInfo { cluster: cluster.id, shards: cluster.shards, relay };
         let mut routes = Vec::new();
-        if query.bearings == Some(bearings) {
+        if query.cluster_info == Some(cluster_info) {
             let ours = digest(worker.versions().map(|version| version.0));
             for group in (0..GROUPS).filter(|&group| ours[group] > query.digest[group]) {
                 if routes.len() < ROUTES_PER_QUERY {
@@ -116,7 +120,7 @@ impl PlayersPort {
         }
         loop {
             let some = routes.split_off(routes.len().saturating_sub(Answer::MAX_ROUTES));
-            self.answers.push(to, |out| Answer { bearings, routes: some }.write(out));
+            self.answers.push(to, |out| Answer { cluster_info, routes: some }.write(out));
             if routes.is_empty() {
                 break;
             }
@@ -133,10 +137,10 @@ impl PlayersPort {
         mut send: impl FnMut(SocketAddr, &[u8]),
     ) {
         for (to, packet) in packets.iter() {
-            match (to.ticket, &mut self.ends) {
+            match (to.connection_id, &mut self.ends) {
                 (None, _) => send(to.socket, packet),
                 (_, Some((_, bundler))) => {
-                    _ = bundler.push(to.socket, to.ticket, packet, &mut send)
+                    _ = bundler.push(to.socket, to.connection_id, packet, &mut send)
                 }
                 (_, None) => {}
             }

@@ -43,7 +43,7 @@ pub struct Settings {
     pub follow: Follow,
     /// How many sessions one worker can carry. New players are refused before that, so that the
     /// survivors of a server's loss stay within it.
-    pub seats_per_worker: u32,
+    pub max_sessions_per_worker: u32,
     /// A new cluster hands out no shard until this many servers are up. At least 2.
     pub founding_servers: u16,
     /// A peer is suspected after this long without a round trip.
@@ -68,7 +68,7 @@ impl Default for Settings {
             followers: 2,
             neighbours: 1_000,
             follow: Follow::default(),
-            seats_per_worker: 2_000,
+            max_sessions_per_worker: 2_000,
             founding_servers: 3,
             suspect_after_ms: 250,
             peer_datagram_bytes: 1_400,
@@ -86,7 +86,7 @@ impl Settings {
                 self.neighbours >= 2 && self.neighbours.is_multiple_of(2),
                 "neighbours must be even, and at least 2",
             ),
-            (self.seats_per_worker > 0, "seats_per_worker must be at least 1"),
+            (self.max_sessions_per_worker > 0, "max_sessions_per_worker must be at least 1"),
             (self.founding_servers >= 2, "founding_servers must be at least 2"),
             (self.suspect_after_ms >= 100, "suspect_after_ms must be at least 100"),
             (

@@ -32,11 +32,11 @@ pub struct Load {
     pub condition: Condition,
     /// The sessions that it steps.
     pub sessions: u32,
-    /// The shards that it owns.
+    /// The shards that it leads.
     pub shards: u16,
     /// How many sessions it can carry.
-    pub seats: u32,
-    /// How much of its time it works. At 100 it has none for more players, whatever its seats say.
+    pub session_limit: u32,
+    /// How much of its time it works. At 100 it has none for more players, whatever its limit says.
     pub busy_percent: u8,
 }
 
@@ -69,27 +69,27 @@ pub enum Condition {
 pub struct ShardStatus {
     /// Which shard.
     pub id: ShardId,
-    /// Its owner's term.
+    /// Its leader's term.
     pub epoch: Epoch,
     /// Its era.
     pub era: Era,
-    /// Its last active owner.
-    pub owner: Option<WorkerId>,
-    /// Its followers, the heir first.
+    /// Its last active leader.
+    pub leader: Option<WorkerId>,
+    /// Its followers, the preferred successor first.
     pub followers: Vec<WorkerId>,
     /// How it is.
-    pub health: Health,
+    pub health: ShardHealth,
 }
 
 /// How a shard is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", tag = "is", content = "because")]
-pub enum Health {
+pub enum ShardHealth {
     /// It is served, and would survive any one crash.
     Protected,
     /// It is served, but a follower is missing and some crash would stall it.
     Unprotected,
-    /// It is between owners, or waiting for its first.
+    /// It is between leaders, or waiting for its first.
     Moving,
     /// Nobody can prove that they hold all of it, for the reason given. It resumes by itself if
     /// the proof returns, or when an operator accepts the loss.

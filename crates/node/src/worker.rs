@@ -11,24 +11,24 @@ use surefoot_wire::{Entropy, Kind, ShardId};
 
 use crate::admin::{Failure, Request, RequestId, Response};
 use crate::context::{Context, elapsed};
-use crate::copy::ShardCopy;
 use crate::counters::{Counters, Dropped};
 use crate::disk::{self, Batch, Recovered};
 use crate::disk_queue::{self, DiskQueue};
 use crate::fleet::fitness::Fitness;
 use crate::fleet::gossip::Fleet;
+use crate::gate::HandshakeGate;
 use crate::guard::Guard;
 use crate::incident::{Call, Incident};
+use crate::leader::Census;
 use crate::map::{Cluster, Member, Peer, Placement, Version};
 use crate::outbox::{Outbox, PlayerAddress};
-use crate::owner::Census;
 use crate::peer::links::Links;
-use crate::peer::message::Message;
+use crate::peer::message::Frame;
 use crate::pressure::{Pressure, Queue};
-use crate::reception::Reception;
+use crate::replica::Replica;
 use crate::settings::{Keys, Saved, Settings};
 use crate::shard::Shard;
-use crate::shard::stirred::Stirred;
+use crate::shard::dirty::DirtySet;
 use crate::status::{Load, Status};
 use crate::wall_clock::WallClock;
 
@@ -37,10 +37,10 @@ const PLAN_EVERY: Duration = Duration::from_millis(100);
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
 /// A gap between passes longer than this means that the process was frozen or starved.
 const PAUSE: Duration = Duration::from_millis(80);
-/// Catching up on a dead owner's sessions gets about half of the time, so our own go on.
-const SETTLE_STEPS_PER_MS: usize = 2_000;
+/// Catching up on a dead leader's sessions gets about half of the time, so our own go on.
+const DEFERRED_STEPS_PER_MS: usize = 2_000;
 /// Or, when they need most of it, about what those sessions will take once they are ours.
-const SPARING_SETTLE_STEPS_PER_MS: usize = 500;
+const SPARING_DEFERRED_STEPS_PER_MS: usize = 500;
 /// Checkpoints stop for this round once they have copied this many sessions.
 const CHECKPOINT_SESSIONS: usize = 128;
 
@@ -69,8 +69,8 @@ pub struct Worker<G: Game> {
     cx: Context<G>,
     /// Every shard of the cluster, by ID, though most hold only their placement.
     shards: Vec<Shard<G>>,
-    stirred: Stirred,
-    reception: Reception,
+    dirty: DirtySet,
+    gate: HandshakeGate,
     fitness: Fitness,
     passed_at: Time,
     timers_ran_at: Time,
@@ -79,7 +79,7 @@ pub struct Worker<G: Game> {
 }
 
 impl<G: Game> Worker<G> {
-    /// Starts with what the disk held. None of that counts in a quorum until an owner has
+    /// Starts with what the disk held. None of that counts in a quorum until a leader has
     /// brought it up to date and named this incarnation.
     pub fn new(now: Time, game: Arc<G>, setup: Setup, recovered: Vec<Recovered>) -> Self {
         const { surefoot_game::fits::<G>() };
@@ -98,36 +98,36 @@ impl<G: Game> Worker<G> {
             entropy,
             links: Links::new(me, &settings),
             fleet: Fleet::new(me),
-            circle: Default::default(),
+            copyset: Default::default(),
             disk: DiskQueue::new(),
             transfers: Default::default(),
             counters: Counters::default(),
-            load: Load { seats: settings.seats_per_worker, ..Load::default() },
+            load: Load { session_limit: settings.max_sessions_per_worker, ..Load::default() },
             settings,
             weight: 0,
             pressure: Pressure::default(),
             crowded_since: None,
             has_slow_links: false,
             fillers_held_until: now,
-            settle_budget: 0,
+            deferred_budget: 0,
             before_step: Zeroable::zeroed(),
         };
         for recovered in recovered {
             let shard = shards.get_mut(usize::from(recovered.shard.0));
-            if let (Some(shard), Ok(mut copy)) = (shard, ShardCopy::recover(&mut cx, &recovered)) {
-                copy.checkpoint(&mut cx, false);
-                copy.trim(u64::MAX);
-                shard.restore(copy);
+            if let (Some(shard), Ok(mut replica)) = (shard, Replica::recover(&mut cx, &recovered)) {
+                replica.checkpoint(&mut cx, false);
+                replica.trim(u64::MAX);
+                shard.restore(replica);
             } else {
-                tracing::error!(shard = recovered.shard.0, "setting aside an unreadable copy");
+                tracing::error!(shard = recovered.shard.0, "setting aside an unreadable replica");
                 cx.disk.quarantine(recovered.shard, &recovered.checkpoint, &recovered.log);
             }
         }
         Worker {
             cx,
-            stirred: Stirred::all(shards.len() as u16),
+            dirty: DirtySet::all(shards.len() as u16),
             shards,
-            reception: Reception::new(),
+            gate: HandshakeGate::new(),
             fitness: Fitness::default(),
             passed_at: now,
             timers_ran_at: Time(0),
@@ -139,12 +139,12 @@ impl<G: Game> Worker<G> {
     /// Says that a player's packet is coming, so that its session can be on its way from memory
     /// while others are handled. It only saves time.
     #[inline]
-    pub fn foresee(&self, packet: &[u8], lead: Lead) {
+    pub fn prefetch(&self, packet: &[u8], lead: Lead) {
         if let Ok(header) = Header::read(packet)
             && !self.sheds(header)
             && let Some(shard) = self.shards.get(usize::from(header.shard.0))
-            && let (Some(owner), Some(copy)) = (shard.owner(), &shard.copy)
-            && let Some(session) = copy.roster.get(header.slot)
+            && let (Some(leader), Some(replica)) = (shard.leader(), &shard.replica)
+            && let Some(session) = replica.sessions.get(header.slot)
         {
             // Only the nearer hint asks the game. If that panics, the step will too, and deal with it.
             match lead {
@@ -153,7 +153,7 @@ impl<G: Game> Worker<G> {
                     _ = self.cx.guard.run(session.id, Call::Footprint, || session.prefetch(lead));
                 }
             }
-            owner.prefetch_seat(header.slot, bytes_of(&session.state), lead);
+            leader.prefetch_local(header.slot, bytes_of(&session.state), lead);
         }
     }
 
@@ -193,13 +193,11 @@ impl<G: Game> Worker<G> {
                     None => shard.redirect(cx, from, header, packet, out),
                 };
                 if matches!(outcome, Err(Dropped::UnknownSession | Dropped::Forged)) {
-                    self.reception.reset(cx.now, from, header, out);
+                    self.gate.reset(cx.now, from, header, out);
                 }
                 outcome
             }
-            Kind::Join => {
-                self.reception.handle_join(&mut self.cx, &mut self.shards, from, packet, out)
-            }
+            Kind::Join => self.gate.handle_join(&mut self.cx, &mut self.shards, from, packet, out),
             _ => Err(Dropped::Malformed),
         }
     }
@@ -222,13 +220,13 @@ impl<G: Game> Worker<G> {
         let cx = &mut self.cx;
         let (from, mut messages) = cx.links.open(cx.now, &cx.keys.peers, packet)?;
         while !messages.is_empty() {
-            match Message::read(&mut messages)? {
-                Message::Gossip(gossip) => cx.fleet.hear(cx.now, gossip)?,
-                Message::Shard { shard, epoch, word } => {
+            match Frame::read(&mut messages)? {
+                Frame::Gossip(gossip) => cx.fleet.hear(cx.now, gossip)?,
+                Frame::Shard { shard, epoch, message } => {
                     let shard = self.shards.get_mut(usize::from(shard.0));
                     let shard = shard.ok_or(Dropped::Malformed)?;
-                    self.stirred.add(shard.id);
-                    if let Err(why) = shard.handle_word(cx, from, epoch, word, out) {
+                    self.dirty.add(shard.id);
+                    if let Err(why) = shard.handle_message(cx, from, epoch, message, out) {
                         cx.counters.dropped[why] += 1;
                     }
                 }
@@ -256,7 +254,7 @@ impl<G: Game> Worker<G> {
     ) {
         self.cx.now = now;
         if let Some(shard) = self.shards.get_mut(usize::from(shard.0)) {
-            self.stirred.add(shard.id);
+            self.dirty.add(shard.id);
             shard.handle_placement(&mut self.cx, version, placement, out);
         }
     }
@@ -303,18 +301,19 @@ impl<G: Game> Worker<G> {
         self.cx.now = now;
         let shard = self.shards.get_mut(usize::from(request.shard(&self.cx.cluster).0));
         if let Request::Copy { .. } = request {
-            let position = shard.and_then(|it| it.copy.as_ref()).map(|copy| copy.log.position());
+            let position =
+                shard.and_then(|it| it.replica.as_ref()).map(|replica| replica.log.position());
             return out
                 .responses
                 .push((id, Response::Copy(position.map(|it| (it.epoch, it.offset)))));
         }
         match shard.and_then(|shard| shard.serving(&mut self.cx, out)) {
             Some(mut serving) => serving.handle_request(id, request),
-            None => out.responses.push((id, Response::Failed(Failure::NotOwner))),
+            None => out.responses.push((id, Response::Failed(Failure::NotLeader))),
         }
     }
 
-    /// Runs the timers that are due, sends the log and the acks, and releases saved replies.
+    /// Runs the timers that are due, sends the log and the acks, and releases committed replies.
     pub fn end_pass(&mut self, now: Time, out: &mut Outbox) {
         self.cx.now = now;
         let gap = now - std::mem::replace(&mut self.passed_at, now);
@@ -325,12 +324,15 @@ impl<G: Game> Worker<G> {
             self.run_timers(out);
         }
         let cx = &mut self.cx;
-        let rate =
-            if cx.pressure.is_busy() { SPARING_SETTLE_STEPS_PER_MS } else { SETTLE_STEPS_PER_MS };
-        cx.settle_budget = (gap.as_micros() as usize * rate / 1_000).clamp(500, 6_000);
+        let rate = if cx.pressure.is_busy() {
+            SPARING_DEFERRED_STEPS_PER_MS
+        } else {
+            DEFERRED_STEPS_PER_MS
+        };
+        cx.deferred_budget = (gap.as_micros() as usize * rate / 1_000).clamp(500, 6_000);
         let write_log =
             cx.settings.saved == Saved::Disk || elapsed(&mut self.wrote_at, now, LAZY_WRITE_EVERY);
-        self.stirred.retain(|at| {
+        self.dirty.retain(|at| {
             self.shards[at].end_pass(cx, write_log, out);
             !self.shards[at].is_idle()
         });
@@ -353,24 +355,25 @@ impl<G: Game> Worker<G> {
 
     fn run_timers(&mut self, out: &mut Outbox) {
         let cx = &mut self.cx;
-        let (mut census, mut owned, mut weight) = (Census::default(), 0, 0);
+        let (mut census, mut led, mut weight) = (Census::default(), 0, 0);
         let mut checkpointed = 0;
         for shard in &mut self.shards {
             shard.run_timers(cx, out);
-            if let Some(owner) = shard.owner() {
-                census.playing += owner.census.playing;
-                census.complaining += owner.census.complaining;
-                census.content += owner.census.content;
-                owned += 1;
+            if let Some(leader) = shard.leader() {
+                census.playing += leader.census.playing;
+                census.complaining += leader.census.complaining;
+                census.content += leader.census.content;
+                led += 1;
             }
             if shard.is_mine(cx.now) {
                 weight += shard.weight();
             }
-            if let Some(copy) = shard.copy.as_mut().filter(|copy| copy.is_checkpoint_due(cx.now))
+            if let Some(replica) =
+                shard.replica.as_mut().filter(|replica| replica.is_checkpoint_due(cx.now))
                 && checkpointed < CHECKPOINT_SESSIONS
             {
-                copy.checkpoint(cx, false);
-                checkpointed += 1 + copy.roster.len();
+                replica.checkpoint(cx, false);
+                checkpointed += 1 + replica.sessions.len();
             }
         }
         cx.judge_links();
@@ -380,11 +383,11 @@ impl<G: Game> Worker<G> {
             tracing::info!(worker = %cx.me.worker, ?condition, "this worker's condition changed");
         }
         let (sessions, busy_percent) = (census.playing, cx.pressure.told_percent());
-        cx.load = Load { condition, sessions, shards: owned, busy_percent, ..cx.load };
+        cx.load = Load { condition, sessions, shards: led, busy_percent, ..cx.load };
         cx.weight = weight;
         if elapsed(&mut self.planned_at, cx.now, PLAN_EVERY) || changed {
             cx.fleet.round(cx.now, cx.load, &mut cx.entropy, &mut cx.links);
-            cx.tend_circle(&mut self.shards);
+            cx.tend_copyset(&mut self.shards);
             cx.balance(&mut self.shards);
         }
     }
@@ -438,22 +441,24 @@ impl<G: Game> Worker<G> {
         self.fitness.draining = true;
     }
 
-    /// Whether it neither owns a shard nor is taking one over.
-    pub fn owns_nothing(&self) -> bool {
+    /// Whether it neither leads a shard nor is taking one over.
+    pub fn leads_nothing(&self) -> bool {
         !self.shards.iter().any(|shard| shard.is_mine(self.cx.now))
     }
 
     /// Whether it could stop without any shard noticing.
     pub fn is_drained(&self) -> bool {
-        let mut crews = self.shards.iter().filter_map(|shard| shard.placement.active.as_ref());
-        self.owns_nothing() && crews.all(|crew| crew.members().all(|it| it != self.cx.me))
+        let mut replica_sets =
+            self.shards.iter().filter_map(|shard| shard.placement.active.as_ref());
+        self.leads_nothing()
+            && replica_sets.all(|replica_set| replica_set.members().all(|it| it != self.cx.me))
     }
 
     /// Stops for good. Once the batch is synced, the disk vouches for all that was confirmed.
     pub fn stop(mut self, out: &mut Outbox) -> Batch {
         for shard in &mut self.shards {
             shard.step_down(out);
-            shard.copy.iter_mut().for_each(|copy| copy.checkpoint(&mut self.cx, true));
+            shard.replica.iter_mut().for_each(|replica| replica.checkpoint(&mut self.cx, true));
         }
         self.cx.disk.into_last_batch()
     }
@@ -490,8 +495,8 @@ impl<G: Game> Worker<G> {
     /// record or has an earlier incarnation's address.
     pub(crate) fn route(&self, shard: u16) -> Option<(ShardId, Route)> {
         let Shard { id, version, placement, .. } = self.shards.get(usize::from(shard))?;
-        let mut crew = placement.active.iter().flat_map(|crew| crew.members());
-        let is_known = crew.all(|peer| self.cx.fleet.latest(peer.worker) >= Some(peer));
+        let mut replica_set = placement.active.iter().flat_map(|replica_set| replica_set.members());
+        let is_known = replica_set.all(|peer| self.cx.fleet.latest(peer.worker) >= Some(peer));
         is_known.then(|| (*id, self.cx.route(*version, placement)))
     }
 }

@@ -13,8 +13,8 @@ pub enum Count {
     PacketsUp,
     /// Servers' packets passed on to players.
     PacketsDown,
-    /// Tickets given to new addresses.
-    TicketsIssued,
+    /// ConnectionTable given to new addresses.
+    ConnectionIdsIssued,
     /// Strangers whom a server has accepted as players.
     Admissions,
 }
@@ -29,14 +29,14 @@ pub enum Dropped {
     Forged,
     /// It is a bundle that has been seen already.
     Replayed,
-    /// No owner of its shard is known.
+    /// No leader of its shard is known.
     NoRoute,
     /// Its sender has sent more than any client needs to.
     TooFast,
-    /// Strangers have used up their ration.
+    /// Strangers have used up their rate limit.
     Strangers,
-    /// It is for a ticket that has expired, or was never issued here.
-    UnknownTicket,
+    /// It is for a connection ID that has expired, or was never issued here.
+    UnknownConnectionId,
     /// It is for a stranger, and is more than that address has sent or been asked.
     Unsolicited,
     /// It would admit one player too many.
@@ -52,7 +52,7 @@ pub struct Counters {
     pub dropped: EnumMap<Dropped, u64>,
     /// The addresses that a server has sent states to lately.
     pub players: usize,
-    /// The other addresses that hold a ticket.
+    /// The other addresses that hold a connection ID.
     pub strangers: usize,
 }
 

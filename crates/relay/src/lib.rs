@@ -5,16 +5,16 @@
 //!  players ◀─ any transport ─▶ Relay<P> ◀─ bundles, over UDP ─▶ workers
 //! ```
 //!
-//! [`Relay`] is the logic, and opens no socket and reads no clock. [`Station`] adds the socket
+//! [`Relay`] is the logic, and opens no socket and reads no clock. [`RelayIo`] adds the socket
 //! that faces the servers. Neither knows how players arrive: `P` is whatever names one, be it a
-//! UDP address or a browser's connection. `surefoot relay` runs a station on each core.
+//! UDP address or a browser's connection. `surefoot relay` runs a relay I/O on each core.
 
+mod connection_ids;
 pub mod counters;
 mod relay;
+mod relay_io;
 mod routes;
-mod station;
-mod tickets;
 
 pub use relay::{Limits, Relay, Setup};
-pub use station::Station;
+pub use relay_io::RelayIo;
 pub use surefoot_wire::bundle::Shape;

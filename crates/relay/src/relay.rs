@@ -10,9 +10,9 @@ use surefoot_wire::input::{Header, MAX_INPUTS_PACKET_BYTES};
 use surefoot_wire::join::Request;
 use surefoot_wire::{Entropy, Keyring, Kind};
 
+use crate::connection_ids::ConnectionTable;
 use crate::counters::{Count, Counters, Dropped};
 use crate::routes::Routes;
-use crate::tickets::Tickets;
 
 /// What a relay needs to start.
 #[derive(Clone, Debug)]
@@ -44,7 +44,7 @@ pub struct Limits {
 /// [`Relay::end_pass`]. Make the next pass by [`Relay::next_deadline`].
 pub struct Relay<P> {
     shape: Shape,
-    tickets: Tickets<P>,
+    connection_ids: ConnectionTable<P>,
     routes: Routes,
     bundler: Bundler,
     unbundler: Unbundler,
@@ -59,7 +59,7 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// No limit may be higher, so that most tickets are always free.
+    /// No limit may be higher, so that most connection IDs are always free.
     pub const MOST: u32 = 250_000;
 
     /// Says what is wrong, if anything.
@@ -77,7 +77,7 @@ impl<P: Copy + Eq + Hash> Relay<P> {
         let mut fork = || Entropy::new(entropy.bytes());
         Relay {
             shape: setup.shape,
-            tickets: Tickets::new(setup.limits, fork()),
+            connection_ids: ConnectionTable::new(setup.limits, fork()),
             routes: Routes::new(now, setup.seeds, fork()),
             bundler: Bundler::new(Direction::Up, setup.keys.clone(), fork()),
             unbundler: Unbundler::new(Direction::Down, setup.keys),
@@ -117,18 +117,18 @@ impl<P: Copy + Eq + Hash> Relay<P> {
             Kind::Join => Request::read(packet)?.shard.unwrap_or_else(|| self.routes.any_shard()),
             _ => return Err(Dropped::Malformed),
         };
-        let doors = self.routes.doors(shard);
-        if doors.is_empty() {
+        let endpoints = self.routes.endpoints(shard);
+        if endpoints.is_empty() {
             return Err(Dropped::NoRoute);
         }
-        let (ticket, is_player) =
-            self.tickets.charge(now, from, packet.len(), &mut self.counters)?;
-        // Followers take a probe as a complaint against the owner. A stranger's probe more likely
+        let (connection_id, is_player) =
+            self.connection_ids.charge(now, from, packet.len(), &mut self.counters)?;
+        // Followers take a probe as a complaint against the leader. A stranger's probe more likely
         // means that another relay has died, and must not be tripled in any case.
-        let copies = if kind == Kind::Probe && is_player { doors.len() } else { 1 };
-        for door in &doors[..copies] {
-            self.bundler.open_lane(now, *door, self.shape);
-            self.bundler.push(*door, Some(ticket), packet, to_server);
+        let copies = if kind == Kind::Probe && is_player { endpoints.len() } else { 1 };
+        for endpoint in &endpoints[..copies] {
+            self.bundler.open_lane(now, *endpoint, self.shape);
+            self.bundler.push(*endpoint, Some(connection_id), packet, to_server);
         }
         Ok(())
     }
@@ -146,14 +146,15 @@ impl<P: Copy + Eq + Hash> Relay<P> {
             Ok(contents) => contents,
             Err(why) => return self.counters.dropped[why.into()] += 1,
         };
-        for (ticket, packet) in contents {
-            let outcome = match ticket {
-                Some(ticket) => {
-                    self.tickets.redeem(now, ticket, packet, &mut self.counters).map(|to| {
+        for (connection_id, packet) in contents {
+            let outcome = match connection_id {
+                Some(connection_id) => self
+                    .connection_ids
+                    .redeem(now, connection_id, packet, &mut self.counters)
+                    .map(|to| {
                         self.counters.counts[Count::PacketsDown] += 1;
                         to_player(to, packet);
-                    })
-                }
+                    }),
                 None => self.learn(now, from, packet),
             };
             if let Err(why) = outcome {
@@ -169,14 +170,14 @@ impl<P: Copy + Eq + Hash> Relay<P> {
 
     /// Runs the timers, and hands the bundles that are due to `to_server`.
     pub fn end_pass(&mut self, now: Time, mut to_server: impl FnMut(SocketAddr, &[u8])) {
-        if let Some((door, query)) = self.routes.poll_query(now) {
+        if let Some((endpoint, query)) = self.routes.poll_query(now) {
             self.query.clear();
             query.write(&mut self.query);
-            self.bundler.open_lane(now, door, self.shape);
-            self.bundler.push(door, None, &self.query, &mut to_server);
+            self.bundler.open_lane(now, endpoint, self.shape);
+            self.bundler.push(endpoint, None, &self.query, &mut to_server);
         }
         self.bundler.flush(now, &mut to_server);
-        self.tickets.sweep(now);
+        self.connection_ids.sweep(now);
     }
 
     /// When [`Relay::end_pass`] will next have something to send.
@@ -190,14 +191,14 @@ impl<P: Copy + Eq + Hash> Relay<P> {
         self.unbundler.set_keys(keys);
     }
 
-    /// Whether it knows every shard's owner, and has heard from a worker in the last second.
+    /// Whether it knows every shard's leader, and has heard from a worker in the last second.
     pub fn is_ready(&self, now: Time) -> bool {
         self.routes.is_current(now)
     }
 
     /// Totals since it started.
     pub fn counters(&self) -> Counters {
-        let (players, strangers) = self.tickets.census();
+        let (players, strangers) = self.connection_ids.census();
         Counters { players, strangers, ..self.counters.clone() }
     }
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::Time;
-use surefoot_wire::bundle::map::{Answer, Bearings, Query, digest};
+use surefoot_wire::bundle::map::{Answer, ClusterInfo, Query, digest};
 use surefoot_wire::notice::Route;
 use surefoot_wire::{Entropy, ShardId};
 
@@ -17,9 +17,9 @@ const STALE_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Routes {
     seeds: Vec<SocketAddr>,
-    bearings: Option<Bearings>,
+    cluster_info: Option<ClusterInfo>,
     by_shard: Vec<Route>,
-    /// A worker that has just corrected our bearings.
+    /// A worker that has just corrected our cluster info.
     ask_again: Option<SocketAddr>,
     pub ask_at: Time,
     answered_at: Option<Time>,
@@ -28,10 +28,10 @@ pub(crate) struct Routes {
 
 impl Routes {
     pub fn new(now: Time, seeds: Vec<SocketAddr>, entropy: Entropy) -> Routes {
-        let (bearings, by_shard) = (None, Vec::new());
+        let (cluster_info, by_shard) = (None, Vec::new());
         Routes {
             seeds,
-            bearings,
+            cluster_info,
             by_shard,
             ask_again: None,
             ask_at: now,
@@ -40,13 +40,13 @@ impl Routes {
         }
     }
 
-    /// The shard's owner, then its followers. Empty if they are not known.
+    /// The shard's leader, then its followers. Empty if they are not known.
     #[inline]
-    pub fn doors(&self, shard: ShardId) -> &[SocketAddr] {
-        self.by_shard.get(usize::from(shard.0)).map_or(&[], |route| &route.doors)
+    pub fn endpoints(&self, shard: ShardId) -> &[SocketAddr] {
+        self.by_shard.get(usize::from(shard.0)).map_or(&[], |route| &route.endpoints)
     }
 
-    /// A shard drawn at random. Its owner is as likely to be alive as any worker we know of.
+    /// A shard drawn at random. Its leader is as likely to be alive as any worker we know of.
     pub fn any_shard(&mut self) -> ShardId {
         ShardId(self.entropy.below(self.by_shard.len() as u64) as u16)
     }
@@ -58,22 +58,24 @@ impl Routes {
         }
         self.ask_at = now + ASK_EVERY;
         let shard = self.any_shard();
-        let owner = self.doors(shard).first().copied();
-        let owner = owner.filter(|_| self.entropy.below(SEED_TURN) > 0);
+        let leader = self.endpoints(shard).first().copied();
+        let leader = leader.filter(|_| self.entropy.below(SEED_TURN) > 0);
         let seed = self.seeds.get(self.entropy.below(self.seeds.len() as u64) as usize);
-        let to = self.ask_again.take().or(owner).or(seed.copied())?;
+        let to = self.ask_again.take().or(leader).or(seed.copied())?;
         let digest = digest(self.by_shard.iter().map(|route| route.version));
-        Some((to, Query { bearings: self.bearings, digest }))
+        Some((to, Query { cluster_info: self.cluster_info, digest }))
     }
 
     pub fn learn(&mut self, now: Time, from: SocketAddr, answer: Answer) {
-        let Answer { bearings, routes } = answer;
-        let before = self.bearings.replace(bearings);
-        if before != Some(bearings) {
+        let Answer { cluster_info, routes } = answer;
+        let before = self.cluster_info.replace(cluster_info);
+        if before != Some(cluster_info) {
             self.ask_again = Some(from);
         }
-        if before.is_none_or(|it| (it.cluster, it.shards) != (bearings.cluster, bearings.shards)) {
-            self.by_shard = vec![Route::default(); bearings.shards.into()];
+        if before
+            .is_none_or(|it| (it.cluster, it.shards) != (cluster_info.cluster, cluster_info.shards))
+        {
+            self.by_shard = vec![Route::default(); cluster_info.shards.into()];
         }
         for (shard, route) in routes {
             if let Some(known) = self.by_shard.get_mut(usize::from(shard.0))
@@ -87,6 +89,6 @@ impl Routes {
 
     pub fn is_current(&self, now: Time) -> bool {
         self.answered_at.is_some_and(|at| now - at < STALE_AFTER)
-            && self.by_shard.iter().all(|route| !route.doors.is_empty())
+            && self.by_shard.iter().all(|route| !route.endpoints.is_empty())
     }
 }

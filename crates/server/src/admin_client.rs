@@ -18,7 +18,7 @@ use crate::api::*;
 
 /// For answers that one server gives from its own memory.
 const QUICK: Duration = Duration::from_secs(1);
-/// Longer than a server keeps trying to reach a shard's owner.
+/// Longer than a server keeps trying to reach a shard's leader.
 const PATIENT: Duration = Duration::from_secs(15);
 
 /// Talks to whichever of its servers answers. Every call is safe to repeat, so each moves on to

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::{Identity, SessionId, Tick};
 use surefoot_node::incident::{Call, Cause};
 use surefoot_node::map::{ServerId, WorkerId};
-use surefoot_node::status::{Condition, Health, ServerStatus, ShardStatus};
+use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus};
 use surefoot_wire::ShardId;
 use utoipa::{IntoParams, ToSchema};
 
@@ -42,10 +42,11 @@ pub struct ClusterStatus {
     /// Whether that server can reach the coordinator. Without it, no shard can change hands.
     pub coordinator_reachable: bool,
     /// Each has `id`, `incarnation`, `zone`, `admin`, `workers` (their `players` and `peers`
-    /// addresses) and `loads` (each worker's `condition`, `sessions`, `shards`, `seats` and `busy_percent`).
+    /// addresses) and `loads` (each worker's `condition`, `sessions`, `shards`, `session_limit` and
+    /// `busy_percent`).
     #[schema(value_type = Vec<Object>)]
     pub servers: Vec<ServerStatus>,
-    /// Each has `id`, `epoch`, `era`, `owner`, `followers` and `health`, whose `is` says
+    /// Each has `id`, `epoch`, `era`, `leader`, `followers` and `health`, whose `is` says
     /// `protected`, `unprotected`, `moving` or `stalled` (with `because`).
     #[schema(value_type = Vec<Object>)]
     pub shards: Vec<ShardStatus>,
@@ -56,7 +57,7 @@ pub struct ClusterStatus {
 impl ClusterStatus {
     /// Whether every shard is served and would survive any one crash.
     pub fn is_protected(&self) -> bool {
-        self.shards.iter().all(|shard| shard.health == Health::Protected)
+        self.shards.iter().all(|shard| shard.health == ShardHealth::Protected)
     }
 
     /// Whether every shard is served.
@@ -66,7 +67,7 @@ impl ClusterStatus {
 
     /// Whether any shard is stalled.
     pub fn is_stalled(&self) -> bool {
-        self.shards.iter().any(|shard| matches!(shard.health, Health::Stalled(_)))
+        self.shards.iter().any(|shard| matches!(shard.health, ShardHealth::Stalled(_)))
     }
 
     /// How many sessions are being stepped, each counted once.
@@ -75,8 +76,8 @@ impl ClusterStatus {
     /// report counts only for the share of its shards that the map says the worker still serves.
     pub fn sessions(&self) -> u64 {
         let mut served = BTreeMap::<WorkerId, u64>::new();
-        for owner in self.shards.iter().filter(|it| is_served(it)).filter_map(|it| it.owner) {
-            *served.entry(owner).or_default() += 1;
+        for leader in self.shards.iter().filter(|it| is_served(it)).filter_map(|it| it.leader) {
+            *served.entry(leader).or_default() += 1;
         }
         let sessions_of = |(worker, shards): (WorkerId, u64)| {
             let server = self.servers.iter().find(|it| it.member.id == worker.server)?;
@@ -93,8 +94,8 @@ impl ClusterStatus {
         loads.filter(|it| it.condition != Condition::Down).map(|it| u64::from(it.sessions)).sum()
     }
 
-    /// The player ports of every fit worker: doors for a token.
-    pub fn doors(&self) -> Vec<SocketAddr> {
+    /// The player ports of every fit worker: endpoints for a token.
+    pub fn endpoints(&self) -> Vec<SocketAddr> {
         let workers = self.servers.iter().flat_map(|it| it.member.workers.iter().zip(&it.loads));
         let fit = workers.filter(|(_, load)| load.condition == Condition::Fit);
         fit.map(|(ports, _)| ports.players).collect()
@@ -102,17 +103,17 @@ impl ClusterStatus {
 }
 
 fn is_served(shard: &ShardStatus) -> bool {
-    matches!(shard.health, Health::Protected | Health::Unprotected)
+    matches!(shard.health, ShardHealth::Protected | ShardHealth::Unprotected)
 }
 
 pub(crate) const HEALTH_NAMES: [&str; 4] = ["protected", "unprotected", "moving", "stalled"];
 
-pub(crate) fn health_name(health: &Health) -> &'static str {
+pub(crate) fn health_name(health: &ShardHealth) -> &'static str {
     match health {
-        Health::Protected => "protected",
-        Health::Unprotected => "unprotected",
-        Health::Moving => "moving",
-        Health::Stalled(_) => "stalled",
+        ShardHealth::Protected => "protected",
+        ShardHealth::Unprotected => "unprotected",
+        ShardHealth::Moving => "moving",
+        ShardHealth::Stalled(_) => "stalled",
     }
 }
 
@@ -128,9 +129,9 @@ pub struct Failover {
     /// Whose they were.
     #[schema(value_type = u16)]
     pub from: ServerId,
-    /// How many have a new owner.
+    /// How many have a new leader.
     pub shards: u32,
-    /// From the first claim until the last of them had its new owner. Detection came before.
+    /// From the first claim until the last of them had its new leader. Detection came before.
     pub took_ms: u64,
 }
 
@@ -196,7 +197,7 @@ pub struct Location {
     /// Its shard, for ever.
     #[schema(value_type = u16)]
     pub shard: ShardId,
-    /// The `server` and worker `index` of the shard's last active owner.
+    /// The `server` and worker `index` of the shard's last active leader.
     #[schema(value_type = Option<Object>)]
     pub owner: Option<WorkerId>,
 }
@@ -219,7 +220,7 @@ pub struct Player {
     /// Whether the game's code has failed on it. `/v1/quarantine` says how.
     #[serde(default)]
     pub quarantined: bool,
-    /// How many suspicious packets its present owner has had from it.
+    /// How many suspicious packets its present leader has had from it.
     pub strikes: u32,
     /// Every byte, in hex.
     #[serde(with = "hex")]
@@ -317,10 +318,10 @@ pub struct LossPreview {
     /// The server with the best copy, of all that answered. Without one, the shard would be empty.
     #[schema(value_type = Option<u16>)]
     pub best_copy_on: Option<ServerId>,
-    /// How many epochs, which are terms of an owner, that copy has missed altogether. Even at 0 it
+    /// How many epochs, which are terms of a leader, that copy has missed altogether. Even at 0 it
     /// lacks whatever was saved after its server stopped following the shard.
     pub epochs_behind: u32,
-    /// Servers of the shard's last owner and followers that did not answer. They likely hold more.
+    /// Servers of the shard's last leader and followers that did not answer. They likely hold more.
     #[schema(value_type = Vec<u16>)]
     pub absent_replicas: Vec<ServerId>,
     /// Other servers that did not answer. They may have held the shard earlier.

@@ -32,13 +32,13 @@ pub struct Config {
     pub workers: u8,
     /// One core for each worker, or none to leave them unpinned.
     pub cores: Vec<usize>,
-    /// How long a worker naps after it has emptied its queues.
+    /// How long a worker sleeps after it has emptied its queues.
     pub gather_us: u32,
     /// How players' packets reach a worker.
     pub io: Io,
     /// The network interface for [`Io::Xdp`].
     pub xdp_interface: Option<String>,
-    /// The doors of tokens that are issued as relayed.
+    /// The endpoints of tokens that are issued as relayed.
     pub relays: Vec<SocketAddr>,
     /// Where players reach worker 0. Each further worker takes the next port.
     pub players: Listen,

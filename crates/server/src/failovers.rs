@@ -1,6 +1,6 @@
 //! Recent failovers, pieced together from changes to the shard map, for the status and the log.
 //!
-//! The map does not say why a shard moved, so we ask how its old owner is. One that is back
+//! The map does not say why a shard moved, so we ask how its old leader is. One that is back
 //! within about a second is missed here; `surefoot_failovers_total` counts those too.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use surefoot_coordinator::Record;
-use surefoot_node::map::{Crew, Incarnation, Peer, Placement, ServerId};
+use surefoot_node::map::{Incarnation, Peer, Placement, ReplicaSet, ServerId};
 use surefoot_node::status::{Condition, ServerStatus};
 use surefoot_wire::ShardId;
 use tokio::sync::mpsc::unbounded_channel;
@@ -27,7 +27,7 @@ const SAME_FAILOVER_MS: u64 = 2_000;
 #[derive(Default)]
 pub struct Failovers(Mutex<VecDeque<Failover>>);
 
-/// A shard that has changed owners.
+/// A shard that has changed leaders.
 struct Move {
     from: Peer,
     claimed_unix_ms: u64,
@@ -38,8 +38,8 @@ struct Move {
 #[derive(Default)]
 struct History {
     incarnations: BTreeMap<ServerId, Incarnation>,
-    /// Each shard's crew, and when the shard was claimed from it.
-    crews: BTreeMap<ShardId, (Crew, Option<u64>)>,
+    /// Each shard's replica set, and when the shard was claimed from it.
+    replica_sets: BTreeMap<ShardId, (ReplicaSet, Option<u64>)>,
 }
 
 impl Failovers {
@@ -73,18 +73,19 @@ impl History {
         if let Record::Member(member) = &record {
             self.incarnations.insert(member.id, member.incarnation);
         }
-        let Record::Placement(shard, _, Placement { active: Some(crew), claim, .. }) = record
+        let Record::Placement(shard, _, Placement { active: Some(replica_set), claim, .. }) =
+            record
         else {
             return None;
         };
-        let (owner, now) = (crew.owner, unix_ms());
-        let before = self.crews.remove(&shard);
+        let (leader, now) = (replica_set.leader, unix_ms());
+        let before = self.replica_sets.remove(&shard);
         let claimed_unix_ms = before.as_ref().and_then(|(_, claimed)| *claimed).unwrap_or(now);
-        self.crews.insert(shard, (crew, claim.map(|_| claimed_unix_ms)));
-        let (old, _) = before.filter(|(old, _)| old.owner != owner)?;
-        // A crew of which nobody is left was restarted, with the whole cluster.
+        self.replica_sets.insert(shard, (replica_set, claim.map(|_| claimed_unix_ms)));
+        let (old, _) = before.filter(|(old, _)| old.leader != leader)?;
+        // A replica set of which nobody is left was restarted, with the whole cluster.
         let remains = |it: Peer| self.incarnations.get(&it.worker.server) == Some(&it.incarnation);
-        let moved = Move { from: old.owner, claimed_unix_ms, done_unix_ms: now };
+        let moved = Move { from: old.leader, claimed_unix_ms, done_unix_ms: now };
         old.members().any(remains).then_some(moved)
     }
 }
@@ -116,9 +117,9 @@ async fn judge(hub: Arc<Hub>, mut moves: Vec<Move>) {
     }
 }
 
-fn condition(servers: &[ServerStatus], owner: Peer) -> Condition {
-    let server = servers.iter().find(|it| it.member.id == owner.worker.server);
-    let server = server.filter(|it| it.member.incarnation == owner.incarnation);
-    let load = server.and_then(|it| it.loads.get(usize::from(owner.worker.index)));
+fn condition(servers: &[ServerStatus], leader: Peer) -> Condition {
+    let server = servers.iter().find(|it| it.member.id == leader.worker.server);
+    let server = server.filter(|it| it.member.incarnation == leader.incarnation);
+    let load = server.and_then(|it| it.loads.get(usize::from(leader.worker.index)));
     load.map_or(Condition::Down, |load| load.condition)
 }

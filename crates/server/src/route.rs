@@ -1,4 +1,4 @@
-//! Takes requests to their shards' owners, here or on another server, and follows a shard that
+//! Takes requests to their shards' leaders, here or on another server, and follows a shard that
 //! changes hands. Every request is safe to repeat: commands carry their idempotency keys.
 
 use std::collections::BTreeMap;
@@ -13,30 +13,30 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::hub::Hub;
 
-/// Where servers take [`Errand`]s from each other. It is not part of the public API.
-pub const ERRANDS_PATH: &str = "/internal/v1/errands";
+/// Where servers take [`ForwardedRequest`]s from each other. It is not part of the public API.
+pub const FORWARDED_REQUESTS_PATH: &str = "/internal/v1/forwarded_requests";
 /// Several failovers long.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 
 /// A request, and the index of the worker that it is for.
-pub type Errand = (u8, Request);
+pub type ForwardedRequest = (u8, Request);
 
-/// A request's place in the caller's list, its shard, and that shard's owner.
+/// A request's place in the caller's list, its shard, and that shard's leader.
 type Addressed = (usize, ShardId, Peer);
 
 impl Hub {
-    /// One response for each request. Those that no owner took in time are `NotOwner` or `Busy`.
+    /// One response for each request. Those that no leader took in time are `NotLeader` or `Busy`.
     pub async fn ask(&self, requests: &[Request], patience: Duration) -> Vec<Response> {
         let deadline = Instant::now() + patience;
-        let mut responses = vec![Response::Failed(Failure::NotOwner); requests.len()];
+        let mut responses = vec![Response::Failed(Failure::NotLeader); requests.len()];
         loop {
             let groups = self.address(requests, &responses);
             let attempts = groups.iter().map(|(&server, group)| async move {
-                let errands =
+                let forwarded_requests =
                     group.iter().map(|(at, _, to)| (to.worker.index, requests[*at].clone()));
                 tokio::select! {
-                    answers = self.deliver(server, errands.collect()) => answers,
+                    answers = self.deliver(server, forwarded_requests.collect()) => answers,
                     () = self.until_any_moves(group) => None,
                     () = sleep_until(deadline) => None,
                 }
@@ -54,14 +54,17 @@ impl Hub {
     }
 
     /// Asks this server's own workers, once.
-    pub async fn run_errands(&self, errands: Vec<Errand>) -> Vec<Response> {
-        let run = |(index, request): Errand| async move {
+    pub async fn run_forwarded_requests(
+        &self,
+        forwarded_requests: Vec<ForwardedRequest>,
+    ) -> Vec<Response> {
+        let run = |(index, request): ForwardedRequest| async move {
             match self.workers.get(usize::from(index)) {
                 Some(worker) => worker.ask(request).await,
-                None => Response::Failed(Failure::NotOwner),
+                None => Response::Failed(Failure::NotLeader),
             }
         };
-        join_all(errands.into_iter().map(run)).await
+        join_all(forwarded_requests.into_iter().map(run)).await
     }
 
     fn address(
@@ -73,8 +76,8 @@ impl Hub {
         self.coordinator.read(|map| {
             for at in (0..requests.len()).filter(|&at| needs_repeating(&responses[at])) {
                 let shard = requests[at].shard(&self.cluster);
-                if let Some(owner) = map.owner(shard) {
-                    groups.entry(owner.worker.server).or_default().push((at, shard, owner));
+                if let Some(leader) = map.leader(shard) {
+                    groups.entry(leader.worker.server).or_default().push((at, shard, leader));
                 }
             }
         });
@@ -82,13 +85,17 @@ impl Hub {
     }
 
     /// Asks one server's workers, once. `None` if it cannot be reached.
-    pub async fn deliver(&self, server: ServerId, errands: Vec<Errand>) -> Option<Vec<Response>> {
+    pub async fn deliver(
+        &self,
+        server: ServerId,
+        forwarded_requests: Vec<ForwardedRequest>,
+    ) -> Option<Vec<Response>> {
         if server == self.me.id {
-            return Some(self.run_errands(errands).await);
+            return Some(self.run_forwarded_requests(forwarded_requests).await);
         }
         let call = self
-            .call(reqwest::Method::POST, server, ERRANDS_PATH)?
-            .body(postcard::to_stdvec(&errands).ok()?);
+            .call(reqwest::Method::POST, server, FORWARDED_REQUESTS_PATH)?
+            .body(postcard::to_stdvec(&forwarded_requests).ok()?);
         match async { call.send().await?.error_for_status()?.bytes().await }.await {
             Ok(body) => postcard::from_bytes(&body).ok(),
             Err(error) => {
@@ -98,10 +105,10 @@ impl Hub {
         }
     }
 
-    /// A frozen owner never answers, so this is what ends the wait for it.
+    /// A frozen leader never answers, so this is what ends the wait for it.
     async fn until_any_moves(&self, group: &[Addressed]) {
         let stayed =
-            |map: &Map| group.iter().all(|&(_, shard, owner)| map.owner(shard) == Some(owner));
+            |map: &Map| group.iter().all(|&(_, shard, leader)| map.leader(shard) == Some(leader));
         loop {
             sleep(RETRY_AFTER).await;
             if !self.coordinator.read(stayed) {
@@ -112,5 +119,5 @@ impl Hub {
 }
 
 pub fn needs_repeating(response: &Response) -> bool {
-    matches!(response, Response::Failed(Failure::NotOwner | Failure::Busy))
+    matches!(response, Response::Failed(Failure::NotLeader | Failure::Busy))
 }

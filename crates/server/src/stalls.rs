@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_node::status::{Health, ShardStatus};
+use surefoot_node::status::{ShardHealth, ShardStatus};
 
 use crate::hub::Hub;
 
@@ -21,7 +21,7 @@ const CHECKS_BETWEEN_REMINDERS: u32 = 60;
 pub fn describe(shards: &[ShardStatus]) -> Vec<String> {
     let mut by_reason = BTreeMap::<_, Vec<_>>::new();
     for shard in shards {
-        if let Health::Stalled(reason) = &shard.health {
+        if let ShardHealth::Stalled(reason) = &shard.health {
             by_reason.entry(reason).or_default().push(shard.id.0.to_string());
         }
     }
@@ -31,7 +31,7 @@ pub fn describe(shards: &[ShardStatus]) -> Vec<String> {
 /// The whole stall in one line, with its remedy. `None` if no shard is stalled.
 pub fn headline(shards: &[ShardStatus]) -> Option<String> {
     let mut stalled = shards.iter().filter_map(|shard| match &shard.health {
-        Health::Stalled(reason) => Some((shard.id.0, reason)),
+        ShardHealth::Stalled(reason) => Some((shard.id.0, reason)),
         _ => None,
     });
     let (first, reason) = stalled.next()?;

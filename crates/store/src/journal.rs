@@ -12,12 +12,12 @@ use std::time::Instant;
 use surefoot_node::disk::{Batch, Event, Op};
 use surefoot_wire::ShardId;
 
+use crate::cold_store::{self, Job};
 use crate::directory::{Directory, HEAD};
 use crate::error::Fault;
 use crate::head::Head;
 use crate::segment::{self, FrameNumber, FrameWriter};
 use crate::shared::Shared;
-use crate::vault::{self, Job};
 
 /// After a stall, the backlog goes out in frames of about this size so that its memory goes too.
 const FRAME_BYTES: usize = 4 << 20;
@@ -32,8 +32,8 @@ const DIRECT: i32 = 0;
 /// A segment that is part of the journal.
 pub(crate) struct Segment {
     pub first: FrameNumber,
-    /// It must stay until the vault has made this frame durable.
-    pub last_vault_change: FrameNumber,
+    /// It must stay until the cold store has made this frame durable.
+    pub last_cold_store_change: FrameNumber,
 }
 
 /// Which files make up the journal, and what keeps each alive.
@@ -48,7 +48,7 @@ pub(crate) struct Layout {
 
 impl Layout {
     pub fn begin_segment(&mut self, first: FrameNumber) {
-        self.live.push_back(Segment { first, last_vault_change: FrameNumber(0) });
+        self.live.push_back(Segment { first, last_cold_store_change: FrameNumber(0) });
         self.end = 0;
     }
 
@@ -61,17 +61,17 @@ impl Layout {
             }
             _ => {}
         }
-        if let Some(segment) = self.live.back_mut().filter(|_| vault::is_change(op)) {
-            segment.last_vault_change = frame;
+        if let Some(segment) = self.live.back_mut().filter(|_| cold_store::is_change(op)) {
+            segment.last_cold_store_change = frame;
         }
     }
 
     /// Turns the oldest segments into spares, as far as nothing needs them.
-    fn retire(&mut self, vaulted: FrameNumber) {
+    fn retire(&mut self, in_cold_store: FrameNumber) {
         let oldest_checkpoint = self.checkpoints.values().min().copied();
         while let (Some(oldest), Some(next)) = (self.live.front(), self.live.get(1))
             && oldest_checkpoint.is_none_or(|frame| frame >= next.first)
-            && oldest.last_vault_change <= vaulted
+            && oldest.last_cold_store_change <= in_cold_store
         {
             self.spares.push(oldest.first);
             self.live.pop_front();
@@ -100,7 +100,7 @@ impl Journal {
     }
 
     /// Runs until the store closes or fails.
-    pub fn run(mut self, shared: &Shared, vault: &Sender<Job>) -> Result<(), Fault> {
+    pub fn run(mut self, shared: &Shared, cold_store: &Sender<Job>) -> Result<(), Fault> {
         let (mut queued, mut group) = (Vec::new(), Vec::new());
         while shared.failure().is_none() {
             let closing = shared.closing.load(Acquire);
@@ -117,10 +117,10 @@ impl Journal {
                 group.push(batch);
                 if group_bytes >= FRAME_BYTES {
                     group_bytes = 0;
-                    self.commit(shared, &mut group, vault)?;
+                    self.commit(shared, &mut group, cold_store)?;
                 }
             }
-            self.commit(shared, &mut group, vault)?;
+            self.commit(shared, &mut group, cold_store)?;
         }
         Ok(())
     }
@@ -129,23 +129,23 @@ impl Journal {
         &mut self,
         shared: &Shared,
         group: &mut Vec<Batch>,
-        vault: &Sender<Job>,
+        cold_store: &Sender<Job>,
     ) -> io::Result<()> {
         let Some(last) = group.last().map(|batch| batch.number) else { return Ok(()) };
         if group.iter().flat_map(|batch| &batch.ops).any(segment::is_recorded) {
             self.write_frame(shared, group)?;
         }
         let frame = self.head.synced;
-        let for_vault = vault::excerpt(group);
+        let for_cold_store = cold_store::excerpt(group);
         for batch in group.drain(..) {
             batch.ops.iter().for_each(|op| self.layout.note(frame, op));
             shared.recycle(batch);
         }
         shared.emit(Event::Synced(last));
-        if !for_vault.ops.is_empty() {
-            shared.add_to_backlog(&for_vault);
-            // If the vault has gone, it has reported why.
-            let _ = vault.send(Job { frame, batch: for_vault });
+        if !for_cold_store.ops.is_empty() {
+            shared.add_to_backlog(&for_cold_store);
+            // If the cold store has gone, it has reported why.
+            let _ = cold_store.send(Job { frame, batch: for_cold_store });
         }
         Ok(())
     }
@@ -153,7 +153,7 @@ impl Journal {
     fn write_frame(&mut self, shared: &Shared, batches: &[Batch]) -> io::Result<()> {
         let started = Instant::now();
         let number = self.head.synced.next();
-        self.head.vaulted = FrameNumber(shared.vaulted.load(Acquire));
+        self.head.in_cold_store = FrameNumber(shared.in_cold_store.load(Acquire));
         let file = match self.file.take() {
             Some(file) if self.layout.end < shared.options.segment_bytes.max(1) => file,
             _ => self.roll(&shared.directory, number)?,
@@ -179,7 +179,7 @@ impl Journal {
     fn roll(&mut self, directory: &Directory, first: FrameNumber) -> io::Result<File> {
         // As many spares as there were live segments will do for the next round of checkpoints.
         let wanted_spares = self.layout.live.len();
-        self.layout.retire(self.head.vaulted);
+        self.layout.retire(self.head.in_cold_store);
         if let Some(oldest) = self.layout.live.front().filter(|it| it.first != self.head.first) {
             // The head lets go of a segment before its file is touched, or it would seem lost.
             self.head.first = oldest.first;
@@ -216,7 +216,7 @@ fn check_ranges(batch: &Batch) -> io::Result<()> {
     for op in &batch.ops {
         if let Op::Checkpoint { bytes, .. }
         | Op::Append { bytes, .. }
-        | Op::Park { bytes, .. }
+        | Op::Evict { bytes, .. }
         | Op::Quarantine { bytes, .. } = op
             && batch.bytes.get(bytes.clone()).is_none()
         {

@@ -6,18 +6,18 @@ use std::fs::File;
 use surefoot_node::disk::{Op, Recovered};
 use surefoot_wire::ShardId;
 
-use crate::directory::{Directory, HEAD, VAULT, identity_line, segment_name};
+use crate::cold_store::{ColdStore, Players};
+use crate::directory::{COLD_STORE, Directory, HEAD, identity_line, segment_name};
 use crate::error::{Error, Fault, contain, damage};
 use crate::head::Head;
 use crate::journal::{Journal, Layout};
 use crate::segment::{self, FrameNumber, Stamp};
-use crate::vault::{Players, Vault};
 
 /// A directory that is ready for writing, and what it held.
 pub(crate) struct Loaded {
     pub journal: Journal,
-    pub vault: Vault,
-    pub vaulted: FrameNumber,
+    pub cold_store: ColdStore,
+    pub in_cold_store: FrameNumber,
     pub shards: Vec<Recovered>,
 }
 
@@ -46,7 +46,7 @@ pub(crate) fn open(directory: &Directory, identity: &str) -> Result<Loaded, Erro
 
 fn create(directory: &Directory, identity: &str) -> Result<Loaded, Fault> {
     let stamp = Stamp(rand::random());
-    Vault::create(&directory.path().join(VAULT), stamp)?;
+    ColdStore::create(&directory.path().join(COLD_STORE), stamp)?;
     directory.write_identity(identity)?;
     directory.create(HEAD, &Head::new(stamp).encode())?;
     load(directory)
@@ -56,21 +56,23 @@ fn load(directory: &Directory) -> Result<Loaded, Fault> {
     let Some(mut head) = Head::decode(&directory.read(HEAD)?) else {
         return damage("the head fails its checksum");
     };
-    let (vault, vaulted) = Vault::open(&directory.path().join(VAULT), head.stamp)?;
-    if vaulted < head.vaulted {
-        return damage("the vault is older than the journal");
+    let (cold_store, in_cold_store) =
+        ColdStore::open(&directory.path().join(COLD_STORE), head.stamp)?;
+    if in_cold_store < head.in_cold_store {
+        return damage("the cold store is older than the journal");
     }
 
-    let transaction = vault.begin()?;
+    let transaction = cold_store.begin()?;
     let mut players = Players::open(&transaction, directory)?;
     let mut shards = BTreeMap::new();
     let (layout, last) = replay(directory, &head, |frame, op, source| {
         apply_to_shards(&mut shards, op, source);
-        // The vault has the earlier frames. The rest go in order, so a `Forget` spares later parks.
-        if frame > vaulted { players.apply(op, source).map(drop) } else { Ok(()) }
+        // The cold store has the earlier frames. The rest go in order, so a `Forget` spares later
+        // evictions.
+        if frame > in_cold_store { players.apply(op, source).map(drop) } else { Ok(()) }
     })?;
-    if last < head.synced.max(vaulted) {
-        let synced = head.synced.max(vaulted).0;
+    if last < head.synced.max(in_cold_store) {
+        let synced = head.synced.max(in_cold_store).0;
         return damage(format!("the journal ends at frame {}, but {synced} was synced", last.0));
     }
     // A process that was killed may have left its last frame in the cache only. From here on we
@@ -80,11 +82,11 @@ fn load(directory: &Directory) -> Result<Loaded, Fault> {
     }
     directory.sync()?;
     drop(players);
-    vault.commit(transaction, last)?;
+    cold_store.commit(transaction, last)?;
 
-    (head.synced, head.vaulted) = (last, last);
+    (head.synced, head.in_cold_store) = (last, last);
     let journal = Journal::open(directory, head, layout)?;
-    Ok(Loaded { journal, vault, vaulted: last, shards: shards.into_values().collect() })
+    Ok(Loaded { journal, cold_store, in_cold_store: last, shards: shards.into_values().collect() })
 }
 
 /// Visits every op in the journal, and returns its layout and its last frame.
@@ -131,6 +133,6 @@ fn apply_to_shards(shards: &mut BTreeMap<ShardId, Recovered>, op: &Op, source: &
             shards.entry(shard).and_modify(|held| held.log.extend(&source[bytes.clone()]));
         }
         Op::Forget { shard, .. } | Op::Quarantine { shard, .. } => _ = shards.remove(&shard),
-        Op::CopyVault { .. } | Op::Park { .. } | Op::Fetch { .. } | Op::Scan { .. } => {}
+        Op::CopyColdStore { .. } | Op::Evict { .. } | Op::Fetch { .. } | Op::Scan { .. } => {}
     }
 }

@@ -7,8 +7,8 @@
 //! ```text
 //! frame   stamp:u64 number:u64 length:u64 records_crc:u32 header_crc:u32 records.. zeros..
 //! record  kind:u8 shard:u16 length:u64 fields.. bytes..
-//! fields  for a park, lineage:u32 session:u64 version:u128; to forget, lineage:u32;
-//!         to copy a vault, from:u32 to:u32
+//! fields  for an evict, lineage:u32 session:u64 version:u128; to forget, lineage:u32;
+//!         to copy a cold_store, from:u32 to:u32
 //! ```
 
 use std::io::{self, Read};
@@ -24,9 +24,9 @@ const HEADER_BYTES: usize = 32;
 const CHECKPOINT: u8 = 1;
 const APPEND: u8 = 2;
 const FORGET: u8 = 3;
-const PARK: u8 = 4;
+const EVICT: u8 = 4;
 const QUARANTINE: u8 = 5;
-const COPY_VAULT: u8 = 6;
+const COPY_COLD_STORE: u8 = 6;
 
 /// Drawn at random when a directory is created. It ties the files together, and keeps bytes that
 /// a player chose from passing for a frame.
@@ -106,11 +106,11 @@ fn decode(bytes: &[u8], start: usize) -> Option<Vec<Op>> {
             CHECKPOINT => Op::Checkpoint { shard, bytes: body(&mut rest)? },
             APPEND => Op::Append { shard, bytes: body(&mut rest)? },
             FORGET => Op::Forget { shard, lineage: lineage(&mut rest)? },
-            COPY_VAULT => {
-                Op::CopyVault { shard, from: lineage(&mut rest)?, to: lineage(&mut rest)? }
+            COPY_COLD_STORE => {
+                Op::CopyColdStore { shard, from: lineage(&mut rest)?, to: lineage(&mut rest)? }
             }
             QUARANTINE => Op::Quarantine { shard, bytes: body(&mut rest)? },
-            PARK => Op::Park {
+            EVICT => Op::Evict {
                 shard,
                 lineage: lineage(&mut rest)?,
                 session: SessionId(u64::from_le_bytes(take(&mut rest)?)),
@@ -231,22 +231,22 @@ fn for_each_field(
                 Op::Checkpoint { shard, bytes } => (CHECKPOINT, shard, &source[bytes.clone()]),
                 Op::Append { shard, bytes } => (APPEND, shard, &source[bytes.clone()]),
                 Op::Forget { shard, .. } => (FORGET, shard, &[][..]),
-                Op::CopyVault { shard, .. } => (COPY_VAULT, shard, &[][..]),
+                Op::CopyColdStore { shard, .. } => (COPY_COLD_STORE, shard, &[][..]),
                 Op::Quarantine { shard, bytes } => (QUARANTINE, shard, &source[bytes.clone()]),
-                Op::Park { shard, bytes, .. } => (PARK, shard, &source[bytes.clone()]),
+                Op::Evict { shard, bytes, .. } => (EVICT, shard, &source[bytes.clone()]),
                 Op::Fetch { .. } | Op::Scan { .. } => continue,
             };
             visit(&[kind])?;
             visit(&shard.0.to_le_bytes())?;
             visit(&(body.len() as u64).to_le_bytes())?;
             match op {
-                Op::Park { lineage, session, version, .. } => {
+                Op::Evict { lineage, session, version, .. } => {
                     visit(&lineage.0.to_le_bytes())?;
                     visit(&session.0.to_le_bytes())?;
                     visit(&version.to_le_bytes())?;
                 }
                 Op::Forget { lineage, .. } => visit(&lineage.0.to_le_bytes())?,
-                Op::CopyVault { from, to, .. } => {
+                Op::CopyColdStore { from, to, .. } => {
                     visit(&from.0.to_le_bytes())?;
                     visit(&to.0.to_le_bytes())?;
                 }

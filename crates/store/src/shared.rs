@@ -13,8 +13,8 @@ pub(crate) struct Shared {
     pub directory: Directory,
     pub options: Options,
     pub closing: AtomicBool,
-    /// The last frame whose changes the vault has made durable.
-    pub vaulted: AtomicU64,
+    /// The last frame whose changes the cold store has made durable.
+    pub in_cold_store: AtomicU64,
     pub bytes_written: AtomicU64,
     pub syncs: AtomicU64,
     pub slowest_sync_us: AtomicU64,
@@ -34,7 +34,7 @@ impl Shared {
             directory,
             options,
             closing: AtomicBool::default(),
-            vaulted: AtomicU64::default(),
+            in_cold_store: AtomicU64::default(),
             bytes_written: AtomicU64::default(),
             syncs: AtomicU64::default(),
             slowest_sync_us: AtomicU64::default(),

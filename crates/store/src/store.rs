@@ -23,8 +23,8 @@ pub struct Options {
     pub segment_bytes: u64,
     /// A disk that falls further behind than this has failed.
     pub max_backlog_bytes: usize,
-    /// How long the vault gathers changes before it commits. The journal has them meanwhile.
-    pub vault_commit_interval: Duration,
+    /// How long the cold store gathers changes before it commits. The journal has them meanwhile.
+    pub cold_store_commit_interval: Duration,
 }
 
 impl Default for Options {
@@ -33,7 +33,7 @@ impl Default for Options {
             wake: Arc::new(|| {}),
             segment_bytes: 16 << 20,
             max_backlog_bytes: 256 << 20,
-            vault_commit_interval: Duration::from_secs(1),
+            cold_store_commit_interval: Duration::from_secs(1),
         }
     }
 }
@@ -81,18 +81,19 @@ impl Store {
         options: Options,
     ) -> Result<(Self, Vec<Recovered>), Error> {
         let directory = Directory::lock(dir)?;
-        let Loaded { journal, vault, vaulted, shards } = recovery::open(&directory, identity)?;
+        let Loaded { journal, cold_store, in_cold_store, shards } =
+            recovery::open(&directory, identity)?;
         let (event_sender, events) = mpsc::channel();
         let (job_sender, jobs) = mpsc::channel();
         let shared = Arc::new(Shared::new(directory, options, event_sender));
-        shared.vaulted.store(vaulted.0, Release);
-        let vault = spawn("vault", &shared, move |shared| vault.run(shared, &jobs))?;
+        shared.in_cold_store.store(in_cold_store.0, Release);
+        let cold_store = spawn("cold_store", &shared, move |shared| cold_store.run(shared, &jobs))?;
         let journal = spawn("journal", &shared, move |shared| journal.run(shared, &job_sender))?;
         let store = Self {
             shared,
             events,
             journal: journal.thread().clone(),
-            threads: vec![journal, vault],
+            threads: vec![journal, cold_store],
             failure_reported: false,
         };
         Ok((store, shards))

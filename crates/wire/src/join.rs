@@ -98,7 +98,7 @@ pub enum Refusal {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Answer {
-    /// Another worker owns this shard: ask the route's first door.
+    /// Another worker owns this shard: ask the route's first endpoint.
     Redirect { shard: ShardId, route: Route },
     /// Ask again with this cookie.
     Challenge { shard: ShardId, cookie: Cookie },
@@ -110,7 +110,7 @@ pub enum Answer {
 
 /// A refusal from a server that could not open the token, and so cannot seal its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Rebuff {
+pub struct StatelessReject {
     /// From the request, so that only someone on the path can forge this.
     pub attempt: Attempt,
     /// The reason.
@@ -305,18 +305,18 @@ impl Answer {
     }
 }
 
-impl Rebuff {
+impl StatelessReject {
     /// Appends the packet. Its layout is the same in every version of the protocol.
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.put_u8(Kind::Rebuff as u8);
+        out.put_u8(Kind::StatelessReject as u8);
         out.put_u64(self.attempt.0);
         out.put_u8(self.why as u8);
     }
 
     /// Reads the packet.
-    pub fn read(packet: &[u8]) -> Result<Rebuff, Rejected> {
+    pub fn read(packet: &[u8]) -> Result<StatelessReject, Rejected> {
         let reader = &mut Reader::new(packet);
         reader.u8()?;
-        Ok(Rebuff { attempt: Attempt(reader.u64()?), why: Refusal::read(reader)? })
+        Ok(StatelessReject { attempt: Attempt(reader.u64()?), why: Refusal::read(reader)? })
     }
 }

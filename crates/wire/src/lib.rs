@@ -21,7 +21,7 @@ pub use secret::{Entropy, KeyId, Keyring, Secret};
 pub use shard::{Epoch, ShardId, Slot};
 pub use token::{Claims, SealedToken, Token};
 
-/// Raised whenever a packet's layout changes. Checked at the door.
+/// Raised whenever a packet's layout changes. Checked at the endpoint.
 pub const PROTOCOL_VERSION: u16 = 1;
 
 /// The largest packet to or from a client: the UDP payload that a 1,500-byte MTU carries.
@@ -39,8 +39,8 @@ pub enum Kind {
     Probe = 3,
     /// Server to client: [`join::Answer`].
     JoinAnswer = 4,
-    /// Server to client, not sealed: [`join::Rebuff`].
-    Rebuff = 5,
+    /// Server to client, not sealed: [`join::StatelessReject`].
+    StatelessReject = 5,
     /// Owner to client: [`state::Reply`].
     State = 6,
     /// Owner to a client's new address: [`state::PathChallenge`].
@@ -64,7 +64,7 @@ impl Kind {
             Some(2) => Kind::Input,
             Some(3) => Kind::Probe,
             Some(4) => Kind::JoinAnswer,
-            Some(5) => Kind::Rebuff,
+            Some(5) => Kind::StatelessReject,
             Some(6) => Kind::State,
             Some(7) => Kind::PathChallenge,
             Some(8) => Kind::Notice,

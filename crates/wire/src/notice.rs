@@ -13,7 +13,7 @@ pub struct Route {
     /// A higher version replaces a lower.
     pub version: u32,
     /// The owner, then its followers.
-    pub doors: Vec<SocketAddr>,
+    pub endpoints: Vec<SocketAddr>,
 }
 
 /// A packet sealed with the connection's key.
@@ -41,11 +41,11 @@ pub struct Reset {
 impl Route {
     pub(crate) fn write(&self, out: &mut Vec<u8>) {
         out.put_u32(self.version);
-        out.put_list(&self.doors, Writer::put_address);
+        out.put_list(&self.endpoints, Writer::put_address);
     }
 
     pub(crate) fn read(reader: &mut Reader) -> Result<Route, Rejected> {
-        Ok(Route { version: reader.u32()?, doors: reader.list(Reader::address)? })
+        Ok(Route { version: reader.u32()?, endpoints: reader.list(Reader::address)? })
     }
 }
 

@@ -1,4 +1,4 @@
-//! The unit of ownership, and the count of its owners.
+//! The unit of replication, and the count of its owners.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub u16);
 
-/// One owner's term over a shard. The coordinator grants each at most once.
+/// One leader's term over a shard. The coordinator grants each at most once.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

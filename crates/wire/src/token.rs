@@ -40,10 +40,10 @@ pub struct Token {
     pub key: Key,
     /// What the client shows to the cluster.
     pub sealed: SealedToken,
-    /// Whether the doors are relays, which the client then never goes round.
+    /// Whether the endpoints are relays, which the client then never goes round.
     pub relayed: bool,
     /// Where to knock: a few workers, or a few relays.
-    pub doors: Vec<SocketAddr>,
+    pub endpoints: Vec<SocketAddr>,
 }
 
 impl Claims {
@@ -53,7 +53,7 @@ impl Claims {
         keys: &Keyring,
         entropy: &mut Entropy,
         world_seed: u64,
-        doors: Vec<SocketAddr>,
+        endpoints: Vec<SocketAddr>,
         relayed: bool,
     ) -> Token {
         let (id, key) = keys.current();
@@ -65,7 +65,7 @@ impl Claims {
             out.put(&self.key.0);
         });
         let sealed = SealedToken(out.try_into().expect("claims have a fixed size"));
-        Token { session: self.session, world_seed, key: self.key, sealed, relayed, doors }
+        Token { session: self.session, world_seed, key: self.key, sealed, relayed, endpoints }
     }
 }
 
@@ -92,7 +92,7 @@ impl Token {
         out.put(&self.key.0);
         out.put(&self.sealed.0);
         out.put_u8(self.relayed.into());
-        out.put_list(&self.doors, Writer::put_address);
+        out.put_list(&self.endpoints, Writer::put_address);
         BASE64_URL_SAFE_NO_PAD.encode(out)
     }
 }
@@ -109,8 +109,8 @@ impl FromStr for Token {
             key: Key(reader.array()?),
             sealed: SealedToken(reader.array()?),
             relayed: reader.bool()?,
-            doors: reader.list(Reader::address)?,
+            endpoints: reader.list(Reader::address)?,
         };
-        if token.doors.is_empty() { Err(Rejected::Malformed) } else { Ok(token) }
+        if token.endpoints.is_empty() { Err(Rejected::Malformed) } else { Ok(token) }
     }
 }

@@ -8,7 +8,8 @@ use proptest::prelude::*;
 use surefoot_game::Time;
 use surefoot_wire::bundle::map::{Answer, Query};
 use surefoot_wire::bundle::{
-    Bundler, Direction, OVERHEAD_BYTES, Shape, TICKET_LIMIT, Ticket, Unbundler, Unopened,
+    Bundler, CONNECTION_ID_LIMIT, ConnectionId, Direction, OVERHEAD_BYTES, Shape, Unbundler,
+    Unopened,
 };
 use surefoot_wire::{Entropy, Keyring, MAX_PACKET_BYTES, Secret};
 
@@ -30,8 +31,8 @@ fn bundler(shape: Shape) -> Bundler {
 fn bundles(shape: Shape, parcels: &[Parcel]) -> Vec<Vec<u8>> {
     let (mut bundler, mut sent) = (bundler(shape), Vec::new());
     let mut send = |_, bundle: &[u8]| sent.push(bundle.to_vec());
-    for (ticket, packet) in parcels {
-        assert!(bundler.push(TO, Ticket::new(*ticket), packet, &mut send));
+    for (connection_id, packet) in parcels {
+        assert!(bundler.push(TO, ConnectionId::new(*connection_id), packet, &mut send));
     }
     bundler.flush(Duration::from_secs(1).into(), &mut send);
     sent
@@ -40,7 +41,11 @@ fn bundles(shape: Shape, parcels: &[Parcel]) -> Vec<Vec<u8>> {
 fn open(unbundler: &mut Unbundler, bundle: &[u8]) -> Result<Vec<Parcel>, Unopened> {
     let mut bundle = bundle.to_vec();
     let contents = unbundler.open(Time(0), &mut bundle)?;
-    Ok(contents.map(|(ticket, packet)| (ticket.map_or(0, Ticket::get), packet.to_vec())).collect())
+    Ok(contents
+        .map(|(connection_id, packet)| {
+            (connection_id.map_or(0, ConnectionId::get), packet.to_vec())
+        })
+        .collect())
 }
 
 fn numbered(count: usize) -> Vec<Vec<u8>> {
@@ -51,7 +56,7 @@ proptest! {
     #[test]
     fn every_packet_arrives_and_only_a_lone_one_exceeds_the_size(
         bytes in prop_oneof![512..2_000u16, 512..=65_000u16],
-        parcels in vec((0..TICKET_LIMIT, vec(any::<u8>(), 0..=MAX_PACKET_BYTES)), 0..60),
+        parcels in vec((0..CONNECTION_ID_LIMIT, vec(any::<u8>(), 0..=MAX_PACKET_BYTES)), 0..60),
     ) {
         let (mut unbundler, mut arrived) = (Unbundler::new(Direction::Up, keyring(&[1])), Vec::new());
         for bundle in bundles(Shape { bytes, wait_us: 0 }, &parcels) {
@@ -117,7 +122,7 @@ fn a_lane_sends_at_most_once_in_each_wait_and_sparse_traffic_at_once() {
     for now_us in (0..10_000).step_by(100) {
         let mut send = |_, _: &[u8]| sent_at_us.push(now_us);
         if now_us < 2_500 || now_us == 7_700 {
-            bundler.push(TO, Ticket::new(1), &[0; 10], &mut send);
+            bundler.push(TO, ConnectionId::new(1), &[0; 10], &mut send);
         }
         bundler.flush(Duration::from_micros(now_us).into(), &mut send);
     }

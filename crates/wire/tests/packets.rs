@@ -12,7 +12,7 @@ use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::delta::{self, Changes};
 use surefoot_wire::input::{Header, MAX_INPUTS_PACKET_BYTES, PROBE_BYTES, Report, Uplink};
 use surefoot_wire::join::{
-    Answer, Attempt, Cookie, REQUEST_BYTES, Rebuff, Refusal, Request, Stamp,
+    Answer, Attempt, Cookie, REQUEST_BYTES, Refusal, Request, Stamp, StatelessReject,
 };
 use surefoot_wire::notice::{Notice, Route};
 use surefoot_wire::state::{
@@ -68,8 +68,8 @@ fn open_inputs(packet: &mut [u8], len: usize) -> Result<(Report, Vec<Vec<u8>>), 
 }
 
 prop_compose! {
-    fn any_route()(version: u32, doors in vec(any::<(IpAddr, u16)>(), 1..=3)) -> Route {
-        Route { version, doors: doors.into_iter().map(SocketAddr::from).collect() }
+    fn any_route()(version: u32, endpoints in vec(any::<(IpAddr, u16)>(), 1..=3)) -> Route {
+        Route { version, endpoints: endpoints.into_iter().map(SocketAddr::from).collect() }
     }
 }
 
@@ -119,7 +119,7 @@ proptest! {
     fn tokens(session: u64, times: (u64, u64), world: u64, route in any_route(), relayed: bool) {
         let (issued_unix_ms, expires_unix_ms) = times;
         let claims = Claims { session: SessionId(session), issued_unix_ms, expires_unix_ms, key: KEY };
-        let token = claims.issue(&keyring(&[1]), &mut entropy(), world, route.doors, relayed);
+        let token = claims.issue(&keyring(&[1]), &mut entropy(), world, route.endpoints, relayed);
         prop_assert_eq!(token.reveal().parse(), Ok(token.clone()));
         prop_assert_eq!(token.sealed.open(&keyring(&[2, 1])), Ok(claims));
         prop_assert_eq!(token.sealed.open(&keyring(&[2])), Err(Rejected::Forged));
@@ -153,8 +153,8 @@ proptest! {
             assert_sealed(&packet, |packet| Answer::open(packet, &KEY).is_ok());
             prop_assert_eq!(Answer::open(&mut packet, &KEY), Ok((attempt, answer)));
         }
-        let rebuff = Rebuff { attempt, why: Refusal::WrongGame };
-        prop_assert_eq!(Rebuff::read(&written(|out| rebuff.write(out))), Ok(rebuff));
+        let stateless_reject = StatelessReject { attempt, why: Refusal::WrongGame };
+        prop_assert_eq!(StatelessReject::read(&written(|out| stateless_reject.write(out))), Ok(stateless_reject));
     }
 
     #[test]
@@ -229,7 +229,7 @@ proptest! {
             KEY.seal(&u128::from(kind).to_le_bytes(), &mut packet, 0, header_len);
         }
         for bytes in [&packet, &body] {
-            let _ = (Request::read(bytes), Rebuff::read(bytes), delta::apply(bytes, &mut [0; 100]));
+            let _ = (Request::read(bytes), StatelessReject::read(bytes), delta::apply(bytes, &mut [0; 100]));
             let _ = (Request::open(&mut bytes.clone(), &KEY), Answer::open(&mut bytes.clone(), &KEY));
             let _ = (Notice::open(&mut bytes.clone(), &KEY), PathChallenge::open(&mut bytes.clone(), &KEY));
             let _ = Reply::open(&mut bytes.clone(), &KEY).map(|reply| reply.rebuild(&mut [0; 100]));

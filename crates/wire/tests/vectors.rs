@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::{Blocks, Digest, Identity, Layout, SessionId, Tick, Time};
-use surefoot_wire::bundle::{Bundler, Direction, Shape, Ticket};
+use surefoot_wire::bundle::{Bundler, ConnectionId, Direction, Shape};
 use surefoot_wire::delta::Changes;
 use surefoot_wire::input::{Report, Uplink};
 use surefoot_wire::join::{
-    Answer, Attempt, Cookie, Rebuff, Refusal, Request, Stamp, connection_key,
+    Answer, Attempt, Cookie, Refusal, Request, Stamp, StatelessReject, connection_key,
 };
 use surefoot_wire::notice::{Notice, Route};
 use surefoot_wire::state::{Account, Downlink, Mark, Outgoing, PathChallenge};
@@ -39,7 +39,7 @@ impl Vectors {
         let (issued_unix_ms, expires_unix_ms) = (1_800_000_000_000, 1_800_000_060_000);
         let claims =
             Claims { session: SessionId(42), issued_unix_ms, expires_unix_ms, key: TOKEN_KEY };
-        let token = claims.issue(&keys, entropy, 7, route.doors.clone(), false);
+        let token = claims.issue(&keys, entropy, 7, route.endpoints.clone(), false);
         self.0 += &format!("{:16}{}\n", "token", token.reveal());
         self.add("sealed claims", |out| out.extend(token.sealed.0));
         let game = Identity {
@@ -67,7 +67,9 @@ impl Vectors {
         ] {
             self.add(name, |out| answer.write(ATTEMPT, &TOKEN_KEY, entropy, out));
         }
-        self.add("rebuff", |out| Rebuff { attempt: ATTEMPT, why: Refusal::BadToken }.write(out));
+        self.add("reject", |out| {
+            StatelessReject { attempt: ATTEMPT, why: Refusal::BadToken }.write(out)
+        });
     }
 
     fn add_play(&mut self, route: Route, entropy: &mut Entropy) {
@@ -102,14 +104,14 @@ impl Vectors {
         self.add("route notice", |out| Notice::Route(route).write(&key, entropy, out));
     }
 
-    fn add_bundle(&mut self, door: SocketAddr, entropy: Entropy) {
+    fn add_bundle(&mut self, endpoint: SocketAddr, entropy: Entropy) {
         let keys = Keyring::for_relays(&[Secret([0x11; 32])]).unwrap();
         let mut bundler = Bundler::new(Direction::Up, keys, entropy);
-        bundler.open_lane(Time(0), door, Shape::default());
+        bundler.open_lane(Time(0), endpoint, Shape::default());
         self.add("bundle", |out| {
             let mut send = |_, bundle: &[u8]| out.extend(bundle);
-            bundler.push(door, Ticket::new(1), b"first", &mut send);
-            bundler.push(door, Ticket::new(2_000_000), b"second", &mut send);
+            bundler.push(endpoint, ConnectionId::new(1), b"first", &mut send);
+            bundler.push(endpoint, ConnectionId::new(2_000_000), b"second", &mut send);
             bundler.flush(Duration::from_secs(1).into(), &mut send);
         });
     }
@@ -117,11 +119,11 @@ impl Vectors {
 
 #[test]
 fn the_document_holds_the_bytes_that_the_code_writes() {
-    let route = Route { version: 9, doors: vec!["192.0.2.1:7000".parse().unwrap()] };
+    let route = Route { version: 9, endpoints: vec!["192.0.2.1:7000".parse().unwrap()] };
     let (mut vectors, mut entropy) = (Vectors::default(), Entropy::new([0; 32]));
     vectors.add_login(&route, &mut entropy);
     vectors.add_play(route.clone(), &mut entropy);
-    vectors.add_bundle(route.doors[0], entropy);
+    vectors.add_bundle(route.endpoints[0], entropy);
     let block = format!("```text\n{}```", vectors.0);
     assert!(DOCUMENT.contains(&block), "docs/protocol.md should hold:\n{block}");
 }

@@ -4,7 +4,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
-use surefoot::fixed::{Dice, ONE, cos, sin};
+use surefoot::fixed::{ONE, Rng, cos, sin};
 use surefoot::{Game, Movement, Playtest, SessionId};
 
 const USUAL_RINK: i32 = 30_000;
@@ -96,21 +96,21 @@ impl Game for Puck {
 }
 
 impl Playtest for Puck {
-    type Bot = (Dice, Input);
+    type Bot = (Rng, Input);
 
     fn bot(&self, seed: u64, movement: Movement) -> Self::Bot {
         let thrust = if movement == Movement::Active { u8::MAX } else { 0 };
-        (Dice::new(seed), Input { direction: seed as u8, thrust })
+        (Rng::new(seed), Input { direction: seed as u8, thrust })
     }
 
-    fn play(&self, (dice, input): &mut Self::Bot, _predicted: &State) -> Input {
-        input.direction = input.direction.wrapping_add_signed(if dice.one_in(2) { 3 } else { -3 });
+    fn play(&self, (rng, input): &mut Self::Bot, _predicted: &State) -> Input {
+        input.direction = input.direction.wrapping_add_signed(if rng.one_in(2) { 3 } else { -3 });
         *input
     }
 
     fn sample_command(&self, seed: u64) -> FaceOff {
-        let mut dice = Dice::new(seed);
-        FaceOff { at: [(); 2].map(|()| dice.between((-self.rink).into(), self.rink.into()) as i32) }
+        let mut rng = Rng::new(seed);
+        FaceOff { at: [(); 2].map(|()| rng.between((-self.rink).into(), self.rink.into()) as i32) }
     }
 
     fn check_limits(&self, before: &State, after: &State, steps: u64) -> Result<(), String> {

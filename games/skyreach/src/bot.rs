@@ -1,7 +1,7 @@
 //! A simulated player. It roams on foot, rides an updraft, flies at an island, and starts again.
 
 use surefoot::Movement;
-use surefoot::fixed::Dice;
+use surefoot::fixed::Rng;
 
 use crate::terrain::TERRAIN_TOP;
 use crate::units::{MAX_STAMINA, METRE, Vector};
@@ -14,7 +14,7 @@ const TURN_PER_STEP: i64 = 400;
 /// What a simulated player remembers between inputs.
 #[derive(Clone, Debug)]
 pub struct Bot {
-    dice: Dice,
+    rng: Rng,
     movement: Movement,
     plan: Plan,
     goal: Vector,
@@ -34,8 +34,8 @@ enum Plan {
 
 impl Bot {
     pub(crate) fn new(seed: u64, movement: Movement) -> Bot {
-        let (dice, goal) = (Dice::new(seed), Vector::ZERO);
-        Bot { dice, movement, plan: Plan::Fly, goal, steps_left: 0, sprinting: false }
+        let (rng, goal) = (Rng::new(seed), Vector::ZERO);
+        Bot { rng, movement, plan: Plan::Fly, goal, steps_left: 0, sprinting: false }
     }
 
     pub(crate) fn play(&mut self, world: &Skyreach, state: &State) -> Input {
@@ -50,9 +50,9 @@ impl Bot {
         let to_goal = self.goal - at;
         let mut input = Input {
             yaw: self.steer(state.yaw, to_goal),
-            pitch: self.dice.between(-6, 12) as i8,
+            pitch: self.rng.between(-6, 12) as i8,
             forward: 127,
-            right: self.dice.between(-20, 20) as i8,
+            right: self.rng.between(-20, 20) as i8,
             buttons: self.footwork(state),
         };
         let off = to_goal.x.abs().max(to_goal.z.abs());
@@ -89,20 +89,20 @@ impl Bot {
         (self.plan, self.goal, self.steps_left) = match self.plan {
             Plan::Roam => {
                 let updraft = world.nearest_updraft(at);
-                let height = self.dice.between(125 * METRE, updraft.top - 5 * METRE);
+                let height = self.rng.between(125 * METRE, updraft.top - 5 * METRE);
                 (Plan::Climb, [updraft.x, height, updraft.z].into(), 4_000)
             }
             Plan::Climb if at.y >= self.goal.y => (Plan::Fly, self.landing_place(world, at), 2_000),
             Plan::Climb | Plan::Fly => {
-                let [x, z] = [(); 2].map(|()| self.dice.between(-HOME_RANGE, HOME_RANGE));
-                (Plan::Roam, [x, 0, z].into(), self.dice.between(1, 3_000))
+                let [x, z] = [(); 2].map(|()| self.rng.between(-HOME_RANGE, HOME_RANGE));
+                (Plan::Roam, [x, 0, z].into(), self.rng.between(1, 3_000))
             }
         };
     }
 
     /// The highest island below, at a height that sometimes means a crash into its side.
     fn landing_place(&mut self, world: &Skyreach, at: Vector) -> Vector {
-        let error = self.dice.between(-20 * METRE, 10 * METRE);
+        let error = self.rng.between(-20 * METRE, 10 * METRE);
         let below = world.islands_near(at.x, at.z, 32 * METRE).filter(|island| island.y < at.y);
         let best = below.max_by_key(|island| island.y);
         best.map_or(Vector::ZERO, |island| [island.x, island.y + error, island.z].into())
@@ -111,16 +111,16 @@ impl Bot {
     /// Turns towards the goal with an unsteady hand. The yaw never stays the same.
     fn steer(&mut self, yaw: u16, to_goal: Vector) -> u16 {
         let side = Vector::bearing(yaw).right().dot(to_goal);
-        let turn = self.dice.between(1, TURN_PER_STEP) * if side < 0 { -1 } else { 1 };
+        let turn = self.rng.between(1, TURN_PER_STEP) * if side < 0 { -1 } else { 1 };
         yaw.wrapping_add_signed(turn as i16)
     }
 
     fn footwork(&mut self, state: &State) -> u8 {
-        if self.dice.one_in(300) {
+        if self.rng.one_in(300) {
             self.sprinting = state.stamina > MAX_STAMINA / 2;
         }
-        let jump = self.dice.one_in(if state.mode() == Mode::Sliding { 40 } else { 300 });
-        let dash = self.dice.one_in(800);
+        let jump = self.rng.one_in(if state.mode() == Mode::Sliding { 40 } else { 300 });
+        let dash = self.rng.one_in(800);
         let hold = |held: bool, button: u8| if held { button } else { 0 };
         hold(self.sprinting, Input::SPRINT) | hold(jump, Input::JUMP) | hold(dash, Input::DASH)
     }

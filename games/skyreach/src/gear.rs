@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
-use surefoot::fixed::Dice;
+use surefoot::fixed::Rng;
 
 use crate::State;
 
@@ -64,12 +64,12 @@ pub struct Item {
 }
 
 impl Item {
-    pub(crate) fn random(dice: &mut Dice) -> Item {
+    pub(crate) fn random(rng: &mut Rng) -> Item {
         Item {
-            id: dice.roll() as u32,
-            wear: dice.between(0, 200) as u16,
-            durability: dice.between(300, 2_000) as u16,
-            bonuses: std::array::from_fn(|_| dice.between(-3, 4) as i8),
+            id: rng.roll() as u32,
+            wear: rng.between(0, 200) as u16,
+            durability: rng.between(300, 2_000) as u16,
+            bonuses: std::array::from_fn(|_| rng.between(-3, 4) as i8),
         }
     }
 }

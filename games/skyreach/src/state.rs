@@ -6,7 +6,7 @@
 use bytemuck::{Pod, Zeroable};
 use serde::Serialize;
 use surefoot::Blocks;
-use surefoot::fixed::Dice;
+use surefoot::fixed::Rng;
 
 use crate::gear::{Effect, Item};
 use crate::units::{MAX_STAMINA, Vector};
@@ -174,12 +174,12 @@ pub struct TrailEntry {
 }
 
 impl State {
-    pub(crate) fn new(position: Vector, dice: &mut Dice) -> State {
+    pub(crate) fn new(position: Vector, rng: &mut Rng) -> State {
         let mut state = State::zeroed();
         state.stamps = bytemuck::cast([LONG_AGO_STEPS.wrapping_neg(); 8]);
-        state.yaw = dice.roll() as u16;
+        state.yaw = rng.roll() as u16;
         state.stamina = MAX_STAMINA;
-        state.equipment = std::array::from_fn(|_| Item::random(dice));
+        state.equipment = std::array::from_fn(|_| Item::random(rng));
         state.arrive(position);
         state
     }

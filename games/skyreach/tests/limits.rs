@@ -3,7 +3,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use skyreach::{Ability, Command, Input, METRE, Skyreach, State, WORLD_EDGE, to_metres};
-use surefoot::fixed::Dice;
+use surefoot::fixed::Rng;
 use surefoot::{Game, Playtest, SessionId};
 
 /// Any inputs, each held for a while, because noise that changes at every step goes nowhere.
@@ -73,23 +73,23 @@ proptest! {
 
     #[test]
     fn nothing_panics_on_any_state(seed: u64, steps: u64, extreme: bool) {
-        let (world, mut dice) = (Skyreach::new(seed), Dice::new(seed));
+        let (world, mut rng) = (Skyreach::new(seed), Rng::new(seed));
         for _ in 0..100 {
-            let mut state: State = dice.any();
+            let mut state: State = rng.any();
             if extreme {
                 let bytes = bytemuck::bytes_of_mut(&mut state);
                 bytes.iter_mut().for_each(|b| *b = [0, 3, 0x7f, 0x80, 0xff][usize::from(*b % 5)]);
             }
-            if dice.one_in(2) {
-                state.position[1] = dice.between(0, 256 * METRE) as i32;
+            if rng.one_in(2) {
+                state.position[1] = rng.between(0, 256 * METRE) as i32;
             }
             let before = state;
             let _ = (state.view(), state.rewind(100), world.position(&state));
             world.play(&mut world.bot(seed, Default::default()), &state);
-            if dice.one_in(2) {
-                world.command(&mut state, &dice.any());
+            if rng.one_in(2) {
+                world.command(&mut state, &rng.any());
             }
-            world.step(&mut state, &dice.any());
+            world.step(&mut state, &rng.any());
             for steps in [0, 1, steps] {
                 state.steps = before.steps.wrapping_add(steps as u32);
                 let _ = world.check_limits(&before, &state, steps);

@@ -7,12 +7,12 @@ use std::process::{Child, ChildStderr, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use skyreach::Skyreach;
-use surefoot_check::{Promise, doctor, record};
+use surefoot_check::{Promise, mutation, record};
 
 use crate::harness::{Bench, Report, run};
 
 #[test]
-fn a_real_record_passes_and_each_doctored_one_is_rejected_by_name() {
+fn a_real_record_passes_and_each_mutated_one_is_rejected_by_name() {
     let bench = Bench::new();
     bench.write_scenario("duration_s = 6\nfault = [{ at_s = 2, action = 'kill' }]");
     let flags = "--sessions 8 --rigour safety_and_pause --no-pin --record real --html report.html";
@@ -24,10 +24,10 @@ fn a_real_record_passes_and_each_doctored_one_is_rejected_by_name() {
     let real: Vec<_> = record::read(file).unwrap().map(Result::unwrap).collect();
     for promise in Promise::ALL {
         let mut lines = real.clone();
-        let session = doctor::forge::<Skyreach>(&mut lines, promise).unwrap();
-        let mut writer = record::Writer::create(&bench.path("doctored"), "part").unwrap();
+        let session = mutation::forge::<Skyreach>(&mut lines, promise).unwrap();
+        let mut writer = record::Writer::create(&bench.path("mutated"), "part").unwrap();
         writer.write(&lines).and_then(|()| writer.finish()).unwrap();
-        let verdict = run(&mut bench.lab("check doctored"), 1);
+        let verdict = run(&mut bench.lab("check mutated"), 1);
         assert!(verdict.contains(&format!("{promise:?}, session {session}")));
     }
 }

@@ -127,8 +127,9 @@ fn stalled_shards_are_named_and_wait_for_an_operator() {
     let mut rig = Rig::started(4);
     let player = Player::playing(&rig.admin(0), SessionId(1));
     let shard = rig.admin(0).locate(&[SessionId(1)]).unwrap()[0].shard;
-    let crew = &rig.admin(0).status().unwrap().shards[usize::from(shard.0)];
-    let lost = crew.owner.iter().chain(&crew.followers).map(|it| usize::from(it.server.0));
+    let replica_set = &rig.admin(0).status().unwrap().shards[usize::from(shard.0)];
+    let lost =
+        replica_set.leader.iter().chain(&replica_set.followers).map(|it| usize::from(it.server.0));
     let lost: Vec<_> = lost.collect();
     lost.iter().for_each(|&server| rig.signal(server, Signal::STOP));
     for &server in &lost {
@@ -141,7 +142,7 @@ fn stalled_shards_are_named_and_wait_for_an_operator() {
     });
     assert!(rig.cli(&["accept-loss"]).unwrap_err().contains("--yes"));
     assert!(!player.seen().told_of_loss);
-    wait_until("all are back", || rig.admin(0).status().is_ok_and(|it| it.doors().len() == 8));
+    wait_until("all are back", || rig.admin(0).status().is_ok_and(|it| it.endpoints().len() == 8));
     rig.cli(&["accept-loss", "--yes"]).unwrap();
     wait_until("the player is told", || player.seen().told_of_loss);
     player.plays_on();
@@ -178,18 +179,18 @@ fn a_stall_shows_in_the_log_the_readiness_the_metrics_and_the_exit_code() {
 
 #[test]
 fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
-    const UNTIL_PARKED: Duration = Duration::from_secs(4);
+    const UNTIL_EVICTED: Duration = Duration::from_secs(4);
     let mut rig = Rig::new(4);
     rig.configs.iter_mut().for_each(|config| config.node.founding_servers = 3);
     (0..3).for_each(|server| rig.start(server));
     let (admin, everyone) = (rig.admin(2), sessions(24));
     wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
     play_and_leave(&rig, &everyone[..16]);
-    std::thread::sleep(UNTIL_PARKED);
+    std::thread::sleep(UNTIL_EVICTED);
     let first_visit = admin.players(&everyone).unwrap();
     rig.kill(2);
     play_and_leave(&rig, &everyone);
-    std::thread::sleep(UNTIL_PARKED);
+    std::thread::sleep(UNTIL_EVICTED);
     [0, 1].into_iter().for_each(|server| rig.signal(server, Signal::STOP));
     [0, 1].into_iter().for_each(|server| rig.kill(server));
     [2, 3].into_iter().for_each(|server| rig.start(server));
@@ -197,7 +198,7 @@ fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
         let is_both =
             |it: &api::LossPreview| it.absent_replicas.len() + it.absent_others.len() == 2;
         admin.preview_loss().is_ok_and(|all| all.len() == 32 && all.iter().all(is_both))
-            && admin.status().is_ok_and(|it| it.doors().len() == 4)
+            && admin.status().is_ok_and(|it| it.endpoints().len() == 4)
     });
     let said = rig.cli(&["accept-loss", "--yes"]).unwrap();
     assert!(
@@ -207,7 +208,7 @@ fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
     assert_eq!(states(&salvaged), states(&first_visit));
 
     [0, 1].into_iter().for_each(|server| rig.start(server));
-    wait_until("all are back", || admin.status().is_ok_and(|it| it.doors().len() == 8));
+    wait_until("all are back", || admin.status().is_ok_and(|it| it.endpoints().len() == 8));
     for server in ["2", "3"] {
         rig.cli(&["drain", server]).unwrap();
         assert_eq!(rig.admin(0).players(&everyone).unwrap(), salvaged);

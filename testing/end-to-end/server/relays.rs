@@ -18,15 +18,15 @@ struct Relay(Child, SocketAddr);
 impl Relay {
     /// Starts a cluster whose relayed tokens name it.
     fn start(rig: &mut Rig) -> Relay {
-        let door = SocketAddr::new(rig.configs[0].players.bind.ip(), 27_900);
-        rig.configs.iter_mut().for_each(|config| config.relays = vec![door]);
+        let endpoint = SocketAddr::new(rig.configs[0].players.bind.ip(), 27_900);
+        rig.configs.iter_mut().for_each(|config| config.relays = vec![endpoint]);
         rig.start_all();
         give(rig, &rig.secrets);
         let mut command = surefoot();
         command.args(["relay", "--stop-with-parent", "--secrets"]).arg(rig.file("relay.toml"));
         command.args(["--servers", &rig.configs[0].players.bind.to_string()]);
-        command.args(["--players", &door.to_string(), "--admin", &door.to_string()]);
-        let relay = Relay(command.spawn().unwrap(), door);
+        command.args(["--players", &endpoint.to_string(), "--admin", &endpoint.to_string()]);
+        let relay = Relay(command.spawn().unwrap(), endpoint);
         wait_until("the relay is ready", || relay.get("readyz").is_some());
         relay
     }

@@ -19,7 +19,7 @@ enum Move {
     Raw(Vec<u8>),
     /// The body after the attempt.
     Answer(Vec<u8>),
-    Rebuff(u8),
+    StatelessReject(u8),
     /// The body up to the payload, then perhaps a whole state.
     State {
         number: u8,
@@ -36,7 +36,7 @@ enum Move {
     Leave,
 }
 
-fn door(port: u8) -> SocketAddr {
+fn endpoint(port: u8) -> SocketAddr {
     ([127, 0, 0, 1], u16::from(port % 3)).into()
 }
 
@@ -49,14 +49,14 @@ fn sealed(key: &Key, header: &[u8], unique: &[u8], body: &[&[u8]]) -> Vec<u8> {
 /// Packets of every kind. The client's ticks never fall, and it never sends without end.
 pub fn client(bytes: &[u8]) {
     let Some((relayed, bytes)) = bytes.split_first() else { return };
-    let (doors, relayed) = (vec![door(0), door(1)], relayed % 2 == 1);
+    let (endpoints, relayed) = (vec![endpoint(0), endpoint(1)], relayed % 2 == 1);
     let token = Token {
         session: SessionId(1),
         world_seed: 0,
         key: TOKEN_KEY,
         sealed: SealedToken([0; 71]),
         relayed,
-        doors,
+        endpoints,
     };
     let mut client = Client::new(Time(0), &TOY, token.clone(), [2; 32]);
     let (mut now, mut attempt, mut ticks) = (Time(0), [0; 8], [Tick(0); 2]);
@@ -71,7 +71,9 @@ pub fn client(bytes: &[u8]) {
                 packet =
                     sealed(&TOKEN_KEY, &random_header(Kind::JoinAnswer), &[], &[&attempt, &body])
             }
-            Move::Rebuff(why) => packet = [&[Kind::Rebuff as u8][..], &attempt, &[why]].concat(),
+            Move::StatelessReject(why) => {
+                packet = [&[Kind::StatelessReject as u8][..], &attempt, &[why]].concat()
+            }
             Move::State { number, body, whole } => {
                 let (number, state) =
                     (number % 128, whole.map_or(Vec::new(), |byte| vec![byte; 70]));
@@ -99,8 +101,8 @@ pub fn client(bytes: &[u8]) {
             Move::NewToken => client.set_token(now, token.clone()),
             Move::Leave => client.leave(),
         }
-        let _ = client.handle_datagram(now, door(from), &mut packet, |_| {});
-        let _ = (client.status(now), client.drawn_position_mm(now), client.door());
+        let _ = client.handle_datagram(now, endpoint(from), &mut packet, |_| {});
+        let _ = (client.status(now), client.drawn_position_mm(now), client.endpoint());
         if let (Some((confirmed, _)), Some((predicted, _))) =
             (client.confirmed(), client.predicted())
         {

@@ -17,7 +17,7 @@ const PLAYER: u8 = 0;
 enum Move {
     Wait(u8),
     LogInAgain,
-    CrashOwner,
+    CrashLeader,
     /// The player's next packet again, changed, under any name.
     FromPlayer {
         name: u8,
@@ -43,7 +43,7 @@ pub fn relays(bytes: &[u8]) {
         match next {
             Move::Wait(more) => passes += more / 4,
             Move::LogInAgain => cluster.players[ROGUE].log_in_again(cluster.now),
-            Move::CrashOwner => cluster.start(cluster.owner()),
+            Move::CrashLeader => cluster.start(cluster.leader()),
             Move::FromPlayer { name, edit } => {
                 let mut packet =
                     cluster.from_players.last().map_or(Vec::new(), |it| it.bytes.clone());
@@ -67,7 +67,7 @@ fn pass(cluster: &mut Cluster, relay: &mut Relay<u8>) {
     for Datagram { from, mut bytes, .. } in cluster.to_strangers.drain(..) {
         relay.handle_server(now, from, &mut bytes, |name, packet| {
             if name == PLAYER {
-                player.hear(now, player.client.door().unwrap_or(from), packet);
+                player.hear(now, player.client.endpoint().unwrap_or(from), packet);
             }
         });
     }

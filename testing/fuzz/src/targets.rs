@@ -24,13 +24,13 @@ enum Upset {
     Command(u8),
     Kick,
     Export,
-    DrainOwner,
+    DrainLeader,
     Crash(u8),
 }
 
 impl Upset {
     fn apply(self, cluster: &mut Cluster) {
-        let (session, owner) = (SessionId(ROGUE as u64), cluster.owner());
+        let (session, leader) = (SessionId(ROGUE as u64), cluster.leader());
         match self {
             Upset::Wait(passes) => cluster.run(passes / 2),
             Upset::Leave => cluster.players[ROGUE].client.leave(),
@@ -41,7 +41,9 @@ impl Upset {
             }
             Upset::Kick => cluster.ask(Request::Kick { session }),
             Upset::Export => cluster.ask(Request::Export { shard: ShardId(0), after: None }),
-            Upset::DrainOwner => cluster.servers[owner].worker.iter_mut().for_each(|it| it.drain()),
+            Upset::DrainLeader => {
+                cluster.servers[leader].worker.iter_mut().for_each(|it| it.drain())
+            }
             Upset::Crash(server) => cluster.start(usize::from(server) % SERVERS),
         }
         cluster.run(1);

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 
 #[test]
 fn no_target_panics() {
@@ -15,7 +15,7 @@ fn no_target_panics() {
         }
         for seed in 0..300 {
             println!("{name}, seed {seed}");
-            target(&Dice::new(seed).any::<[u8; 600]>()[..2 * seed as usize]);
+            target(&Rng::new(seed).any::<[u8; 600]>()[..2 * seed as usize]);
         }
     }
 }

@@ -70,20 +70,20 @@ fn play<G: Playtest>(
     secrets: &Secrets,
 ) -> Result<Findings> {
     let (play, part) = (&options.play, options.part);
-    let (door, status) =
+    let (endpoint, status) =
         wait::until("the cluster to answer and serve every shard", READY_LIMIT, || {
             // Connections are refused while a cluster is starting.
             let status = match admin.status() {
                 Err(AdminError::Unreachable(_)) => return Ok(None),
                 answer => answer?,
             };
-            let door = status.doors().first().copied().filter(|_| status.is_served());
-            Ok(door.map(|door| (door, status)))
+            let endpoint = status.endpoints().first().copied().filter(|_| status.is_served());
+            Ok(endpoint.map(|endpoint| (endpoint, status)))
         })?;
     let sessions = scenario.sizes(play.sessions).iter().sum::<u32>() / part.of;
     let generators = options.generators.map(usize::from);
     // On loopback the servers are on this machine too, on cores that we do not know.
-    let pin = !door.ip().is_loopback();
+    let pin = !endpoint.ip().is_loopback();
     let relays = options.route.relays.into();
     let demand = Demand { servers: 0, workers: 0, relays, sessions, generators, pin };
     let cores = Cores::divide(&allowed_cores()?, demand);
@@ -94,7 +94,7 @@ fn play<G: Playtest>(
             program: &rig::program(None)?,
             route: &options.route,
             cores: &cores,
-            seeds: &status.doors(),
+            seeds: &status.endpoints(),
             secrets,
             sandbox: &Sandbox::Shared("the cluster is outside".into()),
             workspace,
@@ -108,7 +108,7 @@ fn play<G: Playtest>(
         returning: true,
         offline: OfflinePlayers(0),
         cores: &cores.generators,
-        way: Way::of(&options.route, secrets, status.doors(), &relays)?,
+        way: Way::of(&options.route, secrets, status.endpoints(), &relays)?,
         admin,
         secrets,
         status: &status,

@@ -18,16 +18,16 @@ use surefoot_wire::{Keyring, Kind};
 use crate::fleet::Fleet;
 use crate::ids::IdPicker;
 use crate::mail::Mail;
-use crate::player::Seat;
+use crate::player::VirtualUser;
 use crate::scenario::{Action, Throttle};
-use crate::stage::{Books, Errand, RECOVERY, Socket, Stage, Strike};
+use crate::stage::{AdminCall, Books, RECOVERY, Socket, Stage, Strike};
 use crate::stranger::{ADDRESSES_PER_OUTSIDER, Strangers, Wiretap};
 use crate::tally::{grown_to, second_of};
 use crate::wheel::Wheel;
 use crate::{NEVER, OfflinePlayers, Scenario, Tally};
 
-/// Replies wait in the caller's socket while seats run, and that wait counts as latency.
-const SEATS_PER_ADVANCE: usize = 256;
+/// Replies wait in the caller's socket while virtual users run, and that wait counts as latency.
+const USERS_PER_ADVANCE: usize = 256;
 /// During play, one player is read through the admin API this often.
 const READ_EVERY: Duration = Duration::from_millis(50);
 const RETRY_REQUEST_AFTER: Duration = Duration::from_millis(100);
@@ -56,8 +56,8 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// This part's seats, by population and place. A part stands for the players behind one relay
-    /// if there are relays, so it then gets those whom a backend would send there.
+    /// This part's virtual users, by population and place. A part stands for the players behind one
+    /// relay if there are relays, so it then gets those whom a backend would send there.
     fn places<G: Playtest>(&self, sizes: &[u32], stage: &Stage<G>) -> Vec<(usize, u32)> {
         let parts = self.parts.max(1) as usize;
         let part_of = |number: usize, (population, place): (usize, u32)| {
@@ -75,10 +75,10 @@ impl Setup {
 
 /// A source address, by number. The caller gives each a real one of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Endpoint {
-    /// Below [`Crowd::seats`].
-    pub seat: u32,
-    /// Rises by one, wrapping, whenever the seat changes its port or starts a new client.
+pub struct DeviceAddress {
+    /// Below [`Crowd::users`].
+    pub user: u32,
+    /// Rises by one, wrapping, whenever the virtual user changes its port or starts a new client.
     pub generation: u8,
 }
 
@@ -104,24 +104,24 @@ pub struct Hit {
 pub struct Crowd<G: Playtest> {
     stage: Stage<G>,
     /// Their endpoints come first, then the twins', then the strangers'.
-    seats: Vec<Seat<G>>,
-    /// The seat that each second endpoint belongs to.
+    users: Vec<VirtualUser<G>>,
+    /// The virtual user that each second device_address belongs to.
     twins: Vec<u32>,
-    /// In the wheel, they come after the seats.
+    /// In the wheel, they come after the virtual users.
     strangers: Vec<Strangers>,
     wheel: Wheel,
     mail: Mail,
-    seats_done: usize,
+    users_done: usize,
     /// Of the last `advance`.
     now: Option<Time>,
-    requests: BTreeMap<RequestId, Errand>,
+    requests: BTreeMap<RequestId, AdminCall>,
     requests_made: u64,
     next_read_at: Time,
     record: Option<BufWriter<Box<dyn Write + Send>>>,
 }
 
 impl<G: Playtest> Crowd<G> {
-    /// Seats the players. `status` says where the servers are.
+    /// Virtual users the players. `status` says where the servers are.
     pub fn new(game: Loaded<G>, setup: Setup, status: &Status) -> Self {
         let (fleet, parts) = (Fleet::new(&setup, status), setup.parts.max(1) as usize);
         let scenario = Arc::new(setup.scenario.clone());
@@ -131,7 +131,7 @@ impl<G: Playtest> Crowd<G> {
             audit: Audit::new(game.shared()),
             game,
             ids: (0..sizes.len()).map(|index| IdPicker::new(&scenario, &sizes, index)).collect(),
-            seats_in_run: sizes.iter().copied().map(u64::from).sum(),
+            users_in_run: sizes.iter().copied().map(u64::from).sum(),
             sessions_may_exist: false,
             offline: OfflinePlayers(0),
             reads_through_api: false,
@@ -139,39 +139,39 @@ impl<G: Playtest> Crowd<G> {
             fleet,
             books: Books { tally: Tally::new(&scenario), measure_from, strikes: Vec::new() },
             wiretap: Wiretap::new(&scenario),
-            errands: VecDeque::new(),
+            admin_calls: VecDeque::new(),
             may_stay_stalled: false,
             packet: Vec::new(),
             scenario,
         };
         let places = setup.places(&sizes, &stage);
         let mut twins = Vec::new();
-        let seat = |(place, number): (&(usize, u32), u32)| {
-            let twin_seat = || {
+        let user = |(place, number): (&(usize, u32), u32)| {
+            let twin_user = || {
                 twins.push(number);
                 (places.len() + twins.len() - 1) as u32
             };
-            Seat::new(number, *place, twin_seat, &stage)
+            VirtualUser::new(number, *place, twin_user, &stage)
         };
-        let seats: Vec<_> = places.iter().zip(0..).map(seat).collect();
+        let users: Vec<_> = places.iter().zip(0..).map(user).collect();
         let strangers = (0..stage.scenario.outsiders.len()).map(|index| {
-            let first_seat = seats.len() + twins.len() + index * ADDRESSES_PER_OUTSIDER;
+            let first_user = users.len() + twins.len() + index * ADDRESSES_PER_OUTSIDER;
             let sessions = f64::from(setup.sessions) / parts as f64;
-            Strangers::new(&stage.scenario, index, setup.part, sessions, first_seat as u32)
+            Strangers::new(&stage.scenario, index, setup.part, sessions, first_user as u32)
         });
         let strangers: Vec<_> = strangers.collect();
-        let mut wheel = Wheel::new(seats.len() + strangers.len());
-        let deadlines = (seats.iter().map(|seat| seat.next_deadline(&stage)))
+        let mut wheel = Wheel::new(users.len() + strangers.len());
+        let deadlines = (users.iter().map(|user| user.next_deadline(&stage)))
             .chain(strangers.iter().map(Strangers::next_deadline));
         deadlines.zip(0..).for_each(|(at, number)| wheel.arm(number, at));
         Crowd {
             stage,
-            mail: Mail::new(seats.len()),
-            seats,
+            mail: Mail::new(users.len()),
+            users,
             twins,
             strangers,
             wheel,
-            seats_done: 0,
+            users_done: 0,
             now: None,
             requests: BTreeMap::new(),
             requests_made: 0,
@@ -209,11 +209,11 @@ impl<G: Playtest> Crowd<G> {
     }
 
     /// How many addresses are in use at once. It never changes.
-    pub fn seats(&self) -> u32 {
-        (self.seats.len() + self.twins.len() + self.strangers.len() * ADDRESSES_PER_OUTSIDER) as u32
+    pub fn users(&self) -> u32 {
+        (self.users.len() + self.twins.len() + self.strangers.len() * ADDRESSES_PER_OUTSIDER) as u32
     }
 
-    /// News of the cluster: the doors for new tokens, and who owns what.
+    /// News of the cluster: the endpoints for new tokens, and who owns what.
     pub fn set_status(&mut self, status: &Status) {
         self.stage.fleet.update(status);
     }
@@ -222,15 +222,15 @@ impl<G: Playtest> Crowd<G> {
     pub fn handle_datagram(
         &mut self,
         now: Time,
-        to: Endpoint,
+        to: DeviceAddress,
         from: SocketAddr,
         packet: &mut [u8],
     ) {
         if Kind::of(packet) == Ok(Kind::State) && self.mail.post(now, to, from, packet) {
             return;
         }
-        let number = match (to.seat as usize).checked_sub(self.seats.len()) {
-            None => to.seat,
+        let number = match (to.user as usize).checked_sub(self.users.len()) {
+            None => to.user,
             Some(beyond) if beyond < self.twins.len() => self.twins[beyond],
             Some(beyond) => {
                 let outsider = (beyond - self.twins.len()) / ADDRESSES_PER_OUTSIDER;
@@ -241,36 +241,36 @@ impl<G: Playtest> Crowd<G> {
             }
         };
         self.read_mail(number as usize);
-        let seat = &mut self.seats[number as usize];
-        seat.receive(now, to, from, packet, &mut self.stage);
-        self.mail.set_open(number as usize, seat.is_patient());
-        self.wheel.arm(number, seat.next_deadline(&self.stage));
+        let user = &mut self.users[number as usize];
+        user.receive(now, to, from, packet, &mut self.stage);
+        self.mail.set_open(number as usize, user.is_patient());
+        self.wheel.arm(number, user.next_deadline(&self.stage));
     }
 
     /// Says whom a datagram is for, a little before it is handed in. It only saves time.
     #[inline]
-    pub fn foresee(&self, to: Endpoint) {
-        self.mail.prefetch(to.seat as usize);
+    pub fn prefetch(&self, to: DeviceAddress) {
+        self.mail.prefetch(to.user as usize);
     }
 
-    /// Must come before anything else that involves the seat.
+    /// Must come before anything else that involves the virtual user.
     #[inline]
     fn read_mail(&mut self, number: usize) {
         if let Some(it) = self.mail.take(number) {
-            self.seats[number].receive(it.arrived, it.to, it.from, &mut it.packet, &mut self.stage);
+            self.users[number].receive(it.arrived, it.to, it.from, &mut it.packet, &mut self.stage);
         }
     }
 
-    /// Thousands of players do not fit in the cache, so they are fetched ahead: a seat three turns
-    /// before it is needed, and what it points to after that.
+    /// Thousands of players do not fit in the cache, so they are fetched ahead: a virtual user
+    /// three turns before it is needed, and what it points to after that.
     #[inline]
-    fn prefetch_seat(&self, lead: Option<Lead>) {
+    fn prefetch_user(&self, lead: Option<Lead>) {
         let skip = lead.map_or(2, |lead| usize::from(lead == Lead::Far));
         let Some(number) = self.wheel.peek(skip).map(|number| number as usize) else { return };
-        match (self.seats.get(number), lead) {
-            (Some(seat), Some(lead)) => seat.prefetch(lead, self.mail.is_waiting(number)),
-            (Some(seat), None) => {
-                prefetch(seat);
+        match (self.users.get(number), lead) {
+            (Some(user), Some(lead)) => user.prefetch(lead, self.mail.is_waiting(number)),
+            (Some(user), None) => {
+                prefetch(user);
                 self.mail.prefetch(number);
             }
             (None, _) => {}
@@ -279,23 +279,23 @@ impl<G: Playtest> Crowd<G> {
 
     /// Returns its next deadline.
     #[inline]
-    fn run_seat(&mut self, now: Time, number: usize, socket: &mut Socket) -> Time {
+    fn run_user(&mut self, now: Time, number: usize, socket: &mut Socket) -> Time {
         // A core has room for only so many loads at once, so the hints are spread out.
-        self.prefetch_seat(Some(Lead::Far));
+        self.prefetch_user(Some(Lead::Far));
         self.read_mail(number);
-        self.prefetch_seat(Some(Lead::Near));
-        let seat = &mut self.seats[number];
-        let was_done = seat.is_done();
-        seat.run(now, &mut self.stage, socket);
-        self.seats_done += usize::from(seat.is_done() && !was_done);
-        self.mail.set_open(number, seat.is_patient());
-        self.prefetch_seat(None);
-        self.seats[number].next_deadline(&self.stage)
+        self.prefetch_user(Some(Lead::Near));
+        let user = &mut self.users[number];
+        let was_done = user.is_done();
+        user.run(now, &mut self.stage, socket);
+        self.users_done += usize::from(user.is_done() && !was_done);
+        self.mail.set_open(number, user.is_patient());
+        self.prefetch_user(None);
+        self.users[number].next_deadline(&self.stage)
     }
 
     /// Does all that is due, and gives each datagram to `send`. Returns early when it has done
     /// a few hundred, so that the caller can receive; the next deadline has then passed.
-    pub fn advance(&mut self, now: Time, mut send: impl FnMut(Endpoint, SocketAddr, &[u8])) {
+    pub fn advance(&mut self, now: Time, mut send: impl FnMut(DeviceAddress, SocketAddr, &[u8])) {
         let stage = &mut self.stage;
         if self.now.replace(now).map(second_of) != Some(second_of(now)) {
             for server in &stage.fleet.fit {
@@ -303,10 +303,10 @@ impl<G: Playtest> Crowd<G> {
                 *grown_to(fit, second_of(now)) += 1;
             }
         }
-        for _ in 0..SEATS_PER_ADVANCE {
+        for _ in 0..USERS_PER_ADVANCE {
             let Some(number) = self.wheel.pop(now) else { break };
-            let deadline = match (number as usize).checked_sub(self.seats.len()) {
-                None => self.run_seat(now, number as usize, &mut send),
+            let deadline = match (number as usize).checked_sub(self.users.len()) {
+                None => self.run_user(now, number as usize, &mut send),
                 Some(outsider) => {
                     self.strangers[outsider].run(now, &mut self.stage, &mut send);
                     self.strangers[outsider].next_deadline()
@@ -316,72 +316,80 @@ impl<G: Playtest> Crowd<G> {
         }
         if self.next_read_at <= now && now < self.stage.scenario.duration().into() {
             self.next_read_at = now + READ_EVERY;
-            let number = mix(now.0) as usize % self.seats.len().max(1);
-            self.seats.get(number).inspect(|seat| seat.read_present(now, &mut self.stage));
+            let number = mix(now.0) as usize % self.users.len().max(1);
+            self.users.get(number).inspect(|user| user.read_present(now, &mut self.stage));
         }
         self.write_up(false);
     }
 
     /// When [`Crowd::advance`] next has something to do.
     pub fn next_deadline(&self) -> Time {
-        let retry = self.stage.errands.front().map(|errand| errand.not_before);
+        let retry = self.stage.admin_calls.front().map(|admin_call| admin_call.not_before);
         self.wheel.next_deadline().min(retry.filter(|at| Some(*at) > self.now).unwrap_or(NEVER))
     }
 
     /// A request for the admin API, to be taken to the session's owner.
     pub fn poll_request(&mut self) -> Option<(RequestId, SessionId, Request)> {
-        let errand =
-            self.stage.errands.pop_front_if(|errand| Some(errand.not_before) <= self.now)?;
+        let admin_call = self
+            .stage
+            .admin_calls
+            .pop_front_if(|admin_call| Some(admin_call.not_before) <= self.now)?;
         self.requests_made += 1;
-        let request = (RequestId(self.requests_made), errand.session, errand.request.clone());
-        self.requests.insert(request.0, errand);
+        let request =
+            (RequestId(self.requests_made), admin_call.session, admin_call.request.clone());
+        self.requests.insert(request.0, admin_call);
         Some(request)
     }
 
     /// The answer to a request. Report any error or time-out as a `Failed`: the crowd then
     /// repeats a command, and gives up a read.
     pub fn handle_response(&mut self, now: Time, id: RequestId, response: &Response) {
-        let Some(errand) = self.requests.remove(&id) else { return };
-        if let Request::Read { session } = errand.request {
+        let Some(admin_call) = self.requests.remove(&id) else { return };
+        if let Request::Read { session } = admin_call.request {
             self.stage.reads_awaited -= 1;
             return match response {
                 Response::Players(found) => {
-                    self.judge_read_in(errand.seat, errand.not_before..now, session, found.first());
+                    self.judge_read_in(
+                        admin_call.user,
+                        admin_call.not_before..now,
+                        session,
+                        found.first(),
+                    );
                 }
                 _ => self.stage.books.tally.reads_failed += 1,
             };
         }
-        self.read_mail(errand.seat);
-        let seat = &mut self.seats[errand.seat];
-        let is_settled = match errand.request {
+        self.read_mail(admin_call.user);
+        let user = &mut self.users[admin_call.user];
+        let is_settled = match admin_call.request {
             Request::Release { .. } => *response == Response::Done,
-            _ => seat.command_answered(now, &errand, response, &mut self.stage),
+            _ => user.command_answered(now, &admin_call, response, &mut self.stage),
         };
         if !is_settled && now < self.stage.scenario.duration().into() {
             self.stage
-                .errands
-                .push_back(Errand { not_before: now + RETRY_REQUEST_AFTER, ..errand });
+                .admin_calls
+                .push_back(AdminCall { not_before: now + RETRY_REQUEST_AFTER, ..admin_call });
         }
     }
 
     /// Judges what the caller has read by itself, from when it asked until it had the answer.
     /// `None` means that the API knows no such player.
     pub fn judge_read(&mut self, during: Range<Time>, session: SessionId, found: Option<&Player>) {
-        if let Some(number) = self.seats.iter().position(|seat| seat.has_held(session)) {
+        if let Some(number) = self.users.iter().position(|user| user.has_held(session)) {
             self.judge_read_in(number, during, session, found);
         }
     }
 
     fn judge_read_in(
         &mut self,
-        seat: usize,
+        user: usize,
         during: Range<Time>,
         session: SessionId,
         found: Option<&Player>,
     ) {
-        self.read_mail(seat);
+        self.read_mail(user);
         self.stage.books.tally.reads_checked += 1;
-        self.seats[seat].judge_read(during, session, found, &mut self.stage);
+        self.users[user].judge_read(during, session, found, &mut self.stage);
     }
 
     /// Players are about to be imported from a backup, after a loss has been accepted.
@@ -391,7 +399,7 @@ impl<G: Playtest> Crowd<G> {
 
     /// The scenario's fault number `index` struck at `at`. Say so just before, or at once after.
     pub fn fault_hit(&mut self, at: Time, index: usize, hit: &Hit) {
-        (0..self.seats.len()).for_each(|number| self.read_mail(number));
+        (0..self.users.len()).for_each(|number| self.read_mail(number));
         let stage = &mut self.stage;
         let Some(fault) = stage.scenario.faults.get(index) else { return };
         let action = serde_json::to_value(fault.action).unwrap_or_default();
@@ -410,17 +418,17 @@ impl<G: Playtest> Crowd<G> {
         let strike = Strike { fault: index, at, until, horizon, may_stall, is_throttle, servers };
         let impact = &mut stage.books.tally.faults[index];
         impact.struck_at.0.get_or_insert(at - Time(0));
-        for seat in &mut self.seats {
-            impact.victims += u64::from(seat.struck(&strike, hit));
+        for user in &mut self.users {
+            impact.victims += u64::from(user.struck(&strike, hit));
         }
         stage.books.strikes.push(strike);
     }
 
     /// Whether the play and the read-back are over.
     pub fn is_finished(&self) -> bool {
-        let mut errands = self.stage.errands.iter().chain(self.requests.values());
-        self.seats_done == self.seats.len()
-            && !errands.any(|errand| errand.is_repeat)
+        let mut admin_calls = self.stage.admin_calls.iter().chain(self.requests.values());
+        self.users_done == self.users.len()
+            && !admin_calls.any(|admin_call| admin_call.is_repeat)
             && self.stage.reads_awaited == 0
     }
 
@@ -431,8 +439,8 @@ impl<G: Playtest> Crowd<G> {
 
     /// The final count. Whatever is still unanswered or unread counts as lost.
     pub fn finish(mut self, now: Time) -> Tally {
-        (0..self.seats.len()).for_each(|number| self.read_mail(number));
-        self.seats.iter_mut().for_each(|seat| seat.finish(now, &mut self.stage));
+        (0..self.users.len()).for_each(|number| self.read_mail(number));
+        self.users.iter_mut().for_each(|user| user.finish(now, &mut self.stage));
         self.write_up(true);
         self.stage.books.tally
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 use surefoot_game::{Era, SessionId, Time};
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::status::{Condition, Load, Status};
@@ -11,10 +11,10 @@ use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
 
 use crate::Setup;
 
-const DOORS_PER_TOKEN: usize = 5;
+const ENDPOINTS_PER_TOKEN: usize = 5;
 const TOKEN_LIFE_MS: u64 = 24 * 60 * 60 * 1_000;
-/// Shards are not spread perfectly, and leavers keep their seats a while. So a refusal is held
-/// against the cluster only if the run needs less than this share of its seats.
+/// Shards are not spread perfectly, and leavers keep their virtual users a while. So a refusal is
+/// held against the cluster only if the run needs less than this share of its virtual users.
 const SURELY_ROOM_BELOW: f64 = 0.8;
 
 pub(crate) struct Fleet {
@@ -23,10 +23,10 @@ pub(crate) struct Fleet {
     unix_ms: u64,
     entropy: Entropy,
     relays: Vec<SocketAddr>,
-    /// Every door there has ever been.
-    servers_by_door: BTreeMap<SocketAddr, ServerId>,
-    /// The doors of each server that is up.
-    open_doors: Vec<Vec<SocketAddr>>,
+    /// Every endpoint there has ever been.
+    servers_by_endpoint: BTreeMap<SocketAddr, ServerId>,
+    /// The endpoints of each server that is up.
+    open_endpoints: Vec<Vec<SocketAddr>>,
     /// The servers that can take shards.
     pub fit: Vec<ServerId>,
     /// By shard.
@@ -35,21 +35,21 @@ pub(crate) struct Fleet {
     first_eras: Vec<Era>,
     /// The servers that owned shards at the start, in order of ID.
     founders: Vec<ServerId>,
-    /// The seats that would be left after the loss of the largest server.
+    /// The virtual users that would be left after the loss of the largest server.
     room: u64,
 }
 
 impl Fleet {
     pub fn new(setup: &Setup, status: &Status) -> Fleet {
-        let mut dice = Dice::new(setup.scenario.seed ^ setup.unix_ms ^ u64::from(setup.part) << 48);
+        let mut rng = Rng::new(setup.scenario.seed ^ setup.unix_ms ^ u64::from(setup.part) << 48);
         let mut fleet = Fleet {
             cluster: setup.cluster.clone(),
             token_keys: setup.token_keys.clone(),
             unix_ms: setup.unix_ms,
-            entropy: Entropy::new(dice.any()),
+            entropy: Entropy::new(rng.any()),
             relays: setup.relays.clone(),
-            servers_by_door: BTreeMap::new(),
-            open_doors: Vec::new(),
+            servers_by_endpoint: BTreeMap::new(),
+            open_endpoints: Vec::new(),
             fit: Vec::new(),
             owners: Vec::new(),
             first_eras: status.shards.iter().map(|shard| shard.era).collect(),
@@ -61,27 +61,29 @@ impl Fleet {
     }
 
     pub fn update(&mut self, status: &Status) {
-        let (mut up, mut down, mut seats) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut up, mut down, mut users) = (Vec::new(), Vec::new(), Vec::new());
         self.fit.clear();
         for server in &status.servers {
-            let doors: Vec<_> = server.member.workers.iter().map(|ports| ports.players).collect();
-            self.servers_by_door.extend(doors.iter().map(|door| (*door, server.member.id)));
+            let endpoints: Vec<_> =
+                server.member.workers.iter().map(|ports| ports.players).collect();
+            self.servers_by_endpoint
+                .extend(endpoints.iter().map(|endpoint| (*endpoint, server.member.id)));
             let fit = || server.loads.iter().filter(|load| load.condition == Condition::Fit);
-            seats.push(fit().map(|load: &Load| u64::from(load.seats)).sum::<u64>());
+            users.push(fit().map(|load: &Load| u64::from(load.session_limit)).sum::<u64>());
             self.fit.extend(fit().next().map(|_| server.member.id));
-            if !doors.is_empty() {
-                if fit().count() > 0 { &mut up } else { &mut down }.push(doors);
+            if !endpoints.is_empty() {
+                if fit().count() > 0 { &mut up } else { &mut down }.push(endpoints);
             }
         }
-        self.room = seats.iter().sum::<u64>() - seats.iter().max().unwrap_or(&0);
+        self.room = users.iter().sum::<u64>() - users.iter().max().unwrap_or(&0);
         // A server that is cut off thinks that all the others are down.
         if up.len() < 2 {
             up.append(&mut down);
         }
         if !up.is_empty() {
-            self.open_doors = up;
+            self.open_endpoints = up;
         }
-        self.owners = status.shards.iter().map(|it| it.owner.map(|owner| owner.server)).collect();
+        self.owners = status.shards.iter().map(|it| it.leader.map(|owner| owner.server)).collect();
         if self.founders.is_empty() {
             self.founders = self.owners.iter().flatten().copied().collect();
             self.founders.sort_unstable();
@@ -98,8 +100,8 @@ impl Fleet {
         self.first_eras[usize::from(self.cluster.shard_of(session).0)]
     }
 
-    pub fn server_at(&self, door: SocketAddr) -> Option<ServerId> {
-        self.servers_by_door.get(&door).copied()
+    pub fn server_at(&self, endpoint: SocketAddr) -> Option<ServerId> {
+        self.servers_by_endpoint.get(&endpoint).copied()
     }
 
     pub fn is_among_first_servers(&self, session: SessionId, count: u16) -> bool {
@@ -120,32 +122,38 @@ impl Fleet {
     }
 
     /// A few relays, or one worker each of a few servers.
-    pub fn some_doors(&self, dice: &mut Dice) -> Vec<SocketAddr> {
-        let start = dice.roll() as u32 as usize;
+    pub fn some_endpoints(&self, rng: &mut Rng) -> Vec<SocketAddr> {
+        let start = rng.roll() as u32 as usize;
         if !self.relays.is_empty() {
             return some_of(&self.relays, start).copied().collect();
         }
-        let any = |doors: &Vec<SocketAddr>| doors[dice.roll() as usize % doors.len()];
-        some_of(&self.open_doors, start).map(any).collect()
+        let any = |endpoints: &Vec<SocketAddr>| endpoints[rng.roll() as usize % endpoints.len()];
+        some_of(&self.open_endpoints, start).map(any).collect()
     }
 
-    pub fn token(&mut self, now: Time, session: SessionId, dice: &mut Dice) -> Token {
+    pub fn token(&mut self, now: Time, session: SessionId, rng: &mut Rng) -> Token {
         let issued_unix_ms = self.unix_ms(now);
         let expires_unix_ms = issued_unix_ms + TOKEN_LIFE_MS;
         let claims =
             Claims { session, issued_unix_ms, expires_unix_ms, key: Key(self.entropy.bytes()) };
         let relayed = !self.relays.is_empty();
-        let doors = match relayed {
+        let endpoints = match relayed {
             true => {
                 let first = self.cluster.relay_of(session, self.relays.len());
                 some_of(&self.relays, first).copied().collect()
             }
-            false => self.some_doors(dice),
+            false => self.some_endpoints(rng),
         };
-        claims.issue(&self.token_keys, &mut self.entropy, self.cluster.world_seed, doors, relayed)
+        claims.issue(
+            &self.token_keys,
+            &mut self.entropy,
+            self.cluster.world_seed,
+            endpoints,
+            relayed,
+        )
     }
 }
 
 fn some_of<T>(all: &[T], start: usize) -> impl Iterator<Item = &T> {
-    (0..all.len().min(DOORS_PER_TOKEN)).map(move |step| &all[(start + step) % all.len()])
+    (0..all.len().min(ENDPOINTS_PER_TOKEN)).map(move |step| &all[(start + step) % all.len()])
 }

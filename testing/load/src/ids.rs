@@ -52,7 +52,7 @@ impl IdPicker {
         }
     }
 
-    /// The ID of the `turn`th player to sit in the population's `place`th seat.
+    /// The ID of the `turn`th player to sit in the population's `place`th virtual user.
     /// `earlier` are the populations before it, which have first call on their IDs.
     pub fn pick(&self, place: u32, turn: u32, earlier: &[IdPicker], fleet: &Fleet) -> SessionId {
         let (place, turn) = (u64::from(place), u64::from(turn));

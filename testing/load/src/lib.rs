@@ -18,7 +18,7 @@ mod stranger;
 mod tally;
 mod wheel;
 
-pub use crowd::{Crowd, Endpoint, Hit, Setup};
+pub use crowd::{Crowd, DeviceAddress, Hit, Setup};
 pub use offline::OfflinePlayers;
 pub use report::{Report, Rigour, ServerSide};
 pub use scenario::{Scenario, ScenarioError};

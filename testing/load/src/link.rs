@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::Time;
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 
 use crate::NEVER;
 use crate::scenario::{Network, Span, seconds, unit};
@@ -28,12 +28,12 @@ pub(crate) struct Parcel {
     number: u64,
     pub way: Way,
     /// The cluster's end.
-    pub door: SocketAddr,
+    pub endpoint: SocketAddr,
     pub bytes: Vec<u8>,
 }
 
 pub(crate) struct Link {
-    dice: Dice,
+    rng: Rng,
     one_way: Duration,
     jitter_mean_s: f64,
     burst_chance: f64,
@@ -49,19 +49,19 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(network: &Network, dice: &mut Dice) -> Link {
+    pub fn new(network: &Network, rng: &mut Rng) -> Link {
         let Span { low, high } = network.loss_burst_packets;
         let burst_packets = Span::between(low.max(1.0), high.max(1.0));
         let mean_burst = burst_packets.low.midpoint(burst_packets.high);
-        let loss = network.loss.draw(dice);
+        let loss = network.loss.draw(rng);
         Link {
-            dice: Dice::new(dice.roll()),
-            one_way: network.rtt_ms.millis(dice) / 2,
-            jitter_mean_s: network.jitter_mean_ms.draw(dice) / 1e3,
+            rng: Rng::new(rng.roll()),
+            one_way: network.rtt_ms.millis(rng) / 2,
+            jitter_mean_s: network.jitter_mean_ms.draw(rng) / 1e3,
             burst_chance: loss / (mean_burst * (1.0 - loss) + loss),
             burst_packets,
             burst_left: [0; 2],
-            duplicate: network.duplicate.draw(dice),
+            duplicate: network.duplicate.draw(rng),
             duplicate_delay_ms: network.duplicate_delay_ms,
             stalled_until: Time(0),
             in_flight: BinaryHeap::new(),
@@ -80,16 +80,16 @@ impl Link {
     }
 
     /// Returns when the datagram will come out: [`NEVER`], if it is lost.
-    pub fn enter(&mut self, now: Time, way: Way, door: SocketAddr, bytes: &[u8]) -> Time {
+    pub fn enter(&mut self, now: Time, way: Way, endpoint: SocketAddr, bytes: &[u8]) -> Time {
         if self.loses(way) || self.in_flight.len() >= MAX_IN_FLIGHT {
             return NEVER;
         }
-        let jitter = seconds(-self.jitter_mean_s * (1.0 - unit(&mut self.dice)).ln());
+        let jitter = seconds(-self.jitter_mean_s * (1.0 - unit(&mut self.rng)).ln());
         let due = now.max(self.stalled_until) + self.one_way + jitter;
-        self.hold(due, way, door, bytes);
-        if unit(&mut self.dice) < self.duplicate {
-            let later = self.duplicate_delay_ms.millis(&mut self.dice);
-            self.hold(due + later, way, door, bytes);
+        self.hold(due, way, endpoint, bytes);
+        if unit(&mut self.rng) < self.duplicate {
+            let later = self.duplicate_delay_ms.millis(&mut self.rng);
+            self.hold(due + later, way, endpoint, bytes);
         }
         due
     }
@@ -107,15 +107,15 @@ impl Link {
         self.in_flight.peek().map_or(NEVER, |parcel| parcel.0.due)
     }
 
-    fn hold(&mut self, due: Time, way: Way, door: SocketAddr, packet: &[u8]) {
+    fn hold(&mut self, due: Time, way: Way, endpoint: SocketAddr, packet: &[u8]) {
         let mut bytes = self.spare.pop().unwrap_or_default();
         packet.clone_into(&mut bytes);
         self.entered += 1;
-        self.in_flight.push(Reverse(Parcel { due, number: self.entered, way, door, bytes }));
+        self.in_flight.push(Reverse(Parcel { due, number: self.entered, way, endpoint, bytes }));
     }
 
     fn loses(&mut self, way: Way) -> bool {
-        if self.burst_left[way as usize] == 0 && unit(&mut self.dice) < self.burst_chance {
+        if self.burst_left[way as usize] == 0 && unit(&mut self.rng) < self.burst_chance {
             self.burst_left[way as usize] = self.draw_burst();
         }
         let left = &mut self.burst_left[way as usize];
@@ -125,10 +125,10 @@ impl Link {
     fn draw_burst(&mut self) -> u32 {
         let Span { low, high } = self.burst_packets;
         if low < high {
-            return self.burst_packets.draw(&mut self.dice).round() as u32;
+            return self.burst_packets.draw(&mut self.rng).round() as u32;
         }
         // Geometric, with this mean.
-        1 + ((1.0 - unit(&mut self.dice)).ln() / (1.0 - 1.0 / low).ln()) as u32
+        1 + ((1.0 - unit(&mut self.rng)).ln() / (1.0 - 1.0 / low).ln()) as u32
     }
 }
 
@@ -147,7 +147,7 @@ mod tests {
                 duplicate: Span::exactly(0.1),
                 ..Network::default()
             };
-            let mut link = Link::new(&network, &mut Dice::new(1));
+            let mut link = Link::new(&network, &mut Rng::new(1));
             let (mut lost, mut bursts, mut delay_s, mut out, mut was_lost) = (0, 0, 0.0, 0, false);
             for now in (0..200_000).map(|tick| Time(tick * 10_000_000)) {
                 let due = link.enter(now, Way::Up, ([127, 0, 0, 1], 1).into(), &[1]);

@@ -10,12 +10,12 @@ use std::net::SocketAddr;
 use smallvec::SmallVec;
 use surefoot_game::{Time, prefetch};
 
-use crate::Endpoint;
+use crate::DeviceAddress;
 
 #[repr(align(64))]
 pub(crate) struct Letter {
     pub arrived: Time,
-    pub to: Endpoint,
+    pub to: DeviceAddress,
     pub from: SocketAddr,
     pub packet: SmallVec<[u8; 128]>,
 }
@@ -28,35 +28,35 @@ enum Slot {
     Full,
 }
 
-/// Room for one reply, by seat.
+/// Room for one reply, by virtual user.
 pub(crate) struct Mail {
     slots: Vec<Slot>,
     letters: Vec<Letter>,
 }
 
 impl Mail {
-    pub fn new(seats: usize) -> Mail {
+    pub fn new(users: usize) -> Mail {
         let blank = |_| Letter {
             arrived: Time(0),
-            to: Endpoint { seat: 0, generation: 0 },
+            to: DeviceAddress { user: 0, generation: 0 },
             from: ([0; 4], 0).into(),
             packet: SmallVec::new(),
         };
-        Mail { slots: vec![Slot::Shut; seats], letters: (0..seats).map(blank).collect() }
+        Mail { slots: vec![Slot::Shut; users], letters: (0..users).map(blank).collect() }
     }
 
-    /// Says whether the seat's next reply may wait. Its last must have been taken.
+    /// Says whether the virtual user's next reply may wait. Its last must have been taken.
     #[inline]
-    pub fn set_open(&mut self, seat: usize, is_open: bool) {
-        self.slots[seat] = if is_open { Slot::Open } else { Slot::Shut };
+    pub fn set_open(&mut self, user: usize, is_open: bool) {
+        self.slots[user] = if is_open { Slot::Open } else { Slot::Shut };
     }
 
     /// Returns false if the packet cannot wait.
     #[inline]
-    pub fn post(&mut self, now: Time, to: Endpoint, from: SocketAddr, packet: &[u8]) -> bool {
-        let Some(slot @ Slot::Open) = self.slots.get_mut(to.seat as usize) else { return false };
+    pub fn post(&mut self, now: Time, to: DeviceAddress, from: SocketAddr, packet: &[u8]) -> bool {
+        let Some(slot @ Slot::Open) = self.slots.get_mut(to.user as usize) else { return false };
         *slot = Slot::Full;
-        let letter = &mut self.letters[to.seat as usize];
+        let letter = &mut self.letters[to.user as usize];
         (letter.arrived, letter.to, letter.from) = (now, to, from);
         letter.packet.clear();
         letter.packet.extend_from_slice(packet);
@@ -64,18 +64,18 @@ impl Mail {
     }
 
     #[inline]
-    pub fn is_waiting(&self, seat: usize) -> bool {
-        self.slots[seat] == Slot::Full
+    pub fn is_waiting(&self, user: usize) -> bool {
+        self.slots[user] == Slot::Full
     }
 
     #[inline]
-    pub fn take(&mut self, seat: usize) -> Option<&mut Letter> {
-        let was = std::mem::replace(&mut self.slots[seat], Slot::Shut);
-        (was == Slot::Full).then(|| &mut self.letters[seat])
+    pub fn take(&mut self, user: usize) -> Option<&mut Letter> {
+        let was = std::mem::replace(&mut self.slots[user], Slot::Shut);
+        (was == Slot::Full).then(|| &mut self.letters[user])
     }
 
     #[inline]
-    pub fn prefetch(&self, seat: usize) {
-        self.letters.get(seat).into_iter().for_each(prefetch);
+    pub fn prefetch(&self, user: usize) {
+        self.letters.get(user).into_iter().for_each(prefetch);
     }
 }

@@ -10,9 +10,9 @@ use crate::scenario::{Ids, Population, Span};
 
 /// Far from the IDs that any population counts from by default.
 const FIRST_ID: u64 = 0x0ff1 << 48;
-/// The seats in which offline players come back, as a share of the run's sessions.
+/// The virtual users in which offline players come back, as a share of the run's sessions.
 const RETURNING_SHARE: f64 = 0.01;
-const FEWEST_RETURNING_SEATS: f64 = 4.0;
+const FEWEST_RETURNING_USERS: f64 = 4.0;
 
 /// So many offline players.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,7 +42,7 @@ impl OfflinePlayers {
         if self.0 > 0 {
             scenario.populations.push(Population {
                 name: "offline".into(),
-                share: RETURNING_SHARE.max(FEWEST_RETURNING_SEATS / f64::from(sessions)),
+                share: RETURNING_SHARE.max(FEWEST_RETURNING_USERS / f64::from(sessions)),
                 ids: Ids::Sequential,
                 id_start: Some(FIRST_ID),
                 stay_s: Some(Span::between(1.0, 2.0)),

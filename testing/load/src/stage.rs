@@ -13,13 +13,13 @@ use surefoot_node::map::ServerId;
 use crate::fleet::Fleet;
 use crate::ids::IdPicker;
 use crate::stranger::Wiretap;
-use crate::{Endpoint, OfflinePlayers, Scenario, Tally};
+use crate::{DeviceAddress, OfflinePlayers, Scenario, Tally};
 
 /// How long after a fault its victims are not healthy.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(3);
 
 /// Where datagrams leave the crowd.
-pub(crate) type Socket<'a> = dyn FnMut(Endpoint, SocketAddr, &[u8]) + 'a;
+pub(crate) type Socket<'a> = dyn FnMut(DeviceAddress, SocketAddr, &[u8]) + 'a;
 
 pub(crate) struct Stage<G: Playtest> {
     pub game: Loaded<G>,
@@ -27,7 +27,7 @@ pub(crate) struct Stage<G: Playtest> {
     /// By population.
     pub ids: Vec<IdPicker>,
     /// Over all parts.
-    pub seats_in_run: u64,
+    pub users_in_run: u64,
     pub sessions_may_exist: bool,
     /// The players that the world held before the run.
     pub offline: OfflinePlayers,
@@ -39,8 +39,8 @@ pub(crate) struct Stage<G: Playtest> {
     pub audit: Audit<G>,
     pub books: Books,
     pub wiretap: Wiretap,
-    /// Requests for the admin API, each with its seat and the time from which it may go.
-    pub errands: VecDeque<Errand>,
+    /// Requests for the admin API, each with its virtual user and the time from which it may go.
+    pub admin_calls: VecDeque<AdminCall>,
     /// Whether a fault has struck after which sessions need not come back.
     pub may_stay_stalled: bool,
     /// Scratch space for one datagram.
@@ -78,8 +78,8 @@ pub(crate) struct Strike {
     pub servers: Vec<ServerId>,
 }
 
-pub(crate) struct Errand {
-    pub seat: usize,
+pub(crate) struct AdminCall {
+    pub user: usize,
     pub session: SessionId,
     pub request: Request,
     pub not_before: Time,

@@ -3,14 +3,14 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use surefoot_game::fixed::{Dice, mix};
+use surefoot_game::fixed::{Rng, mix};
 use surefoot_game::{Playtest, SessionId, Time};
 use surefoot_wire::join::{Attempt, Cookie, Request, Stamp};
 use surefoot_wire::{Entropy, Epoch, Kind, MAX_PACKET_BYTES};
 
 use crate::scenario::{Intrusion, Scenario, seconds};
 use crate::stage::{Socket, Stage};
-use crate::{Endpoint, NEVER};
+use crate::{DeviceAddress, NEVER};
 
 pub(crate) const ADDRESSES_PER_OUTSIDER: usize = 16;
 /// Half of them are logins, which are rare and so are kept apart.
@@ -31,20 +31,20 @@ pub(crate) struct Wiretap {
 #[derive(Clone)]
 struct Capture {
     session: SessionId,
-    door: SocketAddr,
+    endpoint: SocketAddr,
     bytes: Vec<u8>,
 }
 
 /// One `outsider` table's share of the packets, from a few addresses.
 pub(crate) struct Strangers {
     intrusion: Intrusion,
-    first_seat: u32,
+    first_user: u32,
     addresses: [Address; ADDRESSES_PER_OUTSIDER],
     /// The latest first.
     windows: Vec<(Time, Time)>,
     gap: Duration,
     next: Time,
-    dice: Dice,
+    rng: Rng,
     entropy: Entropy,
 }
 
@@ -62,7 +62,7 @@ impl Wiretap {
     }
 
     #[inline]
-    pub fn overhear(&mut self, session: SessionId, door: SocketAddr, packet: &[u8]) {
+    pub fn overhear(&mut self, session: SessionId, endpoint: SocketAddr, packet: &[u8]) {
         if self.captures.is_empty() {
             return;
         }
@@ -70,12 +70,12 @@ impl Wiretap {
         let is_login = Kind::of(packet) == Ok(Kind::Join);
         if is_login || self.overheard.is_multiple_of(CAPTURE_ONE_IN) {
             let place = mix(self.overheard) as usize % (CAPTURES / 2) * 2 + usize::from(is_login);
-            self.captures[place] = Some(Capture { session, door, bytes: packet.to_vec() });
+            self.captures[place] = Some(Capture { session, endpoint, bytes: packet.to_vec() });
         }
     }
 
-    fn any(&self, dice: &mut Dice) -> Option<&Capture> {
-        let (earlier, later) = self.captures.split_at(dice.roll() as usize % CAPTURES);
+    fn any(&self, rng: &mut Rng) -> Option<&Capture> {
+        let (earlier, later) = self.captures.split_at(rng.roll() as usize % CAPTURES);
         later.iter().chain(earlier).flatten().next()
     }
 }
@@ -87,11 +87,11 @@ impl Strangers {
         index: usize,
         part: u32,
         sessions: f64,
-        first_seat: u32,
+        first_user: u32,
     ) -> Self {
         let outsider = &scenario.outsiders[index];
-        let mut dice = Dice::new(!mix(scenario.seed) ^ ((index as u64) << 32 | u64::from(part)));
-        let per_s = outsider.packets_per_s_per_n.draw(&mut dice) * sessions;
+        let mut rng = Rng::new(!mix(scenario.seed) ^ ((index as u64) << 32 | u64::from(part)));
+        let per_s = outsider.packets_per_s_per_n.draw(&mut rng) * sessions;
         let time = |at_s: f64| Time::from(seconds(at_s.min(scenario.duration_s)));
         let mut windows: Vec<_> = outsider
             .window_s
@@ -106,13 +106,13 @@ impl Strangers {
         windows.sort_unstable_by(|a, b| b.cmp(a));
         Strangers {
             intrusion: outsider.behaviour,
-            first_seat,
+            first_user,
             addresses: Default::default(),
             next: windows.last().map_or(NEVER, |window| window.0),
             windows,
             gap: seconds(1.0 / per_s).max(Duration::from_nanos(1)),
-            entropy: Entropy::new(dice.any()),
-            dice,
+            entropy: Entropy::new(rng.any()),
+            rng,
         }
     }
 
@@ -132,14 +132,14 @@ impl Strangers {
                 Intrusion::Impersonate => self.impersonation(&stage.wiretap, &mut packet),
                 Intrusion::HalfOpenJoins => self.half_open_join(now, stage, &mut packet),
             };
-            if let Some((door, session)) = aim {
-                let which = self.dice.roll() as usize % ADDRESSES_PER_OUTSIDER;
+            if let Some((endpoint, session)) = aim {
+                let which = self.rng.roll() as usize % ADDRESSES_PER_OUTSIDER;
                 self.addresses[which].bytes_sent += packet.len() as u64;
                 self.addresses[which].aimed_at = session;
                 stage.books.tally.strangers.sent(&packet);
                 socket(
-                    Endpoint { seat: self.first_seat + which as u32, generation: 0 },
-                    door,
+                    DeviceAddress { user: self.first_user + which as u32, generation: 0 },
+                    endpoint,
                     &packet,
                 );
             }
@@ -153,11 +153,11 @@ impl Strangers {
     pub fn receive<G: Playtest>(
         &mut self,
         now: Time,
-        to: Endpoint,
+        to: DeviceAddress,
         packet: &[u8],
         stage: &mut Stage<G>,
     ) {
-        let address = &mut self.addresses[(to.seat - self.first_seat) as usize];
+        let address = &mut self.addresses[(to.user - self.first_user) as usize];
         address.bytes_received += packet.len() as u64;
         stage.books.tally.strangers.received(packet);
         let Address { bytes_sent, bytes_received, aimed_at } = *address;
@@ -166,31 +166,31 @@ impl Strangers {
 
     /// Mostly short, and mostly with a real kind in front, so that it gets past the first test.
     fn garbage<G: Playtest>(&mut self, stage: &Stage<G>, out: &mut Vec<u8>) -> Option<Aim> {
-        let dice = &mut self.dice;
-        let longest = if dice.one_in(4) { MAX_PACKET_BYTES } else { 256 };
-        let len = dice.between(1, longest as i64) as usize;
-        (0..len.div_ceil(8)).for_each(|_| out.extend(dice.roll().to_le_bytes()));
+        let rng = &mut self.rng;
+        let longest = if rng.one_in(4) { MAX_PACKET_BYTES } else { 256 };
+        let len = rng.between(1, longest as i64) as usize;
+        (0..len.div_ceil(8)).for_each(|_| out.extend(rng.roll().to_le_bytes()));
         out.truncate(len);
-        if !dice.one_in(4) {
-            out[0] = dice.between(Kind::Join as i64, Kind::Notice as i64) as u8;
+        if !rng.one_in(4) {
+            out[0] = rng.between(Kind::Join as i64, Kind::Notice as i64) as u8;
         }
-        Some((*stage.fleet.some_doors(dice).first()?, None))
+        Some((*stage.fleet.some_endpoints(rng).first()?, None))
     }
 
     fn impersonation(&mut self, wiretap: &Wiretap, out: &mut Vec<u8>) -> Option<Aim> {
-        let dice = &mut self.dice;
-        let capture = wiretap.any(dice)?;
+        let rng = &mut self.rng;
+        let capture = wiretap.any(rng)?;
         out.extend(&capture.bytes);
-        let anywhere = dice.between(0, out.len() as i64 - 1) as usize;
-        match dice.between(0, 7) {
-            0 => out[anywhere] ^= 1 << dice.between(0, 7),
+        let anywhere = rng.between(0, out.len() as i64 - 1) as usize;
+        match rng.between(0, 7) {
+            0 => out[anywhere] ^= 1 << rng.between(0, 7),
             1 => out.truncate(anywhere + 1),
             // If the number were believed, the player's own packets would all seem old.
             2 => out[NUMBER_BYTES].fill(0x7f),
             3 => out[0] = Kind::Probe as u8,
             _ => {}
         }
-        Some((capture.door, Some(capture.session)))
+        Some((capture.endpoint, Some(capture.session)))
     }
 
     /// With a valid token for a session of its own, as a botnet with cheap accounts would have.
@@ -201,13 +201,13 @@ impl Strangers {
         stage: &mut Stage<G>,
         out: &mut Vec<u8>,
     ) -> Option<Aim> {
-        let dice = &mut self.dice;
-        let token = stage.fleet.token(now, SessionId(dice.roll()), dice);
-        let stamp = Stamp { epoch: Epoch(dice.between(0, 4) as u32), at_ns: dice.roll() };
-        let cookie = dice.one_in(4).then(|| Cookie { stamp, mac: dice.roll() });
-        let request = Request::new(Attempt(dice.roll()), stage.game.identity(), None, token.sealed);
+        let rng = &mut self.rng;
+        let token = stage.fleet.token(now, SessionId(rng.roll()), rng);
+        let stamp = Stamp { epoch: Epoch(rng.between(0, 4) as u32), at_ns: rng.roll() };
+        let cookie = rng.one_in(4).then(|| Cookie { stamp, mac: rng.roll() });
+        let request = Request::new(Attempt(rng.roll()), stage.game.identity(), None, token.sealed);
         request.write(cookie, &token.key, &mut self.entropy, out);
-        Some((*token.doors.first()?, None))
+        Some((*token.endpoints.first()?, None))
     }
 }
 

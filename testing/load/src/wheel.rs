@@ -1,18 +1,18 @@
-//! When each seat next needs attention: a timer wheel, with a heap for the distant future.
+//! When each virtual user next needs attention: a timer wheel, with a heap for the distant future.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use surefoot_game::Time;
 
-/// A slot is 32.8 µs. A seat wakes at most this late, and never early.
+/// A slot is 32.8 µs. A virtual user wakes at most this late, and never early.
 const SLOT_BITS: u32 = 15;
-/// The ring spans 33 ms, so a playing seat never touches the heap.
+/// The ring spans 33 ms, so a playing virtual user never touches the heap.
 const SLOTS: usize = 1024;
 const UNARMED: u64 = u64::MAX;
 
 pub(crate) struct Wheel {
-    /// Each seat's slot. An entry that disagrees with this is stale, and skipped.
+    /// Each virtual user's slot. An entry that disagrees with this is stale, and skipped.
     armed: Vec<u64>,
     /// Every slot up to this one has been moved to `ready`.
     cursor: u64,
@@ -23,9 +23,9 @@ pub(crate) struct Wheel {
 }
 
 impl Wheel {
-    pub fn new(seats: usize) -> Wheel {
+    pub fn new(users: usize) -> Wheel {
         Wheel {
-            armed: vec![UNARMED; seats],
+            armed: vec![UNARMED; users],
             cursor: 0,
             ready: VecDeque::new(),
             ring: vec![Vec::new(); SLOTS],
@@ -34,33 +34,33 @@ impl Wheel {
         }
     }
 
-    /// Wakes `seat` at `at`, unless it is due sooner already.
+    /// Wakes `user` at `at`, unless it is due sooner already.
     #[inline]
-    pub fn arm(&mut self, seat: u32, at: Time) {
+    pub fn arm(&mut self, user: u32, at: Time) {
         let slot = at.0.div_ceil(1 << SLOT_BITS);
-        if at == crate::NEVER || slot >= self.armed[seat as usize] {
+        if at == crate::NEVER || slot >= self.armed[user as usize] {
             return;
         }
-        self.armed[seat as usize] = slot;
+        self.armed[user as usize] = slot;
         if slot <= self.cursor {
-            self.ready.push_back(seat);
+            self.ready.push_back(user);
         } else if slot - self.cursor < SLOTS as u64 {
             let place = slot as usize % SLOTS;
-            self.ring[place].push(seat);
+            self.ring[place].push(user);
             self.occupied[place / 64] |= 1 << (place % 64);
         } else {
-            self.distant.push(Reverse((slot, seat)));
+            self.distant.push(Reverse((slot, user)));
         }
     }
 
-    /// Takes a seat that is due, the longest overdue first.
+    /// Takes a virtual user that is due, the longest overdue first.
     #[inline]
     pub fn pop(&mut self, now: Time) -> Option<u32> {
         loop {
-            while let Some(seat) = self.ready.pop_front() {
-                if self.armed[seat as usize] <= self.cursor {
-                    self.armed[seat as usize] = UNARMED;
-                    return Some(seat);
+            while let Some(user) = self.ready.pop_front() {
+                if self.armed[user as usize] <= self.cursor {
+                    self.armed[user as usize] = UNARMED;
+                    return Some(user);
                 }
             }
             if !self.turn_to(now) {
@@ -77,8 +77,8 @@ impl Wheel {
             let place = slot as usize % SLOTS;
             self.ready.extend(self.ring[place].drain(..));
             self.occupied[place / 64] &= !(1 << (place % 64));
-            while let Some(&Reverse((_, seat))) = self.distant.peek().filter(|it| it.0.0 <= slot) {
-                self.ready.push_back(seat);
+            while let Some(&Reverse((_, user))) = self.distant.peek().filter(|it| it.0.0 <= slot) {
+                self.ready.push_back(user);
                 self.distant.pop();
             }
         }
@@ -86,7 +86,7 @@ impl Wheel {
         !self.ready.is_empty()
     }
 
-    /// The seat that will probably be taken after `skip` others.
+    /// The virtual user that will probably be taken after `skip` others.
     #[inline]
     pub fn peek(&self, skip: usize) -> Option<u32> {
         self.ready.get(skip).copied()
@@ -114,25 +114,25 @@ impl Wheel {
 
 #[cfg(test)]
 mod tests {
-    use surefoot_game::fixed::Dice;
+    use surefoot_game::fixed::Rng;
 
     use super::*;
     use crate::NEVER;
 
     #[test]
-    fn every_seat_wakes_once_at_its_earliest_time() {
-        let (mut dice, mut wheel, mut due) = (Dice::new(1), Wheel::new(50), [NEVER; 50]);
+    fn every_user_wakes_once_at_its_earliest_time() {
+        let (mut rng, mut wheel, mut due) = (Rng::new(1), Wheel::new(50), [NEVER; 50]);
         let mut now = Time(0);
         for _ in 0..100_000 {
-            let (seat, reach) = (dice.between(0, 49) as usize, 1 << dice.between(10, 30));
-            let at = Time(now.0 + dice.between(0, reach) as u64);
-            wheel.arm(seat as u32, at);
-            due[seat] = due[seat].min(at);
+            let (user, reach) = (rng.between(0, 49) as usize, 1 << rng.between(10, 30));
+            let at = Time(now.0 + rng.between(0, reach) as u64);
+            wheel.arm(user as u32, at);
+            due[user] = due[user].min(at);
             assert!(wheel.next_deadline().0 < due.iter().min().unwrap().0 + (1 << SLOT_BITS));
-            let stride = if dice.one_in(100) { 100_000_000 } else { 500_000 };
-            now.0 += dice.between(0, stride) as u64;
-            while let Some(seat) = wheel.pop(now) {
-                assert!(std::mem::replace(&mut due[seat as usize], NEVER) <= now);
+            let stride = if rng.one_in(100) { 100_000_000 } else { 500_000 };
+            now.0 += rng.between(0, stride) as u64;
+            while let Some(user) = wheel.pop(now) {
+                assert!(std::mem::replace(&mut due[user as usize], NEVER) <= now);
             }
             assert!(wheel.next_deadline() > now);
             assert!(due.iter().all(|at| at.0 > now.0 >> SLOT_BITS << SLOT_BITS));

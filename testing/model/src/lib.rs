@@ -23,15 +23,15 @@ pub struct Bounds {
     pub servers: u8,
     /// Claims, whether or not they succeed: at most 3.
     pub claims: u8,
-    /// Entries that owners append, besides epoch entries: at most 4.
+    /// Entries that leaders append, besides epoch entries: at most 4.
     pub appends: u8,
-    /// Changes of followers that owners propose.
+    /// Changes of followers that leaders propose.
     pub changes: u8,
     /// Restarts, over all servers: at most 3.
     pub restarts: u8,
     /// Servers that may come back with an old disk that vouches falsely. The protocol survives 1.
     pub old_disks: u8,
-    /// Skips runs that others stand in for. The last claimant then stops once it has its log.
+    /// Skips runs that others stand in for. The last candidate then stops once it has its log.
     pub shortcuts: bool,
 }
 
@@ -40,7 +40,7 @@ pub struct Bounds {
 pub enum Flaw {
     /// One live follower's answer completes the proof.
     FenceOneFollower,
-    /// A follower's disk counts without the owner's, and the owner's without the followers'.
+    /// A follower's disk counts without the leader's, and the leader's without the followers'.
     TrustOneDisk,
     /// While a proposal is out, an ack from a follower of the record is enough.
     NoJointRule,
@@ -48,7 +48,7 @@ pub enum Flaw {
     ProposeEarly,
     /// A restarted server is taken for the incarnation that the record names.
     RestartCountsAtOnce,
-    /// The claimant takes whatever its source holds by the time of the pull.
+    /// The candidate takes whatever its source holds by the time of the pull.
     UncheckedPull,
     /// A disk that was emptied and then fed again vouches for the incarnations before it.
     RefilledDiskVouches,

@@ -25,7 +25,7 @@ pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
     let claims = claims.saturating_sub(bounds.shortcuts.into());
     let sightings = [
         (claims > 0, Property::sometimes("every claim leads to a takeover", all_claims_serve)),
-        (claims > 0 && appends > 0, Property::sometimes("a new owner saves", new_owner_saves)),
+        (claims > 0 && appends > 0, Property::sometimes("a new leader saves", new_leader_saves)),
         (claims > 0 && appends > 0, Property::sometimes("an unsaved entry is lost", entry_lost)),
         (changes > 0, Property::sometimes("the followers change", followers_change)),
         (restarts > 1, Property::sometimes("disks make a proof", proof_by_disks)),
@@ -41,8 +41,8 @@ fn saved(term: &Term) -> Log {
 
 /// Every two terms that have a log, the lower epoch first. It may have saved later in time.
 ///
-/// This asks more than the promise does: a claimant is judged before it serves, and even if it
-/// never does, because the next claimant may pull its log.
+/// This asks more than the promise does: a candidate is judged before it serves, and even if it
+/// never does, because the next candidate may pull its log.
 fn pairs(state: &State) -> impl Iterator<Item = (&Term, &Term)> {
     let has_log = |term: &&Term| term.log.len() > 0;
     let earlier = state.terms.iter().enumerate().filter(move |(_, term)| has_log(term));
@@ -56,7 +56,7 @@ fn all_claims_serve(protocol: &Protocol, state: &State) -> bool {
     state.terms[..=last.into()].iter().all(|term| term.saved > 0)
 }
 
-fn new_owner_saves(_: &Protocol, state: &State) -> bool {
+fn new_leader_saves(_: &Protocol, state: &State) -> bool {
     state.terms[1..].iter().any(|term| term.saved > term.log.through_epoch_entry())
 }
 

@@ -22,17 +22,17 @@ impl Protocol {
     pub(crate) fn is_proof(&self, active: Active, answers: [Standing; SERVERS]) -> bool {
         use Standing::{Disk, Live};
         let answer = |member: Member| answers[usize::from(member.server)];
-        let owner = answer(active.owner);
+        let leader = answer(active.leader);
         let one_disk_will_do = self.has(Flaw::TrustOneDisk);
-        // A saved entry is on the owner and on a follower, so with both, one disk may lie.
+        // A saved entry is on the leader and on a follower, so with both, one disk may lie.
         let counts = |follower| match answer(follower) {
             Live => true,
-            Disk => owner == Disk || one_disk_will_do,
+            Disk => leader == Disk || one_disk_will_do,
             _ => false,
         };
-        owner == Live
+        leader == Live
             || active.followers.iter().all(counts)
-            || (owner == Disk && one_disk_will_do)
+            || (leader == Disk && one_disk_will_do)
             || (self.has(Flaw::FenceOneFollower) && active.followers.iter().any(counts))
     }
 
@@ -41,9 +41,9 @@ impl Protocol {
         pulled.position() >= answered || self.has(Flaw::UncheckedPull)
     }
 
-    /// Whether the owner may show the first `len` entries to clients.
+    /// Whether the leader may show the first `len` entries to clients.
     pub(crate) fn may_save(&self, term: &Term, followers: Followers, len: u8) -> bool {
-        // Until the owner sees the outcome, the record could hold either set.
+        // Until the leader sees the outcome, the record could hold either set.
         let proposal = term.proposal.filter(|_| !self.has(Flaw::NoJointRule));
         some_hold(term, followers, len)
             && proposal.is_none_or(|proposal| some_hold(term, proposal.followers, len))

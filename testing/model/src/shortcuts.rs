@@ -14,7 +14,7 @@ pub fn is_needed(state: &State, step: Step) -> bool {
     if state.terms.iter().any(|term| term.proposal.is_some_and(|proposal| !proposal.landed)) {
         return matches!(step, Step::Land { .. });
     }
-    // A claimant's log is judged as soon as it has its proof. What the last claimant does after
+    // A candidate's log is judged as soon as it has its proof. What the last candidate does after
     // that could matter only to a later one, and so could a restart.
     let last = state.record.claimed + state.left.claims;
     match step {

@@ -32,7 +32,7 @@ impl Followers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Active {
     pub epoch: Epoch,
-    pub owner: Member,
+    pub leader: Member,
     pub followers: Followers,
 }
 
@@ -89,7 +89,7 @@ pub struct Proposal {
     pub landed: bool,
 }
 
-/// One epoch, as its claimant lives it. It outlasts the claimant, as messages in flight do.
+/// One epoch, as its candidate lives it. It outlasts the candidate, as messages in flight do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Term {
     pub leader: Member,
@@ -156,7 +156,7 @@ impl State {
         }
         let mut terms = [Term::default(); EPOCHS];
         terms[0] = term;
-        let active = Active { epoch: 0, owner: member(0), followers };
+        let active = Active { epoch: 0, leader: member(0), followers };
         Self { record: Record { version: 0, active, claimed: 0 }, replicas, terms, left: bounds }
     }
 

@@ -17,19 +17,19 @@ pub enum Step {
     Claim { by: Server },
     /// A fence reaches a server, which promises and answers.
     Fence { epoch: Epoch, to: Server },
-    /// With its proof complete, the claimant pulls the highest log and appends its epoch entry.
+    /// With its proof complete, the candidate pulls the highest log and appends its epoch entry.
     Lead { epoch: Epoch },
     /// Entries or a snapshot reach a server, which then holds `len` entries and acks them.
     Deliver { epoch: Epoch, to: Server, len: u8 },
-    /// The leader sends a compare-and-set, to become the owner or to change its followers.
+    /// The leader sends a compare-and-set, to become the leader or to change its followers.
     Propose { epoch: Epoch, followers: Followers },
     /// That compare-and-set succeeds.
     Land { epoch: Epoch },
     /// The leader sees that it did.
     Learn { epoch: Epoch },
-    /// The owner appends an entry.
+    /// The leader appends an entry.
     Append { epoch: Epoch },
-    /// The owner shows its next entry to a client.
+    /// The leader shows its next entry to a client.
     Save { epoch: Epoch },
     /// A server starts a new incarnation.
     Restart { server: Server, disk: Disk },
@@ -129,8 +129,8 @@ impl Protocol {
         let Phase::Fencing { of, mut answers, mut highest, mut source } = phase else {
             return None;
         };
-        let named = of.followers.iter().chain([of.owner]).find(|member| member.server == to)?;
-        // The claimant has seen its own claim by the time that it sends a fence.
+        let named = of.followers.iter().chain([of.leader]).find(|member| member.server == to)?;
+        // The candidate has seen its own claim by the time that it sends a fence.
         state.promise(leader.server, epoch)?;
         state.promise(to, epoch)?;
         let replica = *state.replica(to);
@@ -214,7 +214,7 @@ fn land(state: &mut State, epoch: Epoch) -> Option<()> {
     require(version == state.record.version)?;
     let followers = proposal?.followers;
     state.record.version += 1;
-    state.record.active = Active { epoch, owner: leader, followers };
+    state.record.active = Active { epoch, leader, followers };
     state.term(epoch).proposal = Some(Proposal { followers, landed: true });
     if phase == Phase::Idle {
         state.term(epoch).end();
@@ -226,7 +226,7 @@ fn land(state: &mut State, epoch: Epoch) -> Option<()> {
 fn learn(term: &mut Term) -> Option<()> {
     term.phase = Phase::Serving(term.proposal.take()?.followers);
     term.version += 1;
-    // A new owner shows clients all that it inherited.
+    // A new leader shows clients all that it inherited.
     term.saved = term.saved.max(term.log.through_epoch_entry());
     Some(())
 }

@@ -23,7 +23,7 @@ impl<G: Playtest> World<G> {
     pub fn act(&mut self, act: Act) {
         if let Act::Start(id, _) = act {
             while self.servers.len() <= id.0.into() {
-                self.servers.push(Server::new(&self.plan, &mut self.dice));
+                self.servers.push(Server::new(&self.plan, &mut self.rng));
             }
             let stopping = self.server(id).process.as_ref().is_some_and(|it| it.stop_by.is_some());
             if stopping || !self.reaches_coordinator(id) {
@@ -52,7 +52,7 @@ impl<G: Playtest> World<G> {
             Act::FailDisks(id) => self.server(id).disks.iter_mut().for_each(|disk| disk.fail(now)),
             Act::AcceptLoss => self.accept_losses(),
             Act::Restore => self.restore(),
-            Act::Weather(weather) => self.network.weather = weather,
+            Act::LinkProfile(link_profile) => self.network.link_profile = link_profile,
         }
     }
 
@@ -84,7 +84,7 @@ impl<G: Playtest> World<G> {
         });
         self.publish(&news);
         self.outcome.restarts[found] += u64::from(incarnation.0 > 1);
-        self.servers[usize::from(id.0)].boot(found, &self.plan, &mut self.dice);
+        self.servers[usize::from(id.0)].boot(found, &self.plan, &mut self.rng);
         let threads = workers.clone().map(|worker| self.spawn(Peer { worker, incarnation }));
         let (threads, now) = (threads.collect(), self.now);
         let server = self.server(id);
@@ -106,7 +106,7 @@ impl<G: Playtest> World<G> {
             cluster: self.cluster.clone(),
             settings: self.plan.settings.clone(),
             keys: self.keys.clone(),
-            random_seed: self.dice.bytes(),
+            random_seed: self.rng.bytes(),
             unix_ms: self.unix_ms(),
         };
         let server = &self.servers[usize::from(me.worker.server.0)];
@@ -130,7 +130,7 @@ impl<G: Playtest> World<G> {
 
     fn lose_power(&mut self, id: ServerId) {
         let server = &mut self.servers[usize::from(id.0)];
-        server.disks.iter_mut().for_each(|disk| disk.lose_power(&mut self.dice));
+        server.disks.iter_mut().for_each(|disk| disk.lose_power(&mut self.rng));
         if self.plan.settings.saved == Saved::Memory {
             server.lossy_through = server.last_incarnation;
         }
@@ -147,7 +147,7 @@ impl<G: Playtest> World<G> {
         for (thread, index) in process.threads.into_iter().zip(0..) {
             let batch = thread.worker.stop(&mut self.outbox);
             let disk = &mut self.servers[usize::from(id.0)].disks[usize::from(index)];
-            disk.submit(now, batch, Duration::ZERO, &mut self.dice);
+            disk.submit(now, batch, Duration::ZERO, &mut self.rng);
             self.flush(WorkerId { server: id, index });
         }
         let disks = &mut self.server(id).disks;

@@ -1,4 +1,4 @@
-//! The studio's backend: it takes requests to owners, loses some answers, and asks its own.
+//! The studio's backend: it takes requests to leaders, loses some answers, and asks its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::server::Arrival;
 use crate::world::{Event, World};
 
 const TIMEOUT: Duration = Duration::from_millis(700);
-/// S11: in a run of single faults, no owner refuses one command for longer than this.
+/// S11: in a run of single faults, no leader refuses one command for longer than this.
 const LONGEST_REFUSAL: Duration = Duration::from_secs(2);
 /// The share of requests that go to the wrong worker, and of answers that are lost.
 const MISHAPS: f64 = 0.15;
@@ -22,14 +22,14 @@ const MISHAPS: f64 = 0.15;
 #[derive(Default)]
 pub(crate) struct Backend {
     asked: u64,
-    unanswered: BTreeMap<RequestId, Errand>,
+    unanswered: BTreeMap<RequestId, AdminCall>,
     /// The players that a read has shown.
     known: BTreeSet<SessionId>,
     /// When each command, by its key, was first refused.
     refused: BTreeMap<u128, Time>,
 }
 
-struct Errand {
+struct AdminCall {
     asked_at: Time,
     command_key: Option<u128>,
     /// Whom it reads, if it reads one player.
@@ -46,58 +46,64 @@ impl<G: Playtest> World<G> {
         let reads = if let Request::Read { session } = request { Some(session) } else { None };
         self.backend
             .unanswered
-            .insert(id, Errand { asked_at: self.now, command_key, reads, for_crowd });
+            .insert(id, AdminCall { asked_at: self.now, command_key, reads, for_crowd });
         self.losses.note_request(id, self.now, &request);
-        let owner = self.coordinator.placement(shard).active.as_ref().map(|crew| crew.owner.worker);
-        let worker = owner.filter(|_| !self.dice.chance(MISHAPS)).unwrap_or_else(|| WorkerId {
-            server: ServerId(self.dice.within(0..self.servers.len() as u16)),
-            index: self.dice.within(0..self.plan.workers),
+        let leader = self
+            .coordinator
+            .placement(shard)
+            .active
+            .as_ref()
+            .map(|replica_set| replica_set.leader.worker);
+        let worker = leader.filter(|_| !self.rng.chance(MISHAPS)).unwrap_or_else(|| WorkerId {
+            server: ServerId(self.rng.within(0..self.servers.len() as u16)),
+            index: self.rng.within(0..self.plan.workers),
         });
-        let delay = self.dice.any_scale_millis(1..=64);
+        let delay = self.rng.any_scale_millis(1..=64);
         self.after(delay, Event::Arrive(worker, Arrival::Request(id, request)));
     }
 
     pub fn respond(&mut self, id: RequestId, response: Response) {
-        let Some(errand) = self.backend.unanswered.remove(&id) else {
+        let Some(admin_call) = self.backend.unanswered.remove(&id) else {
             return self.breach("one response", format!("{id:?} was answered again"));
         };
-        if let (Some(key), Response::Failed(Failure::Busy)) = (errand.command_key, &response) {
+        if let (Some(key), Response::Failed(Failure::Busy)) = (admin_call.command_key, &response) {
             let refused_for = self.now - *self.backend.refused.entry(key).or_insert(self.now);
             if refused_for > LONGEST_REFUSAL && self.plan.story == Story::Within {
                 self.breach("S11", format!("a command was kept out for {refused_for:.3?}"));
             }
         }
         self.judge_offline_players(id, &response);
-        if let Some(id) = errand.for_crowd {
-            let lost = self.dice.chance(MISHAPS);
+        if let Some(id) = admin_call.for_crowd {
+            let lost = self.rng.chance(MISHAPS);
             self.answer_crowd(
                 id,
-                if lost { &Response::Failed(Failure::NotOwner) } else { &response },
+                if lost { &Response::Failed(Failure::NotLeader) } else { &response },
             );
         }
         if let Response::Players(players) = response {
-            if let Some(session) = errand.reads.filter(|_| players.is_empty()) {
-                self.check_read(errand.asked_at, session, None);
+            if let Some(session) = admin_call.reads.filter(|_| players.is_empty()) {
+                self.check_read(admin_call.asked_at, session, None);
             }
             for player in players {
                 self.backend.known.insert(player.session);
-                self.check_read(errand.asked_at, player.session, Some(&player));
+                self.check_read(admin_call.asked_at, player.session, Some(&player));
             }
         }
     }
 
     /// Called at each inspection.
-    pub fn run_errands(&mut self) {
+    pub fn run_admin_calls(&mut self) {
         let overdue =
             self.backend.unanswered.values_mut().filter(|it| self.now - it.asked_at > TIMEOUT);
-        let overdue: Vec<_> = overdue.filter_map(|errand| errand.for_crowd.take()).collect();
+        let overdue: Vec<_> =
+            overdue.filter_map(|admin_call| admin_call.for_crowd.take()).collect();
         for id in overdue {
             self.answer_crowd(id, &Response::Failed(Failure::Busy));
         }
-        let shard = ShardId(self.dice.within(0..self.plan.shards));
+        let shard = ShardId(self.rng.within(0..self.plan.shards));
         let known: Vec<_> = self.backend.known.iter().copied().collect();
         let may_kick = self.plan.story == Story::Beyond && self.now < self.nemesis.ends_at;
-        match (self.dice.within(0..100), self.dice.pick(&known)) {
+        match (self.rng.within(0..100), self.rng.pick(&known)) {
             (0..40, Some(session)) => {
                 self.ask(self.cluster.shard_of(session), Request::Read { session }, None);
             }

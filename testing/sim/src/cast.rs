@@ -8,8 +8,8 @@ use surefoot_load::scenario::{
     Population, Span, Target, Windows,
 };
 
-use crate::dice::Dice;
 use crate::plan::Story;
+use crate::rng::Rng;
 
 /// The place, among the scenario's faults, of the operator's acceptance of a loss. The crowd is
 /// told of no other fault, so it excuses no pause.
@@ -19,29 +19,29 @@ pub(crate) const ACCEPT_LOSS: usize = 0;
 const AFTERMATH: Duration = Duration::from_secs(3);
 
 /// `witnesses` are all honest and always there.
-pub(crate) fn draw(story: Story, trouble: Duration, witnesses: bool, dice: &mut Dice) -> Scenario {
+pub(crate) fn draw(story: Story, trouble: Duration, witnesses: bool, rng: &mut Rng) -> Scenario {
     let duration = trouble + AFTERMATH;
     let duration_s = duration.as_secs_f64();
-    let mut populations = vec![steady(dice)];
-    populations.extend((!witnesses && dice.chance(0.6)).then(|| restless(duration_s, dice)));
-    populations.extend((!witnesses && dice.chance(0.3)).then(|| cheats(dice)));
-    populations.extend((!witnesses && dice.chance(0.2)).then(|| poisoners(trouble)));
+    let mut populations = vec![steady(rng)];
+    populations.extend((!witnesses && rng.chance(0.6)).then(|| restless(duration_s, rng)));
+    populations.extend((!witnesses && rng.chance(0.3)).then(|| cheats(rng)));
+    populations.extend((!witnesses && rng.chance(0.2)).then(|| poisoners(trouble)));
     let share = 1.0 / populations.len() as f64;
     populations.iter_mut().for_each(|population| population.share = share);
     let accept_loss = Fault::new("accept-loss", duration, Action::AcceptLoss, Target::All);
     Scenario {
-        seed: dice.number(),
+        seed: rng.number(),
         duration_s,
-        networks: [("home".into(), home(dice))].into(),
+        networks: [("home".into(), home(rng))].into(),
         populations,
-        outsiders: dice.chance(0.15).then(|| outsider(dice)).into_iter().collect(),
-        events: events(trouble, witnesses, dice),
+        outsiders: rng.chance(0.15).then(|| outsider(rng)).into_iter().collect(),
+        events: events(trouble, witnesses, rng),
         faults: (story == Story::Beyond).then_some(accept_loss).into_iter().collect(),
         ..Scenario::default()
     }
 }
 
-pub(crate) fn drifters(duration: Duration, dice: &mut Dice) -> Scenario {
+pub(crate) fn drifters(duration: Duration, rng: &mut Rng) -> Scenario {
     let off_by = |(name, error_ppm): (&str, f64)| Population {
         name: name.into(),
         share: 0.5,
@@ -49,40 +49,40 @@ pub(crate) fn drifters(duration: Duration, dice: &mut Dice) -> Scenario {
         ..Population::default()
     };
     Scenario {
-        seed: dice.number(),
+        seed: rng.number(),
         duration_s: duration.as_secs_f64(),
         populations: [("fast", 1_000.0), ("slow", -1_000.0)].map(off_by).into(),
         ..Scenario::default()
     }
 }
 
-fn home(dice: &mut Dice) -> Network {
+fn home(rng: &mut Rng) -> Network {
     Network {
-        rtt_ms: Span::between(2.0, dice.one_of([10.0, 80.0])),
-        jitter_mean_ms: Span::exactly(dice.one_of([0.0, 3.0])),
-        loss: Span::exactly(dice.one_of([0.0, 0.02])),
-        duplicate: Span::exactly(dice.one_of([0.0, 0.02])),
+        rtt_ms: Span::between(2.0, rng.one_of([10.0, 80.0])),
+        jitter_mean_ms: Span::exactly(rng.one_of([0.0, 3.0])),
+        loss: Span::exactly(rng.one_of([0.0, 0.02])),
+        duplicate: Span::exactly(rng.one_of([0.0, 0.02])),
         duplicate_delay_ms: Span::between(0.0, 1_000.0),
         ..Network::default()
     }
 }
 
-fn steady(dice: &mut Dice) -> Population {
+fn steady(rng: &mut Rng) -> Population {
     Population {
         name: "steady".into(),
-        network: dice.one_of(["clean", "clean", "home"]).into(),
+        network: rng.one_of(["clean", "clean", "home"]).into(),
         clock_error_ppm: Span::between(-1_000.0, 1_000.0),
         join_s: Span::between(0.0, 0.5),
-        change_source_port_every_s: dice.chance(0.1).then_some(Span::between(2.0, 5.0)),
+        change_source_port_every_s: rng.chance(0.1).then_some(Span::between(2.0, 5.0)),
         ..Population::default()
     }
 }
 
-/// Players who fall silent and get fillers, or leave for the vault and come back from it.
-fn restless(duration_s: f64, dice: &mut Dice) -> Population {
-    let mut players = steady(dice);
-    let moment_s = dice.within(1.0..duration_s / 2.0);
-    players.name = dice
+/// Players who fall silent and get fillers, or leave for the cold store and come back from it.
+fn restless(duration_s: f64, rng: &mut Rng) -> Population {
+    let mut players = steady(rng);
+    let moment_s = rng.within(1.0..duration_s / 2.0);
+    players.name = rng
         .one_of(["churning", "returning", "reconnecting", "forgetful", "silent", "absent"])
         .into();
     match players.name.as_str() {
@@ -100,22 +100,22 @@ fn restless(duration_s: f64, dice: &mut Dice) -> Population {
             players.rejoin_after_s = Some(Span::between(0.0, 2.0));
         }
         "absent" => {
-            // The owner closes the connection after 5 s, and parks the session soon after.
-            let from = dice.within(0.6..2.0);
-            let until = from + 5.0 + dice.within(0.0..(duration_s - 7.5).max(0.1));
+            // The leader closes the connection after 5 s, and evictions the session soon after.
+            let from = rng.within(0.6..2.0);
+            let until = from + 5.0 + rng.within(0.0..(duration_s - 7.5).max(0.1));
             players.silent_windows_s = Windows(vec![Span::between(from, until)]);
         }
         _ => {
             let starts_s = (0..duration_s as u32 / 2).map(|nth| f64::from(nth * 2 + 1));
-            let windows = starts_s.map(|from| Span::between(from, from + dice.within(0.4..1.6)));
+            let windows = starts_s.map(|from| Span::between(from, from + rng.within(0.4..1.6)));
             players.silent_windows_s = Windows(windows.collect());
         }
     }
-    players.leave_silently_share = Span::exactly(dice.one_of([0.0, 0.3]));
+    players.leave_silently_share = Span::exactly(rng.one_of([0.0, 0.3]));
     players
 }
 
-fn cheats(dice: &mut Dice) -> Population {
+fn cheats(rng: &mut Rng) -> Population {
     use Behaviour::*;
     let behaviours = [
         FastClock,
@@ -136,7 +136,7 @@ fn cheats(dice: &mut Dice) -> Population {
     Population {
         name: "cheats".into(),
         honest: false,
-        behaviour: Some(dice.one_of(behaviours)),
+        behaviour: Some(rng.one_of(behaviours)),
         every_s: Span::between(1.5, 3.0),
         ..Population::default()
     }
@@ -153,22 +153,22 @@ fn poisoners(trouble: Duration) -> Population {
     }
 }
 
-fn outsider(dice: &mut Dice) -> Outsider {
+fn outsider(rng: &mut Rng) -> Outsider {
     use Intrusion::*;
     Outsider {
         name: String::new(),
-        behaviour: dice.one_of([Garbage, Impersonate, Impersonate, HalfOpenJoins]),
+        behaviour: rng.one_of([Garbage, Impersonate, Impersonate, HalfOpenJoins]),
         packets_per_s_per_n: Span::exactly(20.0),
         window_s: Windows::default(),
     }
 }
 
-fn events(trouble: Duration, witnesses: bool, dice: &mut Dice) -> Vec<Event> {
-    let commands = std::iter::repeat_n(EventAction::Command, dice.one_of([0, 2, 12]));
+fn events(trouble: Duration, witnesses: bool, rng: &mut Rng) -> Vec<Event> {
+    let commands = std::iter::repeat_n(EventAction::Command, rng.one_of([0, 2, 12]));
     let outages =
-        std::iter::repeat_n(EventAction::ClientOutage, usize::from(!witnesses && dice.chance(0.3)));
-    let count = dice.one_of([1, 1, 12]);
-    let longest_outage_s = dice.one_of([3.0, 3.0, 9.0]);
+        std::iter::repeat_n(EventAction::ClientOutage, usize::from(!witnesses && rng.chance(0.3)));
+    let count = rng.one_of([1, 1, 12]);
+    let longest_outage_s = rng.one_of([3.0, 3.0, 9.0]);
     let event = |action| Event {
         name: String::new(),
         at_s: Span::between(0.5, trouble.as_secs_f64()),

@@ -6,7 +6,7 @@ use surefoot_game::Time;
 use surefoot_node::map::{Incarnation, Member, Placement, Proposal, ServerId, Version};
 use surefoot_wire::ShardId;
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// One change, as a watcher hears of it.
 #[derive(Clone)]
@@ -79,7 +79,7 @@ impl Watch {
         self.0.front().map(|(at, _)| *at)
     }
 
-    pub fn poll(&mut self, now: Time, dice: &mut Dice) -> Option<News> {
+    pub fn poll(&mut self, now: Time, rng: &mut Rng) -> Option<News> {
         const LOOKAHEAD: usize = 8;
         loop {
             let (_, news) = self.0.pop_front_if(|(at, _)| *at <= now)?;
@@ -87,7 +87,7 @@ impl Watch {
             let mut due = self.0.iter().take(LOOKAHEAD).take_while(|(at, _)| *at <= now);
             let superseded =
                 due.any(|(_, later)| matches!(later, News::Placement(same, ..) if *same == shard));
-            if !(superseded && dice.chance(0.5)) {
+            if !(superseded && rng.chance(0.5)) {
                 return Some(news);
             }
         }

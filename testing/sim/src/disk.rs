@@ -7,13 +7,13 @@ use surefoot_game::Time;
 use surefoot_node::MemoryDisk;
 use surefoot_node::disk::{Batch, Event, Op, Recovered};
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 #[derive(Default)]
 pub(crate) struct Disk {
     /// What would survive a loss of power.
     durable: MemoryDisk,
-    /// The vault as reads see it, with the writes that are not synced yet.
+    /// The cold store as reads see it, with the writes that are not synced yet.
     cached: MemoryDisk,
     unsynced: VecDeque<(Time, Batch)>,
     answers: VecDeque<(Time, Event)>,
@@ -35,8 +35,8 @@ impl Disk {
     }
 
     /// Reads may be answered before the writes that they saw are synced, or after.
-    pub fn submit(&mut self, now: Time, batch: Batch, slowest: Duration, dice: &mut Dice) {
-        let mut done_at = || now + dice.within(slowest / 4..=slowest);
+    pub fn submit(&mut self, now: Time, batch: Batch, slowest: Duration, rng: &mut Rng) {
+        let mut done_at = || now + rng.within(slowest / 4..=slowest);
         let is_for_journal = |op: &Op| matches!(op, Op::Checkpoint { .. } | Op::Append { .. });
         for op in batch.ops.iter().filter(|op| !is_for_journal(op)) {
             if let Some(answer) = self.cached.apply(op, &batch.bytes).filter(|_| !self.failed) {
@@ -78,10 +78,10 @@ impl Disk {
     }
 
     /// Keeps a prefix of the unsynced ops: none, all, or some.
-    pub fn lose_power(&mut self, dice: &mut Dice) {
+    pub fn lose_power(&mut self, rng: &mut Rng) {
         let ops: usize = self.unsynced.iter().map(|(_, batch)| batch.ops.len()).sum();
-        let some = dice.within(0..=ops);
-        self.close(dice.one_of([0, some, some, ops]));
+        let some = rng.within(0..=ops);
+        self.close(rng.one_of([0, some, some, ops]));
     }
 
     pub fn sync_and_close(&mut self) {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use surefoot_node::map::ServerId;
 use surefoot_node::pressure::{Gait, Pressure, Queue};
 
-use crate::dice::Dice;
-use crate::network::{End, Link, Weather};
+use crate::network::{End, Link, LinkProfile};
 use crate::plan::Story;
+use crate::rng::Rng;
 
 /// A kind of fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, enum_map::Enum, strum::EnumIter)]
@@ -96,7 +96,7 @@ pub(crate) enum Act {
     LagWatch(ServerId, Duration),
     StallDisks(ServerId, Duration),
     FailDisks(ServerId),
-    Weather(Weather),
+    LinkProfile(LinkProfile),
     AcceptLoss,
     Restore,
 }
@@ -108,7 +108,7 @@ pub(crate) struct Aim {
     pub others: Vec<ServerId>,
     pub lasts: Duration,
     pub found: Found,
-    pub usual_weather: Weather,
+    pub usual_link_profile: LinkProfile,
 }
 
 /// Acts, each with its delay from the moment that the fault strikes.
@@ -139,21 +139,21 @@ impl Fault {
         matches!(self, Fault::CutToPlayers | Fault::CutFromPlayers)
     }
 
-    pub(crate) fn script(self, aim: &Aim, dice: &mut Dice) -> Script {
+    pub(crate) fn script(self, aim: &Aim, rng: &mut Rng) -> Script {
         let &Aim { target, lasts, found, .. } = aim;
         let restart = (lasts, Act::Start(target, found));
         match self {
             Fault::Crash | Fault::Bounce => vec![(AT_ONCE, Act::Crash(target)), restart],
             Fault::FadingCrash => {
-                let fading = dice.any_scale_millis(4..=200).min(lasts);
-                let mut script = cut_for(fading, self.links(aim, dice));
+                let fading = rng.any_scale_millis(4..=200).min(lasts);
+                let mut script = cut_for(fading, self.links(aim, rng));
                 script.extend([(fading, Act::Crash(target)), restart]);
                 script
             }
             Fault::Pause => vec![(AT_ONCE, Act::Pause(target, lasts))],
-            Fault::Limp => limp(aim, dice),
+            Fault::Limp => limp(aim, rng),
             Fault::Rush => {
-                let gait = dice.one_of([Gait::Steady, Gait::Limping]);
+                let gait = rng.one_of([Gait::Steady, Gait::Limping]);
                 let pressure = Pressure { queue: Queue::Shedding, gait, ..BUSY };
                 aim.everyone().flat_map(|server| press_for(lasts, server, pressure)).collect()
             }
@@ -170,37 +170,40 @@ impl Fault {
                 vec![(AT_ONCE, Act::FailDisks(target)), (lasts, Act::Crash(target)), restart]
             }
             Fault::Clog => {
-                let links = self.links(aim, dice);
+                let links = self.links(aim, rng);
                 let cut_and_mend = |link| {
-                    let [cut, mended] = [(); 2].map(|()| dice.within(AT_ONCE..=lasts / 2));
+                    let [cut, mended] = [(); 2].map(|()| rng.within(AT_ONCE..=lasts / 2));
                     [(cut, Act::Cut(vec![link])), (lasts / 2 + mended, Act::Mend(vec![link]))]
                 };
                 links.into_iter().flat_map(cut_and_mend).collect()
             }
             Fault::Gale => {
-                let (loss, jitter) = (dice.within(0.2..0.8), dice.any_scale_millis(1..=400));
-                let gale = Weather { loss, jitter, duplicates: 0.1, ..aim.usual_weather };
-                vec![(AT_ONCE, Act::Weather(gale)), (lasts, Act::Weather(aim.usual_weather))]
+                let (loss, jitter) = (rng.within(0.2..0.8), rng.any_scale_millis(1..=400));
+                let gale = LinkProfile { loss, jitter, duplicates: 0.1, ..aim.usual_link_profile };
+                vec![
+                    (AT_ONCE, Act::LinkProfile(gale)),
+                    (lasts, Act::LinkProfile(aim.usual_link_profile)),
+                ]
             }
-            Fault::Disaster => disaster(aim, dice),
+            Fault::Disaster => disaster(aim, rng),
             Fault::Restore => vec![(AT_ONCE, Act::Restore)],
-            Fault::CrashAll | Fault::StopAll => self.on_all(aim, dice),
-            _ => cut_for(lasts, self.links(aim, dice)),
+            Fault::CrashAll | Fault::StopAll => self.on_all(aim, rng),
+            _ => cut_for(lasts, self.links(aim, rng)),
         }
     }
 
-    fn on_all(self, aim: &Aim, dice: &mut Dice) -> Script {
-        let spread = dice.one_of([0, 5, 400].map(Duration::from_millis)).min(aim.lasts / 2);
+    fn on_all(self, aim: &Aim, rng: &mut Rng) -> Script {
+        let spread = rng.one_of([0, 5, 400].map(Duration::from_millis)).min(aim.lasts / 2);
         let end = if self == Fault::CrashAll { Act::Crash } else { Act::Stop };
         let end_and_start = |server| {
-            let [ends, starts] = [(); 2].map(|()| dice.within(AT_ONCE..=spread));
+            let [ends, starts] = [(); 2].map(|()| rng.within(AT_ONCE..=spread));
             [(ends, end(server)), (aim.lasts - starts, Act::Start(server, Found::Kept))]
         };
         aim.everyone().flat_map(end_and_start).collect()
     }
 
     /// The links that it cuts.
-    fn links(self, aim: &Aim, dice: &mut Dice) -> Vec<Link> {
+    fn links(self, aim: &Aim, rng: &mut Rng) -> Vec<Link> {
         let target = [End::Server(aim.target)];
         let mut others: Vec<End> = aim.others.iter().copied().map(End::Server).collect();
         match self {
@@ -209,10 +212,10 @@ impl Fault {
             Fault::Deafen => one_way(&others, &target),
             Fault::OneLink => {
                 let (a, b) = (target[0], others[0]);
-                dice.one_of([vec![Link(a, b)], vec![Link(b, a)], vec![Link(a, b), Link(b, a)]])
+                rng.one_of([vec![Link(a, b)], vec![Link(b, a)], vec![Link(a, b), Link(b, a)]])
             }
             Fault::FadingCrash => {
-                others.retain(|_| dice.chance(0.6));
+                others.retain(|_| rng.chance(0.6));
                 one_way(&target, &others)
             }
             Fault::CutToPlayers => one_way(&target, &[End::Players]),
@@ -222,15 +225,15 @@ impl Fault {
                 one_way(&[&target, &others[..]].concat(), &[End::Coordinator])
             }
             Fault::Split => {
-                dice.shuffle(&mut others);
-                let (with, against) = others.split_at(dice.within(0..others.len()));
+                rng.shuffle(&mut others);
+                let (with, against) = others.split_at(rng.within(0..others.len()));
                 both_ways(&[&target, with].concat(), against)
             }
             _ => {
                 let mut links = both_ways(&target, &others);
                 links.extend(both_ways(&others[..1], &others[1..]));
                 links.extend(one_way(&[target[0], others[0]], &[End::Coordinator]));
-                links.retain(|_| dice.chance(0.7));
+                links.retain(|_| rng.chance(0.7));
                 links
             }
         }
@@ -243,7 +246,7 @@ impl Aim {
     }
 }
 
-fn disaster(aim: &Aim, dice: &mut Dice) -> Script {
+fn disaster(aim: &Aim, rng: &mut Rng) -> Script {
     let [strikes, accepted] = [0.5, 0.6].map(|share| aim.lasts.mul_f64(share));
     let mut script = vec![(AT_ONCE, Act::Crash(aim.target))];
     script.extend(aim.others.iter().map(|server| (strikes, Act::Crash(*server))));
@@ -252,16 +255,16 @@ fn disaster(aim: &Aim, dice: &mut Dice) -> Script {
     // A shard needs two servers, so one is replaced at once.
     script.push((strikes, Act::Start(aim.others[0], Found::Empty)));
     let returns =
-        |server: &ServerId| (dice.within(accepted..=aim.lasts), Act::Start(*server, Found::Kept));
+        |server: &ServerId| (rng.within(accepted..=aim.lasts), Act::Start(*server, Found::Kept));
     script.extend(aim.others[1..].iter().map(returns));
     script
 }
 
-fn limp(aim: &Aim, dice: &mut Dice) -> Script {
-    let queue = dice.one_of([Queue::Emptied, Queue::Shedding, Queue::Strained]);
+fn limp(aim: &Aim, rng: &mut Rng) -> Script {
+    let queue = rng.one_of([Queue::Emptied, Queue::Shedding, Queue::Strained]);
     let pressure = Pressure { queue, gait: Gait::Limping, ..BUSY };
     let mut script = press_for(aim.lasts, aim.target, pressure);
-    let stop = dice.millis(20..=100);
+    let stop = rng.millis(20..=100);
     let starts = (0..).map(|nth| (stop + SNATCH) * nth).take_while(|at| *at < aim.lasts);
     script.extend(starts.take(MOST_STOPS).map(|at| (at, Act::Pause(aim.target, stop))));
     script

@@ -5,13 +5,12 @@
 //! on the same commit gives the same run, to the byte.
 
 mod acts;
-mod agenda;
 mod backend;
 mod cast;
 mod command;
 mod coordinator;
-mod dice;
 mod disk;
+mod event_queue;
 mod fault;
 mod losses;
 mod nemesis;
@@ -21,6 +20,7 @@ mod outcome;
 mod plan;
 mod players;
 mod referee;
+mod rng;
 mod server;
 mod simulator;
 mod summary;

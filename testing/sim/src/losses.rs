@@ -40,12 +40,12 @@ impl Losses {
 }
 
 impl<G: Playtest> World<G> {
-    /// Gives up on each shard that has lost its owner and a follower, though they may come back.
+    /// Gives up on each shard that has lost its leader and a follower, though they may come back.
     pub fn accept_losses(&mut self) {
         let is_stalled = |shard: &ShardId| {
-            self.coordinator.placement(*shard).active.as_ref().is_some_and(|crew| {
-                !self.is_running(crew.owner)
-                    && !crew.followers.iter().all(|it| self.is_running(*it))
+            self.coordinator.placement(*shard).active.as_ref().is_some_and(|replica_set| {
+                !self.is_running(replica_set.leader)
+                    && !replica_set.followers.iter().all(|it| self.is_running(*it))
             })
         };
         self.begin_eras(self.coordinator.shards().filter(is_stalled).collect());
@@ -82,7 +82,7 @@ impl<G: Playtest> World<G> {
             self.losses.created += 1;
             self.ask(self.cluster.shard_of(session), Request::Kick { session }, None);
         }
-        let shard = ShardId(self.dice.within(0..self.plan.shards));
+        let shard = ShardId(self.rng.within(0..self.plan.shards));
         self.ask(shard, Request::Export { shard, after: None }, None);
     }
 
@@ -94,7 +94,7 @@ impl<G: Playtest> World<G> {
             }
             (
                 request @ Request::Import { .. },
-                Response::Failed(Failure::Busy | Failure::NotOwner),
+                Response::Failed(Failure::Busy | Failure::NotLeader),
             ) if self.now < self.nemesis.ends_at => {
                 self.ask(request.shard(&self.cluster), request, None);
             }

@@ -6,9 +6,9 @@ use surefoot_game::{Playtest, Time};
 use surefoot_node::map::ServerId;
 use surefoot_wire::ShardId;
 
-use crate::dice::Dice;
 use crate::fault::{Act, Aim, Fault, Found};
 use crate::plan::{Plan, Story};
+use crate::rng::Rng;
 use crate::world::{Event, World};
 
 /// How long an ambush waits for the map to change before it strikes anyway.
@@ -23,7 +23,7 @@ const FOR_EVER: Duration = Duration::from_secs(1 << 20);
 const FEWEST_SERVERS: usize = 3;
 
 pub(crate) struct Nemesis {
-    dice: Dice,
+    rng: Rng,
     mood: Mood,
     /// No fault strikes after this. Unless one is meant to last for ever, all are undone by then.
     pub ends_at: Time,
@@ -43,8 +43,8 @@ enum Mood {
 }
 
 impl Nemesis {
-    pub fn new(dice: Dice) -> Nemesis {
-        Nemesis { dice, mood: Mood::Striking, ends_at: Time(0), used_old_disk: false }
+    pub fn new(rng: Rng) -> Nemesis {
+        Nemesis { rng, mood: Mood::Striking, ends_at: Time(0), used_old_disk: false }
     }
 
     pub fn begin(&mut self, now: Time, plan: &Plan) {
@@ -54,7 +54,7 @@ impl Nemesis {
 
     fn draw_disk(&mut self, story: Story) -> Found {
         use Found::*;
-        match self.dice.one_of([Kept, Kept, Kept, Empty, Old, Damaged]) {
+        match self.rng.one_of([Kept, Kept, Kept, Empty, Old, Damaged]) {
             Old if story != Story::Within && std::mem::replace(&mut self.used_old_disk, true) => {
                 Kept
             }
@@ -76,48 +76,48 @@ impl<G: Playtest> World<G> {
             Mood::Patient(until) if protected && now >= until => self.rest(),
             Mood::Resting(until) | Mood::Lurking(until) if now >= until => {
                 nemesis.mood = Mood::Striking;
-                let delay = nemesis.dice.millis(0..=100);
+                let delay = nemesis.rng.millis(0..=100);
                 self.after(delay, Event::Strike(None));
             }
             _ => {}
         }
-        if self.nemesis.dice.chance(0.1) {
-            let server = self.nemesis.dice.within(0..self.servers.len());
+        if self.nemesis.rng.chance(0.1) {
+            let server = self.nemesis.rng.within(0..self.servers.len());
             self.servers[server].back_up();
         }
     }
 
     fn rest(&mut self) {
-        let Nemesis { dice, mood, .. } = &mut self.nemesis;
-        *mood = match dice.chance(self.plan.ambushes) {
+        let Nemesis { rng, mood, .. } = &mut self.nemesis;
+        *mood = match rng.chance(self.plan.ambushes) {
             true => Mood::Lurking(self.now + AMBUSH_PATIENCE),
-            false => Mood::Resting(self.now + dice.within(Duration::ZERO..=self.plan.longest_lull)),
+            false => Mood::Resting(self.now + rng.within(Duration::ZERO..=self.plan.longest_lull)),
         };
     }
 
     /// The shard's placement has just changed: a takeover or a change of followers is under way.
     pub fn spring_ambush(&mut self, shard: ShardId) {
-        let Nemesis { dice, mood, .. } = &mut self.nemesis;
-        if matches!(mood, Mood::Lurking(_)) && dice.chance(0.6) {
+        let Nemesis { rng, mood, .. } = &mut self.nemesis;
+        if matches!(mood, Mood::Lurking(_)) && rng.chance(0.6) {
             *mood = Mood::Striking;
-            let delay = dice.any_scale_millis(1..=128) - Duration::from_millis(1);
+            let delay = rng.any_scale_millis(1..=128) - Duration::from_millis(1);
             self.after(delay, Event::Strike(Some(shard)));
         }
     }
 
     pub fn strike(&mut self, ambushed: Option<ShardId>) {
         let time_left = self.nemesis.ends_at - self.now;
-        let fault = self.nemesis.dice.pick(&self.plan.faults).filter(|_| !time_left.is_zero());
+        let fault = self.nemesis.rng.pick(&self.plan.faults).filter(|_| !time_left.is_zero());
         let Some(fault) = fault else { return };
         let (target, others) = self.choose_target(ambushed);
         let lasts = self.draw_duration(fault, time_left);
         let found = self.nemesis.draw_disk(self.plan.story);
-        let aim = Aim { target, others, lasts, found, usual_weather: self.plan.weather };
+        let aim = Aim { target, others, lasts, found, usual_link_profile: self.plan.link_profile };
         self.outcome.faults[fault] += 1;
         self.outcome.ambushes += u64::from(ambushed.is_some());
         let span = if lasts == FOR_EVER { "ever".into() } else { format!("{lasts:.3?}") };
         self.log(format!("{fault:?} on server {} for {span}", target.0));
-        for (delay, act) in fault.script(&aim, &mut self.nemesis.dice) {
+        for (delay, act) in fault.script(&aim, &mut self.nemesis.rng) {
             match act {
                 // Nobody may be told to start a server that does not exist yet.
                 Act::Start(..) if fault == Fault::Add => self.act(act),
@@ -129,7 +129,7 @@ impl<G: Playtest> World<G> {
         let over_after = match fault {
             Fault::Add => return self.rest(),
             // Otherwise one new era would follow another before any could be judged.
-            Fault::Disaster | Fault::Restore if self.nemesis.dice.chance(0.7) => {
+            Fault::Disaster | Fault::Restore if self.nemesis.rng.chance(0.7) => {
                 self.nemesis.mood = Mood::Resting(self.now + lasts);
                 return;
             }
@@ -140,21 +140,26 @@ impl<G: Playtest> World<G> {
         self.nemesis.mood = Mood::Patient(self.now + over_after + BREATHER);
     }
 
-    /// Mostly one of a shard's crew, or its claimant. The rest of them come first among the others.
+    /// Mostly one of a shard's replica set, or its candidate. The rest of them come first among the
+    /// others.
     fn choose_target(&mut self, ambushed: Option<ShardId>) -> (ServerId, Vec<ServerId>) {
-        let dice = &mut self.nemesis.dice;
-        let shard = ambushed.unwrap_or(ShardId(dice.within(0..self.plan.shards)));
+        let rng = &mut self.nemesis.rng;
+        let shard = ambushed.unwrap_or(ShardId(rng.within(0..self.plan.shards)));
         let placement = self.coordinator.placement(shard);
-        let crew = placement.active.iter().flat_map(|crew| crew.members());
-        let involved: Vec<_> = crew.chain(placement.claim.map(|claim| claim.by)).collect();
-        let leader = placement.leader().map(|leader| leader.by.worker.server);
-        let (aim_at_leader, aim_at_crew) = (dice.chance(0.45), dice.chance(0.85));
+        let replica_set = placement.active.iter().flat_map(|replica_set| replica_set.members());
+        let involved: Vec<_> = replica_set.chain(placement.claim.map(|claim| claim.by)).collect();
+        let leader = placement.latest_claim().map(|claim| claim.by.worker.server);
+        let (aim_at_leader, aim_at_replica_set) = (rng.chance(0.45), rng.chance(0.85));
         let mut servers: Vec<_> = (0..self.servers.len() as u16).map(ServerId).collect();
-        dice.shuffle(&mut servers);
+        rng.shuffle(&mut servers);
         servers.sort_by_key(|id| {
             let running = self.servers[usize::from(id.0)].process.is_some();
-            let in_crew = involved.iter().any(|peer| peer.worker.server == *id);
-            (!running, !(aim_at_leader && leader == Some(*id)), !(aim_at_crew && in_crew))
+            let in_replica_set = involved.iter().any(|peer| peer.worker.server == *id);
+            (
+                !running,
+                !(aim_at_leader && leader == Some(*id)),
+                !(aim_at_replica_set && in_replica_set),
+            )
         });
         (servers.remove(0), servers)
     }
@@ -164,16 +169,16 @@ impl<G: Playtest> World<G> {
         let within = self.plan.story == Story::Within;
         let moving =
             self.coordinator.shards().any(|it| self.coordinator.placement(it).claim.is_some());
-        let dice = &mut self.nemesis.dice;
+        let rng = &mut self.nemesis.rng;
         let lasts = match fault {
             // Long enough for players to go offline while the first server is away.
-            Fault::Disaster => dice.millis(4_000..=7_000),
-            Fault::Bounce => dice.any_scale_millis(1..=256),
-            Fault::CoordinatorOutage if within && moving => dice.within(Duration::ZERO..=ELECTION),
-            Fault::CoordinatorOutage => dice.any_scale_millis(64..=4_000),
-            _ if within && running > FEWEST_SERVERS && dice.chance(0.3) => return FOR_EVER,
-            _ if dice.chance(0.2) => dice.any_scale_millis(16..=512),
-            _ => dice.any_scale_millis(256..=4_000),
+            Fault::Disaster => rng.millis(4_000..=7_000),
+            Fault::Bounce => rng.any_scale_millis(1..=256),
+            Fault::CoordinatorOutage if within && moving => rng.within(Duration::ZERO..=ELECTION),
+            Fault::CoordinatorOutage => rng.any_scale_millis(64..=4_000),
+            _ if within && running > FEWEST_SERVERS && rng.chance(0.3) => return FOR_EVER,
+            _ if rng.chance(0.2) => rng.any_scale_millis(16..=512),
+            _ => rng.any_scale_millis(256..=4_000),
         };
         lasts.min(time_left)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use surefoot_node::map::{Ports, ServerId, WorkerId};
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 const SERVER_NET: [u8; 2] = [10, 0];
 const PLAYER_PORTS: u16 = 7_000;
@@ -26,7 +26,7 @@ pub(crate) struct Link(pub End, pub End);
 
 /// How links that are not cut treat datagrams. Jitter is what reorders them.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Weather {
+pub(crate) struct LinkProfile {
     pub delay: Duration,
     pub jitter: Duration,
     pub loss: f64,
@@ -36,15 +36,15 @@ pub(crate) struct Weather {
 }
 
 pub(crate) struct Network {
-    dice: Dice,
-    pub weather: Weather,
+    rng: Rng,
+    pub link_profile: LinkProfile,
     /// How many faults are cutting each link.
     cuts: BTreeMap<Link, u32>,
 }
 
 impl Network {
-    pub fn new(weather: Weather, dice: Dice) -> Network {
-        Network { dice, weather, cuts: BTreeMap::new() }
+    pub fn new(link_profile: LinkProfile, rng: Rng) -> Network {
+        Network { rng, link_profile, cuts: BTreeMap::new() }
     }
 
     pub fn cut(&mut self, link: Link) {
@@ -63,13 +63,13 @@ impl Network {
 
     /// How long each copy of a datagram takes. There may be none, or two.
     pub fn carry(&mut self, link: Link) -> impl Iterator<Item = Duration> + use<> {
-        let Weather { delay, jitter, loss, duplicates, stragglers } = self.weather;
-        let arrives = self.is_open(link) && !self.dice.chance(loss);
-        let copies = [arrives, arrives && self.dice.chance(duplicates)];
+        let LinkProfile { delay, jitter, loss, duplicates, stragglers } = self.link_profile;
+        let arrives = self.is_open(link) && !self.rng.chance(loss);
+        let copies = [arrives, arrives && self.rng.chance(duplicates)];
         let delays = copies.map(|exists| {
-            exists.then(|| match self.dice.chance(stragglers) {
-                true => self.dice.any_scale_millis(4..=4_000),
-                false => delay + self.dice.within(Duration::ZERO..=jitter),
+            exists.then(|| match self.rng.chance(stragglers) {
+                true => self.rng.any_scale_millis(4..=4_000),
+                false => delay + self.rng.within(Duration::ZERO..=jitter),
             })
         });
         delays.into_iter().flatten()

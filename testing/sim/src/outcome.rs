@@ -34,7 +34,7 @@ pub struct Outcome {
     pub(crate) peer_traffic: Traffic,
     /// What each worker sent to its peers in a second, before any player came.
     pub(crate) idle_traffic: Traffic,
-    /// From a single crash to each of its shards' having a new active owner.
+    /// From a single crash to each of its shards' having a new active leader.
     pub(crate) takeover_times: Vec<Duration>,
     /// The longest that an honest player waited, if the run was within the promise.
     pub(crate) worst_pause: Option<Duration>,

@@ -10,9 +10,9 @@ use surefoot_load::Scenario;
 use surefoot_node::settings::{Saved, Settings};
 
 use crate::cast;
-use crate::dice::Dice;
 use crate::fault::Fault;
-use crate::network::Weather;
+use crate::network::LinkProfile;
+use crate::rng::Rng;
 
 /// What a run is about, and so what it must show besides safety.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, enum_map::Enum)]
@@ -55,7 +55,7 @@ pub(crate) struct Plan {
     pub shards: u16,
     pub players: u32,
     pub settings: Settings,
-    pub weather: Weather,
+    pub link_profile: LinkProfile,
     pub clock_error_ppm: i64,
     pub slowest_sync: Duration,
     pub slowest_pass: Duration,
@@ -77,49 +77,49 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    pub fn draw(fixed: &Fixed, dice: &mut Dice) -> Plan {
+    pub fn draw(fixed: &Fixed, rng: &mut Rng) -> Plan {
         use Story::*;
-        let story = dice.one_of([Within, Within, Within, Beyond, Beyond, Beyond, Beyond, Blackout]);
+        let story = rng.one_of([Within, Within, Within, Beyond, Beyond, Beyond, Beyond, Blackout]);
         let story = fixed.story.unwrap_or(story);
-        let servers = fixed.servers.unwrap_or(dice.one_of([3, 3, 4, 4, 4, 5, 5, 6, 7]));
-        let faults = fixed.faults.clone().unwrap_or_else(|| draw_faults(story, dice));
+        let servers = fixed.servers.unwrap_or(rng.one_of([3, 3, 4, 4, 4, 5, 5, 6, 7]));
+        let faults = fixed.faults.clone().unwrap_or_else(|| draw_faults(story, rng));
         // A worker believes that players cannot reach it only when most of them say so.
         let witnesses = story == Within && faults.iter().any(|fault| fault.cuts_players_off());
         let (shards, players) = match fixed.servers {
             Some(8..) => (servers * 4, u32::from(servers) * 2),
             _ if story == Drift => (2, 4),
-            _ if witnesses => (dice.one_of([1, 2, 4]), dice.within(1..=6)),
-            _ => (dice.one_of([1, 2, 3, 4, 6, 8]), dice.within(2..=6)),
+            _ if witnesses => (rng.one_of([1, 2, 4]), rng.within(1..=6)),
+            _ => (rng.one_of([1, 2, 3, 4, 6, 8]), rng.within(2..=6)),
         };
-        let trouble = fixed.seconds.map_or(dice.millis(5_000..=12_000), Duration::from_secs);
+        let trouble = fixed.seconds.map_or(rng.millis(5_000..=12_000), Duration::from_secs);
         let harsh = story == Beyond;
-        let mut settings = draw_settings(servers, dice);
+        let mut settings = draw_settings(servers, rng);
         if story == Blackout && faults.contains(&Fault::CrashAll) {
             settings.saved = Saved::Disk;
         }
         Plan {
             story,
             servers,
-            workers: dice.one_of([1, 1, 2]),
-            zones: dice.one_of([1, 1, 2, 3]),
+            workers: rng.one_of([1, 1, 2]),
+            zones: rng.one_of([1, 1, 2, 3]),
             shards,
             players,
             settings,
-            weather: draw_weather(harsh, dice),
-            clock_error_ppm: if story == Drift { 1_000 } else { dice.one_of([0, 100, 1_000]) },
-            slowest_sync: dice.any_scale_millis(1..=if harsh { 64 } else { 16 }),
-            slowest_pass: dice.one_of([50, 500, 3_000].map(Duration::from_micros)),
-            slowest_coordinator: dice.any_scale_millis(1..=if harsh { 256 } else { 32 }),
-            late_writes: dice.one_of([0.0, 0.0, if harsh { 0.3 } else { 0.02 }]),
+            link_profile: draw_link_profile(harsh, rng),
+            clock_error_ppm: if story == Drift { 1_000 } else { rng.one_of([0, 100, 1_000]) },
+            slowest_sync: rng.any_scale_millis(1..=if harsh { 64 } else { 16 }),
+            slowest_pass: rng.one_of([50, 500, 3_000].map(Duration::from_micros)),
+            slowest_coordinator: rng.any_scale_millis(1..=if harsh { 256 } else { 32 }),
+            late_writes: rng.one_of([0.0, 0.0, if harsh { 0.3 } else { 0.02 }]),
             faults,
-            ambushes: dice.one_of([0.0, 0.4, 0.8]),
-            longest_lull: dice.any_scale_millis(200..=3_000),
-            calm: dice.millis(if witnesses { 1_200 } else { 200 }..=1_500),
+            ambushes: rng.one_of([0.0, 0.4, 0.8]),
+            longest_lull: rng.any_scale_millis(200..=3_000),
+            calm: rng.millis(if witnesses { 1_200 } else { 200 }..=1_500),
             trouble,
             warm_up: Duration::from_secs(if servers > 7 { 10 } else { 0 }),
             scenario: match story {
-                Drift => cast::drifters(trouble, dice),
-                _ => cast::draw(story, trouble, witnesses, dice),
+                Drift => cast::drifters(trouble, rng),
+                _ => cast::draw(story, trouble, witnesses, rng),
             },
         }
     }
@@ -129,7 +129,11 @@ impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Plan { story, servers, workers, zones, shards, players, .. } = self;
         write!(f, "{story:?}: {servers} servers of {workers} workers in {zones} zones, ")?;
-        writeln!(f, "{shards} shards, {players} players\n{:?}\n{:?}", self.settings, self.weather)?;
+        writeln!(
+            f,
+            "{shards} shards, {players} players\n{:?}\n{:?}",
+            self.settings, self.link_profile
+        )?;
         let Plan { slowest_sync, slowest_pass, slowest_coordinator, late_writes, .. } = self;
         write!(f, "sync {slowest_sync:.1?}, pass {slowest_pass:?}, ")?;
         write!(f, "coordinator {slowest_coordinator:.1?} with {late_writes} of writes late")?;
@@ -141,35 +145,34 @@ impl fmt::Display for Plan {
     }
 }
 
-fn draw_settings(servers: u16, dice: &mut Dice) -> Settings {
+fn draw_settings(servers: u16, rng: &mut Rng) -> Settings {
     Settings {
-        saved: dice.one_of([Saved::Memory, Saved::Disk]),
-        followers: dice.one_of([1, 2, 2, 2]),
-        founding_servers: dice.one_of([3, servers]),
-        peer_datagram_bytes: dice.one_of([512, 1_400, 1_400, 9_000]),
-        full_states: dice.chance(0.1),
+        saved: rng.one_of([Saved::Memory, Saved::Disk]),
+        followers: rng.one_of([1, 2, 2, 2]),
+        founding_servers: rng.one_of([3, servers]),
+        peer_datagram_bytes: rng.one_of([512, 1_400, 1_400, 9_000]),
+        full_states: rng.chance(0.1),
         ..Settings::default()
     }
 }
 
-fn draw_weather(harsh: bool, dice: &mut Dice) -> Weather {
+fn draw_link_profile(harsh: bool, rng: &mut Rng) -> LinkProfile {
     let worst = if harsh { 0.1 } else { 0.01 };
-    Weather {
-        delay: dice.micros(50..=2_000),
-        jitter: dice
-            .one_of([0, 200, if harsh { 20_000 } else { 3_000 }].map(Duration::from_micros)),
-        loss: dice.one_of([0.0, 0.0, worst / 10.0, worst]),
-        duplicates: dice.one_of([0.0, 0.0, 0.02]),
-        stragglers: dice.one_of([0.0, 0.0, worst / 4.0]),
+    LinkProfile {
+        delay: rng.micros(50..=2_000),
+        jitter: rng.one_of([0, 200, if harsh { 20_000 } else { 3_000 }].map(Duration::from_micros)),
+        loss: rng.one_of([0.0, 0.0, worst / 10.0, worst]),
+        duplicates: rng.one_of([0.0, 0.0, 0.02]),
+        stragglers: rng.one_of([0.0, 0.0, worst / 4.0]),
     }
 }
 
-fn draw_faults(story: Story, dice: &mut Dice) -> Vec<Fault> {
+fn draw_faults(story: Story, rng: &mut Rng) -> Vec<Fault> {
     let mut faults: Vec<Fault> = Fault::iter().filter(|fault| fault.belongs_in(story)).collect();
-    if story == Story::Within && dice.chance(0.7) {
+    if story == Story::Within && rng.chance(0.7) {
         faults.retain(|fault| !fault.cuts_players_off());
     }
-    dice.shuffle(&mut faults);
-    faults.truncate(dice.one_of([1, 2, 3, 5, 8, usize::MAX]));
+    rng.shuffle(&mut faults);
+    faults.truncate(rng.one_of([1, 2, 3, 5, 8, usize::MAX]));
     faults
 }

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_load::{Crowd, Endpoint, Hit, Report, Rigour, ServerSide, Setup};
+use surefoot_load::{Crowd, DeviceAddress, Hit, Report, Rigour, ServerSide, Setup};
 use surefoot_node::admin::{Player, RequestId, Response};
 use surefoot_node::map::WorkerId;
 use surefoot_node::status::Status;
@@ -27,15 +27,15 @@ pub(crate) struct Players<G: Playtest> {
     play_at: Time,
 }
 
-fn address_of(endpoint: Endpoint) -> SocketAddr {
-    let ip = Ipv4Addr::from_bits(FIRST_ADDRESS + endpoint.seat);
-    SocketAddr::new(ip.into(), FIRST_PORT + u16::from(endpoint.generation))
+fn address_of(device_address: DeviceAddress) -> SocketAddr {
+    let ip = Ipv4Addr::from_bits(FIRST_ADDRESS + device_address.user);
+    SocketAddr::new(ip.into(), FIRST_PORT + u16::from(device_address.generation))
 }
 
-fn endpoint_at(address: SocketAddr) -> Option<Endpoint> {
+fn endpoint_at(address: SocketAddr) -> Option<DeviceAddress> {
     let IpAddr::V4(ip) = address.ip() else { return None };
     let generation = address.port().checked_sub(FIRST_PORT)?.try_into().ok()?;
-    Some(Endpoint { seat: ip.to_bits().checked_sub(FIRST_ADDRESS)?, generation })
+    Some(DeviceAddress { user: ip.to_bits().checked_sub(FIRST_ADDRESS)?, generation })
 }
 
 impl<G: Playtest> World<G> {
@@ -57,7 +57,7 @@ impl<G: Playtest> World<G> {
         }
         crowd.forget_nothing();
         self.players = Some(Players { crowd, started_at: self.now, play_at: self.now });
-        self.agenda.add(self.now, Event::Play);
+        self.events.add(self.now, Event::Play);
     }
 
     /// Lets `act` use the crowd, at the crowd's own time, and wakes it when it next has work.
@@ -67,7 +67,7 @@ impl<G: Playtest> World<G> {
         let due = (players.started_at + (players.crowd.next_deadline() - Time(0))).max(self.now);
         if due < players.play_at {
             players.play_at = due;
-            self.agenda.add(due, Event::Play);
+            self.events.add(due, Event::Play);
         }
         self.players = Some(players);
     }

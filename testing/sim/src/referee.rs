@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surefoot_game::{Playtest, Time};
 use surefoot_node::map::{Peer, Placement, Proposal, ServerId, Version};
-use surefoot_node::status::{Health, Status};
+use surefoot_node::status::{ShardHealth, Status};
 use surefoot_wire::ShardId;
 
 use crate::fault::{Act, Found};
@@ -76,13 +76,13 @@ impl<G: Playtest> World<G> {
         let statuses = self.statuses();
         let healths: Vec<_> =
             self.coordinator.shards().map(|it| self.health(it, &statuses)).collect();
-        let protected = healths.iter().all(|health| *health == Health::Protected);
+        let protected = healths.iter().all(|health| *health == ShardHealth::Protected);
         let in_trouble = self.plan.story != Story::Within && self.now < self.nemesis.ends_at;
         if protected || in_trouble {
             self.referee.excused_until = self.now;
         } else if self.now - self.referee.excused_until > PROTECTED_WITHIN {
             let mut shards = healths.iter().enumerate();
-            let worst = shards.find(|(_, health)| **health != Health::Protected);
+            let worst = shards.find(|(_, health)| **health != ShardHealth::Protected);
             self.breach("T3", format!("not protected within {PROTECTED_WITHIN:?}: {worst:?}"));
         }
         let status = statuses.into_iter().flatten().next().map(|(_, status)| status);
@@ -98,7 +98,7 @@ impl<G: Playtest> World<G> {
             }
             (Phase::Playing, status) => {
                 self.plot(protected);
-                self.run_errands();
+                self.run_admin_calls();
                 self.tend_offline_players();
                 for (shard, health) in self.coordinator.shards().zip(&healths) {
                     self.operate(shard, health, in_trouble);
@@ -119,7 +119,7 @@ impl<G: Playtest> World<G> {
     fn statuses(&self) -> Vec<Option<(Peer, Status)>> {
         let mut asked = std::collections::BTreeSet::new();
         let ask = |shard| {
-            let leader = self.coordinator.placement(shard).leader()?.by;
+            let leader = self.coordinator.placement(shard).latest_claim()?.by;
             asked.insert(leader).then_some(())?;
             Some((leader, self.status_of(leader)?))
         };
@@ -134,22 +134,24 @@ impl<G: Playtest> World<G> {
     }
 
     /// What the shard's leader says, but never "protected" while the truth is otherwise.
-    fn health(&self, shard: ShardId, statuses: &[Option<(Peer, Status)>]) -> Health {
+    fn health(&self, shard: ShardId, statuses: &[Option<(Peer, Status)>]) -> ShardHealth {
         let placement = self.coordinator.placement(shard);
-        let leader = placement.leader().map(|leader| leader.by);
+        let leader = placement.latest_claim().map(|claim| claim.by);
         let said = statuses.iter().flatten().find(|(peer, _)| Some(*peer) == leader);
         let health_in = |status: &Status| status.shards[usize::from(shard.0)].health.clone();
-        let mut crew = placement.active.iter().flat_map(|crew| crew.members());
+        let mut replica_set = placement.active.iter().flat_map(|replica_set| replica_set.members());
         match said.map(|(_, status)| health_in(status)) {
-            Some(Health::Protected) if placement.claim.is_some() => Health::Moving,
-            Some(Health::Protected) if !crew.all(|peer| self.is_running(peer)) => {
-                Health::Unprotected
+            Some(ShardHealth::Protected) if placement.claim.is_some() => ShardHealth::Moving,
+            Some(ShardHealth::Protected) if !replica_set.all(|peer| self.is_running(peer)) => {
+                ShardHealth::Unprotected
             }
             Some(health) => health,
             None => {
                 let bystander = self.running_workers().find_map(|peer| self.status_of(peer));
                 let health = bystander.as_ref().map(health_in);
-                health.filter(|it| matches!(it, Health::Stalled(_))).unwrap_or(Health::Moving)
+                health
+                    .filter(|it| matches!(it, ShardHealth::Stalled(_)))
+                    .unwrap_or(ShardHealth::Moving)
             }
         }
     }
@@ -166,10 +168,10 @@ impl<G: Playtest> World<G> {
     }
 
     /// What an operator does about a shard that stays stalled once all else is well.
-    fn operate(&mut self, shard: ShardId, health: &Health, in_trouble: bool) {
+    fn operate(&mut self, shard: ShardId, health: &ShardHealth, in_trouble: bool) {
         let all_up = self.servers.iter().all(|server| server.process.is_some());
         let since = &mut self.referee.shards[usize::from(shard.0)].stalled_since;
-        let (Health::Stalled(why), true) = (health, all_up && !in_trouble) else {
+        let (ShardHealth::Stalled(why), true) = (health, all_up && !in_trouble) else {
             *since = None;
             return;
         };
@@ -193,9 +195,9 @@ impl<G: Playtest> World<G> {
         self.write(Proposal { shard, expected: version, placement });
     }
 
-    /// Whether the crew has lost nothing, or one member beside others that never stopped.
+    /// Whether the replica set has lost nothing, or one member beside others that never stopped.
     fn proof_exists(&self, placement: &Placement) -> bool {
-        let members = || placement.active.iter().flat_map(|crew| crew.members());
+        let members = || placement.active.iter().flat_map(|replica_set| replica_set.members());
         let is_lossy = |peer: &Peer| {
             self.servers[usize::from(peer.worker.server.0)].lossy_through >= peer.incarnation
         };
@@ -205,9 +207,10 @@ impl<G: Playtest> World<G> {
 
     pub fn time_takeovers_from(&mut self, crashed: ServerId) {
         for (shard, record) in self.coordinator.shards().zip(&mut self.referee.shards) {
-            let crew = self.coordinator.placement(shard).active.as_ref();
+            let replica_set = self.coordinator.placement(shard).active.as_ref();
             if self.plan.story == Story::Within
-                && crew.is_some_and(|crew| crew.owner.worker.server == crashed)
+                && replica_set
+                    .is_some_and(|replica_set| replica_set.leader.worker.server == crashed)
             {
                 record.orphaned_at = Some(self.now);
             }
@@ -217,7 +220,8 @@ impl<G: Playtest> World<G> {
     /// Judges a write to the map that has just landed.
     pub fn judge_change(&mut self, shard: ShardId, before: &Placement) {
         let after = self.coordinator.placement(shard);
-        let epochs = [before, after].map(|it| it.active.as_ref().map(|crew| crew.epoch));
+        let epochs =
+            [before, after].map(|it| it.active.as_ref().map(|replica_set| replica_set.epoch));
         let record = &mut self.referee.shards[usize::from(shard.0)];
         record.writes += 1;
         if epochs[0] != epochs[1] {
@@ -226,7 +230,7 @@ impl<G: Playtest> World<G> {
             self.outcome.takeover_times.extend(took);
         }
         let ShardRecord { takeovers, writes, .. } = *record;
-        let leaders = [before, after].map(|it| it.leader().map(|leader| leader.epoch));
+        let leaders = [before, after].map(|it| it.latest_claim().map(|claim| claim.epoch));
         if epochs[1] < epochs[0] || leaders[1] < leaders[0] || after.era < before.era {
             self.breach("map", format!("shard {} went back from {before:?}", shard.0));
         } else if self.plan.story == Story::Within

@@ -12,10 +12,10 @@ use surefoot_node::outbox::{Outbox, PlayerAddress};
 use surefoot_node::pressure::Pressure;
 
 use crate::coordinator::{News, Watch};
-use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::fault::Found;
 use crate::plan::Plan;
+use crate::rng::Rng;
 
 /// What a frozen worker's sockets hold before they overflow.
 const INBOX_LIMIT: usize = 512;
@@ -59,9 +59,9 @@ pub(crate) enum Arrival {
 }
 
 impl Clock {
-    fn draw(worst_error_ppm: i64, dice: &mut Dice) -> Clock {
-        let error_ppm = dice.one_of([-1, 0, 1]) * worst_error_ppm;
-        Clock { at_start: Time(dice.one_of([0, 1]) * dice.within(0..1 << 50)), error_ppm }
+    fn draw(worst_error_ppm: i64, rng: &mut Rng) -> Clock {
+        let error_ppm = rng.one_of([-1, 0, 1]) * worst_error_ppm;
+        Clock { at_start: Time(rng.one_of([0, 1]) * rng.within(0..1 << 50)), error_ppm }
     }
 
     pub fn read(&self, now: Time) -> Time {
@@ -71,9 +71,9 @@ impl Clock {
 }
 
 impl<G: Game> Server<G> {
-    pub fn new(plan: &Plan, dice: &mut Dice) -> Self {
+    pub fn new(plan: &Plan, rng: &mut Rng) -> Self {
         Server {
-            clock: Clock::draw(plan.clock_error_ppm, dice),
+            clock: Clock::draw(plan.clock_error_ppm, rng),
             disks: (0..plan.workers).map(|_| Disk::default()).collect(),
             backup: vec![MemoryDisk::default(); plan.workers.into()],
             process: None,
@@ -87,9 +87,9 @@ impl<G: Game> Server<G> {
     }
 
     /// Gives the machine a new clock, and the disks that it is to find.
-    pub fn boot(&mut self, found: Found, plan: &Plan, dice: &mut Dice) {
-        self.clock = Clock::draw(plan.clock_error_ppm, dice);
-        let damaged = dice.within(0..self.disks.len());
+    pub fn boot(&mut self, found: Found, plan: &Plan, rng: &mut Rng) {
+        self.clock = Clock::draw(plan.clock_error_ppm, rng);
+        let damaged = rng.within(0..self.disks.len());
         for (index, disk) in self.disks.iter_mut().enumerate() {
             let contents = match found {
                 Found::Old => self.backup[index].clone(),

@@ -8,8 +8,8 @@ use std::sync::{Mutex, Once};
 use surefoot_game::{Loaded, PLANTED_PANIC, Playtest, Time};
 use surefoot_node::map::ServerId;
 
-use crate::dice::Dice;
 use crate::plan::{Fixed, Plan};
+use crate::rng::Rng;
 use crate::world::{WORLD_SEED, World};
 use crate::{Outcome, Summary};
 
@@ -28,10 +28,10 @@ impl<G: Playtest> Simulator<G> {
 
     /// Runs one seed. A panic anywhere in it is a failure like any other.
     pub fn run(&self, seed: u64) -> Outcome {
-        let mut dice = Dice::new(seed);
-        let plan = Plan::draw(&self.fixed, &mut dice);
+        let mut rng = Rng::new(seed);
+        let plan = Plan::draw(&self.fixed, &mut rng);
         let outcome = Outcome::new(seed, &plan);
-        let mut world = World::new(self.game.clone(), plan, dice, outcome);
+        let mut world = World::new(self.game.clone(), plan, rng, outcome);
         let ran = catch_unwind(AssertUnwindSafe(|| {
             world.found();
             world.run();

@@ -80,7 +80,7 @@ impl fmt::Display for Summary {
         writeln!(f, "losses accepted: {}", self.losses_accepted)?;
         writeln!(f, "players sent to be restored: {}", self.players_restored)?;
         writeln!(f, "writes proposed to the coordinator: {}", self.proposals)?;
-        writeln!(f, "single crash to new owner, ms: {}", self.takeover_ms)?;
+        writeln!(f, "single crash to new leader, ms: {}", self.takeover_ms)?;
         writeln!(f, "a run's worst pause within the promise, ms: {}", self.worst_pause_ms)?;
         writeln!(f, "an idle worker's datagrams a second: {}", self.idle_datagrams)?;
         writeln!(f, "an idle worker's bytes a second: {}", self.idle_bytes)?;

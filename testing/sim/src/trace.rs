@@ -34,11 +34,11 @@ pub(crate) fn shown<T>(level: Level, work: impl FnOnce() -> T) -> T {
 
 pub(crate) fn describe(placement: &Placement) -> String {
     let name = |peer: Peer| format!("{}#{}", peer.worker, peer.incarnation.0);
-    let crew = placement.active.iter().map(|crew| {
-        let members: Vec<_> = crew.members().map(name).collect();
-        format!("epoch {} has {}", crew.epoch.0, members.join(" "))
+    let replica_set = placement.active.iter().map(|replica_set| {
+        let members: Vec<_> = replica_set.members().map(name).collect();
+        format!("epoch {} has {}", replica_set.epoch.0, members.join(" "))
     });
     let claim = placement.claim.map(|it| format!("{} claims epoch {}", name(it.by), it.epoch.0));
     let loss = placement.loss_accepted.then(|| "a loss is accepted".into());
-    crew.chain(claim).chain(loss).collect::<Vec<_>>().join("; ")
+    replica_set.chain(claim).chain(loss).collect::<Vec<_>>().join("; ")
 }

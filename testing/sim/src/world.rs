@@ -12,10 +12,9 @@ use surefoot_node::outbox::Outbox;
 use surefoot_node::settings::Keys;
 use surefoot_wire::{Secret, ShardId, TAG_BYTES};
 
-use crate::agenda::Agenda;
 use crate::backend::Backend;
 use crate::coordinator::{Coordinator, News};
-use crate::dice::Dice;
+use crate::event_queue::EventQueue;
 use crate::fault::Act;
 use crate::losses::Losses;
 use crate::nemesis::Nemesis;
@@ -25,6 +24,7 @@ use crate::outcome::{Breach, Outcome};
 use crate::plan::Plan;
 use crate::players::Players;
 use crate::referee::Referee;
+use crate::rng::Rng;
 use crate::server::{Arrival, Server, Thread};
 
 /// Every run plays in the same world, so that it is built only once.
@@ -52,8 +52,8 @@ pub(crate) struct World<G: Playtest> {
     /// True time, which no server knows.
     pub now: Time,
     pub plan: Plan,
-    pub dice: Dice,
-    pub agenda: Agenda<Event>,
+    pub rng: Rng,
+    pub events: EventQueue<Event>,
     pub game: Loaded<G>,
     /// What the servers run.
     pub buggy_game: Arc<Buggy<G>>,
@@ -74,35 +74,35 @@ pub(crate) struct World<G: Playtest> {
 }
 
 impl<G: Playtest> World<G> {
-    pub fn new(game: Loaded<G>, plan: Plan, mut dice: Dice, outcome: Outcome) -> Self {
+    pub fn new(game: Loaded<G>, plan: Plan, mut rng: Rng, outcome: Outcome) -> Self {
         let cluster = Cluster {
-            id: dice.number(),
+            id: rng.number(),
             shards: plan.shards,
-            shard_key: dice.bytes(),
+            shard_key: rng.bytes(),
             game: game.identity(),
             world_seed: WORLD_SEED,
         };
         World {
             now: Time(0),
-            agenda: Agenda::new(),
+            events: EventQueue::new(),
             game,
             buggy_game: Arc::new(Buggy::new(WORLD_SEED)),
             keys: Keys::new(cluster.id, &[TOKEN_SECRET], &[PEER_SECRET]).expect("one secret each"),
             cluster,
-            network: Network::new(plan.weather, dice.split()),
+            network: Network::new(plan.link_profile, rng.split()),
             coordinator: Coordinator::new(plan.shards),
             servers: Vec::new(),
             players: None,
             backend: Backend::default(),
             losses: Losses::default(),
-            nemesis: Nemesis::new(dice.split()),
+            nemesis: Nemesis::new(rng.split()),
             referee: Referee::new(plan.shards),
             nonces: Nonces::default(),
             outcome,
             fingerprint: DefaultHasher::new(),
             outbox: Outbox::default(),
             plan,
-            dice,
+            rng,
         }
     }
 
@@ -111,7 +111,7 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn after(&mut self, delay: Duration, event: Event) {
-        self.agenda.add(self.now + delay, event);
+        self.events.add(self.now + delay, event);
     }
 
     /// Ends the run as failed. Only the first breach is kept, since the rest may follow from it.
@@ -123,7 +123,7 @@ impl<G: Playtest> World<G> {
     pub fn run(&mut self) {
         while self.outcome.breach.is_none()
             && !self.referee.is_over()
-            && let Some((now, event)) = self.agenda.next()
+            && let Some((now, event)) = self.events.next()
         {
             self.now = now;
             crate::trace::set_time(now);
@@ -157,7 +157,7 @@ impl<G: Playtest> World<G> {
     fn arrive(&mut self, worker: WorkerId, arrival: Arrival) {
         let Some(thread) = self.thread(worker) else { return };
         thread.receive(arrival);
-        let delay = self.dice.within(Duration::ZERO..=self.plan.slowest_pass);
+        let delay = self.rng.within(Duration::ZERO..=self.plan.slowest_pass);
         self.wake(worker, self.now + delay);
     }
 
@@ -165,7 +165,7 @@ impl<G: Playtest> World<G> {
     pub fn wake(&mut self, worker: WorkerId, at: Time) {
         if let Some(thread) = self.thread(worker).filter(|thread| at < thread.pass_at) {
             thread.pass_at = at;
-            self.agenda.add(at, Event::Pass(worker));
+            self.events.add(at, Event::Pass(worker));
         }
     }
 
@@ -179,13 +179,13 @@ impl<G: Playtest> World<G> {
         }
         if process.paused_until > now {
             thread.pass_at = process.paused_until;
-            return self.agenda.add(thread.pass_at, Event::Pass(id));
+            return self.events.add(thread.pass_at, Event::Pass(id));
         }
         let _span = tracing::error_span!("worker", "{id}").entered();
         let (clock, disk, out) =
             (clock.read(now), &mut disks[usize::from(id.index)], &mut self.outbox);
         let watching = connected && process.watch_held_until <= now;
-        while watching && let Some(news) = thread.watch.poll(now, &mut self.dice) {
+        while watching && let Some(news) = thread.watch.poll(now, &mut self.rng) {
             thread.hear(clock, news, out);
         }
         while let Some(event) = disk.poll(now) {
@@ -193,12 +193,12 @@ impl<G: Playtest> World<G> {
         }
         thread.worker.set_pressure(process.pressure);
         if let Some(batch) = thread.pass(clock, out) {
-            disk.submit(now, batch, self.plan.slowest_sync, &mut self.dice);
+            disk.submit(now, batch, self.plan.slowest_sync, &mut self.rng);
         }
         let due = [disk.next_event_at(), thread.watch.next_news_at().filter(|_| watching)];
         thread.pass_at =
             due.into_iter().flatten().fold(now + IDLE_PASS, Time::min).max(Time(now.0 + 1));
-        self.agenda.add(thread.pass_at, Event::Pass(id));
+        self.events.add(thread.pass_at, Event::Pass(id));
         let stopping = process.stop_by.is_some();
         self.flush(id);
         if stopping {
@@ -226,7 +226,7 @@ impl<G: Playtest> World<G> {
             self.propose(from.server, proposal);
         }
         for (id, response) in out.responses.drain(..) {
-            self.after(self.plan.weather.delay, Event::Respond(id, response));
+            self.after(self.plan.link_profile.delay, Event::Respond(id, response));
         }
         out.to_peers.clear();
         out.to_players.clear();
@@ -255,8 +255,8 @@ impl<G: Playtest> World<G> {
     fn propose(&mut self, from: ServerId, proposal: Proposal) {
         self.outcome.proposals += 1;
         if self.reaches_coordinator(from) {
-            let delay = match self.dice.chance(self.plan.late_writes) {
-                true => self.dice.any_scale_millis(32..=4_000),
+            let delay = match self.rng.chance(self.plan.late_writes) {
+                true => self.rng.any_scale_millis(32..=4_000),
                 false => self.coordinator_delay(),
             };
             self.after(delay, Event::Write(proposal));
@@ -264,7 +264,7 @@ impl<G: Playtest> World<G> {
     }
 
     fn coordinator_delay(&mut self) -> Duration {
-        self.dice.within(self.plan.slowest_coordinator / 4..=self.plan.slowest_coordinator)
+        self.rng.within(self.plan.slowest_coordinator / 4..=self.plan.slowest_coordinator)
     }
 
     pub fn write(&mut self, proposal: Proposal) {

@@ -30,7 +30,7 @@ struct Args {
     #[arg(long, default_value_t = 3)]
     seconds: u64,
     #[arg(long, default_value_t = 500)]
-    nap_us: u64,
+    sleep_us: u64,
     #[arg(long)]
     dont_fragment: bool,
 }
@@ -51,7 +51,7 @@ fn main() -> std::io::Result<()> {
             request_bytes: args.request_bytes,
             reply_bytes: args.reply_bytes,
             duration: Duration::from_secs(args.seconds),
-            nap: Duration::from_micros(args.nap_us),
+            sleep: Duration::from_micros(args.sleep_us),
             worker_cores: cores.clone(),
             generator_cores: cores.iter().rev().copied().collect(),
             ..Plan::default()

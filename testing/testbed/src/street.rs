@@ -34,7 +34,7 @@ pub struct Street {
 }
 
 impl Street {
-    /// Builds a link for each relay, whose door will be at `port`.
+    /// Builds a link for each relay, whose endpoint will be at `port`.
     pub fn new(relays: u8, generators: u8, port: u16) -> io::Result<Self> {
         if relays == 0 || generators == 0 {
             return Err(io::Error::new(ErrorKind::InvalidInput, "a link needs two ends"));
@@ -48,7 +48,7 @@ impl Street {
                  address add {}/32 dev {near}
                  link set {near} up\n",
                 street.namespace.path(),
-                street.door(relay).ip(),
+                street.endpoint(relay).ip(),
             ))?;
             street.namespace.configure(&format!("link set {far} up\n"))?;
             let attach = || Ok(Redirect::attach(&far, generator_address(0), generators.into())?);
@@ -63,7 +63,7 @@ impl Street {
     }
 
     /// Where a relay is to listen.
-    pub fn door(&self, relay: u8) -> SocketAddrV4 {
+    pub fn endpoint(&self, relay: u8) -> SocketAddrV4 {
         let place = (std::process::id() % (1 << 9)) << 8 | u32::from(relay);
         SocketAddrV4::new(Ipv4Addr::from_bits(RELAY_NETWORK.to_bits() | place), self.port)
     }
@@ -73,7 +73,7 @@ impl Street {
         let queues = self.redirects.iter().map(|it| (it.clone(), generator.into())).collect();
         let hops = Hops::fixed((0..self.redirects.len() as u8).map(|relay| {
             let (our_mac, next_mac, our_ip) = (PLAYERS_MAC, RELAY_MAC, Testbed::client_ip(0));
-            (self.door(relay), Hop { lane: relay.into(), our_mac, next_mac, our_ip })
+            (self.endpoint(relay), Hop { lane: relay.into(), our_mac, next_mac, our_ip })
         }));
         let options = SocketOptions {
             report_destination: true,

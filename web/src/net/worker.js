@@ -4,31 +4,31 @@
 import init, { Player } from '../../pkg/skyreach_wasm.js';
 import * as backend from '../backend.js';
 import { Link } from './link.js';
-import { Weather } from './weather.js';
+import { LinkProfile } from './link_profile.js';
 
 const PUMP_EVERY_MS = 4;
 const SPRINT = 2;
 /** The hack makes this many inputs for each that is due. */
 const HACK_RATE = 3;
 
-const [up, down] = [new Weather(), new Weather()];
+const [up, down] = [new LinkProfile(), new LinkProfile()];
 const links = new Map();
-let player, session, relays, transport, door;
+let player, session, relays, transport, endpoint;
 let controls = { yaw: 0, pitch: 0, forward: 0, right: 0, buttons: 0 };
 /** Buttons pressed since the last input: a tap between two ticks still counts. */
 let tapped = 0;
 let hack = { inputsLeft: 0 };
 let reportedAt = 0;
 
-function linkTo(door) {
-  if (!links.has(door)) {
+function linkTo(endpoint) {
+  if (!links.has(endpoint)) {
     const receive = (bytes) => {
-      down.put(performance.now(), { door, bytes });
+      down.put(performance.now(), { endpoint, bytes });
       pump();
     };
-    links.set(door, new Link(relays[door], transport, receive));
+    links.set(endpoint, new Link(relays[endpoint], transport, receive));
   }
-  return links.get(door);
+  return links.get(endpoint);
 }
 
 function pushInput(now, { yaw, pitch, forward, right, buttons }) {
@@ -40,7 +40,7 @@ function pushInput(now, { yaw, pitch, forward, right, buttons }) {
 function report(now, at) {
   reportedAt = now;
   const snapshot = JSON.parse(player.snapshot(now));
-  postMessage({ ...snapshot, at: performance.timeOrigin + at, transport: links.get(door)?.transport });
+  postMessage({ ...snapshot, at: performance.timeOrigin + at, transport: links.get(endpoint)?.transport });
 }
 
 function makeInputs(now) {
@@ -57,13 +57,13 @@ function makeInputs(now) {
 function pump() {
   const now = performance.now();
   for (const packet of down.arrived(now)) {
-    if (player.handle_datagram(now, packet.door, packet.bytes)) door = packet.door;
+    if (player.handle_datagram(now, packet.endpoint, packet.bytes)) endpoint = packet.endpoint;
   }
   makeInputs(now);
   for (let datagram; (datagram = player.poll_transmit(now)); datagram.free()) {
-    up.put(now, { door: datagram.door, bytes: datagram.bytes });
+    up.put(now, { endpoint: datagram.endpoint, bytes: datagram.bytes });
   }
-  for (const packet of up.arrived(now)) linkTo(packet.door).send(packet.bytes);
+  for (const packet of up.arrived(now)) linkTo(packet.endpoint).send(packet.bytes);
   if (now - reportedAt > 20) report(now, now);
   if (player.take_needs_token()) renewToken();
 }
@@ -89,7 +89,7 @@ const handlers = {
     controls = newer;
     tapped |= newer.buttons;
   },
-  weather({ lagMs, loss }) {
+  linkProfile({ lagMs, loss }) {
     for (const direction of [up, down]) Object.assign(direction, { delayMs: lagMs / 2, loss });
   },
   hack(inputs) {

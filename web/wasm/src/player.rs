@@ -17,11 +17,11 @@ pub struct Player {
     needs_token: bool,
 }
 
-/// A packet, and the door in the token that it is for.
+/// A packet, and the endpoint in the token that it is for.
 #[wasm_bindgen(getter_with_clone)]
 pub struct Datagram {
     /// A relay's UDP address, which names the relay.
-    pub door: String,
+    pub endpoint: String,
     /// What to send.
     pub bytes: Vec<u8>,
 }
@@ -117,13 +117,13 @@ impl Player {
     /// See [`Client::poll_transmit`].
     pub fn poll_transmit(&mut self, now_ms: f64) -> Option<Datagram> {
         let mut bytes = Vec::new();
-        let door = self.client.poll_transmit(time(now_ms), &mut bytes)?;
-        Some(Datagram { door: door.to_string(), bytes })
+        let endpoint = self.client.poll_transmit(time(now_ms), &mut bytes)?;
+        Some(Datagram { endpoint: endpoint.to_string(), bytes })
     }
 
-    /// Takes in a packet from a door. Returns whether it was authentic.
-    pub fn handle_datagram(&mut self, now_ms: f64, door: &str, mut bytes: Vec<u8>) -> bool {
-        let Ok(door) = door.parse() else { return false };
+    /// Takes in a packet from an endpoint. Returns whether it was authentic.
+    pub fn handle_datagram(&mut self, now_ms: f64, endpoint: &str, mut bytes: Vec<u8>) -> bool {
+        let Ok(endpoint) = endpoint.parse() else { return false };
         let before = self.predicted_mm();
         let (tally, needs_token) = (&mut self.tally, &mut self.needs_token);
         let on_event = |event: Event| match event {
@@ -136,7 +136,7 @@ impl Player {
             Event::Refused { retry_after, .. } => *needs_token = retry_after.is_none(),
             Event::ProgressLost { .. } | Event::Ended(_) => {}
         };
-        let handled = self.client.handle_datagram(time(now_ms), door, &mut bytes, on_event);
+        let handled = self.client.handle_datagram(time(now_ms), endpoint, &mut bytes, on_event);
         if let Some((before, after)) = before.zip(self.predicted_mm()) {
             let [x, y, z] = std::array::from_fn(|axis| (after[axis] - before[axis]) as f64 / 1e3);
             self.tally.corrected_m += x.hypot(y).hypot(z);

@@ -20,7 +20,7 @@ const TRADE_OFFS: [(&str, &str, &str); 9] = [
     ("pause", "default", ""),
     ("pause", "one-follower", "--followers 1"),
 ];
-/// T5 takes any refusal with seats to spare for a failure, so this trial cannot pass.
+/// T5 takes any refusal with room to spare for a failure, so this trial cannot pass.
 /// It shows how far a worker protects itself.
 const NO_SEATS: &str = "--seats 100000";
 

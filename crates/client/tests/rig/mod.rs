@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use surefoot_client::{Client, Event, Status, Token};
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 use surefoot_game::{Game, Loaded, SessionId, Tick, Time};
 use surefoot_wire::input::{Header, Inputs};
 use surefoot_wire::join::{Answer, Cookie, Request, Stamp, connection_key};
@@ -13,7 +13,7 @@ use surefoot_wire::state::{Account, Downlink, Outgoing};
 use surefoot_wire::{Entropy, Epoch, Key, Kind, SealedToken, ShardId, Slot};
 
 const HOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
-pub const DOORS: [SocketAddr; 2] = [SocketAddr::new(HOST, 1), SocketAddr::new(HOST, 2)];
+pub const ENDPOINTS: [SocketAddr; 2] = [SocketAddr::new(HOST, 1), SocketAddr::new(HOST, 2)];
 const TOKEN_KEY: Key = Key([1; 16]);
 const GRACE_TICKS: u8 = 50;
 
@@ -46,7 +46,7 @@ impl Game for Sum {
 
 pub struct Owner {
     /// `None` while it is down.
-    pub door: Option<SocketAddr>,
+    pub endpoint: Option<SocketAddr>,
     pub key: Option<Key>,
     pub account: Account,
     pub state: u64,
@@ -65,13 +65,17 @@ impl Owner {
         out
     }
 
-    fn route(door: SocketAddr) -> Route {
-        let follower = DOORS.into_iter().filter(|other| *other != door);
-        Route { version: door.port().into(), doors: [door].into_iter().chain(follower).collect() }
+    fn route(endpoint: SocketAddr) -> Route {
+        let follower = ENDPOINTS.into_iter().filter(|other| *other != endpoint);
+        Route {
+            version: endpoint.port().into(),
+            endpoints: [endpoint].into_iter().chain(follower).collect(),
+        }
     }
 
     fn answer(&mut self, to: SocketAddr, packet: &mut [u8]) -> Option<Vec<u8>> {
-        let (route, mut out) = (Owner::route(self.door.filter(|door| *door == to)?), Vec::new());
+        let (route, mut out) =
+            (Owner::route(self.endpoint.filter(|endpoint| *endpoint == to)?), Vec::new());
         if Kind::of(packet) == Ok(Kind::Join) {
             let (attempt, shard) = (Request::read(packet).unwrap().attempt, ShardId(0));
             let stamp = Stamp { epoch: Epoch(1), at_ns: self.logins };
@@ -115,7 +119,7 @@ impl Owner {
     fn grant_tick(&mut self) {
         let account = &mut self.account;
         // A cluster holds its fillers back after an outage of its own.
-        if account.credit == GRACE_TICKS && self.door.is_some() && self.key.is_some() {
+        if account.credit == GRACE_TICKS && self.endpoint.is_some() && self.key.is_some() {
             (account.tick, account.fillers) = (account.tick + 1, account.fillers + 1);
         } else {
             account.credit = account.credit.min(239) + 1;
@@ -135,16 +139,17 @@ pub struct Rig {
     pub losses: u64,
     now_ms: u64,
     in_flight: VecDeque<(u64, Vec<u8>)>,
-    dice: Dice,
+    rng: Rng,
     predicted: Tick,
 }
 
 impl Rig {
     pub fn joined() -> Rig {
-        let (session, sealed, doors) = (SessionId(1), SealedToken([0; 71]), DOORS.into());
-        let token = Token { session, world_seed: 0, key: TOKEN_KEY, sealed, relayed: false, doors };
+        let (session, sealed, endpoints) = (SessionId(1), SealedToken([0; 71]), ENDPOINTS.into());
+        let token =
+            Token { session, world_seed: 0, key: TOKEN_KEY, sealed, relayed: false, endpoints };
         let owner = Owner {
-            door: Some(DOORS[0]),
+            endpoint: Some(ENDPOINTS[0]),
             key: None,
             account: Account { credit: 15, ..Account::default() },
             state: 0,
@@ -164,7 +169,7 @@ impl Rig {
             losses: 0,
             now_ms: 0,
             in_flight: VecDeque::new(),
-            dice: Dice::new(4),
+            rng: Rng::new(4),
             predicted: Tick(0),
         };
         rig.run_ms(50);
@@ -181,7 +186,7 @@ impl Rig {
     }
 
     pub fn deliver(&mut self, mut packet: Vec<u8>) {
-        let from = self.owner.door.unwrap_or(DOORS[0]);
+        let from = self.owner.endpoint.unwrap_or(ENDPOINTS[0]);
         let _ =
             self.client.handle_datagram(
                 self.client_time(),
@@ -213,9 +218,9 @@ impl Rig {
                 self.client.push_input(now, 1);
             }
             while let Some(to) = self.client.poll_transmit(now, &mut packet) {
-                if !self.dice.one_in(self.lose_one_in)
+                if !self.rng.one_in(self.lose_one_in)
                     && let Some(answer) = self.owner.answer(to, &mut packet)
-                    && !self.dice.one_in(self.lose_one_in)
+                    && !self.rng.one_in(self.lose_one_in)
                 {
                     self.owner.said.push(answer.clone());
                     self.in_flight.push_back((self.now_ms + self.delay_ms, answer));

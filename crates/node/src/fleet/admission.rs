@@ -25,26 +25,26 @@ pub(crate) enum Admission {
 }
 
 impl<G: Game> Context<G> {
-    /// Each worker keeps back its part of the seats that the loss of one server would need.
+    /// Each worker keeps back its part of the room that the loss of one server would need.
     fn room(&self, load: &Load) -> u64 {
         let servers =
             (self.fleet.fit_servers() as u64).clamp(2, u64::from(self.settings.neighbours) + 1);
-        u64::from(load.seats) * (servers - 1) / servers
+        u64::from(load.session_limit) * (servers - 1) / servers
     }
 
-    pub fn has_free_seats(&self, load: &Load) -> bool {
+    pub fn has_room(&self, load: &Load) -> bool {
         u64::from(load.sessions) < self.room(load).max(1)
     }
 
     pub fn admission(&self) -> Admission {
-        if self.has_free_seats(&self.load) {
+        if self.has_room(&self.load) {
             return self.crowded_since.map_or(Admission::Open, |it| self.admission_if_crowded(it));
         }
         let fit = self.fleet.fit().iter().map(|(_, load)| load);
-        let (sessions, seats) = fit.fold((0, 0), |(sessions, seats), load| {
-            (sessions + u64::from(load.sessions), seats + self.room(load))
+        let (sessions, room) = fit.fold((0, 0), |(sessions, room), load| {
+            (sessions + u64::from(load.sessions), room + self.room(load))
         });
-        if sessions * 100 >= seats * FULL_PERCENT { Admission::Full } else { Admission::Soon }
+        if sessions * 100 >= room * FULL_PERCENT { Admission::Full } else { Admission::Soon }
     }
 
     /// One crowded worker may only be on a slow core. If it is still on time, it is the others

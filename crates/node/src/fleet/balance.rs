@@ -2,7 +2,7 @@
 
 use surefoot_game::Game;
 
-use super::circle::Circle;
+use super::copyset::Copyset;
 use crate::context::Context;
 use crate::map::Peer;
 use crate::shard::Shard;
@@ -35,7 +35,8 @@ impl<G: Game> Context<G> {
         let mean = takers.iter().map(|(_, it)| it).sum::<u64>() / takers.len().max(1) as u64;
         takers.retain(|(peer, _)| {
             let is_choosy = self.load.condition == Condition::Fit;
-            peer.worker.server != self.me.worker.server && !(is_choosy && self.circle.shuns(*peer))
+            peer.worker.server != self.me.worker.server
+                && !(is_choosy && self.copyset.is_backed_off(*peer))
         });
         // A stuck disk cannot be read for a snapshot, so only a follower can take over.
         if self.load.condition == Condition::DiskTrouble {
@@ -48,8 +49,8 @@ impl<G: Game> Context<G> {
         let mut mine = weight(&self.load);
         let mut moves = 0;
         for shard in shards.iter() {
-            if let Some(successor) = shard.owner().and_then(|it| it.wishes.successor.as_ref()) {
-                transfer(shard.weight().into(), &mut mine, &mut takers, successor.peer);
+            if let Some(handover) = shard.leader().and_then(|it| it.target.handover.as_ref()) {
+                transfer(shard.weight().into(), &mut mine, &mut takers, handover.peer);
                 moves += 1;
             }
         }
@@ -58,11 +59,11 @@ impl<G: Game> Context<G> {
         while moves < if calm { MAX_MOVES } else { usize::MAX } {
             let next = match self.load.condition {
                 Condition::Fit => self.pick_surplus(shards, mine, mean, &takers),
-                _ => pick_any(shards, &takers, &self.circle),
+                _ => pick_any(shards, &takers, &self.copyset),
             };
             let Some((at, to)) = next else { break };
             transfer(shards[at].weight().into(), &mut mine, &mut takers, to);
-            shards[at].owner_mut().into_iter().for_each(|owner| owner.wishes.hand_over_to(to));
+            shards[at].leader_mut().into_iter().for_each(|leader| leader.target.hand_over_to(to));
             moves += 1;
         }
     }
@@ -112,22 +113,22 @@ impl<G: Game> Context<G> {
 fn pick_any<G: Game>(
     shards: &[Shard<G>],
     takers: &[(Peer, u64)],
-    circle: &Circle,
+    copyset: &Copyset,
 ) -> Option<(usize, Peer)> {
     let (at, shard) = movable(shards).next()?;
     let demerits =
-        |(peer, load): &&(Peer, u64)| (!follows(shard, *peer), circle.failed_at(*peer), *load);
+        |(peer, load): &&(Peer, u64)| (!follows(shard, *peer), copyset.failed_at(*peer), *load);
     let (to, _) = takers.iter().min_by_key(demerits)?;
     Some((at, *to))
 }
 
 fn movable<G: Game>(shards: &[Shard<G>]) -> impl Iterator<Item = (usize, &Shard<G>)> {
-    let stays = |shard: &Shard<G>| shard.owner().is_some_and(|it| it.wishes.successor.is_none());
+    let stays = |shard: &Shard<G>| shard.leader().is_some_and(|it| it.target.handover.is_none());
     shards.iter().enumerate().filter(move |(_, shard)| stays(shard))
 }
 
 fn follows<G: Game>(shard: &Shard<G>, peer: Peer) -> bool {
-    shard.placement.active.as_ref().is_some_and(|crew| crew.followers.contains(&peer))
+    shard.placement.active.as_ref().is_some_and(|replica_set| replica_set.followers.contains(&peer))
 }
 
 /// Counts a move as made.

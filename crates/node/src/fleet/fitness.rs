@@ -6,7 +6,7 @@ use surefoot_game::{Game, Time};
 
 use super::limp::Limp;
 use crate::context::Context;
-use crate::owner::Census;
+use crate::leader::Census;
 use crate::pressure::Queue;
 use crate::settings::Saved;
 use crate::status::Condition;

@@ -12,7 +12,7 @@ use surefoot_wire::{Entropy, Rejected, ShardId};
 
 use crate::map::{Member, Peer, Ports, ServerId, WorkerId};
 use crate::peer::links::{Links, read_peer, write_peer};
-use crate::peer::message::Message;
+use crate::peer::message::Frame;
 use crate::status::{Condition, Load};
 
 /// A worker whose news has not changed for this long is taken to be down.
@@ -99,7 +99,7 @@ impl Fleet {
         self.fit_servers
     }
 
-    /// Who should take a shard that has no heir, once at least `servers` are fit.
+    /// Who should take a shard that has no preferred successor, once at least `servers` are fit.
     pub fn drawn_for(&self, shard: ShardId, servers: u16) -> Option<Peer> {
         let enough = self.fit_servers >= usize::from(servers).max(1) && !self.fit.is_empty();
         // If the first few to arrive took everything, each shard would then move several times.
@@ -114,7 +114,7 @@ impl Fleet {
                 condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
                 sessions: reader.varint()?,
                 shards: reader.varint()?,
-                seats: reader.varint()?,
+                session_limit: reader.varint()?,
                 busy_percent: reader.u8()?,
             };
             if let Some(known) = self.rumours.get_mut(&peer.worker)
@@ -155,7 +155,7 @@ impl Fleet {
         let listeners =
             [draw(&mut alive, entropy), draw(&mut alive, entropy), draw(&mut any, entropy)];
         for gossip in self.pack(links.max_payload_bytes()) {
-            listeners.iter().flatten().for_each(|to| links.send(*to, &Message::Gossip(&gossip)));
+            listeners.iter().flatten().for_each(|to| links.send(*to, &Frame::Gossip(&gossip)));
         }
     }
 
@@ -169,7 +169,7 @@ impl Fleet {
             out.put_u8(rumour.load.condition as u8);
             out.put_varint(rumour.load.sessions);
             out.put_varint(rumour.load.shards);
-            out.put_varint(rumour.load.seats);
+            out.put_varint(rumour.load.session_limit);
             out.put_u8(rumour.load.busy_percent);
             messages.push(out);
         }

@@ -5,7 +5,7 @@ use surefoot_game::Game;
 use crate::context::Context;
 use crate::map::{Peer, Placement};
 use crate::shard::Shard;
-use crate::status::{Condition, Health, ServerStatus, ShardStatus, Status};
+use crate::status::{Condition, ServerStatus, ShardHealth, ShardStatus, Status};
 
 impl<G: Game> Context<G> {
     pub fn status(&self, shards: &[Shard<G>]) -> Status {
@@ -14,41 +14,50 @@ impl<G: Game> Context<G> {
             loads: member.peers().map(|(peer, _)| self.fleet.load(peer)).collect(),
         });
         let shards = shards.iter().map(|shard @ Shard { id, placement, .. }| {
-            let crew = placement.active.as_ref();
+            let replica_set = placement.active.as_ref();
             ShardStatus {
                 id: *id,
-                epoch: crew.map(|crew| crew.epoch).unwrap_or_default(),
+                epoch: replica_set.map(|replica_set| replica_set.epoch).unwrap_or_default(),
                 era: placement.era,
-                owner: crew.map(|crew| crew.owner.worker),
-                followers: crew.iter().flat_map(|it| &it.followers).map(|it| it.worker).collect(),
-                health: if shard.has_proof() { Health::Moving } else { self.health(placement) },
+                leader: replica_set.map(|replica_set| replica_set.leader.worker),
+                followers: replica_set
+                    .iter()
+                    .flat_map(|it| &it.followers)
+                    .map(|it| it.worker)
+                    .collect(),
+                health: if shard.has_proof() {
+                    ShardHealth::Moving
+                } else {
+                    self.health(placement)
+                },
             }
         });
         Status { servers: servers.collect(), shards: shards.collect() }
     }
 
-    fn health(&self, placement: &Placement) -> Health {
-        let Some(crew) = placement.active.as_ref().filter(|_| !placement.loss_accepted) else {
-            return Health::Moving;
+    fn health(&self, placement: &Placement) -> ShardHealth {
+        let Some(replica_set) = placement.active.as_ref().filter(|_| !placement.loss_accepted)
+        else {
+            return ShardHealth::Moving;
         };
         let is_up = |peer: &Peer| self.trouble(*peer).is_none();
-        let followers_are_up = crew.followers.iter().all(is_up);
-        if !is_up(&crew.owner) && !followers_are_up {
-            let troubles = crew.members().filter_map(|peer| {
-                let role = if peer == crew.owner { "owner" } else { "follower" };
+        let followers_are_up = replica_set.followers.iter().all(is_up);
+        if !is_up(&replica_set.leader) && !followers_are_up {
+            let troubles = replica_set.members().filter_map(|peer| {
+                let role = if peer == replica_set.leader { "leader" } else { "follower" };
                 Some(format!("{role} {} {}", peer.worker, self.trouble(peer)?))
             });
-            return Health::Stalled(troubles.collect::<Vec<_>>().join("; "));
+            return ShardHealth::Stalled(troubles.collect::<Vec<_>>().join("; "));
         }
         let possible = self.fleet.fit_servers().saturating_sub(1);
-        if !is_up(&crew.owner) || placement.claim.is_some() {
-            Health::Moving
+        if !is_up(&replica_set.leader) || placement.claim.is_some() {
+            ShardHealth::Moving
         } else if followers_are_up
-            && crew.followers.len() >= possible.min(self.settings.followers.into())
+            && replica_set.followers.len() >= possible.min(self.settings.followers.into())
         {
-            Health::Protected
+            ShardHealth::Protected
         } else {
-            Health::Unprotected
+            ShardHealth::Unprotected
         }
     }
 

@@ -85,12 +85,12 @@ fn may_rest<G: Game>(cx: &Context<G>, stays: impl Fn(ServerId) -> bool) -> bool 
 fn others_have_time<G: Game>(cx: &Context<G>) -> bool {
     let others = cx.fit_elsewhere().count();
     let leaving = cx.fleet.fit().len().saturating_sub(others).max(1);
-    let heirs = others.min(leaving * usize::from(cx.settings.neighbours));
-    cx.busy_percent_elsewhere() * (heirs + leaving) <= 100 * heirs
+    let successors = others.min(leaving * usize::from(cx.settings.neighbours));
+    cx.busy_percent_elsewhere() * (successors + leaving) <= 100 * successors
 }
 
-/// Whether half of the others are out of time, or of seats.
+/// Whether half of the others are out of time, or of room.
 fn is_missed<G: Game>(cx: &Context<G>) -> bool {
-    let is_full = |load: &Load| load.busy_percent == PRESSED_PERCENT || !cx.has_free_seats(load);
+    let is_full = |load: &Load| load.busy_percent == PRESSED_PERCENT || !cx.has_room(load);
     2 * cx.fit_elsewhere().filter(|(_, load)| is_full(load)).count() >= cx.fit_elsewhere().count()
 }

@@ -11,7 +11,7 @@ use surefoot_game::Time;
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Keyring, Rejected, TAG_BYTES};
 
-use super::message::{MAX_OVERHEAD_BYTES, Message};
+use super::message::{Frame, MAX_OVERHEAD_BYTES};
 use crate::counters::Dropped;
 use crate::map::{Incarnation, Member, Peer, ServerId, WorkerId};
 use crate::outbox::Datagrams;
@@ -101,11 +101,11 @@ impl Links {
 
     /// Queues a message, unless that incarnation is no longer a member.
     #[inline]
-    pub fn send(&mut self, to: Peer, message: &Message) {
+    pub fn send(&mut self, to: Peer, frame: &Frame) {
         let max_body_bytes = self.max_body_bytes;
         let Some(link) = self.link(to) else { return };
         let start = link.queued.len();
-        message.write(&mut link.queued);
+        frame.write(&mut link.queued);
         if link.queued.len() - link.cuts.last().unwrap_or(&0) > max_body_bytes {
             link.cuts.push(start);
         }

@@ -5,38 +5,38 @@
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Epoch, Rejected, ShardId, Slot};
 
-use crate::copy::log::{Position, read_offset};
 use crate::disk::Lineage;
 use crate::map::Incarnation;
+use crate::replica::log::{Position, read_offset};
 
 /// More than the fields of any message but its bytes.
 pub(crate) const MAX_OVERHEAD_BYTES: usize = 32;
 
-pub(crate) enum Message<'a> {
+pub(crate) enum Frame<'a> {
     /// A slice of the sender's view of the fleet.
     Gossip(&'a [u8]),
     /// `epoch` is the one in which the sender acts, or to which it answers.
-    Shard { shard: ShardId, epoch: Epoch, word: Word<'a> },
+    Shard { shard: ShardId, epoch: Epoch, message: Message<'a> },
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Word<'a> {
+pub(crate) enum Message<'a> {
     /// "I will be your source. What do you have?"
-    Greet,
+    LogProbe,
     /// The answer. `None` asks for a snapshot.
-    Stand(Option<Position>),
+    LogProbeReply(Option<Position>),
     /// Part of the log.
     Append {
         offset: u64,
         bytes: &'a [u8],
     },
-    /// How much of the log the sender has received, and for how much it counts as saved.
+    /// How much of the log the sender has received, and for how much it counts as durable.
     Ack {
         held: u64,
-        saved: u64,
+        durable: u64,
     },
     /// "Every follower has the log up to here, so none will need that from you."
-    Common(u64),
+    LowWaterMark(u64),
     /// Part of a snapshot.
     Chunk {
         transfer: u32,
@@ -49,130 +49,130 @@ pub(crate) enum Word<'a> {
     },
 
     /// "Have you lost this epoch's leader too?" It binds nobody, and only a yes is answered.
-    Canvass,
-    Agree(Evidence),
+    PreVote,
+    PreVoteGranted(FenceReply),
     /// "Follow nobody from an earlier epoch, and tell me what you have."
     Fence,
-    Fenced(Evidence),
+    Fenced(FenceReply),
     /// "You have the most. Be my source."
     Pull,
-    /// "My takeover is slow because a whole copy is on its way. Do not claim the shard."
+    /// "My takeover is slow because a whole replica is on its way. Do not claim the shard."
     Copying,
 
-    /// "Take this shard over." Unless the owner must be rid of it, `donor_weight` is all that it
+    /// "Take this shard over." Unless the leader must be rid of it, `donor_weight` is all that it
     /// carries, so that the receiver can check that the move evens them out.
-    Offer {
+    TransferLeadership {
         weight: u32,
         donor_weight: Option<u32>,
     },
-    Decline,
-    /// "Do you still need my copy?"
-    Resign,
+    TransferDeclined,
+    /// "Do you still need my replica?"
+    MayDropReplica,
     /// "No, if it is of this lineage."
-    Release(Lineage),
+    DropReplica(Lineage),
     /// "This player is asking me where you are."
-    Complaint(Slot),
+    Unreachable(Slot),
 }
 
 /// What a replica can show for a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Evidence {
-    /// `None` if it has no copy.
+pub(crate) struct FenceReply {
+    /// `None` if it has no replica.
     pub position: Option<Position>,
-    /// The copy has all that the worker confirmed from this incarnation on.
+    /// The replica has all that the worker confirmed from this incarnation on.
     pub unbroken_since: Incarnation,
 }
 
-impl<'a> Message<'a> {
+impl<'a> Frame<'a> {
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
-            Message::Gossip(bytes) => {
+            Frame::Gossip(bytes) => {
                 out.put_u8(0);
                 out.put_blob(bytes);
             }
-            Message::Shard { shard, epoch, word } => {
+            Frame::Shard { shard, epoch, message } => {
                 let code_at = out.len();
                 out.put_u8(0);
                 out.put_varint(shard.0);
                 out.put_varint(epoch.0);
-                out[code_at] = word.write(out);
+                out[code_at] = message.write(out);
             }
         }
     }
 
     #[inline]
-    pub fn read(reader: &mut Reader<'a>) -> Result<Message<'a>, Rejected> {
+    pub fn read(reader: &mut Reader<'a>) -> Result<Frame<'a>, Rejected> {
         Ok(match reader.u8()? {
-            0 => Message::Gossip(reader.blob()?),
-            code => Message::Shard {
+            0 => Frame::Gossip(reader.blob()?),
+            code => Frame::Shard {
                 shard: ShardId(reader.varint()?),
                 epoch: Epoch(reader.varint()?),
-                word: Word::read(code, reader)?,
+                message: Message::read(code, reader)?,
             },
         })
     }
 }
 
-impl<'a> Word<'a> {
+impl<'a> Message<'a> {
     /// Writes the fields and returns the code.
     #[inline]
     fn write(&self, out: &mut Vec<u8>) -> u8 {
         match *self {
-            Word::Greet => 1,
-            Word::Stand(position) => {
+            Message::LogProbe => 1,
+            Message::LogProbeReply(position) => {
                 out.put_option(position, Position::write);
                 2
             }
-            Word::Append { offset, bytes } => {
+            Message::Append { offset, bytes } => {
                 out.put_varint(offset);
                 out.put_blob(bytes);
                 3
             }
-            Word::Ack { held, saved } => {
+            Message::Ack { held, durable } => {
                 out.put_varint(held);
-                out.put_varint(held - saved);
+                out.put_varint(held - durable);
                 4
             }
-            Word::Chunk { transfer, offset, bytes } => {
+            Message::Chunk { transfer, offset, bytes } => {
                 out.put_varint(transfer);
                 out.put_varint(offset);
                 out.put_blob(bytes);
                 5
             }
-            Word::ChunkAck { transfer, offset } => {
+            Message::ChunkAck { transfer, offset } => {
                 out.put_varint(transfer);
                 out.put_varint(offset);
                 6
             }
-            Word::Canvass => 7,
-            Word::Agree(evidence) => {
-                evidence.write(out);
+            Message::PreVote => 7,
+            Message::PreVoteGranted(fence_reply) => {
+                fence_reply.write(out);
                 8
             }
-            Word::Fence => 9,
-            Word::Fenced(evidence) => {
-                evidence.write(out);
+            Message::Fence => 9,
+            Message::Fenced(fence_reply) => {
+                fence_reply.write(out);
                 10
             }
-            Word::Pull => 11,
-            Word::Copying => 24,
-            Word::Offer { weight, donor_weight } => {
+            Message::Pull => 11,
+            Message::Copying => 24,
+            Message::TransferLeadership { weight, donor_weight } => {
                 out.put_varint(weight);
                 out.put_option(donor_weight, Writer::put_varint);
                 12
             }
-            Word::Decline => 13,
-            Word::Resign => 14,
-            Word::Release(lineage) => {
+            Message::TransferDeclined => 13,
+            Message::MayDropReplica => 14,
+            Message::DropReplica(lineage) => {
                 out.put_varint(lineage.0);
                 15
             }
-            Word::Complaint(slot) => {
+            Message::Unreachable(slot) => {
                 out.put_varint(slot.0);
                 16
             }
-            Word::Common(offset) => {
+            Message::LowWaterMark(offset) => {
                 out.put_varint(offset);
                 17
             }
@@ -180,42 +180,47 @@ impl<'a> Word<'a> {
     }
 
     #[inline]
-    fn read(code: u8, r: &mut Reader<'a>) -> Result<Word<'a>, Rejected> {
+    fn read(code: u8, r: &mut Reader<'a>) -> Result<Message<'a>, Rejected> {
         Ok(match code {
-            1 => Word::Greet,
-            2 => Word::Stand(r.option(Position::read)?),
-            3 => Word::Append { offset: read_offset(r)?, bytes: r.blob()? },
+            1 => Message::LogProbe,
+            2 => Message::LogProbeReply(r.option(Position::read)?),
+            3 => Message::Append { offset: read_offset(r)?, bytes: r.blob()? },
             4 => {
                 let held = read_offset(r)?;
-                Word::Ack { held, saved: held.saturating_sub(r.varint()?) }
+                Message::Ack { held, durable: held.saturating_sub(r.varint()?) }
             }
-            5 => Word::Chunk { transfer: r.varint()?, offset: read_offset(r)?, bytes: r.blob()? },
-            6 => Word::ChunkAck { transfer: r.varint()?, offset: read_offset(r)? },
-            7 => Word::Canvass,
-            8 => Word::Agree(Evidence::read(r)?),
-            9 => Word::Fence,
-            10 => Word::Fenced(Evidence::read(r)?),
-            11 => Word::Pull,
-            24 => Word::Copying,
-            12 => Word::Offer { weight: r.varint()?, donor_weight: r.option(Reader::varint)? },
-            13 => Word::Decline,
-            14 => Word::Resign,
-            15 => Word::Release(Lineage(r.varint()?)),
-            16 => Word::Complaint(Slot(r.varint()?)),
-            17 => Word::Common(read_offset(r)?),
+            5 => {
+                Message::Chunk { transfer: r.varint()?, offset: read_offset(r)?, bytes: r.blob()? }
+            }
+            6 => Message::ChunkAck { transfer: r.varint()?, offset: read_offset(r)? },
+            7 => Message::PreVote,
+            8 => Message::PreVoteGranted(FenceReply::read(r)?),
+            9 => Message::Fence,
+            10 => Message::Fenced(FenceReply::read(r)?),
+            11 => Message::Pull,
+            24 => Message::Copying,
+            12 => Message::TransferLeadership {
+                weight: r.varint()?,
+                donor_weight: r.option(Reader::varint)?,
+            },
+            13 => Message::TransferDeclined,
+            14 => Message::MayDropReplica,
+            15 => Message::DropReplica(Lineage(r.varint()?)),
+            16 => Message::Unreachable(Slot(r.varint()?)),
+            17 => Message::LowWaterMark(read_offset(r)?),
             _ => return Err(Rejected::Malformed),
         })
     }
 }
 
-impl Evidence {
+impl FenceReply {
     fn write(self, out: &mut Vec<u8>) {
         out.put_option(self.position, Position::write);
         out.put_varint(self.unbroken_since.0);
     }
 
-    fn read(reader: &mut Reader) -> Result<Evidence, Rejected> {
+    fn read(reader: &mut Reader) -> Result<FenceReply, Rejected> {
         let position = reader.option(Position::read)?;
-        Ok(Evidence { position, unbroken_since: Incarnation(reader.varint()?) })
+        Ok(FenceReply { position, unbroken_since: Incarnation(reader.varint()?) })
     }
 }

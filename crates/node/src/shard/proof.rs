@@ -1,20 +1,20 @@
-//! When a claimant has heard enough to know that it can find everything that was ever saved.
+//! When a candidate has heard enough to know that it can find everything that was ever committed.
 //!
-//! An entry is saved once the owner and one follower hold it. So the owner alone has seen every
-//! such entry, and so have the followers taken together. Either, once fenced, also stops the old
-//! crew from saving any more.
+//! An entry is committed once the leader and one follower hold it. So the leader alone has seen
+//! every such entry, and so have the followers taken together. Either, once fenced, also stops the
+//! old replica set from committing any more.
 
-use crate::copy::log::Position;
-use crate::map::{Crew, Peer};
-use crate::peer::message::Evidence;
+use crate::map::{Peer, ReplicaSet};
+use crate::peer::message::FenceReply;
+use crate::replica::log::Position;
 
 /// The latest answer of each worker that has given one.
 #[derive(Default)]
-pub(crate) struct Testimony(Vec<(Peer, Evidence)>);
+pub(crate) struct RecoveryQuorum(Vec<(Peer, FenceReply)>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Witness {
-    /// The very process that was in the crew.
+enum Voter {
+    /// The very process that was in the replica set.
     Live,
     /// A later one, with a disk that claims to have kept it all. It may be an old disk, put back by
     /// mistake, and nothing on it could tell. So it never stands alone.
@@ -22,43 +22,48 @@ enum Witness {
     Absent,
 }
 
-impl Testimony {
-    pub fn add(&mut self, from: Peer, evidence: Evidence) {
+impl RecoveryQuorum {
+    pub fn add(&mut self, from: Peer, fence_reply: FenceReply) {
         self.0.retain(|(peer, _)| peer.worker != from.worker);
-        self.0.push((from, evidence));
+        self.0.push((from, fence_reply));
     }
 
-    /// Whether every entry that `crew` saved is in the answer with the highest position.
-    pub fn covers(&self, crew: Option<&Crew>) -> bool {
-        let Some(crew) = crew else { return true };
-        let owner = self.witness(crew, crew.owner);
-        let pair_is_covered = |follower: &Peer| match self.witness(crew, *follower) {
-            Witness::Live => true,
-            Witness::Disk => owner == Witness::Disk,
-            Witness::Absent => false,
+    /// Whether every entry that `replica_set` committed is in the answer with the highest position.
+    pub fn covers(&self, replica_set: Option<&ReplicaSet>) -> bool {
+        let Some(replica_set) = replica_set else { return true };
+        let leader = self.voter(replica_set, replica_set.leader);
+        let pair_is_covered = |follower: &Peer| match self.voter(replica_set, *follower) {
+            Voter::Live => true,
+            Voter::Disk => leader == Voter::Disk,
+            Voter::Absent => false,
         };
-        owner == Witness::Live || crew.followers.iter().all(pair_is_covered)
+        leader == Voter::Live || replica_set.followers.iter().all(pair_is_covered)
     }
 
-    fn witness(&self, crew: &Crew, member: Peer) -> Witness {
+    fn voter(&self, replica_set: &ReplicaSet, member: Peer) -> Voter {
         match self.0.iter().find(|(peer, _)| peer.worker == member.worker) {
-            // Every member had the crew's epoch before it joined. An older copy is another one.
-            Some((peer, Evidence { position: Some(at), unbroken_since }))
-                if at.epoch >= crew.epoch && *unbroken_since <= member.incarnation =>
+            // Every member had the replica set's epoch before it joined. An older replica is
+            // another one.
+            Some((peer, FenceReply { position: Some(at), unbroken_since }))
+                if at.epoch >= replica_set.epoch && *unbroken_since <= member.incarnation =>
             {
-                if *peer == member { Witness::Live } else { Witness::Disk }
+                if *peer == member {
+                    Voter::Live
+                } else {
+                    Voter::Disk
+                }
             }
-            _ => Witness::Absent,
+            _ => Voter::Absent,
         }
     }
 
     pub fn has_heard(&self, peer: Peer) -> bool {
-        self.0.iter().any(|(witness, _)| *witness == peer)
+        self.0.iter().any(|(voter, _)| *voter == peer)
     }
 
     /// Who has the most, and how much.
     pub fn best(&self) -> Option<(Position, Peer)> {
-        self.0.iter().filter_map(|(peer, evidence)| Some((evidence.position?, *peer))).max()
+        self.0.iter().filter_map(|(peer, fence_reply)| Some((fence_reply.position?, *peer))).max()
     }
 }
 
@@ -74,23 +79,23 @@ mod tests {
         Peer { worker, incarnation: Incarnation(incarnation) }
     }
 
-    /// One letter for the owner and each follower: Live, Disk, Partial disk, Older epoch, or none.
+    /// One letter for the leader and each follower: Live, Disk, Partial disk, Older epoch, or none.
     fn covers(answers: &str) -> bool {
         let followers = vec![peer(1, 1), peer(2, 1)];
-        let crew = Crew { epoch: Epoch(5), owner: peer(0, 1), followers };
-        let mut testimony = Testimony::default();
+        let replica_set = ReplicaSet { epoch: Epoch(5), leader: peer(0, 1), followers };
+        let mut quorum = RecoveryQuorum::default();
         for (server, answer) in (0..).zip(answers.chars()).filter(|(_, answer)| *answer != '-') {
             let epoch = Epoch(if answer == 'O' { 4 } else { 5 });
             let unbroken_since = Incarnation(if answer == 'P' { 2 } else { 1 });
-            let evidence =
-                Evidence { position: Some(Position { epoch, offset: 9 }), unbroken_since };
-            testimony.add(peer(server, if answer == 'L' { 1 } else { 2 }), evidence);
+            let fence_reply =
+                FenceReply { position: Some(Position { epoch, offset: 9 }), unbroken_since };
+            quorum.add(peer(server, if answer == 'L' { 1 } else { 2 }), fence_reply);
         }
-        testimony.covers(Some(&crew))
+        quorum.covers(Some(&replica_set))
     }
 
     #[test]
-    fn only_the_owner_or_all_followers_prove_a_shard_complete() {
+    fn only_the_leader_or_all_followers_prove_a_shard_complete() {
         for enough in ["L--", "-LL", "DLD", "DDD", "PLL"] {
             assert!(covers(enough), "{enough}");
         }

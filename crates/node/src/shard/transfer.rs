@@ -1,18 +1,18 @@
-//! Sending a whole shard to a peer while play goes on: a snapshot of memory, then the vault.
+//! Sending a whole shard to a peer while play goes on: a snapshot of memory, then the cold store.
 //!
-//! The vault is read after the snapshot is taken, so it may hold players that left later. That is
-//! harmless: only saved versions are ever parked, and the newest wins. The players go into the
-//! receiver's vault for the snapshot's lineage, so a copy of another lineage stays whole until it
-//! is replaced, and none of its players gets into the new one.
+//! The cold store is read after the snapshot is taken, so it may hold players that left later. That
+//! is harmless: only committed versions are ever evicted, and the newest wins. The players go into
+//! the receiver's cold store for the snapshot's lineage, so a replica of another lineage stays
+//! whole until it is replaced, and none of its players gets into the new one.
 
 use surefoot_game::{Game, SessionId};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Rejected, ShardId};
 
 use crate::context::Context;
-use crate::copy::ShardCopy;
-use crate::copy::session::Session;
-use crate::disk::{Lineage, Parked, ReadId};
+use crate::disk::{Evicted, Lineage, ReadId};
+use crate::replica::Replica;
+use crate::replica::session::Session;
 
 /// More at once would crowd out the inputs.
 const MAX_TRANSFERS: u32 = 6;
@@ -22,10 +22,10 @@ const READ_AHEAD_BYTES: u64 = 128 << 10;
 
 /// A transfer is a run of frames, each a blob that begins with one of these.
 const SNAPSHOT: u8 = 1;
-const PARKED: u8 = 2;
+const EVICTED: u8 = 2;
 const END: u8 = 3;
 
-/// Rations a worker's transfers.
+/// Limits a worker's transfers.
 #[derive(Default)]
 pub(crate) struct Transfers {
     started: u32,
@@ -42,10 +42,10 @@ pub(crate) struct Outgoing {
     frames: Vec<u8>,
     start: u64,
     lineage: Lineage,
-    vault: Vault,
+    cold_store: ColdStore,
 }
 
-enum Vault {
+enum ColdStore {
     ReadUpTo(Option<SessionId>),
     Reading(ReadId),
     Done,
@@ -70,7 +70,7 @@ impl Outgoing {
     /// can wait one at a time: each is paced by its acks, and so by the passes at both ends.
     pub fn start<G: Game>(
         cx: &mut Context<G>,
-        copy: &mut ShardCopy<G>,
+        replica: &mut Replica<G>,
         can_wait: bool,
     ) -> Option<Box<Outgoing>> {
         let most = if can_wait && cx.pressure.is_busy() { 1 } else { MAX_TRANSFERS };
@@ -80,17 +80,17 @@ impl Outgoing {
         cx.transfers.running += 1;
         cx.transfers.started = cx.transfers.started.wrapping_add(1);
         let mut snapshot = vec![SNAPSHOT];
-        copy.write_snapshot(&cx.game, false, &mut snapshot);
+        replica.write_snapshot(&cx.game, false, &mut snapshot);
         let mut frames = Vec::new();
         frames.put_blob(&snapshot);
-        let (id, log_offset, lineage) = (cx.transfers.started, copy.log.end(), copy.lineage);
+        let (id, log_offset, lineage) = (cx.transfers.started, replica.log.end(), replica.lineage);
         Some(Box::new(Outgoing {
             id,
             log_offset,
             frames,
             start: 0,
             lineage,
-            vault: Vault::ReadUpTo(None),
+            cold_store: ColdStore::ReadUpTo(None),
         }))
     }
 
@@ -99,7 +99,7 @@ impl Outgoing {
     }
 
     pub fn is_complete(&self, acked: u64) -> bool {
-        matches!(self.vault, Vault::Done) && acked == self.end()
+        matches!(self.cold_store, ColdStore::Done) && acked == self.end()
     }
 
     /// The bytes from `offset`, which must not be before what was last acked.
@@ -107,30 +107,31 @@ impl Outgoing {
         &self.frames[(offset - self.start) as usize..]
     }
 
-    /// Called in each pass: reads on in the vault once the peer has most of what was read.
+    /// Called in each pass: reads on in the cold store once the peer has most of what was read.
     pub fn advance<G: Game>(&mut self, cx: &mut Context<G>, shard: ShardId, acked: u64) {
         cx.transfers.seen += 1;
-        if let Vault::ReadUpTo(after) = self.vault
+        if let ColdStore::ReadUpTo(after) = self.cold_store
             && self.end() - acked < READ_AHEAD_BYTES
         {
             self.frames.drain(..(acked - self.start) as usize);
             self.start = acked;
-            self.vault = Vault::Reading(cx.disk.scan(shard, self.lineage, after, PAGE_PLAYERS));
+            self.cold_store =
+                ColdStore::Reading(cx.disk.scan(shard, self.lineage, after, PAGE_PLAYERS));
         }
     }
 
-    pub fn handle_page(&mut self, read: ReadId, page: &[Parked]) {
-        if !matches!(self.vault, Vault::Reading(awaited) if awaited == read) {
+    pub fn handle_page(&mut self, read: ReadId, page: &[Evicted]) {
+        if !matches!(self.cold_store, ColdStore::Reading(awaited) if awaited == read) {
             return;
         }
         for player in page {
-            self.frames.put_blob(&[&[PARKED], &player.bytes[..]].concat());
+            self.frames.put_blob(&[&[EVICTED], &player.bytes[..]].concat());
         }
-        self.vault = match page.get(PAGE_PLAYERS - 1) {
-            Some(last) => Vault::ReadUpTo(Some(last.session)),
+        self.cold_store = match page.get(PAGE_PLAYERS - 1) {
+            Some(last) => ColdStore::ReadUpTo(Some(last.session)),
             None => {
                 self.frames.put_blob(&[END]);
-                Vault::Done
+                ColdStore::Done
             }
         };
     }
@@ -141,13 +142,13 @@ impl Incoming {
         Incoming { id, received: 0, unread: Vec::new(), snapshot: Vec::new(), done: false }
     }
 
-    /// Takes the next bytes. With the last of them, returns the new copy.
+    /// Takes the next bytes. With the last of them, returns the new replica.
     pub fn receive<G: Game>(
         &mut self,
         cx: &mut Context<G>,
         shard: ShardId,
         bytes: &[u8],
-    ) -> Result<Option<Box<ShardCopy<G>>>, Rejected> {
+    ) -> Result<Option<Box<Replica<G>>>, Rejected> {
         self.received += bytes.len() as u64;
         self.unread.put(bytes);
         let mut reader = Reader::new(&self.unread);
@@ -156,14 +157,14 @@ impl Incoming {
             used = self.unread.len() - reader.rest().len();
             match frame {
                 [SNAPSHOT, snapshot @ ..] => self.snapshot = snapshot.to_vec(),
-                [PARKED, player @ ..] => {
-                    let lineage = ShardCopy::<G>::lineage_in(&self.snapshot)?;
-                    cx.disk.park(shard, lineage, &Session::<G>::read(&mut Reader::new(player))?);
+                [EVICTED, player @ ..] => {
+                    let lineage = Replica::<G>::lineage_in(&self.snapshot)?;
+                    cx.disk.evict(shard, lineage, &Session::<G>::read(&mut Reader::new(player))?);
                 }
                 [END] => {
                     let snapshot = std::mem::take(&mut self.snapshot);
                     (self.unread, self.done) = (Vec::new(), true);
-                    return ShardCopy::from_snapshot(cx, shard, &snapshot).map(Some);
+                    return Replica::from_snapshot(cx, shard, &snapshot).map(Some);
                 }
                 _ => return Err(Rejected::Malformed),
             }

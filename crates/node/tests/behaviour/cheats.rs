@@ -56,7 +56,7 @@ fn five_players() -> Cluster {
     cluster
 }
 
-/// Each player shows the owner that it is there, and tells a follower that it hears nothing.
+/// Each player shows the leader that it is there, and tells a follower that it hears nothing.
 fn complain(cluster: &mut Cluster) {
     let follower = cluster.placement.1.active.as_ref().unwrap().followers[0].worker.server;
     for player in 0..cluster.players.len() {
@@ -94,7 +94,7 @@ fn complaining_of_each_server_in_turn_leaves_one_fit() {
     cluster.run(250);
     cluster.start(1);
     cluster.run(250);
-    assert_eq!(cluster.owner(), 2);
+    assert_eq!(cluster.leader(), 2);
     for pass in 0..1_000 {
         cluster.from_players.clear();
         if pass % 200 < 40 {

@@ -6,7 +6,7 @@ use crate::cluster::{Cluster, SERVERS};
 fn a_copy_that_cannot_be_read_is_set_aside_and_then_replaced() {
     let mut cluster = Cluster::playing();
     cluster.run(55);
-    let server = (cluster.owner() + 1) % SERVERS;
+    let server = (cluster.leader() + 1) % SERVERS;
     cluster.stop(server);
     let unreadable = vec![0xff; 40];
     cluster.servers[server].disk.contents()[0].clone_from(&unreadable);
@@ -23,7 +23,7 @@ fn a_copy_that_the_log_does_not_apply_to_is_set_aside_and_then_replaced() {
     // The shortest piece of a checkpoint that still reads has a place in the log, and no sessions.
     let with_no_sessions = (1..100).find_map(|length| {
         let mut cluster = Cluster::playing();
-        let server = (cluster.owner() + 1) % SERVERS;
+        let server = (cluster.leader() + 1) % SERVERS;
         cluster.stop(server);
         cluster.servers[server].disk.contents()[0].truncate(length);
         cluster.start(server);

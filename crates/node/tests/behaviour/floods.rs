@@ -15,13 +15,13 @@ fn with(queue: Queue) -> Pressure {
 #[test]
 fn no_filler_is_made_while_a_players_packets_may_be_waiting_in_the_queue() {
     let mut cluster = Cluster::playing();
-    let owner = cluster.owner();
+    let leader = cluster.leader();
     cluster.run(200);
     cluster.players.clear();
-    press(&mut cluster, owner, with(Queue::Behind));
+    press(&mut cluster, leader, with(Queue::Behind));
     cluster.run(70);
     assert_eq!(cluster.count(Count::Fillers), 0);
-    press(&mut cluster, owner, with(Queue::Emptied));
+    press(&mut cluster, leader, with(Queue::Emptied));
     cluster.run(6);
     assert!(cluster.count(Count::Fillers) > 0);
 }
@@ -29,13 +29,13 @@ fn no_filler_is_made_while_a_players_packets_may_be_waiting_in_the_queue() {
 #[test]
 fn a_worker_that_sheds_packets_still_applies_every_input_within_a_tick() {
     let mut cluster = Cluster::playing();
-    let (owner, start) = (cluster.owner(), cluster.confirmed(0).unwrap());
-    press(&mut cluster, owner, with(Queue::Shedding));
+    let (leader, start) = (cluster.leader(), cluster.confirmed(0).unwrap());
+    press(&mut cluster, leader, with(Queue::Shedding));
     for ticks in 1..=200 {
         cluster.run(1);
         assert!(cluster.confirmed(0).unwrap().since(start) + 1 >= ticks);
     }
-    let shed = cluster.servers[owner].worker.as_ref().unwrap().counters().dropped[Dropped::Shed];
+    let shed = cluster.servers[leader].worker.as_ref().unwrap().counters().dropped[Dropped::Shed];
     assert_eq!((shed, cluster.count(Count::Fillers)), (100 * cluster.players.len() as u64, 0));
 }
 
@@ -43,8 +43,8 @@ fn a_worker_that_sheds_packets_still_applies_every_input_within_a_tick() {
 /// It moves to another port after `moves_at`. Returns its longest wait for a new state, in passes.
 fn longest_wait_while_shedding(frame: usize, delay: usize, moves_at: usize) -> usize {
     let mut cluster = Cluster::playing();
-    let owner = cluster.owner();
-    press(&mut cluster, owner, with(Queue::Shedding));
+    let leader = cluster.leader();
+    press(&mut cluster, leader, with(Queue::Shedding));
     let mut player = cluster.players.remove(0);
     let mut path = VecDeque::from(vec![Vec::new(); delay]);
     let (mut confirmed, mut confirmed_at, mut longest) = (None, 0, 0);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use surefoot_game::SessionId;
 use surefoot_node::counters::Count;
 use surefoot_node::pressure::Pressure;
-use surefoot_wire::join::{Attempt, Rebuff, Refusal, Request};
+use surefoot_wire::join::{Attempt, Refusal, Request, StatelessReject};
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
 use crate::cluster::player::Player;
@@ -24,11 +24,11 @@ fn join(session: u64, attempt: u64, expires_unix_ms: u64) -> Vec<u8> {
     bytes
 }
 
-/// Whether a newcomer gets in while the owner is sent, in each pass and from one host's ports, more
-/// requests than its ration allows.
+/// Whether a newcomer gets in while the leader is sent, in each pass and from one host's ports,
+/// more requests than its rate limit allows.
 fn admits_despite(request: impl Fn(u64) -> Vec<u8>) -> bool {
     let mut cluster = Cluster::playing();
-    let to = ports(cluster.owner()).players;
+    let to = ports(cluster.leader()).players;
     let from = |port| ([10, 6, 6, 6], port).into();
     let flood: Vec<_> =
         (0..400).map(|it| Datagram { from: from(it), to, bytes: request(it.into()) }).collect();
@@ -41,46 +41,46 @@ fn admits_despite(request: impl Fn(u64) -> Vec<u8>) -> bool {
 }
 
 #[test]
-fn one_recorded_request_cannot_shut_the_door() {
+fn one_recorded_request_cannot_shut_the_endpoint() {
     assert!(admits_despite(|_| join(66, 0, u64::MAX)));
 }
 
 #[test]
-fn one_account_cannot_shut_the_door() {
+fn one_account_cannot_shut_the_endpoint() {
     assert!(admits_despite(|attempt| join(66, attempt, u64::MAX)));
 }
 
 #[test]
-fn expired_tokens_cannot_shut_the_door() {
+fn expired_tokens_cannot_shut_the_endpoint() {
     assert!(admits_despite(|session| join(66 + session, 0, UNIX_MS - 1)));
 }
 
 #[test]
-fn forged_rebuffs_cannot_put_a_login_off_for_ever() {
+fn forged_stateless_rejects_cannot_put_a_login_off_for_ever() {
     let mut cluster = Cluster::playing();
     cluster.players.push(Player::new(cluster.now, 2));
     cluster.run(1);
     let seen = cluster.from_players.last().unwrap().clone();
-    let (attempt, mut rebuff) = (Request::read(&seen.bytes).unwrap().attempt, Vec::new());
-    Rebuff { attempt, why: Refusal::BadToken }.write(&mut rebuff);
-    // The first request is lost, so that the rebuffs come before any true answer.
+    let (attempt, mut stateless_reject) = (Request::read(&seen.bytes).unwrap().attempt, Vec::new());
+    StatelessReject { attempt, why: Refusal::BadToken }.write(&mut stateless_reject);
+    // The first request is lost, so that the stateless rejects come before any true answer.
     cluster.from_players.pop();
     let deadline = cluster.now + Duration::from_secs(2);
     while cluster.confirmed(2).is_none() {
         assert!(cluster.now < deadline);
-        cluster.players[2].hear(cluster.now, seen.to, &rebuff);
+        cluster.players[2].hear(cluster.now, seen.to, &stateless_reject);
         cluster.run(1);
     }
 }
 
-/// A player asks to join while its owner, or every server, has no time for more. Half a second
+/// A player asks to join while its leader, or every server, has no time for more. Half a second
 /// later it is neither in nor refused. Returns which it is after a second more.
 fn join_when_crowded(everywhere: bool) -> (bool, u64) {
     let mut cluster = Cluster::playing();
     cluster.players.clear();
     (0..4).for_each(|_| cluster.run(200));
-    let owner = cluster.owner();
-    for server in (0..SERVERS).filter(|it| everywhere || *it == owner) {
+    let leader = cluster.leader();
+    for server in (0..SERVERS).filter(|it| everywhere || *it == leader) {
         press(&mut cluster, server, Pressure { crowded: true, ..Pressure::default() });
     }
     cluster.players.push(Player::new(cluster.now, 2));

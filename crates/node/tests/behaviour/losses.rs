@@ -18,7 +18,7 @@ fn a_second_accepted_loss_does_not_reopen_the_era_that_was_rolled_back() {
     accept_loss(&mut cluster);
     cluster.run_until(|it| !it.placement.1.loss_accepted);
 
-    // The new owner hears of its naming and of the second loss in one go.
+    // The new leader hears of its naming and of the second loss in one go.
     accept_loss(&mut cluster);
     cluster.coordinator_is_down = true;
     cluster.players[0].log_in_again(cluster.now);

@@ -27,9 +27,9 @@ impl Cluster {
         self.players[player].client.confirmed().map(|(tick, _)| tick)
     }
 
-    /// A packet for the owner, under a player's own key, that its client would not have sent.
+    /// A packet for the leader, under a player's own key, that its client would not have sent.
     fn forge(&mut self, player: usize, report: Report, inputs: usize) -> Datagram {
-        let (to, route) = (ports(self.owner()).players, self.placement.0.0 as u8);
+        let (to, route) = (ports(self.leader()).players, self.placement.0.0 as u8);
         let (player, mut bytes) = (&mut self.players[player], Vec::new());
         let uplink = player.client.uplink().expect("it has logged in");
         uplink.write_inputs(&Report { route, ..report }, vec![&[0; 3][..]; inputs], &mut bytes);

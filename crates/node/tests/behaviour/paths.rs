@@ -91,7 +91,7 @@ fn hopping_between_two_addresses_does_not_flood_the_log() {
 }
 
 #[test]
-fn replays_do_not_keep_a_vanished_player_online_at_a_new_owner() {
+fn replays_do_not_keep_a_vanished_player_online_at_a_new_leader() {
     let mut cluster = Cluster::playing();
     let (victim, mut recorded) = (cluster.players[0].address, Vec::new());
     for _ in 0..100 {
@@ -99,13 +99,13 @@ fn replays_do_not_keep_a_vanished_player_online_at_a_new_owner() {
         cluster.run(1);
     }
     cluster.players.remove(0);
-    let old_owner = cluster.owner();
-    cluster.stop(old_owner);
-    cluster.run_until(|cluster| cluster.owner() != old_owner);
-    let owner = cluster.owner();
+    let old_leader = cluster.leader();
+    cluster.stop(old_leader);
+    cluster.run_until(|cluster| cluster.leader() != old_leader);
+    let leader = cluster.leader();
     for packet in recorded.into_iter().take(80) {
-        cluster.from_players.push(Datagram { to: crate::cluster::ports(owner).players, ..packet });
+        cluster.from_players.push(Datagram { to: crate::cluster::ports(leader).players, ..packet });
         cluster.run(10);
     }
-    assert_eq!(cluster.servers[owner].worker.as_ref().unwrap().load().sessions, 1);
+    assert_eq!(cluster.servers[leader].worker.as_ref().unwrap().load().sessions, 1);
 }

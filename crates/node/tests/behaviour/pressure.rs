@@ -26,12 +26,12 @@ fn busy(busy_percent: u8) -> Pressure {
 }
 
 /// Whether a newcomer got in, and how often it was refused, after this long.
-fn join(owner_is: Pressure, others_are: Pressure, seconds: u32) -> (bool, u64) {
+fn join(leader_is: Pressure, others_are: Pressure, seconds: u32) -> (bool, u64) {
     let mut cluster = Cluster::playing();
-    let owner = cluster.owner();
+    let leader = cluster.leader();
     (0..SERVERS).for_each(|it| press(&mut cluster, it, others_are));
     cluster.run(50);
-    press(&mut cluster, owner, owner_is);
+    press(&mut cluster, leader, leader_is);
     cluster.players.push(Player::new(cluster.now, 2));
     run_s(&mut cluster, seconds);
     (cluster.confirmed(2).is_some(), cluster.count(Count::LoginsRefused))
@@ -39,26 +39,26 @@ fn join(owner_is: Pressure, others_are: Pressure, seconds: u32) -> (bool, u64) {
 
 #[test]
 fn an_uneven_crowded_worker_admits_or_refuses() {
-    let owner = Pressure { crowded: true, gait: Gait::Uneven, ..busy(95) };
-    assert_ne!(join(owner, busy(30), 20), (false, 0));
+    let leader = Pressure { crowded: true, gait: Gait::Uneven, ..busy(95) };
+    assert_ne!(join(leader, busy(30), 20), (false, 0));
 }
 
 #[test]
 fn a_limping_crowded_worker_that_may_not_rest_admits_or_refuses() {
-    let owner = Pressure { crowded: true, gait: Gait::Limping, ..busy(95) };
-    assert_ne!(join(owner, busy(70), 20), (false, 0));
+    let leader = Pressure { crowded: true, gait: Gait::Limping, ..busy(95) };
+    assert_ne!(join(leader, busy(70), 20), (false, 0));
 }
 
 #[test]
 fn a_shedding_worker_in_a_fleet_with_no_time_lets_nobody_in() {
-    let owner = Pressure { crowded: true, queue: Queue::Shedding, ..busy(99) };
-    assert!(!join(owner, busy(99), 2).0);
+    let leader = Pressure { crowded: true, queue: Queue::Shedding, ..busy(99) };
+    assert!(!join(leader, busy(99), 2).0);
 }
 
 #[test]
 fn a_recovered_worker_ends_its_rest_when_the_others_are_overloaded() {
     let mut cluster = Cluster::playing();
-    let limper = cluster.owner();
+    let limper = cluster.leader();
     for _ in 0..5 {
         while condition(&cluster, limper) != Condition::Fit {
             cluster.run(10);
@@ -81,7 +81,7 @@ fn a_recovered_worker_ends_its_rest_when_the_others_are_overloaded() {
 #[test]
 fn two_that_limp_at_once_do_not_flap() {
     let mut cluster = Cluster::playing();
-    let pair = [cluster.owner(), (cluster.owner() + 1) % SERVERS];
+    let pair = [cluster.leader(), (cluster.leader() + 1) % SERVERS];
     pair.iter()
         .for_each(|it| press(&mut cluster, *it, Pressure { gait: Gait::Uneven, ..busy(20) }));
     cluster.run(30);
@@ -105,32 +105,32 @@ fn two_that_limp_at_once_do_not_flap() {
 #[test]
 fn a_queue_that_is_never_long_does_not_hold_fillers_for_ever() {
     let mut cluster = Cluster::playing();
-    let owner = cluster.owner();
+    let leader = cluster.leader();
     cluster.run(200);
     cluster.players.clear();
-    press(&mut cluster, owner, Pressure { queue: Queue::Behind, ..busy(60) });
+    press(&mut cluster, leader, Pressure { queue: Queue::Behind, ..busy(60) });
     run_s(&mut cluster, 30);
-    let seated = cluster.servers[owner].worker.as_ref().unwrap().load().sessions;
-    assert!(cluster.count(Count::Fillers) > 0, "no filler in 30 s, and {seated} still seated");
+    let playing = cluster.servers[leader].worker.as_ref().unwrap().load().sessions;
+    assert!(cluster.count(Count::Fillers) > 0, "no filler in 30 s, and {playing} still playing");
 }
 
 #[test]
-fn a_limping_owner_steps_aside_unless_that_would_overload_the_others() {
+fn a_limping_leader_steps_aside_unless_that_would_overload_the_others() {
     for (others_busy_percent, steps_aside) in [(60, true), (90, false)] {
         let mut cluster = Cluster::playing();
-        let owner = cluster.owner();
+        let leader = cluster.leader();
         (0..SERVERS).for_each(|it| press(&mut cluster, it, busy(others_busy_percent)));
         cluster.run(50);
-        press(&mut cluster, owner, Pressure { gait: Gait::Limping, ..busy(50) });
+        press(&mut cluster, leader, Pressure { gait: Gait::Limping, ..busy(50) });
         run_s(&mut cluster, 1);
-        assert_eq!(cluster.owner() != owner, steps_aside);
+        assert_eq!(cluster.leader() != leader, steps_aside);
     }
 }
 
 #[test]
 fn only_the_server_whose_network_is_slow_blames_itself() {
     let mut cluster = Cluster::playing();
-    let owner = cluster.owner();
+    let leader = cluster.leader();
     cluster.run(100);
     let blames_itself = |cluster: &Cluster, it: usize| {
         cluster.servers[it].worker.as_ref().unwrap().has_slow_links()
@@ -139,17 +139,18 @@ fn only_the_server_whose_network_is_slow_blames_itself() {
     let mut queue = VecDeque::from(vec![Vec::new(); 10]);
     for _ in 0..50 {
         cluster.run(1);
-        let its_own = cluster.to_peers.extract_if(.., |it| it.from.ip() == ports(owner).peers.ip());
+        let its_own =
+            cluster.to_peers.extract_if(.., |it| it.from.ip() == ports(leader).peers.ip());
         queue.push_back(its_own.collect());
         cluster.to_peers.extend(queue.pop_front().unwrap());
     }
-    assert!((0..SERVERS).all(|it| blames_itself(&cluster, it) == (it == owner)));
+    assert!((0..SERVERS).all(|it| blames_itself(&cluster, it) == (it == leader)));
 }
 
 #[test]
 fn a_server_that_is_missed_but_too_slow_for_its_players_still_backs_off() {
     let mut cluster = Cluster::playing();
-    let slow = cluster.owner();
+    let slow = cluster.leader();
     press(&mut cluster, (slow + 1) % SERVERS, Pressure { gait: Gait::Uneven, ..busy(10) });
     let (mut rests, mut was_fit) = (0, true);
     for _ in 0..60 {

@@ -1,4 +1,4 @@
-//! An owner dies or freezes, and a follower carries on. Each player's checker replays every state.
+//! A leader dies or freezes, and a follower carries on. Each player's checker replays every state.
 
 use surefoot_game::Tick;
 use surefoot_node::counters::Count;
@@ -27,13 +27,13 @@ fn assert_promises_kept(cluster: &Cluster) {
 }
 
 #[test]
-fn a_follower_takes_over_from_a_dead_owner_and_no_input_is_lost() {
+fn a_follower_takes_over_from_a_dead_leader_and_no_input_is_lost() {
     let mut cluster = playing_for_a_second();
-    let (dead, before) = (cluster.owner(), ticks(&cluster));
+    let (dead, before) = (cluster.leader(), ticks(&cluster));
     cluster.servers[dead].worker = None;
     cluster.run(TWO_SECONDS);
 
-    assert_ne!(cluster.owner(), dead);
+    assert_ne!(cluster.leader(), dead);
     for (after, before) in ticks(&cluster).into_iter().zip(before) {
         assert!(after.since(before) >= 190, "it has not caught up: {before:?} to {after:?}");
     }
@@ -44,7 +44,7 @@ fn a_follower_takes_over_from_a_dead_owner_and_no_input_is_lost() {
 #[test]
 fn nobody_takes_over_without_the_coordinator() {
     let mut cluster = playing_for_a_second();
-    let dead = cluster.owner();
+    let dead = cluster.leader();
     cluster.coordinator_is_down = true;
     cluster.servers[dead].worker = None;
     let before = ticks(&cluster);
@@ -57,12 +57,12 @@ fn nobody_takes_over_without_the_coordinator() {
 }
 
 #[test]
-fn play_goes_on_when_a_deposed_owner_wakes() {
+fn play_goes_on_when_a_deposed_leader_wakes() {
     let mut cluster = playing_for_a_second();
-    let old = cluster.owner();
+    let old = cluster.leader();
     let frozen = cluster.servers[old].worker.take();
     cluster.run(100);
-    assert_ne!(cluster.owner(), old);
+    assert_ne!(cluster.leader(), old);
 
     cluster.servers[old].worker = frozen;
     let before = ticks(&cluster);
@@ -85,7 +85,7 @@ fn a_takeover_earns_a_player_no_credit() {
         cluster.confirmed(0).unwrap()
     };
     let before = rush(&mut cluster, 50);
-    let dead = cluster.owner();
+    let dead = cluster.leader();
     cluster.servers[dead].worker = None;
     let gained = rush(&mut cluster, TWO_SECONDS).since(before);
     assert!((190..=202).contains(&gained), "{gained} ticks in two seconds");

@@ -76,7 +76,7 @@ fn inputs_that_name_an_old_route_are_no_silence() {
     let mut cluster = alone();
     let logins = cluster.count(Count::Logins);
     for _ in 0..600 {
-        let (confirmed, to) = (cluster.confirmed(0), ports(cluster.owner()).players);
+        let (confirmed, to) = (cluster.confirmed(0), ports(cluster.leader()).players);
         let (player, mut bytes) = (&mut cluster.players[0], Vec::new());
         let report = Report { confirmed, route: 200, ..Report::default() };
         player.client.uplink().unwrap().write_inputs(&report, [&[0; 3][..]; 9], &mut bytes);
@@ -90,21 +90,22 @@ fn inputs_that_name_an_old_route_are_no_silence() {
 #[test]
 fn a_hold_on_fillers_that_never_ends_loses_no_time() {
     let mut cluster = alone();
-    let (owner, before) = (cluster.owner(), steps(&cluster));
+    let (leader, before) = (cluster.leader(), steps(&cluster));
     for _ in 0..20 {
-        press(&mut cluster, owner, Pressure { queue: Queue::Strained, ..Pressure::default() });
+        press(&mut cluster, leader, Pressure { queue: Queue::Strained, ..Pressure::default() });
         run_in_silence(&mut cluster, 50);
     }
-    assert_eq!(cluster.owner(), owner);
+    assert_eq!(cluster.leader(), leader);
     assert!(steps(&cluster) - before >= 1_000 - 240, "{} steps", steps(&cluster) - before);
 }
 
 /// The player starts afresh with a token of this date. Returns how it fares.
 fn log_in_dated(cluster: &mut Cluster, issued_unix_ms: u64) -> Status {
     let (player, keys) = (&mut cluster.players[0], Keyring::for_tokens(&[SECRET]).unwrap());
-    let (session, key, doors) = (player.token.session, player.token.key, &player.token.doors);
+    let (session, key, endpoints) =
+        (player.token.session, player.token.key, &player.token.endpoints);
     let claims = Claims { session, issued_unix_ms, expires_unix_ms: issued_unix_ms + 60_000, key };
-    player.token = claims.issue(&keys, &mut Entropy::new([1; 32]), 0, doors.clone(), false);
+    player.token = claims.issue(&keys, &mut Entropy::new([1; 32]), 0, endpoints.clone(), false);
     player.log_in_again(cluster.now);
     cluster.run(50);
     cluster.players[0].client.status(cluster.now)
@@ -127,9 +128,9 @@ fn a_token_from_the_future_is_refused_and_bars_nobody() {
 #[test]
 fn a_clock_that_jumps_locks_nobody_out_and_leaves_no_bar_behind() {
     let mut cluster = alone();
-    let owner = cluster.owner();
+    let leader = cluster.leader();
     for wrong in [UNIX_MS + YEAR_MS, UNIX_MS - YEAR_MS] {
-        set_wall_clock(&mut cluster, owner, wrong);
+        set_wall_clock(&mut cluster, leader, wrong);
         // The server dates a token itself, and then a right clock dates the next.
         assert_eq!(log_in_dated(&mut cluster, wrong), Status::Playing);
         assert_eq!(log_in_dated(&mut cluster, UNIX_MS), Status::Playing);
@@ -137,19 +138,19 @@ fn a_clock_that_jumps_locks_nobody_out_and_leaves_no_bar_behind() {
 }
 
 #[test]
-fn a_clock_that_was_behind_at_the_start_needs_no_restart_and_matters_only_on_the_owner() {
+fn a_clock_that_was_behind_at_the_start_needs_no_restart_and_matters_only_on_the_leader() {
     let mut cluster = alone();
-    let (owner, today) = (cluster.owner(), UNIX_MS + YEAR_MS);
-    cluster.players[0].token.doors.retain(|door| *door != ports(owner).players);
+    let (leader, today) = (cluster.leader(), UNIX_MS + YEAR_MS);
+    cluster.players[0].token.endpoints.retain(|endpoint| *endpoint != ports(leader).players);
     assert_eq!(log_in_dated(&mut cluster, today), Status::Refused(Refusal::NotYetValid));
-    set_wall_clock(&mut cluster, owner, today);
+    set_wall_clock(&mut cluster, leader, today);
     cluster.run(200);
     assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
 }
 
 #[test]
 fn a_client_back_from_a_long_silence_is_in_at_once_and_loses_no_input() {
-    // Just closed, closed, in the vault with its login backed off, and long gone.
+    // Just closed, closed, in the cold store with its login backed off, and long gone.
     for passes in [510, 605, 1_000, 3_000] {
         let mut cluster = alone();
         let away = cluster.players.pop().unwrap();

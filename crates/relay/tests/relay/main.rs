@@ -1,5 +1,5 @@
 //! A relay on a virtual clock. Real workers tell it the map; the tests play the players, and
-//! answer them in the owners' place.
+//! answer them in the leaders' place.
 
 mod rig;
 mod routing;

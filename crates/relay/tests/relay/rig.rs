@@ -6,13 +6,15 @@ use std::time::Duration;
 use puck::Puck;
 use surefoot_game::{Loaded, Time};
 use surefoot_node::Worker;
-use surefoot_node::map::{Cluster, Crew, Incarnation, Member, Placement, Ports, ServerId, Version};
+use surefoot_node::map::{
+    Cluster, Incarnation, Member, Placement, Ports, ReplicaSet, ServerId, Version,
+};
 use surefoot_node::outbox::Outbox;
 use surefoot_node::players_port::PlayersPort;
 use surefoot_node::settings::{Keys, Settings};
 use surefoot_relay::counters::Dropped;
 use surefoot_relay::{Limits, Relay, Setup, Shape};
-use surefoot_wire::bundle::{Bundler, Direction, Ticket, Unbundler};
+use surefoot_wire::bundle::{Bundler, ConnectionId, Direction, Unbundler};
 use surefoot_wire::{Entropy, Epoch, Keyring, Kind, Secret, ShardId};
 
 pub const SHARDS: u16 = 1_000;
@@ -28,7 +30,7 @@ pub struct Rig {
     replies: Bundler,
 }
 
-pub fn door(server: u16) -> SocketAddr {
+pub fn endpoint(server: u16) -> SocketAddr {
     ([10, 0, 0, server as u8], 7000).into()
 }
 
@@ -41,12 +43,12 @@ fn keys() -> Keyring {
 }
 
 fn member(id: u16) -> Member {
-    let workers = vec![Ports { players: door(id), peers: door(id) }];
+    let workers = vec![Ports { players: endpoint(id), peers: endpoint(id) }];
     Member {
         id: ServerId(id),
         incarnation: Incarnation(1),
         zone: "".into(),
-        admin: door(id),
+        admin: endpoint(id),
         workers,
     }
 }
@@ -61,7 +63,11 @@ pub fn packet(kind: Kind, shard: u16) -> Vec<u8> {
 
 /// Its only seed is server 0.
 pub fn relay(now: Time, limits: Limits, seed: u8) -> Relay<u32> {
-    Relay::new(now, Setup { seeds: vec![door(0)], keys: keys(), shape: SHAPE, limits }, [seed; 32])
+    Relay::new(
+        now,
+        Setup { seeds: vec![endpoint(0)], keys: keys(), shape: SHAPE, limits },
+        [seed; 32],
+    )
 }
 
 impl Rig {
@@ -97,11 +103,14 @@ impl Rig {
         self.worker = Rig::worker(2);
     }
 
-    pub fn place(&mut self, shard: u16, version: u32, owner: u16) {
-        let peer = |nth| member((owner + nth) % 3).peers().next().unwrap().0;
-        let crew =
-            Crew { epoch: Epoch(version), owner: peer(0), followers: vec![peer(1), peer(2)] };
-        let placement = Placement { active: Some(crew), ..Placement::default() };
+    pub fn place(&mut self, shard: u16, version: u32, leader: u16) {
+        let peer = |nth| member((leader + nth) % 3).peers().next().unwrap().0;
+        let replica_set = ReplicaSet {
+            epoch: Epoch(version),
+            leader: peer(0),
+            followers: vec![peer(1), peer(2)],
+        };
+        let placement = Placement { active: Some(replica_set), ..Placement::default() };
         let out = &mut Outbox::default();
         self.worker.handle_placement(self.now, ShardId(shard), Version(version), placement, out);
     }
@@ -112,7 +121,7 @@ impl Rig {
         while self.relay.next_deadline() < end {
             self.now = self.now.max(self.relay.next_deadline());
             for (to, query) in self.flush() {
-                if self.alive.iter().any(|server| door(*server) == to) {
+                if self.alive.iter().any(|server| endpoint(*server) == to) {
                     for mut answer in self.ask(relay_address(), query) {
                         self.relay.handle_server(self.now, to, &mut answer, |_, _| {});
                     }
@@ -136,39 +145,43 @@ impl Rig {
         sent
     }
 
-    /// Where a player's packet goes, and under which ticket.
-    pub fn send(&mut self, player: u32, packet: &[u8]) -> Vec<(SocketAddr, Ticket)> {
+    /// Where a player's packet goes, and under which connection ID.
+    pub fn send(&mut self, player: u32, packet: &[u8]) -> Vec<(SocketAddr, ConnectionId)> {
         self.relay.handle_player(self.now, player, packet, |_, _| unreachable!("no bundle fills"));
         let mut arrivals = Vec::new();
         for (to, mut bundle) in self.flush() {
             let contents = Unbundler::new(Direction::Up, keys()).open(self.now, &mut bundle);
-            arrivals.extend(contents.unwrap().filter_map(|(ticket, _)| Some((to, ticket?))));
+            arrivals.extend(
+                contents.unwrap().filter_map(|(connection_id, _)| Some((to, connection_id?))),
+            );
         }
         arrivals
     }
 
-    pub fn input(&mut self, player: u32) -> Option<Ticket> {
-        self.send(player, &packet(Kind::Input, 0)).first().map(|(_, ticket)| *ticket)
+    pub fn input(&mut self, player: u32) -> Option<ConnectionId> {
+        self.send(player, &packet(Kind::Input, 0)).first().map(|(_, connection_id)| *connection_id)
     }
 
-    /// Who gets an owner's packet of this kind and length.
-    pub fn reply(&mut self, ticket: Ticket, kind: Kind, len: usize) -> Option<u32> {
+    /// Who gets a leader's packet of this kind and length.
+    pub fn reply(&mut self, connection_id: ConnectionId, kind: Kind, len: usize) -> Option<u32> {
         let (Rig { now, relay, replies, .. }, mut receiver) = (self, None);
         let mut send = |_, bundle: &[u8]| {
-            relay.handle_server(*now, door(0), &mut bundle.to_vec(), |to, _| receiver = Some(to));
+            relay.handle_server(*now, endpoint(0), &mut bundle.to_vec(), |to, _| {
+                receiver = Some(to)
+            });
         };
         replies.open_lane(*now, relay_address(), SHAPE);
-        replies.push(relay_address(), Some(ticket), &vec![kind as u8; len], &mut send);
+        replies.push(relay_address(), Some(connection_id), &vec![kind as u8; len], &mut send);
         replies.flush(*now, &mut send);
         receiver
     }
 
     /// Takes an address through a challenge to its first state.
-    pub fn admit(&mut self, player: u32) -> Ticket {
-        let ticket = self.input(player).unwrap();
-        assert_eq!(self.reply(ticket, Kind::PathChallenge, 27), Some(player));
-        assert_eq!(self.reply(ticket, Kind::State, 1_250), Some(player));
-        ticket
+    pub fn admit(&mut self, player: u32) -> ConnectionId {
+        let connection_id = self.input(player).unwrap();
+        assert_eq!(self.reply(connection_id, Kind::PathChallenge, 27), Some(player));
+        assert_eq!(self.reply(connection_id, Kind::State, 1_250), Some(player));
+        connection_id
     }
 
     pub fn dropped(&self, why: Dropped) -> u64 {

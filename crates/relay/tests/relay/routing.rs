@@ -10,24 +10,24 @@ use surefoot_relay::Limits;
 use surefoot_relay::counters::Count;
 use surefoot_wire::Kind;
 
-use crate::rig::{Rig, SHARDS, door, packet, relay_address};
+use crate::rig::{Rig, SHARDS, endpoint, packet, relay_address};
 
 fn destinations(rig: &mut Rig, player: u32, kind: Kind, shard: u16) -> Vec<SocketAddr> {
     rig.send(player, &packet(kind, shard)).into_iter().map(|(to, _)| to).collect()
 }
 
-fn every_owner_is(rig: &mut Rig, owner: impl Fn(u16) -> u16) -> bool {
-    (0..SHARDS).all(|it| destinations(rig, it.into(), Kind::Input, it) == [door(owner(it))])
+fn every_leader_is(rig: &mut Rig, leader: impl Fn(u16) -> u16) -> bool {
+    (0..SHARDS).all(|it| destinations(rig, it.into(), Kind::Input, it) == [endpoint(leader(it))])
 }
 
 #[test]
-fn only_a_players_probe_goes_to_more_than_the_owner() {
+fn only_a_players_probe_goes_to_more_than_the_leader() {
     let mut rig = Rig::new(Limits::default());
-    assert_eq!(destinations(&mut rig, 7, Kind::Join, 4), [door(1)]);
-    assert_eq!(destinations(&mut rig, 7, Kind::Probe, 4), [door(1)]);
+    assert_eq!(destinations(&mut rig, 7, Kind::Join, 4), [endpoint(1)]);
+    assert_eq!(destinations(&mut rig, 7, Kind::Probe, 4), [endpoint(1)]);
     rig.admit(7);
-    assert_eq!(destinations(&mut rig, 7, Kind::Input, 4), [door(1)]);
-    assert_eq!(destinations(&mut rig, 7, Kind::Probe, 4), [door(0), door(1), door(2)]);
+    assert_eq!(destinations(&mut rig, 7, Kind::Input, 4), [endpoint(1)]);
+    assert_eq!(destinations(&mut rig, 7, Kind::Probe, 4), [endpoint(0), endpoint(1), endpoint(2)]);
     assert_eq!(destinations(&mut rig, 7, Kind::Input, SHARDS), []);
 }
 
@@ -44,7 +44,7 @@ fn a_failover_is_followed_within_200_ms_though_the_only_seed_has_died() {
     rig.alive = vec![1, 2];
     (0..SHARDS).step_by(3).for_each(|shard| rig.place(shard, 3, 1));
     rig.run(Duration::from_millis(200));
-    assert!(every_owner_is(&mut rig, |shard| (shard % 3).max(1)));
+    assert!(every_leader_is(&mut rig, |shard| (shard % 3).max(1)));
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn it_routes_on_when_nobody_answers_but_says_that_it_is_not_ready() {
     rig.alive.clear();
     rig.run(Duration::from_secs(30));
     assert!(!rig.relay.is_ready(rig.now));
-    assert!(every_owner_is(&mut rig, |shard| shard % 3));
+    assert!(every_leader_is(&mut rig, |shard| shard % 3));
 }
 
 #[test]
@@ -62,7 +62,7 @@ fn a_new_clusters_map_replaces_the_old_whatever_its_versions() {
     rig.refound();
     (0..SHARDS).for_each(|shard| rig.place(shard, 1, 2));
     rig.run(Duration::from_millis(100));
-    assert!(every_owner_is(&mut rig, |_| 2));
+    assert!(every_leader_is(&mut rig, |_| 2));
 }
 
 #[test]
@@ -86,7 +86,7 @@ proptest! {
         let mut rig = Rig::new(Limits::default());
         for mut bytes in junk.clone() {
             rig.relay.handle_player(rig.now, 7, &bytes, |_, _| {});
-            rig.relay.handle_server(rig.now, door(0), &mut bytes, |_, _| panic!("junk was let out"));
+            rig.relay.handle_server(rig.now, endpoint(0), &mut bytes, |_, _| panic!("junk was let out"));
         }
         let counters = rig.relay.counters();
         let accounted = counters.dropped.values().sum::<u64>() + counters.counts[Count::PacketsUp];

@@ -1,4 +1,4 @@
-//! Floods, reflection, and tickets that outlive their holders.
+//! Floods, reflection, and connection IDs that outlive their holders.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,20 +18,20 @@ const TICK: Duration = Duration::from_millis(10);
 #[test]
 fn a_spoofed_flood_neither_evicts_nor_starves_a_player() {
     let mut rig = Rig::new(SMALL);
-    let tickets: Vec<_> = (0..20).map(|player| rig.admit(player)).collect();
+    let connection_ids: Vec<_> = (0..20).map(|player| rig.admit(player)).collect();
     let (mut spoofed, mut let_through) = (1_000.., 0);
     for _ in 0..1_500 {
         rig.run(TICK);
         for stranger in spoofed.by_ref().take(50) {
             // The flood has a real token, so the servers answer it.
-            for (_, ticket) in rig.send(stranger, &packet(Kind::Join, 0)) {
-                rig.reply(ticket, Kind::JoinAnswer, 60);
+            for (_, connection_id) in rig.send(stranger, &packet(Kind::Join, 0)) {
+                rig.reply(connection_id, Kind::JoinAnswer, 60);
                 let_through += 1;
             }
         }
-        for (player, ticket) in (0..).zip(&tickets) {
-            assert_eq!(rig.input(player), Some(*ticket));
-            assert_eq!(rig.reply(*ticket, Kind::State, 100), Some(player));
+        for (player, connection_id) in (0..).zip(&connection_ids) {
+            assert_eq!(rig.input(player), Some(*connection_id));
+            assert_eq!(rig.reply(*connection_id, Kind::State, 100), Some(player));
         }
         assert!(rig.relay.counters().strangers <= 400);
     }
@@ -41,14 +41,14 @@ fn a_spoofed_flood_neither_evicts_nor_starves_a_player() {
 #[test]
 fn an_answered_stranger_finishes_its_handshake_through_a_flood() {
     let mut rig = Rig::new(SMALL);
-    let ticket = rig.input(7).unwrap();
-    rig.reply(ticket, Kind::PathChallenge, 27);
+    let connection_id = rig.input(7).unwrap();
+    rig.reply(connection_id, Kind::PathChallenge, 27);
     (1_000..2_000).for_each(|stranger| _ = rig.input(stranger));
-    assert_eq!((rig.input(8), rig.input(7)), (None, Some(ticket)));
+    assert_eq!((rig.input(8), rig.input(7)), (None, Some(connection_id)));
 }
 
 #[test]
-fn one_address_cannot_use_up_the_strangers_ration_or_flood_the_servers() {
+fn one_address_cannot_use_up_the_strangers_rate_limiter_or_flood_the_servers() {
     let mut rig = Rig::new(Limits::default());
     rig.admit(7);
     for flooder in [7, 8] {
@@ -74,15 +74,15 @@ fn a_full_relay_has_room_again_once_states_stop_whatever_is_sent() {
 }
 
 #[test]
-fn after_a_restart_the_old_tickets_reach_nobody() {
+fn after_a_restart_the_old_connection_ids_reach_nobody() {
     let mut rig = Rig::new(Limits::default());
     let old: Vec<_> = (0..5_000).map(|player| rig.admit(player)).collect();
-    // The worst case: the same random seed, and so the same tickets, for other addresses.
+    // The worst case: the same random seed, and so the same connection IDs, for other addresses.
     rig.relay = relay(rig.now, Limits::default(), 1);
     rig.run(Duration::from_millis(100));
     let new: Vec<_> = (5_000..10_000).map(|player| rig.input(player).unwrap()).collect();
     assert_eq!(old, new);
-    assert!(old.iter().all(|ticket| rig.reply(*ticket, Kind::State, 50).is_none()));
+    assert!(old.iter().all(|connection_id| rig.reply(*connection_id, Kind::State, 50).is_none()));
 }
 
 proptest! {
@@ -91,17 +91,17 @@ proptest! {
     #[test]
     fn until_it_is_sent_a_state_no_address_gets_more_than_it_sent(
         steps in vec((0..4u32, any::<bool>(), 1..400usize, select(&[
-            Kind::JoinAnswer, Kind::Rebuff, Kind::PathChallenge, Kind::Notice, Kind::Reset,
+            Kind::JoinAnswer, Kind::StatelessReject, Kind::PathChallenge, Kind::Notice, Kind::Reset,
         ])), 0..200),
     ) {
         let mut rig = Rig::new(Limits::default());
-        let (mut tickets, mut balances) = (BTreeMap::new(), [0; 4]);
+        let (mut connection_ids, mut balances) = (BTreeMap::new(), [0; 4]);
         for (stranger, sends, len, kind) in steps {
             let balance = &mut balances[stranger as usize];
             if sends {
-                tickets.extend(rig.input(stranger).map(|ticket| (stranger, ticket)));
+                connection_ids.extend(rig.input(stranger).map(|connection_id| (stranger, connection_id)));
                 *balance += 96;
-            } else if let Some(to) = tickets.get(&stranger).and_then(|it| rig.reply(*it, kind, len)) {
+            } else if let Some(to) = connection_ids.get(&stranger).and_then(|it| rig.reply(*it, kind, len)) {
                 prop_assert!(to == stranger && len <= *balance);
                 *balance -= len;
             }

@@ -54,7 +54,7 @@ pub fn drain(client: &AdminClient, server: ServerId) -> Result<()> {
     loop {
         let shards = client.status()?.shards;
         let owned =
-            shards.iter().filter_map(|it| it.owner).filter(|it| it.server == server).count();
+            shards.iter().filter_map(|it| it.leader).filter(|it| it.server == server).count();
         let followers = shards.iter().flat_map(|it| &it.followers);
         let followed = followers.filter(|it| it.server == server).count();
         if last.replace((owned, followed)) != last {
@@ -95,12 +95,12 @@ fn describe_loss(preview: &LossPreview) -> String {
     let mut text = match (preview.best_copy_on, preview.epochs_behind) {
         (None, _) => "no server that answers has a copy, so EVERY PLAYER would be lost.".into(),
         (Some(ServerId(id)), 0) => format!(
-            "the best copy is on server {id}, and dates from the last owner's term. \
+            "the best copy is on server {id}, and dates from the last leader's term. \
              Whatever was saved after that server stopped following would be lost."
         ),
         (Some(ServerId(id)), epochs) => format!(
             "the best copy is on server {id}, and is {epochs} epochs old. \
-             All progress under later owners would be lost, and so would players who began then."
+             All progress under later leaders would be lost, and so would players who began then."
         ),
     };
     let absent = [

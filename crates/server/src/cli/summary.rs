@@ -42,20 +42,20 @@ pub fn headline(status: &ClusterStatus) -> String {
 
 fn servers(status: &ClusterStatus) -> String {
     let mut table = Table::new();
-    let header = ["SERVER", "START", "WORKERS", "OWNS", "FOLLOWS", "SESSIONS", "SEATS"];
+    let header = ["SERVER", "START", "WORKERS", "LEADS", "FOLLOWS", "SESSIONS", "LIMIT"];
     table.load_preset(NOTHING).set_header(header.iter().chain(&["CONDITION", "ZONE", "ADMIN"]));
     for ServerStatus { member, loads } in &status.servers {
         let total = |part: fn(&Load) -> u32| loads.iter().map(|it| part(it) as usize).sum();
-        let owners = status.shards.iter().filter_map(|it| it.owner);
+        let leaders = status.shards.iter().filter_map(|it| it.leader);
         let followers = status.shards.iter().flat_map(|it| &it.followers);
         let numbers = [
             member.id.0.into(),
             member.incarnation.0 as usize,
             loads.len(),
-            owners.filter(|it| it.server == member.id).count(),
+            leaders.filter(|it| it.server == member.id).count(),
             followers.filter(|it| it.server == member.id).count(),
             total(|load| load.sessions),
-            total(|load| load.seats),
+            total(|load| load.session_limit),
         ];
         let mut conditions: Vec<_> = loads.iter().map(|it| condition_name(it.condition)).collect();
         conditions.sort();

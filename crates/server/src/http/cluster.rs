@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use surefoot_coordinator::Map;
 use surefoot_game::Era;
 use surefoot_node::map::{Cluster, Proposal, ServerId};
-use surefoot_node::status::{Condition, Health, ShardStatus};
+use surefoot_node::status::{Condition, ShardHealth, ShardStatus};
 use surefoot_wire::ShardId;
 use tokio::time::{Instant, sleep};
 
@@ -141,7 +141,7 @@ enum Progress {
 
 async fn chosen(hub: &Hub, which: AcceptLoss) -> Answer<Vec<ShardStatus>> {
     let mut shards = hub.status().await.ok_or_else(Refusal::worker_is_silent)?.shards;
-    shards.retain(|it| which == AcceptLoss::All || matches!(it.health, Health::Stalled(_)));
+    shards.retain(|it| which == AcceptLoss::All || matches!(it.health, ShardHealth::Stalled(_)));
     Ok(shards)
 }
 
@@ -156,7 +156,7 @@ fn advance(
     if placement.era > old_era {
         return if placement.loss_accepted { Progress::Waiting } else { Progress::Served };
     }
-    let epoch = placement.active.as_ref().map(|crew| crew.epoch).unwrap_or_default();
+    let epoch = placement.active.as_ref().map(|replica_set| replica_set.epoch).unwrap_or_default();
     match chosen {
         None if placement.claim.is_none() => return Progress::Recovered,
         // The worker that judged it may have been a step behind the map.

@@ -69,7 +69,7 @@ impl Subscriber {
         let mut shards: Vec<_> = (0..self.hub.cluster.shards).map(ShardId).collect();
         if self.wants.local == Some(true) {
             self.hub.coordinator.read(|map| {
-                let server_of = |shard| Some(map.owner(shard)?.worker.server);
+                let server_of = |shard| Some(map.leader(shard)?.worker.server);
                 shards.retain(|&shard| server_of(shard) == Some(self.hub.me.id));
             });
         }

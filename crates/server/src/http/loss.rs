@@ -7,7 +7,7 @@ use axum::extract::State;
 use futures::future::join_all;
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::map::{Member, ServerId};
-use surefoot_node::status::{Health, ShardStatus};
+use surefoot_node::status::{ShardHealth, ShardStatus};
 use surefoot_wire::Epoch;
 use tokio::time::timeout;
 
@@ -26,7 +26,7 @@ type Best = Option<(Epoch, u64)>;
     responses((status = 200, body = Vec<LossPreview>)))]
 pub async fn preview(State(hub): Shared) -> Answer<Json<Vec<LossPreview>>> {
     let mut status = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
-    status.shards.retain(|shard| matches!(shard.health, Health::Stalled(_)));
+    status.shards.retain(|shard| matches!(shard.health, ShardHealth::Stalled(_)));
     let asked = status.servers.iter().map(|it| best_copies(&hub, &it.member, &status.shards));
     let servers = status.servers.iter().map(|it| it.member.id);
     let answers: Vec<(ServerId, _)> = servers.zip(join_all(asked).await).collect();
@@ -34,7 +34,7 @@ pub async fn preview(State(hub): Shared) -> Answer<Json<Vec<LossPreview>>> {
         let copies = answers.iter().filter_map(|(id, copies)| Some((copies.as_ref()?[at]?, *id)));
         let best = copies.max();
         let absent = answers.iter().filter(|(_, copies)| copies.is_none()).map(|(id, _)| *id);
-        let replicas = || shard.owner.iter().chain(&shard.followers);
+        let replicas = || shard.leader.iter().chain(&shard.followers);
         let (absent_replicas, absent_others) =
             absent.partition(|id| replicas().any(|worker| worker.server == *id));
         LossPreview {
@@ -50,11 +50,12 @@ pub async fn preview(State(hub): Shared) -> Answer<Json<Vec<LossPreview>>> {
 
 /// One for each of `shards`, or `None` unless every worker of the server answers.
 async fn best_copies(hub: &Hub, member: &Member, shards: &[ShardStatus]) -> Option<Vec<Best>> {
-    let errands = shards.iter().flat_map(|shard| {
+    let forwarded_requests = shards.iter().flat_map(|shard| {
         member.peers().map(|(peer, _)| (peer.worker.index, Request::Copy { shard: shard.id }))
     });
-    let answers =
-        timeout(ANSWER_WITHIN, hub.deliver(member.id, errands.collect())).await.ok()??;
+    let answers = timeout(ANSWER_WITHIN, hub.deliver(member.id, forwarded_requests.collect()))
+        .await
+        .ok()??;
     let best = |answers: &[Response]| {
         answers.iter().try_fold(None, |best: Best, answer| match answer {
             Response::Copy(copy) => Some(best.max(*copy)),

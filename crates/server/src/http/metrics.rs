@@ -66,8 +66,13 @@ impl Scrape {
             metric.set_histogram(histogram(&counters.reply_holds));
         });
         self.add("sessions", "Sessions that the worker steps.", &[], load.sessions.into());
-        self.add("seats", "Sessions that the worker can carry.", &[], load.seats.into());
-        self.add("owned_shards", "Shards that the worker owns.", &[], load.shards.into());
+        self.add(
+            "session_limit",
+            "Sessions that the worker can carry.",
+            &[],
+            load.session_limit.into(),
+        );
+        self.add("led_shards", "Shards that the worker owns.", &[], load.shards.into());
         for condition in (0..).map_while(Condition::from_repr) {
             let (name, is) = (condition_name(condition), f64::from(condition == load.condition));
             self.add("worker_condition", "1 for the present one.", &[("condition", &name)], is);

@@ -51,7 +51,7 @@ type Shared = State<Arc<Hub>>;
 #[openapi(
     info(
         title = "Surefoot",
-        description = "Any server takes any request, and passes it to the shard's owner. Every \
+        description = "Any server takes any request, and passes it to the shard's leader. Every \
             request is safe to repeat. Every failure has a `Problem` as its body; after a 503, \
             the request may or may not have taken effect. Session IDs and ticks are 64-bit \
             numbers, written as decimal strings."
@@ -88,7 +88,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(players::import))
         .routes(routes!(feed::feed))
         .route(dashboard::FIGURES_PATH, get(dashboard::figures))
-        .route(route::ERRANDS_PATH, post(errands))
+        .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
 }
 
 /// The API's OpenAPI description, as `docs/openapi.json` holds it.
@@ -108,9 +108,10 @@ async fn authorize(State(hub): Shared, request: Request, next: Next) -> Answer<R
     Ok(next.run(request).await)
 }
 
-async fn errands(State(hub): Shared, body: Bytes) -> Answer<Vec<u8>> {
-    let errands = postcard::from_bytes(&body).map_err(Refusal::bad_request)?;
-    postcard::to_stdvec(&hub.run_errands(errands).await).map_err(Refusal::unavailable)
+async fn forwarded_requests(State(hub): Shared, body: Bytes) -> Answer<Vec<u8>> {
+    let forwarded_requests = postcard::from_bytes(&body).map_err(Refusal::bad_request)?;
+    postcard::to_stdvec(&hub.run_forwarded_requests(forwarded_requests).await)
+        .map_err(Refusal::unavailable)
 }
 
 /// The API's port, bound early so that a mistake shows before the server joins the cluster.

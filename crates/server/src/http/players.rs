@@ -19,7 +19,7 @@ use crate::{random, unix_ms};
 
 const DEFAULT_VALID_S: u32 = 300;
 /// One would do, if no server ever died.
-const DOORS: usize = 4;
+const ENDPOINTS: usize = 4;
 
 /// Issue a connect token, for the backend to hand to a client that it has authenticated.
 #[utoipa::path(post, path = "/v1/tokens", tag = "play", request_body = TokenRequest,
@@ -29,38 +29,38 @@ pub async fn token(
     Json(asked): Json<TokenRequest>,
 ) -> Answer<Json<IssuedToken>> {
     let mut entropy = Entropy::new(random());
-    let mut doors = match asked.relayed {
+    let mut endpoints = match asked.relayed {
         true => hub.config.relays.clone(),
-        false => one_door_per_server(&hub, &mut entropy).await?,
+        false => one_endpoint_per_server(&hub, &mut entropy).await?,
     };
-    if doors.is_empty() {
+    if endpoints.is_empty() {
         return Err(Refusal::bad_request("no relays are configured"));
     }
     let first = match asked.relayed {
-        true => hub.cluster.relay_of(asked.session, doors.len()),
-        false => entropy.below(doors.len() as u64) as usize,
+        true => hub.cluster.relay_of(asked.session, endpoints.len()),
+        false => entropy.below(endpoints.len() as u64) as usize,
     };
-    doors.rotate_left(first);
-    doors.truncate(DOORS);
+    endpoints.rotate_left(first);
+    endpoints.truncate(ENDPOINTS);
     let issued_unix_ms = unix_ms();
     let valid_ms = u64::from(asked.valid_s.unwrap_or(DEFAULT_VALID_S)) * 1_000;
     let expires_unix_ms = issued_unix_ms + valid_ms;
     let key = Key(entropy.bytes());
     let claims = Claims { session: asked.session, issued_unix_ms, expires_unix_ms, key };
     let keys = Keyring::for_tokens(&hub.secrets.read().tokens).map_err(Refusal::unavailable)?;
-    let token = claims.issue(&keys, &mut entropy, hub.cluster.world_seed, doors, asked.relayed);
+    let token = claims.issue(&keys, &mut entropy, hub.cluster.world_seed, endpoints, asked.relayed);
     Ok(Json(IssuedToken { token: token.reveal(), expires_unix_ms }))
 }
 
-async fn one_door_per_server(hub: &Hub, entropy: &mut Entropy) -> Answer<Vec<SocketAddr>> {
+async fn one_endpoint_per_server(hub: &Hub, entropy: &mut Entropy) -> Answer<Vec<SocketAddr>> {
     let servers = hub.recent_servers().await.ok_or_else(Refusal::worker_is_silent)?;
-    let doors = servers.iter().filter_map(|server| {
+    let endpoints = servers.iter().filter_map(|server| {
         let index = entropy.below(server.loads.len() as u64) as usize;
         let fit = server.loads.get(index)?.condition == Condition::Fit;
         Some(server.member.workers.get(index)?.players).filter(|_| fit)
     });
-    let doors: Vec<_> = doors.collect();
-    if doors.is_empty() { Err(Refusal::unavailable("no server is fit")) } else { Ok(doors) }
+    let endpoints: Vec<_> = endpoints.collect();
+    if endpoints.is_empty() { Err(Refusal::unavailable("no server is fit")) } else { Ok(endpoints) }
 }
 
 /// Each session's shard and owner, in the order given.
@@ -74,7 +74,7 @@ pub async fn locate(
     Ok(Json(hub.coordinator.read(|map| {
         let locate = |&session| {
             let shard = hub.cluster.shard_of(session);
-            Location { session, shard, owner: map.owner(shard).map(|owner| owner.worker) }
+            Location { session, shard, owner: map.leader(shard).map(|leader| leader.worker) }
         };
         asked.sessions.iter().map(locate).collect()
     })))
@@ -135,7 +135,7 @@ pub async fn command(
         Some(Response::Failed(why @ (Failure::TooManyCommands | Failure::Quarantined))) => {
             Err(Refusal::new(StatusCode::CONFLICT, why))
         }
-        other => Err(Refusal::unavailable(format!("the owner answered {other:?}"))),
+        other => Err(Refusal::unavailable(format!("the leader answered {other:?}"))),
     }
 }
 
@@ -200,12 +200,12 @@ fn check_bulk(count: usize) -> Answer<()> {
     (count <= MAX_BULK).then_some(()).ok_or_else(too_many)
 }
 
-/// Fails unless an owner answered every request.
+/// Fails unless a leader answered every request.
 pub(super) async fn ask(hub: &Hub, requests: &[Request]) -> Answer<Vec<Response>> {
     let responses = hub.ask(requests, PATIENCE).await;
     match responses.iter().find(|response| needs_repeating(response)) {
         Some(Response::Failed(Failure::Busy)) => Err(Refusal::unavailable(Failure::Busy)),
-        Some(_) => Err(Refusal::unavailable("no owner answered in time: see the status")),
+        Some(_) => Err(Refusal::unavailable("no leader answered in time: see the status")),
         None => Ok(responses),
     }
 }
@@ -214,7 +214,7 @@ async fn read(hub: &Hub, requests: &[Request]) -> Answer<Vec<Player>> {
     let mut all = Vec::new();
     for response in ask(hub, requests).await? {
         let Response::Players(players) = response else {
-            return Err(Refusal::unavailable(format!("the owner answered {response:?}")));
+            return Err(Refusal::unavailable(format!("the leader answered {response:?}")));
         };
         for admin::Player {
             session,

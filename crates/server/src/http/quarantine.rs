@@ -20,7 +20,7 @@ pub async fn list(State(hub): Shared) -> Answer<Json<Vec<Incident>>> {
     let mut all = Vec::new();
     for response in ask(&hub, &requests.collect::<Vec<_>>()).await? {
         let Response::Incidents(incidents) = response else {
-            return Err(Refusal::unavailable(format!("the owner answered {response:?}")));
+            return Err(Refusal::unavailable(format!("the leader answered {response:?}")));
         };
         all.extend(incidents.into_iter().map(show));
     }

@@ -25,7 +25,7 @@ pub struct Browsers {
 }
 
 impl Browsers {
-    pub async fn gateway(&self, doors: Vec<SocketAddr>) -> Result<Option<Gateway>> {
+    pub async fn gateway(&self, endpoints: Vec<SocketAddr>) -> Result<Option<Gateway>> {
         let Some(address) = self.browsers else { return Ok(None) };
         // The usual soft limit is 1,024 descriptors, and a browser takes up to two.
         let maximum = getrlimit(Resource::Nofile).maximum;
@@ -33,7 +33,7 @@ impl Browsers {
         let files = self.browser_cert.clone().zip(self.browser_key.clone());
         let certificate =
             files.map_or(Certificate::SelfSigned, |(chain, key)| Certificate::Files { chain, key });
-        let setup = Setup { address, doors, certificate, max_browsers: self.max_browsers };
+        let setup = Setup { address, endpoints, certificate, max_browsers: self.max_browsers };
         Gateway::bind(setup).await.map(Some)
     }
 }

@@ -57,7 +57,12 @@ async fn metrics(
     if let Some(it) = browsers {
         let [refused, dropped] = [&it.refused, &it.dropped].map(|it| it.load(Relaxed) as f64);
         scrape.add("relay_browsers", "Browsers connected.", &[], it.browsers.load(Relaxed).into());
-        scrape.add("relay_browsers_refused_total", "Browsers with no seat.", &[], refused);
+        scrape.add(
+            "relay_browsers_refused_total",
+            "Browsers with no connection slot.",
+            &[],
+            refused,
+        );
         scrape.add("relay_browser_dropped_total", "Their packets not passed on.", &[], dropped);
     }
     for (index, report) in reports(&boards)?.iter().enumerate() {
@@ -74,7 +79,7 @@ async fn metrics(
         }
         for (name, help, value) in [
             ("relay_players", "Addresses that servers send states to.", counters.players as f64),
-            ("relay_strangers", "Other addresses with a ticket.", counters.strangers as f64),
+            ("relay_strangers", "Other addresses with a connection ID.", counters.strangers as f64),
             ("relay_ready", "Whether it follows the shard map.", report.is_ready.into()),
             ("relay_cpu_seconds_total", "The thread's CPU time.", report.cpu_time.as_secs_f64()),
         ] {

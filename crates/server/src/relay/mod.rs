@@ -1,4 +1,4 @@
-//! `surefoot relay`: a [`Station`] for UDP players on each of a few threads. `docs/relays.md` is
+//! `surefoot relay`: a [`RelayIo`] for UDP players on each of a few threads. `docs/relays.md` is
 //! its manual.
 //!
 //! The threads share nothing. Each has its own port, and is a relay in its own right.
@@ -20,7 +20,7 @@ use surefoot_game::Time;
 use surefoot_gateway::Gateway;
 use surefoot_net::thread::pin_to_cores;
 use surefoot_net::{Endpoint, PATIENT_XDP_FRAMES, SocketOptions};
-use surefoot_relay::{Limits, Setup, Shape, Station};
+use surefoot_relay::{Limits, RelayIo, Setup, Shape};
 use surefoot_wire::Keyring;
 
 use self::browsers::Browsers;
@@ -97,15 +97,16 @@ impl Relay {
                 "a relay needs only the `relays` secrets, and should be given no others"
             );
         }
-        let doors = self.open_doors()?.into_iter().zip(0..self.threads);
-        let boards = doors.map(|(players, index)| self.spawn(index, players, setup.clone()));
+        let endpoints = self.open_endpoints()?.into_iter().zip(0..self.threads);
+        let boards = endpoints.map(|(players, index)| self.spawn(index, players, setup.clone()));
         let boards: Arc<[_]> = boards.collect::<Result<_>>()?;
         tracing::info!(players = %self.players, threads = self.threads, "relaying");
         // There is nothing to hand over: its players move to another relay by themselves.
         process::runtime()?.block_on(async {
             let mut stop = StopSignals::new()?;
-            let doors = (0..self.threads).map(|index| Listen::from(self.players).nth(index).bind);
-            let gateway = self.browsers.gateway(doors.collect()).await?;
+            let endpoints =
+                (0..self.threads).map(|index| Listen::from(self.players).nth(index).bind);
+            let gateway = self.browsers.gateway(endpoints.collect()).await?;
             let browsers = gateway.as_ref().map(Gateway::counters);
             tokio::select! {
                 failed = http::serve(self.admin, boards.clone(), browsers) => failed,
@@ -141,7 +142,7 @@ impl Relay {
     }
 
     /// The players' side of each thread.
-    fn open_doors(&self) -> Result<Vec<Box<dyn Endpoint>>> {
+    fn open_endpoints(&self) -> Result<Vec<Box<dyn Endpoint>>> {
         let xdp_frames = PATIENT_XDP_FRAMES;
         let options = SocketOptions { dont_fragment: true, xdp_frames, ..Default::default() };
         let interface = self.xdp_interface.as_deref();
@@ -150,9 +151,9 @@ impl Relay {
 
     fn spawn(&self, index: u8, players: Box<dyn Endpoint>, setup: Setup) -> Result<Arc<Board>> {
         let gather = Duration::from_micros(setup.shape.wait_us.into()) / 2;
-        let station = Station::open(Time(0), self.source, setup, random())?;
+        let relay_io = RelayIo::open(Time(0), self.source, setup, random())?;
         let board = Arc::new(Board::default());
-        let work = Loop::new(players, station, board.clone());
+        let work = Loop::new(players, relay_io, board.clone());
         let core = self.cores.get(usize::from(index)).copied();
         std::thread::Builder::new().name(format!("relay-{index}")).spawn(move || {
             if let Some(Err(error)) = core.map(|core| pin_to_cores(&[core])) {

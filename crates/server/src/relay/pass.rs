@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use surefoot_game::Time;
 use surefoot_net::{BATCH, Endpoint, Inbox, thread, wait_readable};
-use surefoot_relay::Station;
+use surefoot_relay::RelayIo;
 use surefoot_relay::counters::Counters;
 use surefoot_wire::Keyring;
 
@@ -35,20 +35,20 @@ pub struct Report {
 pub struct Loop {
     players: Box<dyn Endpoint>,
     inbox: Inbox,
-    station: Station<SocketAddr>,
+    relay_io: RelayIo<SocketAddr>,
     board: Arc<Board>,
 }
 
 impl Loop {
     pub fn new(
         players: Box<dyn Endpoint>,
-        station: Station<SocketAddr>,
+        relay_io: RelayIo<SocketAddr>,
         board: Arc<Board>,
     ) -> Loop {
-        Loop { players, inbox: Inbox::default(), station, board }
+        Loop { players, inbox: Inbox::default(), relay_io, board }
     }
 
-    /// Naps for up to `gather` whenever it has caught up, so that packets come in batches.
+    /// Sleeps for up to `gather` whenever it has caught up, so that packets come in batches.
     pub fn run(mut self, gather: Duration) -> ! {
         let origin = Instant::now();
         let clock = || Time::from(origin.elapsed());
@@ -60,11 +60,11 @@ impl Loop {
                 visit_at = now + VISIT_BOARD_EVERY;
                 self.visit_board(now);
             }
-            let slack = self.station.relay.next_deadline() - clock();
+            let slack = self.relay_io.relay.next_deadline() - clock();
             if received == 0 {
-                wait_readable(&[&*self.players, &self.station.servers], slack);
+                wait_readable(&[&*self.players, &self.relay_io.servers], slack);
             } else if !is_behind {
-                thread::nap(gather.min(slack));
+                thread::sleep(gather.min(slack));
             }
         }
     }
@@ -75,29 +75,29 @@ impl Loop {
         for _ in 0..PLAYER_BATCHES {
             packets += self.players.receive(&mut self.inbox);
             for packet in self.inbox.iter_mut() {
-                self.station.handle_player(now, packet.from, packet.bytes);
+                self.relay_io.handle_player(now, packet.from, packet.bytes);
             }
             if !self.inbox.is_full() {
                 break;
             }
         }
         // Before the fan-out, which is the slow half.
-        self.station.end_pass(now);
-        let bundles = self.station.receive(now, |to, packet| self.players.send(to, packet));
+        self.relay_io.end_pass(now);
+        let bundles = self.relay_io.receive(now, |to, packet| self.players.send(to, packet));
         self.players.flush();
         (packets + bundles, self.inbox.is_full() || bundles == BATCH)
     }
 
     fn visit_board(&mut self, now: Time) {
         if let Some(keys) = self.board.fresh_keys.lock().take() {
-            self.station.relay.set_keys(keys);
+            self.relay_io.relay.set_keys(keys);
         }
         let report = Report {
             made_at: Instant::now(),
-            is_ready: self.station.relay.is_ready(now),
-            counters: self.station.relay.counters(),
+            is_ready: self.relay_io.relay.is_ready(now),
+            counters: self.relay_io.relay.counters(),
             players: self.players.counters(),
-            servers: self.station.servers.counters(),
+            servers: self.relay_io.servers.counters(),
             cpu_time: thread::cpu_time(),
         };
         *self.board.report.lock() = Some(report);

@@ -15,7 +15,7 @@ use super::devices::OPENING_THREAD;
 use crate::config::Log;
 
 /// The store turns a panic on these threads, which a damaged file can cause, into a disk fault.
-const DISK_THREADS: [&str; 3] = [OPENING_THREAD, "journal", "vault"];
+const DISK_THREADS: [&str; 3] = [OPENING_THREAD, "journal", "cold_store"];
 
 thread_local! {
     /// The guard of the worker that runs on this thread.

@@ -62,15 +62,16 @@ async fn drained(hub: &Hub) -> &'static str {
             return "it is drained";
         }
         let is_fit = |it: &ServerStatus| it.loads.iter().any(|it| it.condition == Condition::Fit);
-        let has_heirs = status.servers.iter().any(|it| it.member.id != hub.me.id && is_fit(it));
-        let owns_nothing = reports.iter().all(|report| report.owns_nothing);
+        let has_successors =
+            status.servers.iter().any(|it| it.member.id != hub.me.id && is_fit(it));
+        let leads_nothing = reports.iter().all(|report| report.leads_nothing);
         let followers = status.shards.iter().flat_map(|shard| &shard.followers);
         let before = followed;
         followed = followers.filter(|follower| follower.server == hub.me.id).count();
-        if followed < before || (has_heirs && !owns_nothing) {
+        if followed < before || (has_successors && !leads_nothing) {
             progressed_at = Instant::now();
         } else if progressed_at.elapsed() > GRACE {
-            return if owns_nothing { "it owns nothing" } else { "no server can take its shards" };
+            return if leads_nothing { "it owns nothing" } else { "no server can take its shards" };
         }
     }
 }

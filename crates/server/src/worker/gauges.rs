@@ -16,6 +16,6 @@ pub struct Report {
     pub passes: Durations,
     pub cpu_time: Duration,
     pub strained: bool,
-    pub owns_nothing: bool,
+    pub leads_nothing: bool,
     pub drained: bool,
 }

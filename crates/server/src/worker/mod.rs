@@ -91,7 +91,7 @@ impl Handle {
     pub async fn ask(&self, request: Request) -> Response {
         let (reply, response) = oneshot::channel();
         match self.requests.try_send(Box::new((request, reply))) {
-            Ok(()) => response.await.unwrap_or(Response::Failed(Failure::NotOwner)),
+            Ok(()) => response.await.unwrap_or(Response::Failed(Failure::NotLeader)),
             Err(_) => Response::Failed(Failure::Busy),
         }
     }

@@ -30,8 +30,8 @@ const PLAYER_BATCHES: usize = 4;
 /// A few bundles can hold a backlog without filling a batch.
 const BACKLOG_PACKETS: usize = 4_096;
 const SHRINK_EVERY: Duration = Duration::from_secs(5);
-/// No nap follows a pass that took this many times as long as one.
-const NAPLESS_GATHERS: u32 = 3;
+/// No sleep follows a pass that took this many times as long as one.
+const SLEEPLESS_GATHERS: u32 = 3;
 const REQUESTS: usize = 32;
 /// The worker's timers must run at least every 5 ms.
 const IDLE_WAIT: Duration = Duration::from_millis(4);
@@ -118,8 +118,8 @@ impl<G: Game> Loop<G> {
                     wait_readable(&[&*self.devices.players, &*self.devices.peers], IDLE_WAIT);
                 }
                 // A reply takes about three passes, and a long one has gathered enough by itself.
-                _ if took >= NAPLESS_GATHERS * gather => {}
-                _ => thread::nap(gather.min(NAPLESS_GATHERS * gather - took)),
+                _ if took >= SLEEPLESS_GATHERS * gather => {}
+                _ => thread::sleep(gather.min(SLEEPLESS_GATHERS * gather - took)),
             }
         };
         let last_batch = self.worker.stop(&mut self.out);
@@ -136,7 +136,7 @@ impl<G: Game> Loop<G> {
         });
         let players = receive(&mut *devices.players, &mut self.inbox, PLAYER_BATCHES, |inbox| {
             let (mut datagrams, mut packets) = (Lookahead::new(inbox.iter_mut()), 0);
-            while let Some(it) = datagrams.next(|it, lead| worker.foresee(it.bytes, lead)) {
+            while let Some(it) = datagrams.next(|it, lead| worker.prefetch(it.bytes, lead)) {
                 packets += port.receive(worker, now, it.from, it.bytes, out);
             }
             packets
@@ -215,7 +215,7 @@ impl<G: Game> Loop<G> {
             passes: self.passes,
             cpu_time: thread::cpu_time(),
             strained: self.strain.pressure().queue == Queue::Strained,
-            owns_nothing: self.worker.owns_nothing(),
+            leads_nothing: self.worker.leads_nothing(),
             drained: self.worker.is_drained(),
         }
     }

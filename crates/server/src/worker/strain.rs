@@ -1,5 +1,5 @@
 //! How hard pressed a worker is, told from its own passes. That needs no knowledge of the machine
-//! or the game, so it protects a cluster whose seats are set too high.
+//! or the game, so it protects a cluster whose session limit is set too high.
 
 use std::time::Duration;
 

@@ -1,7 +1,8 @@
 //! Names the player on whom the game's code has looped or crashed, and then ends the process.
 //!
-//! The player's client will send the same input to the next owner. So the report must be in the
-//! coordinator before that owner starts, which is a quarter of a second after this one fell silent.
+//! The player's client will send the same input to the next leader. So the report must be in the
+//! coordinator before that leader starts, which is a quarter of a second after this one fell
+//! silent.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -69,7 +69,7 @@ proptest! {
     }
 
     #[test]
-    fn a_torn_frame_is_cut_off_and_the_vault_catches_up(
+    fn a_torn_frame_is_cut_off_and_the_cold_store_catches_up(
         committed in any_batches(40),
         lives in prop::collection::vec(
             (any_batches(8), any_batches(2), any::<Index>(), any::<bool>()), 1..4),

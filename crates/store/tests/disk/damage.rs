@@ -14,19 +14,19 @@ use crate::crashes::play;
 use crate::model::{Model, any_batches, batch};
 use crate::rig::{Files, IDENTITY, NEVER, Rig};
 
-/// A checkpoint and a log of several segments that are all needed, with parks along the way.
+/// A checkpoint and a log of several segments that are all needed, with evictions along the way.
 fn history(seed: u8) -> Vec<Batch> {
     let (shard, bytes) = (ShardId(0), 0..6000);
     let mut batches = vec![batch(vec![Op::Checkpoint { shard, bytes: bytes.clone() }], 6000, seed)];
     batches.extend((0..12).map(|id| {
-        let park = Op::Park {
+        let evict = Op::Evict {
             shard,
             lineage: Lineage(0),
             session: SessionId(id),
             version: seed.into(),
             bytes: 0..1200,
         };
-        batch(vec![Op::Append { shard, bytes: bytes.clone() }, park], 6000, seed)
+        batch(vec![Op::Append { shard, bytes: bytes.clone() }, evict], 6000, seed)
     }));
     batches
 }
@@ -75,13 +75,13 @@ fn a_flipped_bit_in_the_last_synced_frame_is_not_a_torn_tail() {
 }
 
 #[test]
-fn a_vault_from_another_time_or_directory_is_noticed() {
+fn a_cold_store_from_another_time_or_directory_is_noticed() {
     let dir = TempDir::new().unwrap();
     let (old, new) = (files_after(&dir, &history(1)), files_after(&dir, &history(2)));
     let other = files_after(&TempDir::new().unwrap(), &history(1));
-    for (journal, vault) in [(&new, &old), (&old, &new), (&old, &other)] {
+    for (journal, cold_store) in [(&new, &old), (&old, &new), (&old, &other)] {
         let mut mixed = journal.clone();
-        mixed.bytes("vault.redb").clone_from(&vault.0["vault.redb"]);
+        mixed.bytes("cold_store.redb").clone_from(&cold_store.0["cold_store.redb"]);
         assert_quarantined(&mixed);
     }
 }
@@ -103,9 +103,9 @@ fn every_quarantine_is_kept_and_only_our_files_are_set_aside() {
 }
 
 #[test]
-fn a_vault_that_has_lost_its_whole_journal_is_kept() {
+fn a_cold_store_that_has_lost_its_whole_journal_is_kept() {
     let mut files = files_after(&TempDir::new().unwrap(), &history(1));
-    files.0.retain(|name, _| name == "vault.redb");
+    files.0.retain(|name, _| name == "cold_store.redb");
     assert_quarantined(&files);
 }
 
@@ -119,7 +119,7 @@ fn a_shard_that_is_set_aside_keeps_its_copy_and_its_offline_players() {
     assert_eq!(rig.contents(), Model::default().contents());
     assert!(rig.store.counters().quarantined);
 
-    // A crash now leaves the journal's record, and a vault that has committed nothing.
+    // A crash now leaves the journal's record, and a cold store that has committed nothing.
     let crashed = Files::read(dir.path()).restore();
     assert_eq!(Rig::open(crashed.path(), NEVER).contents(), Model::default().contents());
     for dir in [&dir, &crashed] {
@@ -161,7 +161,7 @@ proptest! {
         let _still_open = killed.then_some(rig);
         let files = Files::read(dir.path());
         let mut names: Vec<_> = files.0.keys().map(String::as_str).collect();
-        names.extend(vec!["vault.redb"; names.len()]);
+        names.extend(vec!["cold_store.redb"; names.len()]);
         for ([file, at], kind, mask) in harms {
             let mut harmed = files.clone();
             let bytes = harmed.bytes(names[file.index(names.len())]);

@@ -46,11 +46,16 @@ fn disk_use_is_bounded_while_checkpoints_come() {
     );
     for round in 0..600u16 {
         let (shard, session) = (ShardId(round % 2), SessionId((round % 10).into()));
-        let park =
-            Op::Park { shard, lineage: Lineage(0), session, version: round.into(), bytes: 0..1200 };
-        let mut next = batch(vec![Op::Append { shard, bytes: 0..6000 }, park], 6000, round as u8);
+        let evict = Op::Evict {
+            shard,
+            lineage: Lineage(0),
+            session,
+            version: round.into(),
+            bytes: 0..1200,
+        };
+        let mut next = batch(vec![Op::Append { shard, bytes: 0..6000 }, evict], 6000, round as u8);
         next.ops.extend((round % 8 < 2).then_some(Op::Checkpoint { shard, bytes: 0..100 }));
-        // Waiting for a read keeps the vault within a frame or two of the journal.
+        // Waiting for a read keeps the cold store within a frame or two of the journal.
         next.ops.push(Op::Fetch { read: ReadId(0), shard, lineage: Lineage(0), session });
         play(&mut rig, &mut model, &[next]);
     }

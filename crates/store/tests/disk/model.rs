@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use surefoot_game::SessionId;
-use surefoot_node::disk::{Batch, Event, Lineage, Op, Parked, ReadId, Recovered};
+use surefoot_node::disk::{Batch, Event, Evicted, Lineage, Op, ReadId, Recovered};
 use surefoot_wire::ShardId;
 
 pub const SHARDS: u16 = 3;
@@ -16,7 +16,7 @@ pub struct Model {
 }
 
 /// All that can be seen of a disk: its shards, and the offline players of each one's first lineage.
-pub type Contents = (Vec<Recovered>, Vec<Vec<Parked>>);
+pub type Contents = (Vec<Recovered>, Vec<Vec<Evicted>>);
 
 impl Model {
     /// Applies a batch, and returns the answers to its reads.
@@ -39,22 +39,22 @@ impl Model {
                     self.shards.remove(&shard);
                     self.players.retain(|key, _| (key.0, key.1) != (shard, lineage));
                 }
-                Op::CopyVault { shard, from, to } => {
+                Op::CopyColdStore { shard, from, to } => {
                     for (key, (version, bytes)) in self.players.clone() {
                         if (key.0, key.1) == (shard, from) {
-                            self.park((shard, to, key.2), version, bytes);
+                            self.evict((shard, to, key.2), version, bytes);
                         }
                     }
                 }
-                Op::Park { shard, lineage, session, version, bytes } => {
-                    self.park((shard, lineage, session), version, batch.bytes[bytes].into());
+                Op::Evict { shard, lineage, session, version, bytes } => {
+                    self.evict((shard, lineage, session), version, batch.bytes[bytes].into());
                 }
                 Op::Fetch { read, shard, lineage, session } => {
-                    let found = self.parked(shard, lineage).filter(|it| it.session == session);
+                    let found = self.evicted(shard, lineage).filter(|it| it.session == session);
                     answers.push(Event::Read(read, found.collect()));
                 }
                 Op::Scan { read, shard, lineage, after, limit } => {
-                    let found = self.parked(shard, lineage).filter(|it| Some(it.session) > after);
+                    let found = self.evicted(shard, lineage).filter(|it| Some(it.session) > after);
                     answers.push(Event::Read(read, found.take(limit).collect()));
                 }
             }
@@ -63,20 +63,20 @@ impl Model {
     }
 
     pub fn contents(&self) -> Contents {
-        let players = (0..SHARDS).map(|shard| self.parked(ShardId(shard), Lineage(0)).collect());
+        let players = (0..SHARDS).map(|shard| self.evicted(ShardId(shard), Lineage(0)).collect());
         (self.shards.values().cloned().collect(), players.collect())
     }
 
-    fn park(&mut self, key: (ShardId, Lineage, SessionId), version: u128, bytes: Vec<u8>) {
+    fn evict(&mut self, key: (ShardId, Lineage, SessionId), version: u128, bytes: Vec<u8>) {
         if self.players.get(&key).is_none_or(|held| held.0 < version) {
             self.players.insert(key, (version, bytes));
         }
     }
 
-    fn parked(&self, shard: ShardId, lineage: Lineage) -> impl Iterator<Item = Parked> {
+    fn evicted(&self, shard: ShardId, lineage: Lineage) -> impl Iterator<Item = Evicted> {
         let players =
             self.players.iter().filter(move |(key, _)| (key.0, key.1) == (shard, lineage));
-        players.map(|(key, held)| Parked { session: key.2, bytes: held.1.clone() })
+        players.map(|(key, held)| Evicted { session: key.2, bytes: held.1.clone() })
     }
 }
 
@@ -97,9 +97,9 @@ pub fn any_batches(most: usize) -> impl Strategy<Value = Vec<Batch>> {
             0..3 => Op::Checkpoint { shard, bytes },
             3..6 => Op::Append { shard, bytes },
             6 => Op::Forget { shard, lineage },
-            7..11 => Op::Park { shard, lineage, session, version, bytes },
+            7..11 => Op::Evict { shard, lineage, session, version, bytes },
             11 => Op::Fetch { read, shard, lineage, session },
-            14 => Op::CopyVault { shard, from: lineage, to: other },
+            14 => Op::CopyColdStore { shard, from: lineage, to: other },
             _ => Op::Scan {
                 read,
                 shard,

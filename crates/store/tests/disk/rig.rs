@@ -23,8 +23,9 @@ pub struct Rig {
 
 impl Rig {
     /// With segments of a few frames, so that short tests reuse them.
-    pub fn open(dir: &Path, vault_commit_interval: Duration) -> Self {
-        let options = Options { segment_bytes: 32 << 10, vault_commit_interval, ..<_>::default() };
+    pub fn open(dir: &Path, cold_store_commit_interval: Duration) -> Self {
+        let options =
+            Options { segment_bytes: 32 << 10, cold_store_commit_interval, ..<_>::default() };
         Self::open_with(dir, options)
     }
 

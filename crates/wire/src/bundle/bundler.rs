@@ -6,7 +6,8 @@ use std::time::Duration;
 use surefoot_game::Time;
 
 use super::{
-    Direction, HEADER_BYTES, LABEL_BYTES, LENGTH_BITS, Shape, TICKET_LIMIT, Ticket, nonce,
+    CONNECTION_ID_LIMIT, ConnectionId, Direction, HEADER_BYTES, LABEL_BYTES, LENGTH_BITS, Shape,
+    nonce,
 };
 use crate::codec::Writer;
 use crate::{Entropy, Keyring, MAX_PACKET_BYTES, TAG_BYTES};
@@ -81,17 +82,21 @@ impl Bundler {
     }
 
     /// Adds a packet to the bundle for `to`, first sending that bundle if it has no room.
-    /// False if there is no such lane, or if the packet or the ticket is too large for its label.
+    /// False if there is no such lane, or if the packet or the connection ID is too large for its
+    /// label.
     #[inline]
     pub fn push(
         &mut self,
         to: SocketAddr,
-        ticket: Option<Ticket>,
+        connection_id: Option<ConnectionId>,
         packet: &[u8],
         send: &mut impl FnMut(SocketAddr, &[u8]),
     ) -> bool {
-        let ticket = ticket.map_or(0, Ticket::get);
-        if ticket >= TICKET_LIMIT || packet.len() > MAX_PACKET_BYTES || self.find(to).is_err() {
+        let connection_id = connection_id.map_or(0, ConnectionId::get);
+        if connection_id >= CONNECTION_ID_LIMIT
+            || packet.len() > MAX_PACKET_BYTES
+            || self.find(to).is_err()
+        {
             return false;
         }
         let lane = &mut self.lanes[self.last_used];
@@ -103,7 +108,7 @@ impl Bundler {
             lane.open.put_u16(lane.shape.bytes);
             lane.open.put_u16(lane.shape.wait_us);
         }
-        lane.open.put_u32(ticket << LENGTH_BITS | packet.len() as u32);
+        lane.open.put_u32(connection_id << LENGTH_BITS | packet.len() as u32);
         lane.open.put(packet);
         true
     }

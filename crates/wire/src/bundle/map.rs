@@ -17,7 +17,7 @@ pub type Digest = [u64; GROUPS];
 
 /// Who is talking to whom, as the worker sees it. A query that has this wrong gets no routes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Bearings {
+pub struct ClusterInfo {
     /// The cluster's ID. Another cluster's versions mean nothing here.
     pub cluster: u64,
     /// How many shards it has.
@@ -30,7 +30,7 @@ pub struct Bearings {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Query {
     /// From the last answer, if there has been one.
-    pub bearings: Option<Bearings>,
+    pub cluster_info: Option<ClusterInfo>,
     /// Of the routes that the relay holds.
     pub digest: Digest,
 }
@@ -39,7 +39,7 @@ pub struct Query {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
     /// What the next query must say.
-    pub bearings: Bearings,
+    pub cluster_info: ClusterInfo,
     /// At most [`Answer::MAX_ROUTES`].
     pub routes: Vec<(ShardId, Route)>,
 }
@@ -53,29 +53,30 @@ pub fn digest(versions: impl IntoIterator<Item = u32>) -> Digest {
     digest
 }
 
-impl Bearings {
-    fn write(out: &mut Vec<u8>, bearings: Bearings) {
-        out.put_u64(bearings.cluster);
-        out.put_u16(bearings.shards);
-        out.put_address(&bearings.relay);
+impl ClusterInfo {
+    fn write(out: &mut Vec<u8>, cluster_info: ClusterInfo) {
+        out.put_u64(cluster_info.cluster);
+        out.put_u16(cluster_info.shards);
+        out.put_address(&cluster_info.relay);
     }
 
-    fn read(reader: &mut Reader) -> Result<Bearings, Rejected> {
-        Ok(Bearings { cluster: reader.u64()?, shards: reader.u16()?, relay: reader.address()? })
+    fn read(reader: &mut Reader) -> Result<ClusterInfo, Rejected> {
+        Ok(ClusterInfo { cluster: reader.u64()?, shards: reader.u16()?, relay: reader.address()? })
     }
 }
 
 impl Query {
     /// Appends the message, which is longer than an answer without routes.
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.put_option(self.bearings, Bearings::write);
+        out.put_option(self.cluster_info, ClusterInfo::write);
         self.digest.iter().for_each(|sum| out.put_varint(*sum));
     }
 
     /// Reads the message.
     pub fn read(message: &[u8]) -> Result<Query, Rejected> {
         let mut reader = Reader::new(message);
-        let mut query = Query { bearings: reader.option(Bearings::read)?, digest: [0; GROUPS] };
+        let mut query =
+            Query { cluster_info: reader.option(ClusterInfo::read)?, digest: [0; GROUPS] };
         for sum in &mut query.digest {
             *sum = reader.varint()?;
         }
@@ -84,12 +85,12 @@ impl Query {
 }
 
 impl Answer {
-    /// This many routes of three IPv6 doors fit any bundle of the default size.
+    /// This many routes of three IPv6 endpoints fit any bundle of the default size.
     pub const MAX_ROUTES: usize = 16;
 
     /// Appends the message.
     pub fn write(&self, out: &mut Vec<u8>) {
-        Bearings::write(out, self.bearings);
+        ClusterInfo::write(out, self.cluster_info);
         out.put_list(&self.routes, |out, (shard, route)| {
             out.put_u16(shard.0);
             route.write(out);
@@ -100,7 +101,7 @@ impl Answer {
     pub fn read(message: &[u8]) -> Result<Answer, Rejected> {
         let reader = &mut Reader::new(message);
         Ok(Answer {
-            bearings: Bearings::read(reader)?,
+            cluster_info: ClusterInfo::read(reader)?,
             routes: reader.list(|reader| Ok((ShardId(reader.u16()?), Route::read(reader)?)))?,
         })
     }

@@ -17,9 +17,9 @@ use crate::{Keyring, Kind, MAX_PACKET_BYTES, Secret, TAG_BYTES};
 
 /// No bundle is larger.
 pub const MAX_BUNDLE_BYTES: usize = 65_000;
-/// Tickets are below this, so that a ticket and a length share four bytes.
-pub const TICKET_LIMIT: u32 = 1 << (u32::BITS - LENGTH_BITS);
-/// What each packet in a bundle costs: its ticket and its length.
+/// Connection IDs are below this, so that a connection ID and a length share four bytes.
+pub const CONNECTION_ID_LIMIT: u32 = 1 << (u32::BITS - LENGTH_BITS);
+/// What each packet in a bundle costs: its connection ID and its length.
 pub const LABEL_BYTES: usize = 4;
 /// What a bundle adds to a packet that travels alone.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + SHAPE_BYTES + LABEL_BYTES + TAG_BYTES;
@@ -30,7 +30,7 @@ const SHAPE_BYTES: usize = 4;
 const LENGTH_BITS: u32 = 11;
 
 /// A relay's name for one player's address. Parcels without one are [`map`] messages.
-pub type Ticket = NonZeroU32;
+pub type ConnectionId = NonZeroU32;
 
 /// Which way a bundle goes. It is part of the nonce, so no bundle can be turned back on its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

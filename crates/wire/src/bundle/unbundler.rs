@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use super::{Direction, HEADER_BYTES, LABEL_BYTES, LENGTH_BITS, SHAPE_BYTES, Shape, Ticket, nonce};
+use super::{
+    ConnectionId, Direction, HEADER_BYTES, LABEL_BYTES, LENGTH_BITS, SHAPE_BYTES, Shape, nonce,
+};
 use crate::codec::Reader;
 use crate::{Keyring, Rejected};
 
@@ -31,7 +33,7 @@ pub enum Unopened {
     Replayed,
 }
 
-/// An opened bundle: its packets in order, each with its ticket.
+/// An opened bundle: its packets in order, each with its connection ID.
 #[derive(Debug)]
 pub struct Contents<'a> {
     /// How its sender cuts bundles.
@@ -94,7 +96,7 @@ impl Unbundler {
 }
 
 impl<'a> Iterator for Contents<'a> {
-    type Item = (Option<Ticket>, &'a mut [u8]);
+    type Item = (Option<ConnectionId>, &'a mut [u8]);
 
     /// A label that runs past the end, which no honest sender writes, ends the bundle.
     #[inline]
@@ -104,7 +106,7 @@ impl<'a> Iterator for Contents<'a> {
         let label = u32::from_le_bytes(*label);
         let (packet, rest) = rest.split_at_mut_checked(label as usize % (1 << LENGTH_BITS))?;
         self.rest = rest;
-        Some((Ticket::new(label >> LENGTH_BITS), packet))
+        Some((ConnectionId::new(label >> LENGTH_BITS), packet))
     }
 }
 

@@ -278,7 +278,7 @@ mod tests {
             key: surefoot_wire::Key([0; 16]),
             sealed: surefoot_wire::SealedToken([0; 71]),
             relayed: false,
-            doors: vec!["127.0.0.1:9".parse().unwrap()],
+            endpoints: vec!["127.0.0.1:9".parse().unwrap()],
         };
         let mut client = SurefootClient::new(&SurefootGame::of::<Still>(), Time(0), token).unwrap();
         assert_eq!(surefoot_client_input_due(Some(&mut client), 0), Nothing);

@@ -1,7 +1,7 @@
 //! Every way of breaking a promise that we could think of is caught, under the right name.
 
 use skyreach::Skyreach;
-use surefoot_check::{Promise, check_lines, doctor};
+use surefoot_check::{Promise, check_lines, mutation};
 use surefoot_client::Event;
 use surefoot_game::{Era, TICK, Tick};
 
@@ -14,12 +14,12 @@ fn played(ticks: usize) -> Rig {
 }
 
 #[test]
-fn a_doctored_record_is_rejected_by_name() {
+fn a_mutated_record_is_rejected_by_name() {
     for seed in 0..5 {
         let good = rough_run(seed).passes();
         for promise in Promise::ALL {
             let mut lines = good.clone();
-            assert_eq!(doctor::forge::<Skyreach>(&mut lines, promise), Some(SESSION));
+            assert_eq!(mutation::forge::<Skyreach>(&mut lines, promise), Some(SESSION));
             let first = &check_lines::<Skyreach>(&lines).unwrap().violations[0];
             assert_eq!((first.promise, first.session), (promise, Some(SESSION)), "{first}");
         }
@@ -142,7 +142,7 @@ fn s2_a_tick_is_applied_twice() {
     for ticks in 253..258 {
         let mut rig = Rig::new(CHEATER);
         rig.play(ticks);
-        let (old, rival) = (rig.owner.clone(), rig.dice.any());
+        let (old, rival) = (rig.owner.clone(), rig.rng.any());
         rig.play(1);
         rig.owner = old;
         rig.rejoin();
@@ -163,7 +163,7 @@ fn s3_a_client_goes_back() {
 #[test]
 fn s4_a_late_delta_shows_another_state_for_a_tick_whose_reply_was_lost() {
     let mut rig = played(10);
-    let (old, rival) = (rig.owner.clone(), rig.dice.any());
+    let (old, rival) = (rig.owner.clone(), rig.rng.any());
     rig.send(rival);
     rig.step(rival);
     let forked = rig.reply();

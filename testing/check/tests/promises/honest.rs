@@ -45,9 +45,9 @@ fn rival_payloads_across_lost_and_late_replies_are_told_apart() {
     for gap in [1, 2, 5, 9, 3, 150] {
         let mut late = Vec::new();
         for nth in 0..gap {
-            let rival = rig.dice.any();
+            let rival = rig.rng.any();
             let payloads = [rig.send_next(), rig.send(rival)];
-            let second = if gap < 10 { rig.dice.one_in(2) } else { nth > 100 };
+            let second = if gap < 10 { rig.rng.one_in(2) } else { nth > 100 };
             rig.step(payloads[usize::from(second)]);
             late.push(rig.reply());
         }
@@ -60,9 +60,9 @@ fn rival_payloads_across_lost_and_late_replies_are_told_apart() {
 fn a_search_that_runs_out_is_counted_and_not_blamed() {
     let mut rig = Rig::new(CHEATER);
     for _ in 0..100 {
-        let rival = rig.dice.any();
+        let rival = rig.rng.any();
         let payloads = [rig.send_next(), rig.send(rival)];
-        let second = rig.dice.one_in(2);
+        let second = rig.rng.one_in(2);
         rig.step(payloads[usize::from(second)]);
     }
     rig.play(10);
@@ -122,7 +122,7 @@ fn a_player_from_before_the_run_is_taken_as_found() {
     let mut rig = Rig::new(Profile { may_exist: true, ..HONEST });
     let now = rig.now;
     for _ in 0..1_000 {
-        let input = rig.dice.any();
+        let input = rig.rng.any();
         rig.step(input);
     }
     rig.now = now;

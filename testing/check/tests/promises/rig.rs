@@ -7,7 +7,7 @@ use surefoot_check::record::Line;
 use surefoot_check::{Audit, Checker, ClientId, Findings, Profile, Promise, Sent, Shown};
 use surefoot_client::Event;
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 use surefoot_game::{
     Blocks, Game, Loaded, MAX_COMMAND_BYTES, Movement, Playtest, SessionId, TICK, Tick, Time,
 };
@@ -41,7 +41,7 @@ pub struct Rig {
     pub owner: Owner,
     pub now: Time,
     pub client: ClientId,
-    pub dice: Dice,
+    pub rng: Rng,
     pub shown: Vec<Shown>,
     bot: Bot,
     adopted: Option<Tick>,
@@ -54,7 +54,7 @@ impl Rig {
         let checker = Checker::new(&mut audit, SESSION, profile);
         let (account, state) = (Account::default(), game.spawn(SESSION));
         let owner = Owner { account, state, epoch: Epoch(1), marks: Vec::new(), base: None };
-        let (bot, dice, now) = (game.bot(1, Movement::Active), Dice::new(1), Time(1_000_000_000));
+        let (bot, rng, now) = (game.bot(1, Movement::Active), Rng::new(1), Time(1_000_000_000));
         let mut rig = Rig {
             game,
             audit,
@@ -62,7 +62,7 @@ impl Rig {
             owner,
             now,
             client: 0,
-            dice,
+            rng,
             shown: Vec::new(),
             bot,
             adopted: None,
@@ -219,10 +219,10 @@ impl Rig {
 /// Twenty seconds with loss, reordering, duplicates, fillers, commands, failovers and rejoins.
 pub fn rough_run(seed: u64) -> Rig {
     let mut rig = Rig::new(HONEST);
-    rig.dice = Dice::new(seed);
+    rig.rng = Rng::new(seed);
     let mut delayed: Vec<Vec<u8>> = Vec::new();
     for round in 0..2_000 {
-        match rig.dice.between(0, 150) {
+        match rig.rng.between(0, 150) {
             0 => rig.fill(1 + round % 20),
             1 => {
                 rig.send_next();
@@ -240,7 +240,7 @@ pub fn rough_run(seed: u64) -> Rig {
             _ => {}
         }
         rig.step_next();
-        match rig.dice.between(0, 9) {
+        match rig.rng.between(0, 9) {
             0 => {}
             1 => delayed.push(rig.reply()),
             2 => {
@@ -249,8 +249,8 @@ pub fn rough_run(seed: u64) -> Rig {
             }
             _ => rig.answer(),
         }
-        if !delayed.is_empty() && rig.dice.one_in(4) {
-            let at = rig.dice.roll() as usize % delayed.len();
+        if !delayed.is_empty() && rig.rng.one_in(4) {
+            let at = rig.rng.roll() as usize % delayed.len();
             rig.deliver(delayed.remove(at));
         }
     }

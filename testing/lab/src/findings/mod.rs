@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use surefoot_load::Report;
-use surefoot_node::status::{Condition, Health, ServerStatus};
+use surefoot_node::status::{Condition, ServerStatus, ShardHealth};
 use surefoot_server::api::ClusterStatus;
 
 use crate::cli::Output;
@@ -102,13 +102,13 @@ impl Second {
         let is_up =
             |it: &&ServerStatus| it.loads.iter().any(|load| load.condition != Condition::Down);
         let count = |health| status.shards.iter().filter(|shard| shard.health == health).count();
-        let unprotected = count(Health::Unprotected);
+        let unprotected = count(ShardHealth::Unprotected);
         Second {
             second: now.as_secs(),
             servers_up: status.servers.iter().filter(is_up).count(),
             sessions: status.sessions(),
             shards_unprotected: unprotected,
-            shards_unserved: status.shards.len() - unprotected - count(Health::Protected),
+            shards_unserved: status.shards.len() - unprotected - count(ShardHealth::Protected),
             server_rss_mb: None,
             server_cpu_s: None,
         }

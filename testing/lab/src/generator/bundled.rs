@@ -7,19 +7,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use surefoot_game::Time;
-use surefoot_load::Endpoint;
+use surefoot_load::DeviceAddress;
 use surefoot_net::{BATCH, wait_readable};
-use surefoot_relay::{Setup, Station};
+use surefoot_relay::{RelayIo, Setup};
 
 use super::transport::{Deliver, Transport};
 
 /// The relay in the clients' tokens. No packet ever goes there.
-pub const DOOR: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
+pub const ENDPOINT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
 
 const READY_LIMIT: Duration = Duration::from_secs(20);
 
 struct Bundled {
-    station: Station<Endpoint>,
+    relay_io: RelayIo<DeviceAddress>,
     origin: Instant,
     /// As of the last receive or flush. The clock is not read for every packet.
     now: Time,
@@ -29,13 +29,13 @@ struct Bundled {
 pub fn open(setup: Setup) -> Result<Box<dyn Transport>> {
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
-    let station = Station::open(Time(0), None, setup, seed)?;
-    let mut bundled = Bundled { station, origin: Instant::now(), now: Time(0) };
-    while !bundled.station.relay.is_ready(bundled.now) {
+    let relay_io = RelayIo::open(Time(0), None, setup, seed)?;
+    let mut bundled = Bundled { relay_io, origin: Instant::now(), now: Time(0) };
+    while !bundled.relay_io.relay.is_ready(bundled.now) {
         let why = "no server sends the shard map: do they have the same `relays` secret?";
         ensure!(bundled.origin.elapsed() < READY_LIMIT, why);
         bundled.flush();
-        wait_readable(&[&bundled.station.servers], Duration::from_millis(10));
+        wait_readable(&[&bundled.relay_io.servers], Duration::from_millis(10));
         bundled.receive(&mut |_, _, _| {});
     }
     Ok(Box::new(bundled))
@@ -44,15 +44,15 @@ pub fn open(setup: Setup) -> Result<Box<dyn Transport>> {
 impl Transport for Bundled {
     fn receive(&mut self, deliver: &mut Deliver) -> bool {
         self.now = self.origin.elapsed().into();
-        self.station.receive(self.now, |to, packet| deliver(to, DOOR, packet)) == BATCH
+        self.relay_io.receive(self.now, |to, packet| deliver(to, ENDPOINT, packet)) == BATCH
     }
 
-    fn send(&mut self, from: Endpoint, _: SocketAddr, bytes: &[u8]) {
-        self.station.handle_player(self.now, from, bytes);
+    fn send(&mut self, from: DeviceAddress, _: SocketAddr, bytes: &[u8]) {
+        self.relay_io.handle_player(self.now, from, bytes);
     }
 
     fn flush(&mut self) {
         self.now = self.origin.elapsed().into();
-        self.station.end_pass(self.now);
+        self.relay_io.end_pass(self.now);
     }
 }

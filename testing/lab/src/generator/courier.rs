@@ -19,76 +19,79 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const READS_PER_REQUEST: usize = 512;
 
 /// One request, and who wants the answer.
-pub struct Errand {
+pub struct AdminCall {
     pub id: RequestId,
     pub session: SessionId,
     pub request: Request,
     pub answer_to: Sender<News>,
 }
 
-/// Where errands are handed in. Reads have a queue of their own, so that none holds a command up.
+/// Where admin calls are handed in. Reads have a queue of their own, so that none holds a command
+/// up.
 #[derive(Clone)]
-pub struct Errands {
-    commands: Sender<Errand>,
-    reads: Sender<Errand>,
+pub struct AdminCalls {
+    commands: Sender<AdminCall>,
+    reads: Sender<AdminCall>,
 }
 
-impl Errands {
-    pub fn send(&self, errand: Errand) {
-        let is_read = matches!(errand.request, Request::Read { .. });
-        let _ = if is_read { &self.reads } else { &self.commands }.send(errand);
+impl AdminCalls {
+    pub fn send(&self, admin_call: AdminCall) {
+        let is_read = matches!(admin_call.request, Request::Read { .. });
+        let _ = if is_read { &self.reads } else { &self.commands }.send(admin_call);
     }
 }
 
-/// The threads end once every sender of errands is gone.
+/// The threads end once every sender of admin calls is gone.
 pub struct Couriers {
-    pub errands: Errands,
+    pub admin_calls: AdminCalls,
     admin: Arc<Mutex<AdminClient>>,
 }
 
 impl Couriers {
     pub fn start<G: Game>(admin: AdminClient) -> Couriers {
-        let (commands, queue) = crossbeam_channel::unbounded::<Errand>();
+        let (commands, queue) = crossbeam_channel::unbounded::<AdminCall>();
         let admin = Arc::new(Mutex::new(admin));
         for _ in 0..COURIERS {
             let (queue, admin) = (queue.clone(), admin.clone());
             std::thread::spawn(move || {
-                for errand in queue {
+                for admin_call in queue {
                     let admin = admin.lock().unwrap_or_else(PoisonError::into_inner).clone();
-                    let response = carry::<G>(&admin.with_command_patience(PATIENCE), &errand);
-                    let _ = errand.answer_to.send(News::Response(errand.id, response));
+                    let response = carry::<G>(&admin.with_command_patience(PATIENCE), &admin_call);
+                    let _ = admin_call.answer_to.send(News::Response(admin_call.id, response));
                 }
             });
         }
         let (reads, queue) = crossbeam_channel::unbounded();
         let reader = admin.clone();
         std::thread::spawn(move || read_in_bulk(&queue, &reader));
-        Couriers { errands: Errands { commands, reads }, admin }
+        Couriers { admin_calls: AdminCalls { commands, reads }, admin }
     }
 
-    /// Sends later errands to another server.
+    /// Sends later admin calls to another server.
     pub fn redirect(&self, admin: &AdminClient) {
         *self.admin.lock().unwrap_or_else(PoisonError::into_inner) = admin.clone();
     }
 }
 
-fn read_in_bulk(queue: &Receiver<Errand>, admin: &Mutex<AdminClient>) {
-    let answer = |errand: Errand, it| drop(errand.answer_to.send(News::Response(errand.id, it)));
+fn read_in_bulk(queue: &Receiver<AdminCall>, admin: &Mutex<AdminClient>) {
+    let answer = |admin_call: AdminCall, it| {
+        drop(admin_call.answer_to.send(News::Response(admin_call.id, it)))
+    };
     while let Ok(first) = queue.recv() {
         let batch = std::iter::once(first).chain(queue.try_iter()).take(READS_PER_REQUEST);
         let batch: Vec<_> = batch.collect();
-        let sessions: Vec<_> = batch.iter().map(|errand| errand.session).collect();
+        let sessions: Vec<_> = batch.iter().map(|admin_call| admin_call.session).collect();
         let admin = admin.lock().unwrap_or_else(PoisonError::into_inner).clone();
         let Ok(found) = admin.with_command_patience(PATIENCE).players(&sessions) else {
             // A shard may be stalled, and then all that has queued up would wait in vain too.
             let waiting = batch.into_iter().chain(queue.try_iter());
-            waiting.for_each(|errand| answer(errand, Response::Failed(Failure::Busy)));
+            waiting.for_each(|admin_call| answer(admin_call, Response::Failed(Failure::Busy)));
             continue;
         };
         let mut found = found.into_iter().peekable();
-        for errand in batch {
-            let player = found.next_if(|player| player.session == errand.session).map(saved);
-            answer(errand, Response::Players(player.into_iter().collect()));
+        for admin_call in batch {
+            let player = found.next_if(|player| player.session == admin_call.session).map(saved);
+            answer(admin_call, Response::Players(player.into_iter().collect()));
         }
     }
 }
@@ -98,15 +101,16 @@ fn saved(player: api::Player) -> Player {
     Player { session, tick, fillers, online, quarantined, strikes, state, commands: None }
 }
 
-fn carry<G: Game>(admin: &AdminClient, errand: &Errand) -> Response {
-    if let Request::Release { session, drop_commands } = errand.request {
+fn carry<G: Game>(admin: &AdminClient, admin_call: &AdminCall) -> Response {
+    if let Request::Release { session, drop_commands } = admin_call.request {
         let released = admin.release(session, Release { drop_commands });
         return released.map_or(Response::Failed(Failure::Busy), |()| Response::Done);
     }
-    let Request::Command { key, bytes, .. } = &errand.request else {
+    let Request::Command { key, bytes, .. } = &admin_call.request else {
         return Response::Failed(Failure::Busy);
     };
-    match admin.command(errand.session, &format!("{key:x}"), &bytes[..size_of::<G::Command>()]) {
+    match admin.command(admin_call.session, &format!("{key:x}"), &bytes[..size_of::<G::Command>()])
+    {
         Ok(done) => Response::Commanded(Receipt { tick: done.tick, number: done.number }),
         Err(AdminError::Refused(status, _)) if status == 409 => {
             Response::Failed(Failure::TooManyCommands)

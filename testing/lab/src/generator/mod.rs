@@ -80,8 +80,8 @@ impl Generators {
             let (own_news, news) = unbounded();
             let (game, status, connect) =
                 (game.clone(), all.status.clone(), plan.way.connect.clone());
-            let (ready, signal, errands) =
-                (ready.clone(), signal.clone(), all.couriers.errands.clone());
+            let (ready, signal, admin_calls) =
+                (ready.clone(), signal.clone(), all.couriers.admin_calls.clone());
             let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
@@ -92,8 +92,8 @@ impl Generators {
                     if returning {
                         crowd.allow_returning_sessions();
                     }
-                    let transport = connect(Lane { index, count, seats: crowd.seats() })?;
-                    Ok(Generator { crowd, transport, news, own_news, errands })
+                    let transport = connect(Lane { index, count, users: crowd.users() })?;
+                    Ok(Generator { crowd, transport, news, own_news, admin_calls })
                 });
                 let generator = seated.map_err(|error| ready.send(error)).ok()?;
                 drop(ready);

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use surefoot_game::{Playtest, Time};
 use surefoot_load::{Crowd, Hit, Tally};
-use surefoot_net::thread::{cpu_time, nap};
+use surefoot_net::thread::{cpu_time, sleep};
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::status::Status;
 
-use super::courier::{Errand, Errands};
+use super::courier::{AdminCall, AdminCalls};
 use super::transport::Transport;
 
 /// The sleep after catching up. It makes batches, and counts against the measured latency.
@@ -37,9 +37,9 @@ pub struct Generator<G: Playtest> {
     pub crowd: Crowd<G>,
     pub transport: Box<dyn Transport>,
     pub news: Receiver<News>,
-    /// The other end of `news`, for answers to errands.
+    /// The other end of `news`, for answers to admin calls.
     pub own_news: Sender<News>,
-    pub errands: Errands,
+    pub admin_calls: AdminCalls,
 }
 
 impl<G: Playtest> Generator<G> {
@@ -51,7 +51,7 @@ impl<G: Playtest> Generator<G> {
         while !self.crowd.is_finished() && self.take_news(clock()) {
             let more_waiting = (0..RECEIVE_TURN).all(|_| {
                 let more = self.transport.receive(&mut |to, from, bytes| {
-                    self.crowd.foresee(to);
+                    self.crowd.prefetch(to);
                     arrivals.push((to, from, payloads.len()..payloads.len() + bytes.len()));
                     payloads.extend_from_slice(bytes);
                 });
@@ -69,10 +69,10 @@ impl<G: Playtest> Generator<G> {
             self.transport.flush();
             while let Some((id, session, request)) = self.crowd.poll_request() {
                 let answer_to = self.own_news.clone();
-                self.errands.send(Errand { id, session, request, answer_to });
+                self.admin_calls.send(AdminCall { id, session, request, answer_to });
             }
             if !more_waiting && self.crowd.next_deadline() > now {
-                nap(GATHER.saturating_sub(clock() - now));
+                sleep(GATHER.saturating_sub(clock() - now));
             }
         }
         let mut tally = self.crowd.finish(clock());

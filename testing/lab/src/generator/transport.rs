@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use surefoot_load::Endpoint;
+use surefoot_load::DeviceAddress;
 use surefoot_net::{BATCH, Inbox, SocketOptions, UdpEndpoint};
 use surefoot_wire::MAX_PACKET_BYTES;
 
@@ -16,14 +16,14 @@ use surefoot_wire::MAX_PACKET_BYTES;
 const LOOPBACK_CLIENTS: Range<u32> = 0x7f01_0000..0x7fc0_0000;
 
 /// Takes a datagram: whom it is for, who sent it, and its bytes.
-pub type Deliver<'a> = dyn FnMut(Endpoint, SocketAddr, &mut [u8]) + 'a;
+pub type Deliver<'a> = dyn FnMut(DeviceAddress, SocketAddr, &mut [u8]) + 'a;
 
 /// One generator thread's way to the cluster. No call blocks, and what fails is lost.
 pub trait Transport {
     /// Delivers a batch, and says whether more may be waiting.
     fn receive(&mut self, deliver: &mut Deliver) -> bool;
     /// Sends, at the latest by the next flush.
-    fn send(&mut self, from: Endpoint, to: SocketAddr, bytes: &[u8]);
+    fn send(&mut self, from: DeviceAddress, to: SocketAddr, bytes: &[u8]);
     /// Sends all that is queued.
     fn flush(&mut self);
 }
@@ -36,12 +36,12 @@ pub struct Lane {
     /// How many there are.
     pub count: u32,
     /// How many addresses it needs at once.
-    pub seats: u32,
+    pub users: u32,
 }
 
-/// Opens kernel sockets towards `door`, any address of the cluster.
-pub fn sockets(door: SocketAddr, lane: Lane) -> Result<Box<dyn Transport>> {
-    if door.is_ipv4() && door.ip().is_loopback() {
+/// Opens kernel sockets towards `endpoint`, any address of the cluster.
+pub fn sockets(endpoint: SocketAddr, lane: Lane) -> Result<Box<dyn Transport>> {
+    if endpoint.is_ipv4() && endpoint.ip().is_loopback() {
         let options = SocketOptions {
             report_destination: true,
             dont_fragment: true,
@@ -50,7 +50,7 @@ pub fn sockets(door: SocketAddr, lane: Lane) -> Result<Box<dyn Transport>> {
         let socket = UdpEndpoint::bind((Ipv4Addr::UNSPECIFIED, 0).into(), options)?;
         Ok(Box::new(OwnAddresses::new(Box::new(socket), LOOPBACK_CLIENTS, lane)?))
     } else {
-        Ok(Box::new(OwnPorts::open(door, lane.seats)?))
+        Ok(Box::new(OwnPorts::open(endpoint, lane.users)?))
     }
 }
 
@@ -61,12 +61,12 @@ pub struct OwnAddresses {
     numbering: Numbering,
 }
 
-/// Lays a lane's endpoints out on a ring of addresses. Lanes start evenly spaced round it; if
+/// Lays a lane's devices out on a ring of addresses. Lanes start evenly spaced round it; if
 /// one runs into the next, their ports still differ.
 struct Numbering {
     pool: Range<u32>,
     first: u32,
-    seats: u32,
+    users: u32,
 }
 
 impl OwnAddresses {
@@ -84,14 +84,14 @@ impl Transport for OwnAddresses {
     fn receive(&mut self, deliver: &mut Deliver) -> bool {
         self.endpoint.receive(&mut self.inbox);
         for datagram in self.inbox.iter_mut() {
-            if let Some(to) = datagram.to.and_then(|to| self.numbering.endpoint(to)) {
+            if let Some(to) = datagram.to.and_then(|to| self.numbering.device(to)) {
                 deliver(to, datagram.from, datagram.bytes);
             }
         }
         self.inbox.is_full()
     }
 
-    fn send(&mut self, from: Endpoint, to: SocketAddr, bytes: &[u8]) {
+    fn send(&mut self, from: DeviceAddress, to: SocketAddr, bytes: &[u8]) {
         self.endpoint.send_from(self.numbering.address(from), to, bytes);
     }
 
@@ -103,23 +103,23 @@ impl Transport for OwnAddresses {
 impl Numbering {
     fn new(pool: Range<u32>, lane: Lane) -> Result<Numbering> {
         let size = pool.end - pool.start;
-        ensure!(lane.seats <= size >> u8::BITS, "too many sessions for each of the --generators");
-        Ok(Numbering { pool, first: size / lane.count * lane.index, seats: lane.seats.max(1) })
+        ensure!(lane.users <= size >> u8::BITS, "too many sessions for each of the --generators");
+        Ok(Numbering { pool, first: size / lane.count * lane.index, users: lane.users.max(1) })
     }
 
-    fn address(&self, endpoint: Endpoint) -> IpAddr {
-        let number = u32::from(endpoint.generation) * self.seats + endpoint.seat;
+    fn address(&self, device: DeviceAddress) -> IpAddr {
+        let number = u32::from(device.generation) * self.users + device.user;
         let offset = (self.first + number) % (self.pool.end - self.pool.start);
         Ipv4Addr::from_bits(self.pool.start + offset).into()
     }
 
-    fn endpoint(&self, address: IpAddr) -> Option<Endpoint> {
+    fn device(&self, address: IpAddr) -> Option<DeviceAddress> {
         let IpAddr::V4(address) = address else { return None };
         let size = self.pool.end - self.pool.start;
         let offset = address.to_bits().checked_sub(self.pool.start).filter(|it| *it < size)?;
         let number = (offset + size - self.first) % size;
-        let generation = (number / self.seats).try_into().ok()?;
-        Some(Endpoint { seat: number % self.seats, generation })
+        let generation = (number / self.users).try_into().ok()?;
+        Some(DeviceAddress { user: number % self.users, generation })
     }
 }
 
@@ -129,34 +129,34 @@ struct OwnPorts {
     local: SocketAddr,
     poll: Poll,
     events: Events,
-    /// Each seat's present generation, and its socket.
-    seats: Vec<(u8, UdpSocket)>,
+    /// Each virtual user's present generation, and its socket.
+    users: Vec<(u8, UdpSocket)>,
 }
 
 impl OwnPorts {
-    fn open(door: SocketAddr, seats: u32) -> Result<OwnPorts> {
+    fn open(endpoint: SocketAddr, users: u32) -> Result<OwnPorts> {
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-        let any: IpAddr = if door.is_ipv4() {
+        let any: IpAddr = if endpoint.is_ipv4() {
             Ipv4Addr::UNSPECIFIED.into()
         } else {
             Ipv6Addr::UNSPECIFIED.into()
         };
         let (local, events) = (SocketAddr::new(any, 0), Events::with_capacity(BATCH));
-        let mut ports = OwnPorts { local, poll: Poll::new()?, events, seats: Vec::new() };
-        for seat in 0..seats {
-            let socket = ports.bind(seat).context(
+        let mut ports = OwnPorts { local, poll: Poll::new()?, events, users: Vec::new() };
+        for user in 0..users {
+            let socket = ports.bind(user).context(
                 "each client needs a port: raise `ulimit -Hn` and net.ipv4.ip_local_port_range, \
                  or use more machines",
             )?;
-            ports.seats.push((0, socket));
+            ports.users.push((0, socket));
         }
         Ok(ports)
     }
 
-    fn bind(&self, seat: u32) -> std::io::Result<UdpSocket> {
+    fn bind(&self, user: u32) -> std::io::Result<UdpSocket> {
         let mut socket = UdpSocket::bind(self.local)?;
-        self.poll.registry().register(&mut socket, Token(seat as usize), Interest::READABLE)?;
+        self.poll.registry().register(&mut socket, Token(user as usize), Interest::READABLE)?;
         Ok(socket)
     }
 }
@@ -165,9 +165,9 @@ impl Transport for OwnPorts {
     fn receive(&mut self, deliver: &mut Deliver) -> bool {
         let _ = self.poll.poll(&mut self.events, Some(Duration::ZERO));
         let mut bytes = [0; MAX_PACKET_BYTES];
-        for Token(seat) in self.events.iter().map(|event| event.token()) {
-            let (generation, socket) = &self.seats[seat];
-            let to = Endpoint { seat: seat as u32, generation: *generation };
+        for Token(user) in self.events.iter().map(|event| event.token()) {
+            let (generation, socket) = &self.users[user];
+            let to = DeviceAddress { user: user as u32, generation: *generation };
             while let Ok((len, from)) = socket.recv_from(&mut bytes) {
                 deliver(to, from, &mut bytes[..len]);
             }
@@ -175,14 +175,14 @@ impl Transport for OwnPorts {
         self.events.iter().count() == BATCH
     }
 
-    fn send(&mut self, from: Endpoint, to: SocketAddr, bytes: &[u8]) {
-        let seat = from.seat as usize;
+    fn send(&mut self, from: DeviceAddress, to: SocketAddr, bytes: &[u8]) {
+        let user = from.user as usize;
         // A delayed datagram of an earlier generation must not bring that one back.
-        let is_newer = from.generation.wrapping_sub(self.seats[seat].0).cast_signed() > 0;
-        if is_newer && let Ok(socket) = self.bind(from.seat) {
-            self.seats[seat] = (from.generation, socket);
+        let is_newer = from.generation.wrapping_sub(self.users[user].0).cast_signed() > 0;
+        if is_newer && let Ok(socket) = self.bind(from.user) {
+            self.users[user] = (from.generation, socket);
         }
-        let (generation, socket) = &self.seats[seat];
+        let (generation, socket) = &self.users[user];
         if *generation == from.generation {
             let _ = socket.send_to(bytes, to);
         }
@@ -201,16 +201,17 @@ mod tests {
     fn each_client_has_its_own_source_and_gets_its_own_replies() {
         let server = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         server.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-        let door = server.local_addr().unwrap();
-        // The last lane, with the most seats allowed, so that its numbers wrap round the ring.
-        let lane = Lane { index: 6, count: 7, seats: 48_000 };
+        let endpoint = server.local_addr().unwrap();
+        // The last lane, with the most virtual users allowed, so that its numbers wrap round the
+        // ring.
+        let lane = Lane { index: 6, count: 7, users: 48_000 };
         for mut transport in
-            [sockets(door, lane).unwrap(), Box::new(OwnPorts::open(door, 3).unwrap())]
+            [sockets(endpoint, lane).unwrap(), Box::new(OwnPorts::open(endpoint, 3).unwrap())]
         {
             let mut sources = BTreeSet::new();
-            for (seat, generation) in [(0, 0), (2, 0), (2, 1), (2, 127), (2, 254)] {
-                let client = Endpoint { seat, generation };
-                transport.send(client, door, b"hello");
+            for (user, generation) in [(0, 0), (2, 0), (2, 1), (2, 127), (2, 254)] {
+                let client = DeviceAddress { user, generation };
+                transport.send(client, endpoint, b"hello");
                 transport.flush();
                 let (_, source) = server.recv_from(&mut [0; 8]).unwrap();
                 assert!(sources.insert(source));
@@ -220,7 +221,7 @@ mod tests {
                     transport.receive(&mut |to, from, _| heard = Some((to, from)));
                     Ok(heard)
                 });
-                assert_eq!(heard.unwrap(), (client, door));
+                assert_eq!(heard.unwrap(), (client, endpoint));
             }
         }
     }

@@ -40,9 +40,9 @@ impl Way {
             let limits = Limits { players: Limits::MOST, ..Limits::default() };
             let setup = Setup { seeds: workers, keys, shape: route.shape()?, limits };
             let connect = Arc::new(move |_| bundled::open(setup.clone()));
-            return Ok(Way { connect, relays: vec![bundled::DOOR], by_shard });
+            return Ok(Way { connect, relays: vec![bundled::ENDPOINT], by_shard });
         }
-        let relays = started.doors();
+        let relays = started.endpoints();
         if let Some(street) = started.street.clone() {
             return Ok(Way {
                 connect: Arc::new(move |lane| xdp::to_relays(&street, lane)),
@@ -50,7 +50,11 @@ impl Way {
                 by_shard,
             });
         }
-        let door = *relays.first().or(workers.first()).context("no worker takes players")?;
-        Ok(Way { connect: Arc::new(move |lane| transport::sockets(door, lane)), relays, by_shard })
+        let endpoint = *relays.first().or(workers.first()).context("no worker takes players")?;
+        Ok(Way {
+            connect: Arc::new(move |lane| transport::sockets(endpoint, lane)),
+            relays,
+            by_shard,
+        })
     }
 }

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use surefoot_load::Endpoint;
+use surefoot_load::DeviceAddress;
 use surefoot_testbed::{CLIENT_ADDRESSES, Street, Testbed};
 
 use super::transport::{Deliver, Lane, OwnAddresses, Transport};
@@ -37,7 +37,7 @@ impl Transport for Xdp {
         })
     }
 
-    fn send(&mut self, from: Endpoint, to: SocketAddr, bytes: &[u8]) {
+    fn send(&mut self, from: DeviceAddress, to: SocketAddr, bytes: &[u8]) {
         if self.links.carries_to(to.ip()) {
             self.frames.send(from, to, bytes);
         }

@@ -237,9 +237,9 @@ impl Rig {
         node.saved = options.saved.unwrap_or(node.saved);
         node.followers = options.followers.unwrap_or(node.followers);
         node.full_states = options.full_states;
-        // Twice, because those who leave silently hold their seats for a while.
-        let roomy = node.seats_per_worker.max(offered.saturating_mul(2));
-        node.seats_per_worker = options.seats.unwrap_or(roomy);
+        // Twice, because those who leave silently hold their places for a while.
+        let roomy = node.max_sessions_per_worker.max(offered.saturating_mul(2));
+        node.max_sessions_per_worker = options.seats.unwrap_or(roomy);
         config
     }
 }

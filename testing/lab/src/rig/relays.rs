@@ -48,7 +48,7 @@ pub struct Relays {
 }
 
 struct Relay {
-    door: SocketAddr,
+    endpoint: SocketAddr,
     command: Command,
     log: PathBuf,
     process: Option<Process>,
@@ -94,20 +94,20 @@ impl Relays {
         let seeds: Vec<_> = plan.seeds.iter().map(ToString::to_string).collect();
         let shape = plan.route.shape()?;
         for (number, cores) in (1..).zip(&plan.cores.relays) {
-            let mut door = SocketAddr::from((plan.sandbox.address(Role::Relay, number), PORT));
+            let mut endpoint = SocketAddr::from((plan.sandbox.address(Role::Relay, number), PORT));
             let mut command = Process::command(plan.program, cores);
             command.args(["relay", "--servers", &seeds.join(","), "--secrets"]).arg(&secrets);
             if let Some(street) = &relays.street {
-                door = street.door(number - 1).into();
+                endpoint = street.endpoint(number - 1).into();
                 command.args(["--xdp-interface", &Street::interface(number - 1)]);
             }
-            command.args(["--players", &door.to_string(), "--admin", &door.to_string()]);
+            command.args(["--players", &endpoint.to_string(), "--admin", &endpoint.to_string()]);
             command.args(["--bundle-bytes", &shape.bytes.to_string()]);
             command.args(["--bundle-wait-us", &shape.wait_us.to_string()]);
             let log = plan.workspace.log(&format!("relay-{number}"));
             let process = Some(Process::start(&mut command, &log)?);
             relays.all.push(Relay {
-                door,
+                endpoint,
                 command,
                 log,
                 process,
@@ -120,7 +120,7 @@ impl Relays {
         wait::until("the relays to learn the shard map", READY_LIMIT, || {
             relays.tend(Duration::ZERO)?;
             let answers =
-                relays.doors().into_iter().map(|at| http.get(format!("http://{at}/readyz")));
+                relays.endpoints().into_iter().map(|at| http.get(format!("http://{at}/readyz")));
             let mut answers = answers.map(|request| request.send());
             Ok(answers.all(|it| it.is_ok_and(|it| it.status().is_success())).then_some(()))
         })?;
@@ -128,8 +128,8 @@ impl Relays {
     }
 
     /// Where players reach them.
-    pub fn doors(&self) -> Vec<SocketAddr> {
-        self.all.iter().map(|relay| relay.door).collect()
+    pub fn endpoints(&self) -> Vec<SocketAddr> {
+        self.all.iter().map(|relay| relay.endpoint).collect()
     }
 
     /// Carries the fault out if it is aimed at a relay. Relays are hit in turn.
@@ -152,7 +152,7 @@ impl Relays {
         }
         let at_once = (fault.action == Action::Restart).then_some(Duration::ZERO);
         relay.back_at = fault.lasts().or(at_once).map(|lasts| now + lasts);
-        Some(Hit { relays: vec![relay.door], ..Hit::default() })
+        Some(Hit { relays: vec![relay.endpoint], ..Hit::default() })
     }
 
     /// Undoes the faults whose time is up. Fails if a relay has ended unasked.

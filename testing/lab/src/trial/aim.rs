@@ -67,23 +67,30 @@ pub fn aim(
 
 /// The server that shared the most shards with those struck.
 pub fn closest_peer(struck: &Struck, rig: &Rig) -> Option<ServerId> {
-    let theirs = |shard: &&ShardStatus| crew(shard).any(|id| struck.servers.contains(&id));
+    let theirs = |shard: &&ShardStatus| replica_set(shard).any(|id| struck.servers.contains(&id));
     best(rig, &struck.servers, |id| {
-        struck.shards_before.iter().filter(theirs).flat_map(crew).filter(|it| *it == id).count()
+        struck
+            .shards_before
+            .iter()
+            .filter(theirs)
+            .flat_map(replica_set)
+            .filter(|it| *it == id)
+            .count()
     })
 }
 
-/// The servers that hold a shard, its owner first.
-pub fn crew(shard: &ShardStatus) -> impl Iterator<Item = ServerId> {
-    shard.owner.iter().chain(&shard.followers).map(|worker| worker.server)
+/// The servers that hold a shard, its leader first.
+pub fn replica_set(shard: &ShardStatus) -> impl Iterator<Item = ServerId> {
+    shard.leader.iter().chain(&shard.followers).map(|worker| worker.server)
 }
 
 /// The server that has taken, or is next in line for, the most shards of those struck.
 fn heir(struck: &Struck, rig: &Rig, status: &ClusterStatus) -> Option<ServerId> {
     let is_struck = |id: &ServerId| struck.servers.contains(id);
     let pairs = struck.shards_before.iter().zip(&status.shards);
-    let theirs = pairs.filter(|(before, _)| before.owner.is_some_and(|it| is_struck(&it.server)));
-    let heirs: Vec<_> = theirs.filter_map(|(_, now)| crew(now).find(|id| !is_struck(id))).collect();
+    let theirs = pairs.filter(|(before, _)| before.leader.is_some_and(|it| is_struck(&it.server)));
+    let heirs: Vec<_> =
+        theirs.filter_map(|(_, now)| replica_set(now).find(|id| !is_struck(id))).collect();
     best(rig, &struck.servers, |id| heirs.iter().filter(|heir| **heir == id).count())
 }
 

@@ -48,7 +48,7 @@ pub struct Strike {
 /// What is still to be done, and what has been.
 pub struct Faults<'a> {
     list: &'a [Fault],
-    agenda: BTreeSet<(Duration, Step)>,
+    timetable: BTreeSet<(Duration, Step)>,
     struck: BTreeMap<usize, Struck>,
     readings: BTreeMap<usize, Reading>,
     random: StdRng,
@@ -59,17 +59,17 @@ impl<'a> Faults<'a> {
     pub fn new(scenario: &'a Scenario, can_filter: bool) -> Self {
         let list = &scenario.faults[..];
         let strikes = list.iter().enumerate().map(|(index, it)| (it.at(), Step::Strike(index)));
-        let mut agenda: BTreeSet<_> = strikes.collect();
+        let mut timetable: BTreeSet<_> = strikes.collect();
         if list.iter().any(|fault| fault.disk == Disk::Old) {
-            agenda.insert((list[0].at() / 2, Step::RememberDisks));
+            timetable.insert((list[0].at() / 2, Step::RememberDisks));
         }
         for (index, fault) in list.iter().enumerate().filter(|(_, it)| it.throttle().is_some()) {
-            agenda.insert((fault.at().saturating_sub(MEASURED_FOR), Step::Measure(index)));
+            timetable.insert((fault.at().saturating_sub(MEASURED_FOR), Step::Measure(index)));
         }
         let random = StdRng::seed_from_u64(scenario.seed);
         Faults {
             list,
-            agenda,
+            timetable,
             struck: BTreeMap::new(),
             readings: BTreeMap::new(),
             random,
@@ -79,7 +79,7 @@ impl<'a> Faults<'a> {
 
     /// When there is next something to do.
     pub fn next_due(&self) -> Duration {
-        self.agenda.first().map_or(Duration::MAX, |(at, _)| *at)
+        self.timetable.first().map_or(Duration::MAX, |(at, _)| *at)
     }
 
     /// Takes the next step.
@@ -89,7 +89,7 @@ impl<'a> Faults<'a> {
         status: &ClusterStatus,
         generators: &Generators,
     ) -> Result<Option<Strike>> {
-        let Some((_, step)) = self.agenda.pop_first() else { return Ok(None) };
+        let Some((_, step)) = self.timetable.pop_first() else { return Ok(None) };
         match step {
             Step::RememberDisks => rig.servers.iter().try_for_each(|it| it.disk.remember())?,
             Step::Measure(index) => {
@@ -145,7 +145,7 @@ impl<'a> Faults<'a> {
                 }
                 let at_once = (fault.action == Action::Restart).then_some(Duration::ZERO);
                 if let Some(lasts) = fault.lasts().or(at_once) {
-                    self.agenda
+                    self.timetable
                         .extend(ids.iter().map(|&id| (now + lasts, Step::Revive(index, id))));
                 }
             }
@@ -157,7 +157,7 @@ impl<'a> Faults<'a> {
             }
             _ => {
                 self.hold(index, rig, true)?;
-                self.agenda.extend(fault.lasts().map(|lasts| (now + lasts, Step::Undo(index))));
+                self.timetable.extend(fault.lasts().map(|lasts| (now + lasts, Step::Undo(index))));
             }
         }
         Ok(Strike { index, at: now, servers: ids })
@@ -235,7 +235,7 @@ impl<'a> Faults<'a> {
         let fault = &self.list[index];
         if stop || fault.lasts().is_none_or(|lasts| now < fault.at() + lasts) {
             let next = now + if stop { STARVED_FOR } else { FED_FOR };
-            self.agenda.insert((next, Step::Stutter(index, !stop)));
+            self.timetable.insert((next, Step::Stutter(index, !stop)));
         }
     }
 
@@ -247,7 +247,7 @@ impl<'a> Faults<'a> {
                 rig.revive(id)?;
             }
             Life::Down | Life::Stopping(_) => {
-                self.agenda.insert((now + RETRY, Step::Revive(index, id)));
+                self.timetable.insert((now + RETRY, Step::Revive(index, id)));
             }
             Life::Starting | Life::Running => {}
         }

@@ -83,11 +83,11 @@ fn conduct<G: Playtest>(
     if offline.is_some() {
         (admin, status) = until_ready(rig)?;
     }
-    rig.start_relays(&status.doors())?;
+    rig.start_relays(&status.endpoints())?;
     let route = &rig.blueprint.options.fleet.route;
     let way = match &rig.sandbox {
         Sandbox::Testbed(testbed) => Way::xdp(testbed.clone(), rig.filter.player_links.clone()),
-        _ => Way::of(route, &rig.secrets, status.doors(), &rig.relays)?,
+        _ => Way::of(route, &rig.secrets, status.endpoints(), &rig.relays)?,
     };
     rig.servers.iter_mut().for_each(Server::read_meters);
     let generators = Generators::start::<G>(&Plan {

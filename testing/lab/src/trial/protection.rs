@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use surefoot_load::scenario::CRASH_SPACING;
-use surefoot_node::status::{Health, ShardStatus};
+use surefoot_node::status::{ShardHealth, ShardStatus};
 use surefoot_server::api::ClusterStatus;
 
-use super::aim::crew;
+use super::aim::replica_set;
 use crate::rig::Rig;
 
 /// For this long after a fault, a cluster that calls itself protected may just not have noticed.
@@ -18,10 +18,10 @@ pub fn is_protected(rig: &Rig, status: &ClusterStatus) -> bool {
     let present = rig.servers.iter().filter(|server| server.is_present()).count();
     let wanted = usize::from(rig.servers[0].config.node.followers).min(present.saturating_sub(1));
     status.shards.iter().all(|shard: &ShardStatus| {
-        let best_possible = wanted == 1 && shard.health == Health::Unprotected;
-        (shard.health == Health::Protected || best_possible)
+        let best_possible = wanted == 1 && shard.health == ShardHealth::Unprotected;
+        (shard.health == ShardHealth::Protected || best_possible)
             && shard.followers.len() >= wanted
-            && crew(shard).all(|id| rig.servers[usize::from(id.0) - 1].is_present())
+            && replica_set(shard).all(|id| rig.servers[usize::from(id.0) - 1].is_present())
     })
 }
 
@@ -31,10 +31,10 @@ pub fn is_spread(rig: &Rig, status: &ClusterStatus) -> bool {
     let share = status.shards.len().div_ceil(workers as usize);
     // A little more than the unevenness that workers put up with.
     let most = share + (share / 10).max(share.isqrt()) + 1;
-    let mut owners: Vec<_> = status.shards.iter().map(|shard| shard.owner).collect();
-    owners.sort();
+    let mut leaders: Vec<_> = status.shards.iter().map(|shard| shard.leader).collect();
+    leaders.sort();
     rig.servers.iter().all(|server| server.is_present())
-        && owners.chunk_by(PartialEq::eq).all(|owned| owned.len() <= most)
+        && leaders.chunk_by(PartialEq::eq).all(|owned| owned.len() <= most)
 }
 
 /// A stopwatch for each of a scenario's faults.

@@ -1,4 +1,4 @@
-//! A seat's life: joining, leaving, mishaps, and the read-back at the end.
+//! A virtual user's life: joining, leaving, mishaps, and the read-back at the end.
 
 use std::time::Duration;
 
@@ -6,16 +6,16 @@ use surefoot_check::{Checker, Profile};
 use surefoot_client::Token;
 use surefoot_game::{Playtest, Time};
 
-use super::agenda::Act;
 use super::device::{Purpose, Session};
-use super::{Phase, Seat};
+use super::timetable::Act;
+use super::{Phase, VirtualUser};
 use crate::scenario::{Behaviour, Population, unit};
 use crate::stage::{RECOVERY, Socket, Stage};
 use crate::{NEVER, OfflinePlayers};
 
 /// The read-back waits this long, so that it cannot make anyone's last input late.
 const READ_BACK_AFTER: Duration = Duration::from_millis(250);
-/// And then each seat starts this much after the one before.
+/// And then each virtual user starts this much after the one before.
 const READ_BACK_SPACING: Duration = Duration::from_micros(250);
 /// A session that no login has brought back by then is lost.
 const READ_PATIENCE: Duration = Duration::from_secs(15);
@@ -27,7 +27,7 @@ const HOVER_AWAY: Duration = Duration::from_millis(1_300);
 const HOVER_RESTS_ONE_IN: u32 = 10;
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
-impl<G: Playtest> Seat<G> {
+impl<G: Playtest> VirtualUser<G> {
     /// Does what was planned for `at`.
     pub(super) fn act(&mut self, now: Time, at: Time, act: Act, stage: &mut Stage<G>) {
         let scenario = stage.scenario.clone();
@@ -42,8 +42,8 @@ impl<G: Playtest> Seat<G> {
             }
             Act::Forget if is_playing => {
                 self.vanish(now, stage);
-                let away = kind.rejoin_after_s.unwrap_or_default().seconds(&mut self.dice);
-                self.agenda.add(at + away, Act::Join);
+                let away = kind.rejoin_after_s.unwrap_or_default().seconds(&mut self.rng);
+                self.timetable.add(at + away, Act::Join);
             }
             Act::Reconnect if is_playing && !self.device.is_joining() => {
                 self.vanish(now, stage);
@@ -63,7 +63,7 @@ impl<G: Playtest> Seat<G> {
                 self.device.meter.excuse(at, lasts, &mut stage.books);
             }
             Act::Stall => {
-                let lasts = scenario.networks[&kind.network].stall_ms.millis(&mut self.dice);
+                let lasts = scenario.networks[&kind.network].stall_ms.millis(&mut self.rng);
                 self.stall(at, lasts, stage);
             }
             Act::Command(count) => self.command(now, count, stage),
@@ -97,7 +97,8 @@ impl<G: Playtest> Seat<G> {
             Phase::Leaving { then: Some(act), .. } => {
                 // The goodbye must be out of the link before the port changes.
                 let link = self.device.link.as_ref();
-                self.agenda.add(now + link.map_or(Duration::ZERO, |it| it.slow_round_trip()), act);
+                self.timetable
+                    .add(now + link.map_or(Duration::ZERO, |it| it.slow_round_trip()), act);
             }
             Phase::Reading { .. } => {
                 self.count_unread(u64::from(is_unread), stage);
@@ -131,8 +132,8 @@ impl<G: Playtest> Seat<G> {
                 }
                 self.turn += 1;
                 if let Some(stay_s) = kind.stay_s {
-                    let leaves = at + stay_s.seconds(&mut self.dice);
-                    self.agenda.add(leaves, Act::MakeRoom { turn: self.turn });
+                    let leaves = at + stay_s.seconds(&mut self.rng);
+                    self.timetable.add(leaves, Act::MakeRoom { turn: self.turn });
                 }
                 self.log_in(at, stage);
             }
@@ -140,15 +141,16 @@ impl<G: Playtest> Seat<G> {
         }
     }
 
-    /// Those who return are this seat's own earlier players, so no session is ever in two seats.
+    /// Those who return are this virtual user's own earlier players, so no session is ever in two
+    /// virtual users.
     fn replace(&mut self, at: Time, kind: &Population, stage: &mut Stage<G>) {
         if self.phase != Phase::Away {
             return;
         }
-        let (dice, known) = (&mut self.dice, self.sessions.len());
-        if unit(dice) < kind.replacement_is_returning_share.draw(dice) {
+        let (rng, known) = (&mut self.rng, self.sessions.len());
+        if unit(rng) < kind.replacement_is_returning_share.draw(rng) {
             let others = (known as i64 - 1).max(1);
-            self.current = (self.current + dice.between(1, others) as usize) % known;
+            self.current = (self.current + rng.between(1, others) as usize) % known;
         } else {
             self.enrol(kind, stage);
         }
@@ -180,7 +182,7 @@ impl<G: Playtest> Seat<G> {
         let session = &mut self.sessions[self.current];
         let token = self
             .token
-            .get_or_insert_with(|| stage.fleet.token(at, session.id, &mut self.dice).into());
+            .get_or_insert_with(|| stage.fleet.token(at, session.id, &mut self.rng).into());
         self.device.log_in(at, Token::clone(token), Purpose::Play, session, stage);
         self.phase = Phase::Playing;
     }
@@ -189,13 +191,13 @@ impl<G: Playtest> Seat<G> {
         self.turn += 1;
         self.token = None;
         if then.is_none() {
-            self.agenda.cancel(Act::Replace);
+            self.timetable.cancel(Act::Replace);
         }
         match &mut self.phase {
             Phase::Playing => {
-                if unit(&mut self.dice) < kind.leave_silently_share.draw(&mut self.dice) {
+                if unit(&mut self.rng) < kind.leave_silently_share.draw(&mut self.rng) {
                     self.vanish(now, stage);
-                    then.into_iter().for_each(|act| self.agenda.add(now, act));
+                    then.into_iter().for_each(|act| self.timetable.add(now, act));
                 } else {
                     self.wind_down(now, then, stage);
                 }
@@ -235,7 +237,7 @@ impl<G: Playtest> Seat<G> {
         };
         match (cheat.behaviour, &mut self.twin, &self.token) {
             (Behaviour::Rollback, ..) => {
-                cheat.roll_back(now, confirmed, kind.rollback_s.seconds(&mut self.dice));
+                cheat.roll_back(now, confirmed, kind.rollback_s.seconds(&mut self.rng));
             }
             (Behaviour::TwoClients, Some(twin), Some(token)) => {
                 let session = &mut self.sessions[self.current];
@@ -244,21 +246,21 @@ impl<G: Playtest> Seat<G> {
             }
             (Behaviour::FutureToken, Some(twin), _) => {
                 let session = &mut self.sessions[self.current];
-                let token = stage.fleet.token(now + YEAR, session.id, &mut self.dice);
+                let token = stage.fleet.token(now + YEAR, session.id, &mut self.rng);
                 twin.stop(now, false, session, stage);
                 twin.log_in(now, token, Purpose::Play, session, stage);
             }
             (Behaviour::Hover, ..) if cheat.hovers(now) => {
-                if self.dice.one_in(HOVER_RESTS_ONE_IN) {
+                if self.rng.one_in(HOVER_RESTS_ONE_IN) {
                     self.wind_down(now, None, stage);
-                    self.agenda.add(now + HOVER_AWAY, Act::Join);
+                    self.timetable.add(now + HOVER_AWAY, Act::Join);
                 } else {
                     self.vanish(now, stage);
                     self.log_in(now, stage);
                 }
             }
             (Behaviour::HoldThenDump, ..) => {
-                let lasts = kind.hold_s.seconds(&mut self.dice);
+                let lasts = kind.hold_s.seconds(&mut self.rng);
                 self.stall(now, lasts, stage);
             }
             _ => {}
@@ -266,12 +268,12 @@ impl<G: Playtest> Seat<G> {
     }
 
     fn end(&mut self, now: Time, at: Time, stage: &mut Stage<G>) {
-        self.agenda.clear();
+        self.timetable.clear();
         let turn = at + READ_BACK_SPACING * self.number;
         if stage.reads_through_api {
-            self.agenda.add(turn + READ_BACK_AFTER / 2, Act::ReadThroughApi);
+            self.timetable.add(turn + READ_BACK_AFTER / 2, Act::ReadThroughApi);
         }
-        self.agenda.add(turn + READ_BACK_AFTER, Act::ReadBack);
+        self.timetable.add(turn + READ_BACK_AFTER, Act::ReadBack);
         match &mut self.phase {
             Phase::Playing => self.wind_down(now, None, stage),
             Phase::Leaving { then, .. } => *then = None,
@@ -300,7 +302,7 @@ impl<G: Playtest> Seat<G> {
             return;
         };
         let session = &mut self.sessions[next];
-        let token = stage.fleet.token(now, session.id, &mut self.dice);
+        let token = stage.fleet.token(now, session.id, &mut self.rng);
         self.device.log_in(now, token, Purpose::ReadBack, session, stage);
         (self.current, self.phase) = (next, Phase::Reading { since: now });
     }

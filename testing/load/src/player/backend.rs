@@ -1,12 +1,13 @@
-//! The studio's backend, as one seat knows it: the commands that it sends to the seat's player.
+//! The studio's backend, as one virtual user knows it: the commands that it sends to the virtual
+//! user's player.
 
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{MAX_COMMAND_BYTES, Playtest, SessionId, Time};
 use surefoot_node::admin::{Failure, Request, Response};
 use surefoot_wire::state::MAX_COMMAND_MARKS;
 
-use super::Seat;
-use crate::stage::{Errand, Stage};
+use super::VirtualUser;
+use crate::stage::{AdminCall, Stage};
 
 /// Commands go out in batches, each once the last has been answered. A batch is no larger than a
 /// reply lists, so the checker always has either a command's mark or its receipt.
@@ -17,7 +18,7 @@ pub(super) struct Backend {
     unanswered: u8,
 }
 
-impl<G: Playtest> Seat<G> {
+impl<G: Playtest> VirtualUser<G> {
     pub(super) fn command(&mut self, now: Time, count: u32, stage: &mut Stage<G>) {
         let Some(session) = self.sessions.get_mut(self.current).filter(|it| it.has_joined) else {
             return;
@@ -29,14 +30,14 @@ impl<G: Playtest> Seat<G> {
             backend.in_batch += 1;
             backend.unanswered += 1;
             let (command, mut bytes) =
-                (stage.game.sample_command(self.dice.roll()), [0; MAX_COMMAND_BYTES]);
+                (stage.game.sample_command(self.rng.roll()), [0; MAX_COMMAND_BYTES]);
             bytes[..size_of_val(&command)].copy_from_slice(bytes_of(&command));
             // A second run on the same cluster must not repeat the first one's keys.
-            let key = u128::from(self.dice.roll()) << 64 | u128::from(stage.fleet.unix_ms(now));
+            let key = u128::from(self.rng.roll()) << 64 | u128::from(stage.fleet.unix_ms(now));
             session.checker.command_issued(&mut stage.audit, now, key, bytes);
             stage.books.tally.commands_issued += 1;
             let request = Request::Command { session: session.id, key, bytes };
-            stage.errands.push_front(errand(self.number, session.id, request, now));
+            stage.admin_calls.push_front(admin_call(self.number, session.id, request, now));
         }
     }
 
@@ -46,21 +47,21 @@ impl<G: Playtest> Seat<G> {
         for (key, bytes) in session.checker.unshown_commands() {
             session.checker.command_issued(&mut stage.audit, now, key, bytes);
             let request = Request::Command { session: session.id, key, bytes };
-            let errand = errand(self.number, session.id, request, now);
-            stage.errands.push_front(Errand { is_repeat: true, ..errand });
+            let admin_call = admin_call(self.number, session.id, request, now);
+            stage.admin_calls.push_front(AdminCall { is_repeat: true, ..admin_call });
         }
     }
 
-    /// Returns whether the response settles the errand.
+    /// Returns whether the response settles the admin call.
     pub fn command_answered(
         &mut self,
         now: Time,
-        errand: &Errand,
+        admin_call: &AdminCall,
         response: &Response,
         stage: &mut Stage<G>,
     ) -> bool {
-        let session = self.sessions.iter_mut().find(|session| session.id == errand.session);
-        let (Some(session), &Request::Command { key, .. }) = (session, &errand.request) else {
+        let session = self.sessions.iter_mut().find(|session| session.id == admin_call.session);
+        let (Some(session), &Request::Command { key, .. }) = (session, &admin_call.request) else {
             return true;
         };
         match *response {
@@ -73,7 +74,7 @@ impl<G: Playtest> Seat<G> {
             }
             _ => return false,
         }
-        if !errand.is_repeat {
+        if !admin_call.is_repeat {
             stage.books.tally.commands_saved += 1;
             self.backend.unanswered -= 1;
             if self.backend.unanswered == 0 && now < stage.scenario.duration().into() {
@@ -85,6 +86,6 @@ impl<G: Playtest> Seat<G> {
     }
 }
 
-fn errand(seat: u32, session: SessionId, request: Request, now: Time) -> Errand {
-    Errand { seat: seat as usize, session, request, not_before: now, is_repeat: false }
+fn admin_call(user: u32, session: SessionId, request: Request, now: Time) -> AdminCall {
+    AdminCall { user: user as usize, session, request, not_before: now, is_repeat: false }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 use surefoot_game::{Bug, Pod, TICK, Tick, Time};
 use surefoot_wire::input::{Header, Report, Uplink};
 
@@ -21,7 +21,7 @@ const HOVER_ONE_PACKET_IN: u32 = 10;
 
 pub(crate) struct Cheat {
     pub behaviour: Behaviour,
-    dice: Dice,
+    rng: Rng,
     bad_share: f64,
     begins: Time,
     /// The tick to go back to, and until when to insist.
@@ -52,13 +52,13 @@ pub(crate) struct Forgery<I> {
 }
 
 impl Cheat {
-    pub fn new(population: &Population, behaviour: Behaviour, dice: &mut Dice) -> Cheat {
+    pub fn new(population: &Population, behaviour: Behaviour, rng: &mut Rng) -> Cheat {
         let first_act = population.act_at_s.0.first();
         Cheat {
             behaviour,
-            dice: Dice::new(dice.roll()),
-            bad_share: population.bad_input_share.draw(dice),
-            begins: first_act.map_or(Time(0), |at| at.seconds(dice).into()),
+            rng: Rng::new(rng.roll()),
+            bad_share: population.bad_input_share.draw(rng),
+            begins: first_act.map_or(Time(0), |at| at.seconds(rng).into()),
             rollback: None,
             bug: population.bug,
             poisoning: Poisoning::NotBegun,
@@ -68,7 +68,7 @@ impl Cheat {
     /// Gives every byte of an input one of the values where arithmetic breaks.
     pub fn bend<I: Pod>(&mut self, now: Time, input: &mut I) {
         if self.behaviour == Behaviour::ExtremeFields && self.is_bad(now) {
-            let extreme = || [0x00, 0x7f, 0x80, 0xff][self.dice.between(0, 3) as usize];
+            let extreme = || [0x00, 0x7f, 0x80, 0xff][self.rng.between(0, 3) as usize];
             bytes_of_mut(input).fill_with(extreme);
         }
     }
@@ -94,30 +94,30 @@ impl Cheat {
             Behaviour::BadSequence | Behaviour::Equivocate => self.is_bad(now),
             Behaviour::Rollback => {
                 self.rollback.is_some_and(|(_, until)| now < until)
-                    && self.dice.one_in(ROLLBACK_ONE_PACKET_IN)
+                    && self.rng.one_in(ROLLBACK_ONE_PACKET_IN)
             }
-            Behaviour::Hover => self.hovers(now) && self.dice.one_in(HOVER_ONE_PACKET_IN),
+            Behaviour::Hover => self.hovers(now) && self.rng.one_in(HOVER_ONE_PACKET_IN),
             _ => false,
         };
         let mut forgery = wanted.then(|| Forgery::copy_of(own, link))??;
         let confirmed = forgery.report.confirmed?;
-        forgery.goes_first = self.dice.one_in(2);
+        forgery.goes_first = self.rng.one_in(2);
         match (self.behaviour, self.rollback) {
             (Behaviour::Rollback, Some((to, _))) => {
                 // The same rewritten history each time.
-                let mut dice = Dice::new(to.0);
+                let mut rng = Rng::new(to.0);
                 let count = confirmed.since(to).min(MAX_REWRITTEN);
-                forgery.inputs = (0..count).map(|_| dice.any()).collect();
+                forgery.inputs = (0..count).map(|_| rng.any()).collect();
                 (forgery.report.confirmed, forgery.first_false) = (Some(to), 0);
                 forgery.to_others = true;
             }
             (Behaviour::Equivocate, _) => {
-                *forgery.inputs.last_mut()? = self.dice.any();
+                *forgery.inputs.last_mut()? = self.rng.any();
                 (forgery.first_false, forgery.to_others) = (forgery.inputs.len() - 1, true);
             }
             (Behaviour::Hover, _) => {
-                forgery.report.goodbye = self.dice.one_in(4);
-                forgery.report.route ^= self.dice.between(0, 1) as u8;
+                forgery.report.goodbye = self.rng.one_in(4);
+                forgery.report.route ^= self.rng.between(0, 1) as u8;
             }
             _ => self.break_sequence(confirmed, link, &mut forgery),
         }
@@ -143,12 +143,12 @@ impl Cheat {
     }
 
     fn is_bad(&mut self, now: Time) -> bool {
-        now >= self.begins && unit(&mut self.dice) < self.bad_share
+        now >= self.begins && unit(&mut self.rng) < self.bad_share
     }
 
     fn break_sequence<I: Pod>(&mut self, confirmed: Tick, link: &Uplink, lie: &mut Forgery<I>) {
-        let away = self.dice.between(3, 300) as u64;
-        let claimed = match self.dice.between(0, 5) {
+        let away = self.rng.between(3, 300) as u64;
+        let claimed = match self.rng.between(0, 5) {
             0 => Tick(confirmed.0.saturating_sub(away)),
             1 => confirmed + away,
             2 => Tick(0),
@@ -160,7 +160,7 @@ impl Cheat {
             }
         };
         // Far-off ticks never settle, so they get one payload each, however often they are named.
-        lie.inputs = vec![Dice::new(claimed.0).any()];
+        lie.inputs = vec![Rng::new(claimed.0).any()];
         (lie.report.confirmed, lie.first_false) = (Some(claimed), 0);
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use surefoot_check::{Checker, ClientId};
 use surefoot_client::{Client, Token};
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 use surefoot_game::{Playtest, SessionId, Time};
 
 use super::cheat::Cheat;
@@ -15,7 +15,7 @@ use super::rhythm::Rhythm;
 use crate::link::{Link, Way};
 use crate::scenario::{Behaviour, Network};
 use crate::stage::{Socket, Stage};
-use crate::{Endpoint, NEVER};
+use crate::{DeviceAddress, NEVER};
 
 const PROMPT_JOIN: Duration = Duration::from_secs(2);
 /// Frames that are later than this leave in one packet, as they would from a game that had hung.
@@ -87,7 +87,7 @@ pub(super) enum Answered {
 }
 
 pub(crate) struct Device<G: Playtest> {
-    pub endpoint: Endpoint,
+    pub device_address: DeviceAddress,
     pub rhythm: Rhythm,
     pub meter: Meter,
     pub link: Option<Box<Link>>,
@@ -102,21 +102,21 @@ pub(crate) struct Device<G: Playtest> {
     /// Where the last state came from, and in which second.
     pub(super) heard: Option<(SocketAddr, usize)>,
     pub(super) client_id: ClientId,
-    pub(super) dice: Dice,
+    pub(super) rng: Rng,
     pub(super) bot: G::Bot,
     pub client: Option<Client<G>>,
 }
 
 impl<G: Playtest> Device<G> {
-    pub fn new(seat: u32, population: usize, dice: &mut Dice, stage: &Stage<G>) -> Self {
+    pub fn new(user: u32, population: usize, rng: &mut Rng, stage: &Stage<G>) -> Self {
         let kind = &stage.scenario.populations[population];
         let clean = Network::default();
         let network = stage.scenario.networks.get(&kind.network).unwrap_or(&clean);
         let has_link = *network != clean || kind.behaviour == Some(Behaviour::HoldThenDump);
-        let link = has_link.then(|| Box::new(Link::new(network, dice)));
-        let rhythm = Rhythm::new(kind, dice);
+        let link = has_link.then(|| Box::new(Link::new(network, rng)));
+        let rhythm = Rhythm::new(kind, rng);
         Device {
-            endpoint: Endpoint { seat, generation: 0 },
+            device_address: DeviceAddress { user, generation: 0 },
             meter: Meter::new(Circumstances {
                 population,
                 honest: kind.is_honest(),
@@ -125,15 +125,15 @@ impl<G: Playtest> Device<G> {
             }),
             rhythm,
             link,
-            cheat: kind.behaviour.map(|behaviour| Box::new(Cheat::new(kind, behaviour, dice))),
+            cheat: kind.behaviour.map(|behaviour| Box::new(Cheat::new(kind, behaviour, rng))),
             joining: None,
             silent_until: Time(0),
             down_until: Time(0),
             is_quarantined: false,
             heard: None,
             client_id: 0,
-            bot: stage.game.bot(dice.roll(), kind.movement),
-            dice: Dice::new(dice.roll()),
+            bot: stage.game.bot(rng.roll(), kind.movement),
+            rng: Rng::new(rng.roll()),
             client: None,
         }
     }
@@ -160,7 +160,7 @@ impl<G: Playtest> Device<G> {
     }
 
     pub fn change_port(&mut self) {
-        self.endpoint.generation = self.endpoint.generation.wrapping_add(1);
+        self.device_address.generation = self.device_address.generation.wrapping_add(1);
     }
 
     pub fn is_joining(&self) -> bool {
@@ -219,8 +219,8 @@ impl<G: Playtest> Device<G> {
         }
         while let Some(mut parcel) = self.link.as_mut().and_then(|link| link.pop(now)) {
             match parcel.way {
-                Way::Up => self.put_on_wire(parcel.door, &parcel.bytes, session, stage, socket),
-                Way::Down => self.deliver(now, parcel.door, &mut parcel.bytes, session, stage),
+                Way::Up => self.put_on_wire(parcel.endpoint, &parcel.bytes, session, stage, socket),
+                Way::Down => self.deliver(now, parcel.endpoint, &mut parcel.bytes, session, stage),
             }
             if let Some(link) = &mut self.link {
                 link.recycle(parcel);

@@ -1,7 +1,6 @@
-//! A seat: one place in a population, and the players who come and go in it.
+//! A virtual user: one place in a population, and the players who come and go in it.
 
 mod acts;
-mod agenda;
 mod backend;
 mod cheat;
 mod device;
@@ -11,18 +10,19 @@ mod reading;
 mod receiving;
 mod rhythm;
 mod sending;
+mod timetable;
 
 use std::net::SocketAddr;
 
 use surefoot_client::Token;
-use surefoot_game::fixed::{Dice, mix};
+use surefoot_game::fixed::{Rng, mix};
 use surefoot_game::{Lead, Playtest, Time};
 
 use crate::scenario::Behaviour;
 use crate::stage::{Socket, Stage, Strike};
-use crate::{Endpoint, Hit, NEVER};
-use agenda::{Act, Agenda};
+use crate::{DeviceAddress, Hit, NEVER};
 use device::{Device, Session};
+use timetable::{Act, Timetable};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -42,9 +42,9 @@ enum Phase {
 }
 
 #[repr(C)]
-pub(crate) struct Seat<G: Playtest> {
+pub(crate) struct VirtualUser<G: Playtest> {
     phase: Phase,
-    agenda: Agenda,
+    timetable: Timetable,
     backend: backend::Backend,
     /// Everyone who has sat here.
     sessions: Vec<Session<G>>,
@@ -52,48 +52,47 @@ pub(crate) struct Seat<G: Playtest> {
     /// A cheater's second machine.
     twin: Option<Box<Device<G>>>,
     device: Device<G>,
-    /// Its place in its population, and among this crowd's seats.
+    /// Its place in its population, and among this crowd's virtual users.
     place: u32,
     number: u32,
     /// How many stays have begun or been cut short.
     turn: u32,
     /// The present session's credential, if it is to be used again.
     token: Option<Box<Token>>,
-    dice: Dice,
+    rng: Rng,
 }
 
-impl<G: Playtest> Seat<G> {
+impl<G: Playtest> VirtualUser<G> {
     /// Every draw follows from the population and the place, however the run is split in parts.
-    /// `twin_seat` numbers the second endpoint, if it needs one.
+    /// `twin_user` numbers the second device_address, if it needs one.
     pub fn new(
         number: u32,
         (population, place): (usize, u32),
-        twin_seat: impl FnOnce() -> u32,
+        twin_user: impl FnOnce() -> u32,
         stage: &Stage<G>,
     ) -> Self {
         let (scenario, kind) = (&stage.scenario, &stage.scenario.populations[population]);
-        let mut dice =
-            Dice::new(mix(scenario.seed) ^ ((population as u64) << 32 | u64::from(place)));
+        let mut rng = Rng::new(mix(scenario.seed) ^ ((population as u64) << 32 | u64::from(place)));
         let has_twin =
             matches!(kind.behaviour, Some(Behaviour::TwoClients | Behaviour::FutureToken));
-        Seat {
+        VirtualUser {
             phase: Phase::Away,
-            agenda: Agenda::new(scenario, kind, &mut dice),
+            timetable: Timetable::new(scenario, kind, &mut rng),
             backend: Default::default(),
             sessions: Vec::new(),
             current: 0,
-            twin: has_twin
-                .then(|| Box::new(Device::new(twin_seat(), population, &mut dice, stage))),
-            device: Device::new(number, population, &mut dice, stage),
+            twin: has_twin.then(|| Box::new(Device::new(twin_user(), population, &mut rng, stage))),
+            device: Device::new(number, population, &mut rng, stage),
             place,
             number,
             turn: 0,
             token: None,
-            dice,
+            rng,
         }
     }
 
-    /// Starts to load what it points to. The seat itself should have been prefetched earlier.
+    /// Starts to load what it points to. The virtual user itself should have been prefetched
+    /// earlier.
     #[inline]
     pub fn prefetch(&self, lead: Lead, reply: bool) {
         self.sessions.get(self.current).iter().for_each(|it| it.checker.prefetch(lead, reply));
@@ -118,7 +117,7 @@ impl<G: Playtest> Seat<G> {
     /// Does all that is due.
     #[inline]
     pub fn run(&mut self, now: Time, stage: &mut Stage<G>, socket: &mut Socket) {
-        while let Some((at, act)) = self.agenda.take(now, &mut self.dice) {
+        while let Some((at, act)) = self.timetable.take(now, &mut self.rng) {
             // Frames that were due before it come first, however late the generator is.
             if self.device.rhythm.next_frame < at {
                 self.run_devices(now, Time(at.0 - 1), stage, socket);
@@ -135,7 +134,7 @@ impl<G: Playtest> Seat<G> {
     #[inline]
     pub fn next_deadline(&self, stage: &Stage<G>) -> Time {
         let twin = self.twin.as_ref().map_or(NEVER, |twin| twin.next_deadline());
-        let own = self.agenda.next_at().min(self.phase_ends_at(stage));
+        let own = self.timetable.next_at().min(self.phase_ends_at(stage));
         self.device.next_deadline().min(twin).min(own)
     }
 
@@ -143,13 +142,13 @@ impl<G: Playtest> Seat<G> {
     pub fn receive(
         &mut self,
         now: Time,
-        to: Endpoint,
+        to: DeviceAddress,
         from: SocketAddr,
         packet: &mut [u8],
         stage: &mut Stage<G>,
     ) {
         let mut devices = std::iter::once(&mut self.device).chain(self.twin.as_deref_mut());
-        let device = devices.find(|device| device.endpoint == to);
+        let device = devices.find(|device| device.device_address == to);
         if let (Some(device), Some(session)) = (device, self.sessions.get_mut(self.current)) {
             device.receive(now, from, packet, session, stage);
         }
@@ -159,10 +158,10 @@ impl<G: Playtest> Seat<G> {
     /// Returns whether a session that is playing here is a victim.
     pub fn struck(&mut self, strike: &Strike, hit: &Hit) -> bool {
         let Device { meter, client, .. } = &mut self.device;
-        let is_hit = |door| hit.relays.contains(&door);
+        let is_hit = |endpoint| hit.relays.contains(&endpoint);
         let is_victim = client.as_ref().is_some_and(|client| {
             meter.server.is_some_and(|server| hit.servers.contains(&server))
-                || client.door().is_some_and(is_hit)
+                || client.endpoint().is_some_and(is_hit)
         });
         meter.struck(strike, is_victim);
         is_victim && !self.device.is_joining()

@@ -1,4 +1,4 @@
-//! What a seat does when its player is quarantined: it counts that for S12, has the player
+//! What a virtual user does when its player is quarantined: it counts that for S12, has the player
 //! released as an operator would, and logs in again. The checker then sees whether the state was kept.
 
 use std::time::Duration;
@@ -6,16 +6,16 @@ use std::time::Duration;
 use surefoot_game::{Playtest, Time};
 use surefoot_node::admin::Request;
 
-use super::agenda::Act;
 use super::cheat::Poisoning;
-use super::{Phase, Seat};
+use super::timetable::Act;
+use super::{Phase, VirtualUser};
 use crate::scenario::Behaviour;
-use crate::stage::{Errand, Stage};
+use crate::stage::{AdminCall, Stage};
 
 /// If the release takes longer, the login is refused and all this happens again.
 const RETURN_AFTER: Duration = Duration::from_millis(500);
 
-impl<G: Playtest> Seat<G> {
+impl<G: Playtest> VirtualUser<G> {
     #[inline]
     pub(super) fn follow_quarantine(&mut self, now: Time, stage: &mut Stage<G>) {
         if std::mem::take(&mut self.device.is_quarantined) {
@@ -42,8 +42,8 @@ impl<G: Playtest> Seat<G> {
 
     fn seek_release(&mut self, now: Time, stage: &mut Stage<G>) {
         let session = &mut self.sessions[self.current];
-        stage.errands.push_front(Errand {
-            seat: self.number as usize,
+        stage.admin_calls.push_front(AdminCall {
+            user: self.number as usize,
             session: session.id,
             request: Request::Release { session: session.id, drop_commands: false },
             not_before: now,
@@ -56,6 +56,6 @@ impl<G: Playtest> Seat<G> {
         };
         self.device.stop(now, false, session, stage);
         self.phase = Phase::Away;
-        self.agenda.add(now + RETURN_AFTER, next);
+        self.timetable.add(now + RETURN_AFTER, next);
     }
 }

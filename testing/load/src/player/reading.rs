@@ -1,15 +1,15 @@
-//! Reading a seat's players through the admin API, as a studio's backend would.
+//! Reading a virtual user's players through the admin API, as a studio's backend would.
 
 use std::ops::Range;
 
 use surefoot_game::{Playtest, SessionId, Time};
 use surefoot_node::admin::{Player, Request};
 
-use super::Seat;
+use super::VirtualUser;
 use super::device::Session;
-use crate::stage::{Errand, Stage};
+use crate::stage::{AdminCall, Stage};
 
-impl<G: Playtest> Seat<G> {
+impl<G: Playtest> VirtualUser<G> {
     /// Asks for the player who sits here now, or did last.
     pub fn read_present(&self, now: Time, stage: &mut Stage<G>) {
         self.sessions.get(self.current).inspect(|session| self.read(now, session, stage));
@@ -22,10 +22,10 @@ impl<G: Playtest> Seat<G> {
     /// A player who has no saved state yet may rightly be missing, so it is not asked for.
     fn read(&self, now: Time, session: &Session<G>, stage: &mut Stage<G>) {
         if session.checker.saved().is_some() {
-            let (seat, session) = (self.number as usize, session.id);
+            let (user, session) = (self.number as usize, session.id);
             let request = Request::Read { session };
-            stage.errands.push_front(Errand {
-                seat,
+            stage.admin_calls.push_front(AdminCall {
+                user,
                 session,
                 request,
                 not_before: now,

@@ -140,7 +140,7 @@ impl<G: Playtest> Device<G> {
     }
 
     fn refused(&mut self, now: Time, why: Refusal, stage: &mut Stage<G>) {
-        let deserved = why == Refusal::Full && !stage.fleet.surely_has_room_for(stage.seats_in_run);
+        let deserved = why == Refusal::Full && !stage.fleet.surely_has_room_for(stage.users_in_run);
         self.count_join(now, Answered::WithRefusal { deserved }, stage);
         self.joining.iter_mut().for_each(|joining| joining.was_refused = true);
     }

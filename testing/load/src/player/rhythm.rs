@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 use surefoot_game::{TICK, Time};
 
 use crate::NEVER;
@@ -28,8 +28,8 @@ pub(crate) struct Rhythm {
 }
 
 impl Rhythm {
-    pub fn new(population: &Population, dice: &mut Dice) -> Rhythm {
-        let rate = 1.0 + population.clock_error_ppm.draw(dice) / 1e6;
+    pub fn new(population: &Population, rng: &mut Rng) -> Rhythm {
+        let rate = 1.0 + population.clock_error_ppm.draw(rng) / 1e6;
         let ignores_pace = match population.behaviour {
             Some(behaviour) => behaviour == Behaviour::FastClock,
             None => !population.honest,
@@ -39,19 +39,19 @@ impl Rhythm {
             Some(Behaviour::FastClock) if rate < 1.01 => FAST_CLOCK_HZ,
             _ => TICK_HZ,
         };
-        let mut send_hz = population.send_hz.map_or(usual_hz, |hz| hz.draw(dice));
+        let mut send_hz = population.send_hz.map_or(usual_hz, |hz| hz.draw(rng));
         if send_hz == TICK_HZ {
             // It may have come from the defaults, and must not make a cheat honest.
             send_hz = usual_hz;
         }
-        let frame_hz = match population.frame_hz.map(|hz| hz.draw(dice)).filter(|hz| *hz >= 1.0) {
+        let frame_hz = match population.frame_hz.map(|hz| hz.draw(rng)).filter(|hz| *hz >= 1.0) {
             _ if ignores_pace => send_hz,
             Some(frame_hz) if send_hz >= TICK_HZ => frame_hz,
             frame_hz => frame_hz.unwrap_or(TICK_HZ).min(send_hz),
         };
         let period = seconds(1.0 / frame_hz / rate).max(Duration::from_micros(10));
         let phase = match population.send_phase {
-            SendPhase::Random => period.mul_f64(unit(dice)).into(),
+            SendPhase::Random => period.mul_f64(unit(rng)).into(),
             SendPhase::Aligned => Time(0),
         };
         let repeats_hz = if ignores_pace { 0.0 } else { (send_hz - TICK_HZ).max(0.0) };

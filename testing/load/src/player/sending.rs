@@ -67,14 +67,14 @@ impl<G: Playtest> Device<G> {
     ) {
         let (local, mut packet) = (self.rhythm.local(now), std::mem::take(&mut stage.packet));
         packet.clear();
-        while let Some(door) =
+        while let Some(endpoint) =
             self.client.as_mut().and_then(|it| it.poll_transmit(local, &mut packet))
         {
             match Kind::of(&packet) {
-                Ok(Kind::Input) => self.send_inputs(now, door, &packet, session, stage, socket),
+                Ok(Kind::Input) => self.send_inputs(now, endpoint, &packet, session, stage, socket),
                 _ => {
-                    self.remember_request(now, door, &packet, stage);
-                    self.send(now, door, &packet, session, stage, socket);
+                    self.remember_request(now, endpoint, &packet, stage);
+                    self.send(now, endpoint, &packet, session, stage, socket);
                 }
             }
             packet.clear();
@@ -91,19 +91,25 @@ impl<G: Playtest> Device<G> {
         socket: &mut Socket,
     ) {
         let due = self.joining.as_mut().and_then(|it| it.request.take_if(|it| it.2 <= now));
-        if let Some((door, request, _)) = due {
-            self.remember_request(now, door, &request, stage);
-            self.send(now, door, &request, session, stage, socket);
+        if let Some((endpoint, request, _)) = due {
+            self.remember_request(now, endpoint, &request, stage);
+            self.send(now, endpoint, &request, session, stage, socket);
         }
     }
 
-    fn remember_request(&mut self, now: Time, door: SocketAddr, packet: &[u8], stage: &Stage<G>) {
+    fn remember_request(
+        &mut self,
+        now: Time,
+        endpoint: SocketAddr,
+        packet: &[u8],
+        stage: &Stage<G>,
+    ) {
         if let (Some(retry), Some(joining)) = (&stage.scenario.join_retry, &mut self.joining)
             && joining.purpose == Purpose::Play
             && Kind::of(packet) == Ok(Kind::Join)
         {
-            let again = now + retry.every_ms.millis(&mut self.dice);
-            joining.request = Some((door, packet.to_vec(), again));
+            let again = now + retry.every_ms.millis(&mut self.rng);
+            joining.request = Some((endpoint, packet.to_vec(), again));
         }
     }
 
@@ -111,7 +117,7 @@ impl<G: Playtest> Device<G> {
     fn send_inputs(
         &mut self,
         now: Time,
-        door: SocketAddr,
+        endpoint: SocketAddr,
         own: &[u8],
         session: &mut Session<G>,
         stage: &mut Stage<G>,
@@ -120,27 +126,27 @@ impl<G: Playtest> Device<G> {
         let uplink = self.client.as_mut().and_then(Client::uplink);
         let cheat = self.cheat.as_ref().zip(uplink);
         if let Some(lie) = cheat.and_then(|(it, link)| it.substitute(now, own, link)) {
-            return self.send_forgery(now, door, &lie, session, stage, socket);
+            return self.send_forgery(now, endpoint, &lie, session, stage, socket);
         }
         let uplink = self.client.as_mut().and_then(Client::uplink);
         let lie = self.cheat.as_mut().zip(uplink).and_then(|(it, link)| it.forge(now, own, link));
         if let Some(lie) = lie.as_ref().filter(|lie| lie.goes_first) {
-            self.send_forgery(now, door, lie, session, stage, socket);
+            self.send_forgery(now, endpoint, lie, session, stage, socket);
         }
-        let exits = self.send(now, door, own, session, stage, socket);
+        let exits = self.send(now, endpoint, own, session, stage, socket);
         if self.link.is_some() {
             self.meter.carried(exits);
         }
         if let Some(lie) = lie.as_ref().filter(|lie| !lie.goes_first) {
-            self.send_forgery(now, door, lie, session, stage, socket);
+            self.send_forgery(now, endpoint, lie, session, stage, socket);
         }
         let floods = self.cheat.as_ref().is_some_and(|cheat| cheat.floods());
         let uplink = self.client.as_mut().and_then(Client::uplink).filter(|_| floods);
         let copy = uplink.and_then(|link| Forgery::copy_of(own, link));
         for _ in 0..self.rhythm.repeats() {
             match &copy {
-                Some(copy) => self.send_forgery(now, door, copy, session, stage, socket),
-                None => _ = self.send(now, door, own, session, stage, socket),
+                Some(copy) => self.send_forgery(now, endpoint, copy, session, stage, socket),
+                None => _ = self.send(now, endpoint, own, session, stage, socket),
             }
         }
     }
@@ -148,7 +154,7 @@ impl<G: Playtest> Device<G> {
     fn send_forgery(
         &mut self,
         now: Time,
-        door: SocketAddr,
+        endpoint: SocketAddr,
         forgery: &Forgery<G::Input>,
         session: &mut Session<G>,
         stage: &mut Stage<G>,
@@ -160,12 +166,14 @@ impl<G: Playtest> Device<G> {
             let sent = Sent { tick, scheduled: now, sent: now, client: self.client_id, tag: 0 };
             session.checker.input_sent(&mut stage.audit, sent, input);
         }
-        let mut doors = vec![door];
+        let mut endpoints = vec![endpoint];
         if forgery.to_others {
-            doors.extend(stage.fleet.some_doors(&mut self.dice).iter().filter(|it| **it != door));
+            endpoints.extend(
+                stage.fleet.some_endpoints(&mut self.rng).iter().filter(|it| **it != endpoint),
+            );
         }
-        for door in doors {
-            self.send(now, door, &packet, session, stage, socket);
+        for endpoint in endpoints {
+            self.send(now, endpoint, &packet, session, stage, socket);
         }
     }
 
@@ -174,7 +182,7 @@ impl<G: Playtest> Device<G> {
     fn send(
         &mut self,
         now: Time,
-        door: SocketAddr,
+        endpoint: SocketAddr,
         packet: &[u8],
         session: &Session<G>,
         stage: &mut Stage<G>,
@@ -184,25 +192,25 @@ impl<G: Playtest> Device<G> {
             return NEVER;
         }
         if let Some(link) = &mut self.link {
-            let exits = link.enter(now, Way::Up, door, packet);
+            let exits = link.enter(now, Way::Up, endpoint, packet);
             self.joining.iter_mut().for_each(|joining| joining.passed(now, Way::Up, exits));
             return exits;
         }
-        self.put_on_wire(door, packet, session, stage, socket);
+        self.put_on_wire(endpoint, packet, session, stage, socket);
         now
     }
 
     #[inline]
     pub(super) fn put_on_wire(
         &self,
-        door: SocketAddr,
+        endpoint: SocketAddr,
         packet: &[u8],
         session: &Session<G>,
         stage: &mut Stage<G>,
         socket: &mut Socket,
     ) {
         stage.books.tally.populations[self.meter.population()].traffic.sent(packet);
-        stage.wiretap.overhear(session.id, door, packet);
-        socket(self.endpoint, door, packet);
+        stage.wiretap.overhear(session.id, endpoint, packet);
+        socket(self.device_address, endpoint, packet);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
 
@@ -29,7 +29,7 @@ impl FromStr for Scenario {
         let source = Source(text);
         let mut scenario: Scenario = toml::from_str(text).map_err(|e| source.toml_error(&e))?;
         scenario.populations = with_defaults(text).map_err(|e| source.toml_error(&e))?;
-        let mut dice = Dice::new(scenario.seed);
+        let mut rng = Rng::new(scenario.seed);
         for (fault, number) in scenario.faults.iter_mut().zip(1..) {
             if fault.id.is_empty() {
                 fault.id = format!("fault-{number}");
@@ -37,7 +37,7 @@ impl FromStr for Scenario {
             for span in
                 std::iter::once(&mut fault.at_s).chain(&mut fault.for_s).chain(&mut fault.queue_ms)
             {
-                *span = Span::exactly(span.draw(&mut dice));
+                *span = Span::exactly(span.draw(&mut rng));
             }
         }
         if scenario.measure_from_s >= scenario.duration_s {

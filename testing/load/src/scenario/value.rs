@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use surefoot_game::fixed::Dice;
+use surefoot_game::fixed::Rng;
 
 /// A number, or `[low, high]` to draw from uniformly. Both ends are within `MIN..=MAX`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -44,16 +44,16 @@ impl<const MIN: i64, const MAX: i64> Span<MIN, MAX> {
         Span { low, high }
     }
 
-    pub(crate) fn draw(self, dice: &mut Dice) -> f64 {
-        self.low + (self.high - self.low) * unit(dice)
+    pub(crate) fn draw(self, rng: &mut Rng) -> f64 {
+        self.low + (self.high - self.low) * unit(rng)
     }
 
-    pub(crate) fn seconds(self, dice: &mut Dice) -> Duration {
-        seconds(self.draw(dice))
+    pub(crate) fn seconds(self, rng: &mut Rng) -> Duration {
+        seconds(self.draw(rng))
     }
 
-    pub(crate) fn millis(self, dice: &mut Dice) -> Duration {
-        seconds(self.draw(dice) / 1e3)
+    pub(crate) fn millis(self, rng: &mut Rng) -> Duration {
+        seconds(self.draw(rng) / 1e3)
     }
 
     fn checked<E: Error>(written: &Written) -> Result<Self, E> {
@@ -76,8 +76,8 @@ impl<const MIN: i64, const MAX: i64> Span<MIN, MAX> {
 }
 
 /// From 0 up to, but not including, 1.
-pub(crate) fn unit(dice: &mut Dice) -> f64 {
-    (dice.roll() >> 11) as f64 / (1u64 << 53) as f64
+pub(crate) fn unit(rng: &mut Rng) -> f64 {
+    (rng.roll() >> 11) as f64 / (1u64 << 53) as f64
 }
 
 pub(crate) fn seconds(value: f64) -> Duration {

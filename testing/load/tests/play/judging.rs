@@ -100,14 +100,14 @@ fn missing_replies_break_t2() {
 
 #[test]
 fn one_silent_session_breaks_t2() {
-    let deaf = |it: &Passing| (it.endpoint.seat != 5 || !during(it, 3.0, 3.26)).then_some(0);
+    let deaf = |it: &Passing| (it.device_address.user != 5 || !during(it, 3.0, 3.26)).then_some(0);
     let outcome = Rig::new(STEADY).with(|rig| rig.sessions = 200).meddling(deaf).play();
     assert_eq!(outcome.broken(), ["T2"]);
 }
 
 #[test]
 fn inputs_that_could_not_be_made_are_not_forgotten() {
-    let cut = |it: &Passing| (it.endpoint.seat != 5 || !during(it, 2.5, 5.5)).then_some(0);
+    let cut = |it: &Passing| (it.device_address.user != 5 || !during(it, 2.5, 5.5)).then_some(0);
     let players = Rig::new(STEADY).meddling(cut).play().report.players;
     assert!(players.inputs_unmade >= 100 && players.inputs_healthy >= 24 * 400);
     assert!(players.inputs_scheduled - players.inputs_applied > players.inputs_unmade);
@@ -116,7 +116,7 @@ fn inputs_that_could_not_be_made_are_not_forgotten() {
 
 #[test]
 fn one_long_pause_breaks_t3_at_any_rigour_that_times() {
-    let cut = |it: &Passing| (it.endpoint.seat != 5 || !during(it, 3.0, 5.1)).then_some(0);
+    let cut = |it: &Passing| (it.device_address.user != 5 || !during(it, 3.0, 5.1)).then_some(0);
     let outcome = Rig::new(KILL).meddling(cut).play();
     let lenient = |rigour| outcome.tally.report(&ServerSide::default(), rigour);
     assert!(lenient(Rigour::SafetyAndPause).failures[0].starts_with("T3"));
@@ -138,21 +138,21 @@ fn slow_reprotection_breaks_t3() {
 
 #[test]
 fn an_ignored_join_breaks_t5() {
-    let outcome = Rig::new(STEADY).meddling(|it| (it.endpoint.seat != 5).then_some(0)).play();
+    let outcome = Rig::new(STEADY).meddling(|it| (it.device_address.user != 5).then_some(0)).play();
     assert_eq!(outcome.broken(), ["T5"]);
     assert_eq!(outcome.report.players.sessions_joined, 23);
 }
 
 #[test]
 fn a_lossy_link_does_not_hide_a_slow_join() {
-    let slow = |it: &Passing| (it.endpoint.seat != 5 || it.at_s > 4.0).then_some(0);
+    let slow = |it: &Passing| (it.device_address.user != 5 || it.at_s > 4.0).then_some(0);
     assert_eq!(Rig::new(&format!("{STEADY}{HOME}")).meddling(slow).play().broken(), ["T5"]);
 }
 
 #[test]
 fn a_full_cluster_may_refuse_and_the_refused_are_counted() {
     let scenario = format!("{STEADY}[join_retry]\nevery_ms = 20\n");
-    let small = |rig: &mut Rig| (rig.sessions, rig.seats_per_worker) = (120, 20);
+    let small = |rig: &mut Rig| (rig.sessions, rig.max_sessions_per_worker) = (120, 20);
     let report = Rig::new(&scenario).with(small).play().passed();
     let absent = 120 - report.players.sessions_joined;
     assert!(absent >= 40 && report.players.joins_refused >= absent);
@@ -161,7 +161,7 @@ fn a_full_cluster_may_refuse_and_the_refused_are_counted() {
 
 #[test]
 fn a_session_that_cannot_be_read_back_is_lost() {
-    let cut = |it: &Passing| (it.endpoint.seat != 5 || it.at_s < 6.1).then_some(0);
+    let cut = |it: &Passing| (it.device_address.user != 5 || it.at_s < 6.1).then_some(0);
     let outcome = Rig::new(STEADY).meddling(cut).play();
     assert_eq!((outcome.broken(), outcome.report.players.sessions_lost), (vec!["S1"], 1));
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use skyreach::Skyreach;
 use surefoot_check::record::Line;
 use surefoot_game::{Loaded, Time};
-use surefoot_load::{Crowd, Endpoint, Hit, Report, Rigour, Scenario, ServerSide, Setup, Tally};
+use surefoot_load::{
+    Crowd, DeviceAddress, Hit, Report, Rigour, Scenario, ServerSide, Setup, Tally,
+};
 use surefoot_node::admin::{Failure, Response};
 use surefoot_node::disk::Batch;
 use surefoot_node::map::*;
@@ -29,7 +31,7 @@ const SECRETS: [Secret; 1] = [Secret([7; 32])];
 pub struct Passing<'a> {
     pub at_s: f64,
     pub to_player: bool,
-    pub endpoint: Endpoint,
+    pub device_address: DeviceAddress,
     pub server: u16,
     pub bytes: &'a [u8],
 }
@@ -40,7 +42,7 @@ type Meddler = Box<dyn FnMut(&Passing) -> Option<u64>>;
 pub struct Rig {
     pub sessions: u32,
     pub parts: u32,
-    pub seats_per_worker: u32,
+    pub max_sessions_per_worker: u32,
     pub meddle: Meddler,
     /// From and until which second the generator does nothing.
     pub generator_freezes_s: (f64, f64),
@@ -90,18 +92,18 @@ impl std::io::Write for Sink {
     }
 }
 
-fn door(server: u16) -> SocketAddr {
+fn endpoint(server: u16) -> SocketAddr {
     ([10, 0, 0, 1], server).into()
 }
 
-fn address(part: usize, Endpoint { seat, generation }: Endpoint) -> SocketAddr {
-    ([11, part as u8, 0, generation], seat as u16).into()
+fn address(part: usize, DeviceAddress { user, generation }: DeviceAddress) -> SocketAddr {
+    ([11, part as u8, 0, generation], user as u16).into()
 }
 
-fn endpoint(address: SocketAddr) -> (usize, Endpoint) {
+fn device_address(address: SocketAddr) -> (usize, DeviceAddress) {
     let SocketAddr::V4(v4) = address else { unreachable!() };
     let [_, part, _, generation] = v4.ip().octets();
-    (part.into(), Endpoint { seat: v4.port().into(), generation })
+    (part.into(), DeviceAddress { user: v4.port().into(), generation })
 }
 
 impl Rig {
@@ -110,7 +112,7 @@ impl Rig {
         Rig {
             sessions: 24,
             parts: 1,
-            seats_per_worker: 2_000,
+            max_sessions_per_worker: 2_000,
             meddle: Box::new(|_| Some(0)),
             generator_freezes_s: (0.0, 0.0),
             records: false,
@@ -129,7 +131,7 @@ impl Rig {
 
     pub fn play(mut self) -> Outcome {
         let game = Loaded::<Skyreach>::new(1);
-        let mut world = World::new(&game, self.seats_per_worker);
+        let mut world = World::new(&game, self.max_sessions_per_worker);
         while world.now < WARM_UP.into() {
             world.pass();
         }
@@ -193,18 +195,18 @@ impl Rig {
         while let Some(entry) = world.flying.first_entry().filter(|it| it.key().0 <= now) {
             let Flight { to_player, player, server, mut bytes } = entry.remove();
             if to_player {
-                let (part, to) = endpoint(player);
-                crowds[part].handle_datagram(now, to, door(server), &mut bytes);
+                let (part, to) = device_address(player);
+                crowds[part].handle_datagram(now, to, endpoint(server), &mut bytes);
             } else if let Some(it) = world.servers.get_mut(&server) {
                 it.worker.handle_player(world.now, player.into(), &mut bytes, &mut it.out);
             }
         }
         while let Some((id, session, request)) = crowds[0].poll_request() {
             let shard = usize::from(world.cluster.shard_of(session).0);
-            let owner = world.status().shards[shard].owner.unwrap().server;
+            let owner = world.status().shards[shard].leader.unwrap().server;
             match world.servers.get_mut(&owner.0) {
                 Some(it) => it.worker.handle_request(world.now, id, request, &mut it.out),
-                None => crowds[0].handle_response(now, id, &Response::Failed(Failure::NotOwner)),
+                None => crowds[0].handle_response(now, id, &Response::Failed(Failure::NotLeader)),
             }
         }
     }
@@ -228,8 +230,9 @@ impl Rig {
         server: u16,
         bytes: &[u8],
     ) {
-        let (at_s, endpoint) = (now.0 as f64 / 1e9, endpoint(player).1);
-        if let Some(ms) = (self.meddle)(&Passing { at_s, to_player, endpoint, server, bytes }) {
+        let (at_s, device_address) = (now.0 as f64 / 1e9, device_address(player).1);
+        if let Some(ms) = (self.meddle)(&Passing { at_s, to_player, device_address, server, bytes })
+        {
             world.sent += 1;
             let due = (now + Duration::from_millis(ms), world.sent);
             world.flying.insert(due, Flight { to_player, player, server, bytes: bytes.to_vec() });
@@ -238,7 +241,7 @@ impl Rig {
 }
 
 impl World {
-    fn new(game: &Loaded<Skyreach>, seats_per_worker: u32) -> World {
+    fn new(game: &Loaded<Skyreach>, max_sessions_per_worker: u32) -> World {
         let id = game.identity();
         let cluster = Cluster { id: 1, shards: 32, shard_key: [3; 16], game: id, world_seed: 1 };
         let incarnation = Incarnation(1);
@@ -246,15 +249,15 @@ impl World {
             let setup = WorkerSetup {
                 me: Peer { worker: WorkerId { server: ServerId(server), index: 0 }, incarnation },
                 cluster: cluster.clone(),
-                settings: Settings { seats_per_worker, ..Settings::default() },
+                settings: Settings { max_sessions_per_worker, ..Settings::default() },
                 keys: Keys::new(cluster.id, &SECRETS, &SECRETS).unwrap(),
                 random_seed: [server as u8; 32],
                 unix_ms: UNIX_MS,
             };
             let mut worker = Worker::new(Time(0), game.shared(), setup, Vec::new());
             for id in 0..SERVERS {
-                let workers = vec![Ports { players: door(id), peers: door(id) }];
-                let (admin, id, zone) = (door(id), ServerId(id), String::new());
+                let workers = vec![Ports { players: endpoint(id), peers: endpoint(id) }];
+                let (admin, id, zone) = (endpoint(id), ServerId(id), String::new());
                 worker.handle_member(Time(0), Member { id, incarnation, zone, admin, workers });
             }
             (server, Server { worker, out: Outbox::default(), disk: MemoryDisk::default() })

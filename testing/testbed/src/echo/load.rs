@@ -54,7 +54,7 @@ pub(super) fn offer(
             }
         }
         if sent == due && !inbox.is_full() {
-            thread::nap(plan.nap);
+            thread::sleep(plan.sleep);
         }
     }
     Outcome { generator_cpu: thread::cpu_time(), ..outcome }

@@ -32,7 +32,7 @@ pub struct Plan {
     /// A reply is on time this long after its request was due to leave.
     pub deadline: Duration,
     /// How long a thread sleeps when it has caught up.
-    pub nap: Duration,
+    pub sleep: Duration,
     /// Workers are pinned to these in turn; not at all if there are none.
     pub worker_cores: Vec<usize>,
     /// The same for generators.
@@ -48,7 +48,7 @@ impl Default for Plan {
             reply_bytes: 96,
             duration: Duration::from_secs(3),
             deadline: Duration::from_millis(20),
-            nap: Duration::from_micros(500),
+            sleep: Duration::from_micros(500),
             worker_cores: Vec::new(),
             generator_cores: Vec::new(),
         }
@@ -238,7 +238,7 @@ impl Rig {
     }
 }
 
-/// Echoes on a thread for each address, until `stop`. Of the plan, only the nap and the workers'
+/// Echoes on a thread for each address, until `stop`. Of the plan, only the sleep and the workers'
 /// cores count. It answers anyone with as many bytes as they ask for: keep it on a private network.
 pub fn serve_at(
     addresses: &[SocketAddr],
@@ -281,7 +281,7 @@ fn serve(endpoint: &mut dyn Endpoint, plan: &Plan, stop: &dyn Fn() -> bool) -> O
             if stop() {
                 return Outcome { worker_cpu: thread::cpu_time(), ..Outcome::empty() };
             }
-            thread::nap(plan.nap);
+            thread::sleep(plan.sleep);
         }
     }
 }

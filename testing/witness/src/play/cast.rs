@@ -74,7 +74,7 @@ pub struct Cast {
     pub sessions: Vec<u64>,
     pub commanded: Vec<u64>,
     pub lives: Vec<Life>,
-    dice: SmallRng,
+    rng: SmallRng,
 }
 
 impl Life {
@@ -93,18 +93,18 @@ impl Cast {
         relays: bool,
         seed: u64,
     ) -> Result<Cast> {
-        let mut dice = SmallRng::seed_from_u64(seed);
+        let mut rng = SmallRng::seed_from_u64(seed);
         let (mut ids, mut commanded, mut parts) = (Vec::new(), Vec::new(), Vec::new());
         for (index, role) in ROLES.into_iter().cycle().take(sessions).enumerate() {
-            let session: u64 = dice.random();
+            let session: u64 = rng.random();
             ids.push(session);
             commanded.extend((role == Role::Commanded).then_some(session));
-            let spans = spans(role, duration_us, moments_us, &mut dice).into_iter();
+            let spans = spans(role, duration_us, moments_us, &mut rng).into_iter();
             let lives = spans.map(|span| (role, span)).chain([read_back(duration_us)]);
             let relayed = relays && index % 2 == 1;
             parts.extend((0..).zip(lives).map(|(client, life)| (client, session, relayed, life)));
         }
-        let mut cast = Cast { duration_us, sessions: ids, commanded, lives: vec![], dice };
+        let mut cast = Cast { duration_us, sessions: ids, commanded, lives: vec![], rng };
         cast.admit(api, parts)?;
         Ok(cast)
     }
@@ -113,8 +113,8 @@ impl Cast {
     pub fn add_newcomers(&mut self, api: &Api, count: usize, at_us: u64) -> Result<()> {
         let mut parts = Vec::new();
         for index in 0..count {
-            let (session, relayed) = (self.dice.random(), index % 2 == 1);
-            let start_us = at_us + self.dice.random_range(0..500 * MS);
+            let (session, relayed) = (self.rng.random(), index % 2 == 1);
+            let start_us = at_us + self.rng.random_range(0..500 * MS);
             let stay_us = start_us..self.duration_us.min(start_us + NEWCOMER_STAYS_US);
             self.sessions.push(session);
             parts.push((0, session, relayed, (Role::Steady, stay_us)));
@@ -136,7 +136,7 @@ impl Cast {
             let answer = api.insist("tokens", Some(&body), now_us() + 5 * SECOND)?;
             let token = answer["token"].as_str().and_then(|text| text.parse().ok());
             let token = token.context("the API's token does not parse")?;
-            let (says_goodbye, seed) = (self.dice.random_ratio(1, 3), self.dice.random());
+            let (says_goodbye, seed) = (self.rng.random_ratio(1, 3), self.rng.random());
             self.lives.push(Life { client, role, token, span_us, says_goodbye, seed });
         }
         Ok(())
@@ -147,20 +147,20 @@ fn read_back(duration_us: u64) -> (Role, Range<u64>) {
     (Role::Reader, duration_us + 100 * MS..duration_us + READ_BACK_US)
 }
 
-fn spans(role: Role, duration_us: u64, moments_us: &[u64], dice: &mut SmallRng) -> Vec<Range<u64>> {
-    let (mut spans, mut start) = (Vec::new(), dice.random_range(0..SECOND));
+fn spans(role: Role, duration_us: u64, moments_us: &[u64], rng: &mut SmallRng) -> Vec<Range<u64>> {
+    let (mut spans, mut start) = (Vec::new(), rng.random_range(0..SECOND));
     if !matches!(role, Role::Forgetful | Role::Twin) {
         return std::iter::once(start..duration_us).collect();
     }
     loop {
-        let mut end = start + dice.random_range(SECOND..6 * SECOND);
+        let mut end = start + rng.random_range(SECOND..6 * SECOND);
         if let Some(moment) = moments_us.iter().find(|it| (start + 500 * MS..end).contains(it)) {
-            end = moment - 50 * MS + dice.random_range(0..450 * MS);
+            end = moment - 50 * MS + rng.random_range(0..450 * MS);
         }
         let next = match role {
             Role::Twin => end,
             // The longest absence outlasts the 5 s after which a silent session is closed.
-            _ => end + [0, 0, 0, 300 * MS, 1500 * MS, 5500 * MS][dice.random_range(0..6)],
+            _ => end + [0, 0, 0, 300 * MS, 1500 * MS, 5500 * MS][rng.random_range(0..6)],
         };
         if next + SECOND > duration_us {
             break;

@@ -64,9 +64,9 @@ fn play<G: Playtest>(game: &Loaded<G>, mut waiting: Vec<&Life>, start_us: u64) -
             players[socket.token().0].iter_mut().for_each(Player::receive);
         }
         let now_us = now_us();
-        for seat in &mut players {
-            seat.iter_mut().for_each(|player| player.act(now_us));
-            if let Some(player) = seat.take_if(|player| player.is_done(now_us)) {
+        for place in &mut players {
+            place.iter_mut().for_each(|player| player.act(now_us));
+            if let Some(player) = place.take_if(|player| player.is_done(now_us)) {
                 log.extend(player.finish());
             }
         }

@@ -27,12 +27,12 @@ pub struct Player<'a, G: Playtest> {
     bot: G::Bot,
     socket: UdpSocket,
     stranger: Option<Stranger>,
-    dice: SmallRng,
+    rng: SmallRng,
     started_us: u64,
     ends_us: u64,
     /// Every input made, of which the last is for the predicted tick.
     inputs: Vec<G::Input>,
-    doors_known: BTreeSet<SocketAddr>,
+    endpoints_known: BTreeSet<SocketAddr>,
     events: Vec<Event>,
 }
 
@@ -41,7 +41,7 @@ impl<'a, G: Playtest> Player<'a, G> {
         let started_us = now_us();
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
-        let any = if life.token.doors[0].is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }.parse()?;
+        let any = if life.token.endpoints[0].is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }.parse()?;
         let honest = !matches!(life.role, Role::Speeder | Role::Equivocator);
         let timed = honest && !matches!(life.role, Role::Lossy | Role::Twin | Role::Reader);
         Ok(Player {
@@ -51,11 +51,11 @@ impl<'a, G: Playtest> Player<'a, G> {
             bot: game.bot(life.seed, Movement::Active),
             socket: UdpSocket::bind(any)?,
             stranger: (life.role == Role::Copied).then(|| Stranger::new(any)).transpose()?,
-            dice: SmallRng::seed_from_u64(life.seed),
+            rng: SmallRng::seed_from_u64(life.seed),
             started_us,
             ends_us: play_began_us + life.span_us.end,
             inputs: Vec::new(),
-            doors_known: life.token.doors.iter().copied().collect(),
+            endpoints_known: life.token.endpoints.iter().copied().collect(),
             events: vec![Event::Start { client: life.client, at_us: started_us, honest, timed }],
         })
     }
@@ -117,7 +117,7 @@ impl<'a, G: Playtest> Player<'a, G> {
             match self.life.role {
                 Role::Speeder => self.send_by_hand(tick.0, false, now_us),
                 Role::Equivocator if tick.0 % RIVAL_EVERY_TICKS == 0 => {
-                    if self.dice.random() {
+                    if self.rng.random() {
                         self.transmit(now_us);
                     }
                     self.send_by_hand(tick.0, true, now_us);
@@ -136,13 +136,13 @@ impl<'a, G: Playtest> Player<'a, G> {
 
     fn transmit(&mut self, now_us: u64) {
         let mut packet = Vec::new();
-        while let Some(door) = self.client.poll_transmit(time(now_us), &mut packet) {
-            self.doors_known.insert(door);
+        while let Some(endpoint) = self.client.poll_transmit(time(now_us), &mut packet) {
+            self.endpoints_known.insert(endpoint);
             if !self.loses(now_us) {
-                let _ = self.socket.send_to(&packet, door);
+                let _ = self.socket.send_to(&packet, endpoint);
             }
             if let Some(stranger) = &mut self.stranger {
-                stranger.overhear(now_us, door, &packet, &mut self.dice);
+                stranger.overhear(now_us, endpoint, &packet, &mut self.rng);
             }
             packet.clear();
         }
@@ -154,24 +154,24 @@ impl<'a, G: Playtest> Player<'a, G> {
         let first = self.inputs.len().saturating_sub((newest - confirmed.0) as usize);
         let mut inputs: Vec<_> =
             self.inputs[first..].iter().map(|it| bytes_of(it).to_vec()).collect();
-        let mut doors = Vec::from_iter(self.client.door());
+        let mut endpoints = Vec::from_iter(self.client.endpoint());
         if rival && let Some(input) = inputs.last_mut() {
-            self.dice.fill(&mut input[..]);
+            self.rng.fill(&mut input[..]);
             self.note_input(newest, input, now_us);
-            doors.extend(&self.doors_known);
+            endpoints.extend(&self.endpoints_known);
         }
         let Some(uplink) = self.client.uplink() else { return };
         let (report, mut packet) =
             (Report { confirmed: Some(confirmed), ..Report::default() }, vec![]);
         uplink.write_inputs(&report, inputs.iter().map(Vec::as_slice), &mut packet);
-        for door in doors {
-            let _ = self.socket.send_to(&packet, door);
+        for endpoint in endpoints {
+            let _ = self.socket.send_to(&packet, endpoint);
         }
     }
 
     fn loses(&mut self, now_us: u64) -> bool {
         let is_out = (now_us / MS).wrapping_add(self.life.seed) % 4000 < 800;
-        self.life.role == Role::Lossy && (is_out || self.dice.random_ratio(1, 5))
+        self.life.role == Role::Lossy && (is_out || self.rng.random_ratio(1, 5))
     }
 
     pub fn is_done(&self, now_us: u64) -> bool {

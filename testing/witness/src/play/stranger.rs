@@ -26,26 +26,32 @@ impl Stranger {
     }
 
     /// Keeps every login and some inputs, to send up to 3 s later: across a takeover, if there is one.
-    pub fn overhear(&mut self, now_us: u64, door: SocketAddr, packet: &[u8], dice: &mut SmallRng) {
-        if Kind::of(packet) == Ok(Kind::Input) && !dice.random_ratio(1, 5) {
+    pub fn overhear(
+        &mut self,
+        now_us: u64,
+        endpoint: SocketAddr,
+        packet: &[u8],
+        rng: &mut SmallRng,
+    ) {
+        if Kind::of(packet) == Ok(Kind::Input) && !rng.random_ratio(1, 5) {
             return;
         }
         let mut copy = packet.to_vec();
-        if dice.random_ratio(1, 4) {
-            copy[dice.random_range(0..packet.len())] ^= 1 << dice.random_range(0..8);
+        if rng.random_ratio(1, 4) {
+            copy[rng.random_range(0..packet.len())] ^= 1 << rng.random_range(0..8);
         }
-        self.copies.push((now_us + dice.random_range(0..3000 * MS), door, copy));
+        self.copies.push((now_us + rng.random_range(0..3000 * MS), endpoint, copy));
         // What was meant for the last owner goes to the present one.
         if Kind::of(packet) == Ok(Kind::Input) {
-            self.copies.iter_mut().for_each(|copy| copy.1 = door);
+            self.copies.iter_mut().for_each(|copy| copy.1 = endpoint);
         }
     }
 
     pub fn act(&mut self, now_us: u64) {
         let Some(due) = self.copies.iter().position(|copy| copy.0 <= now_us) else { return };
         self.listen();
-        let (_, door, copy) = self.copies.swap_remove(due);
-        self.sent_bytes += self.socket.send_to(&copy, door).unwrap_or(0) as u64;
+        let (_, endpoint, copy) = self.copies.swap_remove(due);
+        self.sent_bytes += self.socket.send_to(&copy, endpoint).unwrap_or(0) as u64;
     }
 
     fn listen(&mut self) {

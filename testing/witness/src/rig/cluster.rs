@@ -80,7 +80,7 @@ impl Cluster {
         binaries: &Path,
         directory: &Path,
         schedule: &Schedule,
-        seats: usize,
+        session_limit: usize,
     ) -> Result<Cluster> {
         let members = listed(MEMBERS.map(Part::Etcd), |ip| format!("http://{ip}:2379"));
         let mut settings = vec![
@@ -89,7 +89,7 @@ impl Cluster {
                 false => "coordinator.dir=coordinator".into(),
             },
             format!("relays={:?}", listed(RELAYS.map(Part::Relay), |ip| format!("{ip}:7900"))),
-            format!("node.seats_per_worker={seats}"),
+            format!("node.max_sessions_per_worker={session_limit}"),
             format!("node.founding_servers={}", SERVERS.len()),
             "cluster.shards=160".into(),
         ];
@@ -195,7 +195,7 @@ impl Cluster {
     }
 
     /// Does one thing to the server or relay with that number.
-    pub fn strike(&mut self, action: Action, number: u8, dice: &mut SmallRng) -> Result<()> {
+    pub fn strike(&mut self, action: Action, number: u8, rng: &mut SmallRng) -> Result<()> {
         let (server, relay) = (Part::Server(number), Part::Relay(number));
         let (disk, copy) = (format!("disk-{number}"), format!("copy-{number}"));
         let (disk, copy) = (self.directory.join(disk), self.directory.join(copy));
@@ -226,7 +226,7 @@ impl Cluster {
             Action::CopyDisk => drop(tool(Command::new("cp").arg("-a").args([&disk, &copy]))),
             Action::OldDisk => fs::remove_dir_all(&disk).and_then(|()| fs::rename(copy, disk))?,
             Action::EmptyDisk => fs::remove_dir_all(disk)?,
-            Action::DamageDisk => damage(&disk, dice)?,
+            Action::DamageDisk => damage(&disk, rng)?,
             Action::Isolate => filter(&peers("saddr")).and_then(|()| filter(&peers("daddr")))?,
             Action::Mute => filter(&peers("saddr"))?,
             Action::Deafen => filter(&peers("daddr"))?,
@@ -278,15 +278,15 @@ impl Drop for Cluster {
     }
 }
 
-fn damage(path: &Path, dice: &mut SmallRng) -> Result<()> {
+fn damage(path: &Path, rng: &mut SmallRng) -> Result<()> {
     if path.is_dir() {
-        return fs::read_dir(path)?.try_for_each(|entry| damage(&entry?.path(), dice));
+        return fs::read_dir(path)?.try_for_each(|entry| damage(&entry?.path(), rng));
     }
     let mut bytes = fs::read(path)?;
     if bytes.len() > 4096 {
-        bytes.truncate(bytes.len() - dice.random_range(0..2048));
+        bytes.truncate(bytes.len() - rng.random_range(0..2048));
         for _ in 0..4 {
-            let spot = dice.random_range(0..bytes.len());
+            let spot = rng.random_range(0..bytes.len());
             bytes[spot] ^= 0x10;
         }
         fs::write(path, bytes)?;

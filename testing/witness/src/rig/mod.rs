@@ -48,10 +48,10 @@ pub fn run<G: Playtest>(
     size: Size,
     seed: u64,
 ) -> Result<Record> {
-    let mut dice = SmallRng::seed_from_u64(seed);
+    let mut rng = SmallRng::seed_from_u64(seed);
     let mut draw = |when| match when {
         When::At(ms) => ms * MS,
-        When::Between(low, high) => dice.random_range(low * MS..=high.max(low) * MS),
+        When::Between(low, high) => rng.random_range(low * MS..=high.max(low) * MS),
     };
     let steps = schedule.steps.iter().map(|(when, action, whom)| (draw(*when), *action, &whom[..]));
     let steps: Vec<Step> = steps.collect();
@@ -65,7 +65,7 @@ pub fn run<G: Playtest>(
         sleep_until(now_us() + 100 * MS);
     }
     let mut cast =
-        Cast::draw(&api, size.witnesses, schedule.play_ms * MS, &moments, true, dice.random())?;
+        Cast::draw(&api, size.witnesses, schedule.play_ms * MS, &moments, true, rng.random())?;
     if let Some(storm_ms) = schedule.storm_ms {
         cast.add_newcomers(&api, schedule.newcomers, storm_ms * MS)?;
     }
@@ -80,7 +80,7 @@ pub fn run<G: Playtest>(
 
     let (done, record) = std::thread::scope(|scope| {
         let playing = scope.spawn(|| play::record::<G>(&api, &cast, start_us));
-        (strike(&mut cluster, &api, &steps, start_us, &mut dice), playing.join())
+        (strike(&mut cluster, &api, &steps, start_us, &mut rng), playing.join())
     });
     let (Record { mut faults, loss_accepted_us, .. }, record) =
         (done?, record.ok().context("play failed")??);
@@ -99,7 +99,7 @@ fn strike(
     api: &Api,
     steps: &[Step],
     start_us: u64,
-    dice: &mut SmallRng,
+    rng: &mut SmallRng,
 ) -> Result<Record> {
     let mut done = Record::default();
     for &(offset_us, action, whom) in steps {
@@ -107,7 +107,7 @@ fn strike(
         for &number in whom {
             use Action::*;
             let at_us = now_us();
-            cluster.strike(action, number, dice)?;
+            cluster.strike(action, number, rng)?;
             done.faults.extend(match action {
                 Kill | Stop | Freeze | Isolate | Mute | Deafen | Flake | Stutter(..) | Hog(_) => {
                     Some(Fault::Server { at_us, id: number.into() })

@@ -101,8 +101,8 @@ impl Cluster {
     }
 
     /// The server that leads the only shard.
-    pub fn owner(&self) -> usize {
-        self.placement.1.leader().map_or(0, |leader| leader.by.worker.server.0.into())
+    pub fn leader(&self) -> usize {
+        self.placement.1.latest_claim().map_or(0, |claim| claim.by.worker.server.0.into())
     }
 
     /// Starts a server from its disk, in place of any that runs.
@@ -147,7 +147,7 @@ impl Cluster {
     }
 
     pub fn ask(&mut self, request: Request) {
-        let Server { worker, out, .. } = &mut self.servers[self.owner()];
+        let Server { worker, out, .. } = &mut self.servers[self.leader()];
         if let Some(worker) = worker {
             worker.handle_request(self.now, RequestId(self.now.0), request, out);
         }

@@ -24,8 +24,8 @@ impl Player {
         let (session, key) = (SessionId(number.into()), Key([number; 16]));
         let claims = Claims { session, issued_unix_ms: UNIX_MS, expires_unix_ms: u64::MAX, key };
         let keys = Keyring::for_tokens(&[SECRET]).expect("one secret is enough");
-        let doors = (0..SERVERS).map(|server| ports(server).players).collect();
-        let token = claims.issue(&keys, &mut Entropy::new([number; 32]), 0, doors, false);
+        let endpoints = (0..SERVERS).map(|server| ports(server).players).collect();
+        let token = claims.issue(&keys, &mut Entropy::new([number; 32]), 0, endpoints, false);
         let mut audit = Audit::new(TOY.shared());
         let mut checker =
             Checker::new(&mut audit, session, Profile { honest: true, may_exist: false });

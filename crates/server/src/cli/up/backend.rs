@@ -113,7 +113,7 @@ async fn ticket(State(backend): Shared, Path(session): Path<SessionId>) -> Answe
     Ok(Json(json!({
         "token": text,
         "world_seed": token.world_seed.to_string(),
-        "relays": { token.doors[0].to_string(): format!("http://{}/", backend.gateway) },
+        "relays": { token.endpoints[0].to_string(): format!("http://{}/", backend.gateway) },
         "local": true,
     })))
 }

@@ -136,10 +136,10 @@ impl Server {
 }
 
 impl Relay {
-    /// Its health checks and metrics take the TCP port with the number of `door`.
+    /// Its health checks and metrics take the TCP port with the number of `endpoint`.
     pub fn start(
         dir: &Path,
-        door: SocketAddr,
+        endpoint: SocketAddr,
         gateway: SocketAddr,
         servers: &[Config],
         secrets: &Secrets,
@@ -148,7 +148,7 @@ impl Relay {
         let keys: Vec<_> = secrets.relays.iter().map(Secret::reveal).collect();
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["relay", "--stop-with-parent", "--servers", &seeds.join(",")]);
-        command.args(["--players", &door.to_string(), "--admin", &door.to_string()]);
+        command.args(["--players", &endpoint.to_string(), "--admin", &endpoint.to_string()]);
         command.args(["--browsers", &gateway.to_string()]);
         command.env("SUREFOOT_SECRET_RELAYS", keys.join(",")).env_remove("SUREFOOT_SECRETS");
         let mut process = Process::new(command, dir.join("relay.log"))?;

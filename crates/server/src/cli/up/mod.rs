@@ -72,8 +72,8 @@ impl Up {
         let token = &secrets.admin[0];
         let client = AdminClient::new(&addresses, token)?;
 
-        let door = configs[0].relays[0];
-        let mut next = door.port() + 1;
+        let endpoint = configs[0].relays[0];
+        let mut next = endpoint.port() + 1;
         let (gateway, site) = (free_ports(&mut next, 1)?, free_ports(&mut next, 1)?);
         let (kills, doomed) = mpsc::channel();
         Backend { cluster: client.clone(), gateway, kills }.start(site, self.page.as_deref())?;
@@ -81,7 +81,7 @@ impl Up {
         let mut bots = Bots::new(&dir, &listed, self.bots, self.world.as_deref())?;
         let servers = configs.iter().map(|config| Server::start(&dir, config, &self.set, token));
         let mut servers = servers.collect::<Result<Vec<_>>>()?;
-        let mut relay = Relay::start(&dir, door, gateway, &configs, &secrets)?;
+        let mut relay = Relay::start(&dir, endpoint, gateway, &configs, &secrets)?;
         let mut screen = Screen::new(&self.dir, site, self.page.is_some())?;
         while !interrupted.load(Relaxed) {
             servers.iter_mut().try_for_each(Server::supervise)?;

@@ -18,20 +18,20 @@ const holds = (held, boundsUs) => ({ p50: percentile(0.5, held, boundsUs), p99: 
 function sessions(server, shards) {
   const served = shards.filter((shard) => ['protected', 'unprotected'].includes(shard.health.is));
   const counts = server.loads.map((load, index) => {
-    const owned = served.filter((shard) => shard.owner?.index === index).length;
+    const owned = served.filter((shard) => shard.leader?.index === index).length;
     return load.shards && Math.floor(load.sessions * Math.min(1, owned / load.shards));
   });
   return sum(counts, (count) => count);
 }
 
 function serverRates(server, before, now) {
-  const shards = now.status.shards.filter((shard) => shard.owner?.server === server.id);
+  const shards = now.status.shards.filter((shard) => shard.leader?.server === server.id);
   const live = server.loads.filter((load) => load.condition !== 'down');
   const row = {
     ...server,
     condition: server.loads.find((load) => load.condition !== 'fit')?.condition ?? 'fit',
     sessions: sessions(server, shards),
-    seats: sum(live, (load) => load.seats),
+    session_limit: sum(live, (load) => load.session_limit),
     shards,
   };
   const [old, fresh] = [before?.totals[server.id], now.totals[server.id]];
@@ -49,7 +49,7 @@ export function rates(before, now) {
   const held = [...now.bounds_us, Infinity].map((_, index) => sum(servers, (it) => it.held?.[index]));
   return {
     servers,
-    ...Object.fromEntries(['sessions', 'seats', 'inputs', 'cores'].map((name) => [name, total(name)])),
+    ...Object.fromEntries(['sessions', 'session_limit', 'inputs', 'cores'].map((name) => [name, total(name)])),
     ...holds(held, now.bounds_us),
     fit: servers.filter((it) => it.condition === 'fit').length,
     exposed: now.status.shards.filter((shard) => shard.health.is !== 'protected').length,

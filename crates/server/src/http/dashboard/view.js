@@ -43,7 +43,7 @@ function plot(canvas, values) {
 function showTiles(status, history) {
   const now = history.at(-1);
   const tiles = [
-    ['sessions', 'Sessions', number(now.sessions), `of ${number(now.seats)} seats`, 'info'],
+    ['sessions', 'Sessions', number(now.sessions), `of ${number(now.session_limit)} at most`, 'info'],
     ['inputs', 'Inputs a second', number(now.inputs), `on ${number(now.cores, 2)} cores`, 'info'],
     ['p99', 'Reply hold, p99', ms(now.p99), `median ${ms(now.p50)}`, now.p99 > SLOW_MS ? 'warn' : 'info'],
     ['fit', 'Servers fit', number(now.fit), `of ${now.servers.length}`, now.fit < now.servers.length ? 'warn' : 'good'],
@@ -65,7 +65,7 @@ function serverRow(it) {
     toned(tone, `● ${it.condition.replaceAll('_', ' ')}`),
     number(it.shards.length),
     number(it.sessions),
-    gauge(it.sessions / it.seats),
+    gauge(it.sessions / it.session_limit),
     number(it.inputs),
     gauge(it.cores / it.loads.length),
     ms(it.p50),
@@ -79,8 +79,8 @@ function showShards(status, servers) {
   const cell = ({ id, epoch, followers, health }) =>
     make('i', { className: health.is, title: `Shard ${id}, epoch ${epoch}: ${health.is}. Followers: ${followers.map((it) => it.server).join(', ') || 'none'}` });
   const groups = servers.map((it) => [`Server ${it.id}`, it.shards]);
-  const unowned = status.shards.filter((shard) => !shard.owner);
-  if (unowned.length) groups.push(['Nobody yet', unowned]);
+  const leaderless = status.shards.filter((shard) => !shard.leader);
+  if (leaderless.length) groups.push(['Nobody yet', leaderless]);
   $('shards').replaceChildren(...groups.flatMap(([name, shards]) => [make('span', {}, name), make('div', {}, ...shards.map(cell))]));
 
   const reasons = status.shards.flatMap((shard) => shard.health.because ?? []);
@@ -94,7 +94,7 @@ function verdict(status, { fit, servers }) {
   if (count('stalled')) return [`${plural(count('stalled'), 'shard')} stalled: players there cannot move`, 'bad'];
   if (!status.coordinator_reachable) return ['The coordinator is out of reach: no shard can fail over', 'bad'];
   if (count('unprotected')) return [`${plural(count('unprotected'), 'shard')} unprotected: another crash could stall play`, 'warn'];
-  if (count('moving')) return [`${plural(count('moving'), 'shard')} changing owner`, 'info'];
+  if (count('moving')) return [`${plural(count('moving'), 'shard')} changing leader`, 'info'];
   if (fit < servers.length) return [`Every shard is protected, with ${plural(servers.length - fit, 'server')} out`, 'warn'];
   return ['Every shard would survive a crash', 'good'];
 }

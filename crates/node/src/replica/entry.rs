@@ -1,0 +1,213 @@
+//! The entries of a shard's log. Replaying them is the only way in which a shard changes.
+
+use surefoot_game::bytemuck::{bytes_of, pod_read_unaligned};
+use surefoot_game::{Era, Game, MAX_COMMAND_BYTES, SessionId, Tick};
+use surefoot_wire::codec::{Reader, Writer};
+use surefoot_wire::join::Stamp;
+use surefoot_wire::{Epoch, Rejected, Slot};
+
+use super::session::{Connection, read_address, write_address};
+use crate::commands::CommandLog;
+use crate::incident::Incident;
+use crate::map::Version;
+use crate::outbox::PlayerAddress;
+
+/// An entry begins with a varint: one of these in its low two bits, and a number above them.
+const INPUT: u64 = 0;
+const FILLER: u64 = 1;
+const CLOCK: u64 = 2;
+/// The number is the length of what follows.
+const RARE: u64 = 3;
+
+pub(crate) enum Entry<'a, G: Game> {
+    Input(Slot, G::Input),
+    Filler(Slot),
+    /// The shard's clock, which grants credit, moved on by this many ticks.
+    Clock(u32),
+    /// A new leader's first entry.
+    Epoch(Epoch),
+    /// A loss was accepted.
+    Era(Era),
+    /// A session, written whole, comes into memory.
+    Enter(Slot, &'a [u8]),
+    /// A session whose every change is committed goes to the cold store.
+    Evict(Slot),
+    Change(Slot, Change<'a>),
+    /// The game's code failed on a session, so its connection ends and its time stops. The version
+    /// is that of the last crash report that has been acted on.
+    Quarantine(Version, Box<Incident>),
+    /// An operator has ended a session's quarantine.
+    Release(SessionId),
+}
+
+/// Something other than a step that happens to a session.
+pub(crate) enum Change<'a> {
+    Login {
+        connection: Connection,
+        stamp: Stamp,
+        token_issued_unix_ms: u64,
+    },
+    Move(PlayerAddress),
+    /// A client holds the state at this tick, so the marks up to it can go.
+    Confirm(Tick),
+    Command {
+        key: u128,
+        bytes: [u8; MAX_COMMAND_BYTES],
+    },
+    /// The connection ends, but time still passes.
+    Hangup,
+    /// A hangup that also bars the token.
+    Kick,
+    /// An operator has given up the commands that are still to be applied.
+    DropCommands,
+    /// A tick passes with no step, so that a restored state shares none with the state before it.
+    SkipTick,
+    /// Time stops.
+    Rest,
+    /// The whole state at the session's tick, to spare followers the steps.
+    State(&'a [u8]),
+    /// A backup's state and commands. They are one entry, so that neither is committed alone.
+    Restore {
+        state: &'a [u8],
+        commands: Box<CommandLog>,
+    },
+}
+
+impl<'a, G: Game> Entry<'a, G> {
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        match self {
+            Entry::Input(slot, input) => {
+                out.put_varint(u64::from(slot.0) << 2 | INPUT);
+                out.put(bytes_of(input));
+            }
+            Entry::Filler(slot) => out.put_varint(u64::from(slot.0) << 2 | FILLER),
+            Entry::Clock(ticks) => out.put_varint(u64::from(*ticks) << 2 | CLOCK),
+            Entry::Epoch(epoch) => write_rare(out, 1, epoch.0, |_| {}),
+            Entry::Era(era) => write_rare(out, 2, era.0, |_| {}),
+            Entry::Enter(slot, session) => {
+                write_rare(out, 3, slot.0.into(), |out| out.put(session))
+            }
+            Entry::Evict(slot) => write_rare(out, 4, slot.0.into(), |_| {}),
+            Entry::Change(slot, change) => {
+                write_rare(out, 5, slot.0.into(), |out| change.write(out))
+            }
+            Entry::Quarantine(report, incident) => {
+                write_rare(out, 16, report.0, |out| Incident::write(out, incident))
+            }
+            Entry::Release(session) => write_rare(out, 17, 0, |out| out.put_u64(session.0)),
+        }
+    }
+
+    /// Reads the next entry if it is a whole input, as nearly all are, and else nothing. It spares
+    /// the caller an `Entry`, which is too large for registers.
+    #[inline(always)]
+    pub fn read_input(log: &mut Reader) -> Option<(Slot, G::Input)> {
+        let mut rest = *log;
+        let head = rest.varint::<u64>().ok().filter(|head| head & 3 == INPUT)?;
+        let slot = Slot((head >> 2).try_into().ok()?);
+        let input = pod_read_unaligned(rest.bytes(size_of::<G::Input>()).ok()?);
+        *log = rest;
+        Some((slot, input))
+    }
+
+    /// Reads the next entry, or returns `None` if only its beginning has arrived.
+    pub fn read(log: &mut Reader<'a>) -> Option<Result<Self, Rejected>> {
+        let head = log.varint::<u64>().ok()?;
+        let (kind, number) = (head & 3, head >> 2);
+        let slot = || u16::try_from(number).map(Slot).map_err(|_| Rejected::Malformed);
+        Some(match kind {
+            INPUT => {
+                let input = pod_read_unaligned(log.bytes(size_of::<G::Input>()).ok()?);
+                slot().map(|slot| Entry::Input(slot, input))
+            }
+            FILLER => slot().map(Entry::Filler),
+            CLOCK => number.try_into().map(Entry::Clock).map_err(|_| Rejected::Malformed),
+            _ => Entry::read_rare(Reader::new(log.bytes(number as usize).ok()?)),
+        })
+    }
+
+    fn read_rare(mut body: Reader<'a>) -> Result<Self, Rejected> {
+        Ok(match body.u8()? {
+            1 => Entry::Epoch(Epoch(body.varint()?)),
+            2 => Entry::Era(Era(body.varint()?)),
+            3 => Entry::Enter(Slot(body.varint()?), body.rest()),
+            4 => Entry::Evict(Slot(body.varint()?)),
+            5 => Entry::Change(Slot(body.varint()?), Change::read(&mut body)?),
+            16 => Entry::Quarantine(Version(body.varint()?), Box::new(Incident::read(&mut body)?)),
+            17 => {
+                body.varint::<u32>().and_then(|_| body.u64()).map(SessionId).map(Entry::Release)?
+            }
+            _ => return Err(Rejected::Malformed),
+        })
+    }
+}
+
+fn write_rare(out: &mut Vec<u8>, kind: u8, subject: u32, rest: impl FnOnce(&mut Vec<u8>)) {
+    let mut body = vec![kind];
+    body.put_varint(subject);
+    rest(&mut body);
+    out.put_varint((body.len() as u64) << 2 | RARE);
+    out.put(&body);
+}
+
+impl<'a> Change<'a> {
+    fn write(&self, out: &mut Vec<u8>) {
+        match self {
+            Change::Login { connection, stamp, token_issued_unix_ms } => {
+                out.put_u8(1);
+                Connection::write(out, connection);
+                stamp.write(out);
+                out.put_varint(*token_issued_unix_ms);
+            }
+            Change::Move(address) => {
+                out.put_u8(2);
+                write_address(out, *address);
+            }
+            Change::Confirm(tick) => {
+                out.put_u8(3);
+                out.put_varint(tick.0);
+            }
+            Change::Command { key, bytes } => {
+                out.put_u8(4);
+                out.put(&key.to_le_bytes());
+                out.put(bytes);
+            }
+            Change::DropCommands => out.put_u8(16),
+            Change::Hangup => out.put_u8(5),
+            Change::SkipTick => out.put_u8(30),
+            Change::Kick => out.put_u8(6),
+            Change::Rest => out.put_u8(7),
+            Change::Restore { state, commands } => {
+                out.put_u8(20);
+                CommandLog::write(out, commands);
+                out.put(state);
+            }
+            Change::State(state) => {
+                out.put_u8(8);
+                out.put(state);
+            }
+        }
+    }
+
+    fn read(body: &mut Reader<'a>) -> Result<Self, Rejected> {
+        Ok(match body.u8()? {
+            1 => Change::Login {
+                connection: Connection::read(body)?,
+                stamp: Stamp::read(body)?,
+                token_issued_unix_ms: body.varint()?,
+            },
+            2 => Change::Move(read_address(body)?),
+            3 => Change::Confirm(Tick(body.varint()?)),
+            4 => Change::Command { key: u128::from_le_bytes(body.array()?), bytes: body.array()? },
+            16 => Change::DropCommands,
+            30 => Change::SkipTick,
+            5 => Change::Hangup,
+            6 => Change::Kick,
+            7 => Change::Rest,
+            8 => Change::State(body.rest()),
+            20 => Change::Restore { commands: CommandLog::read(body)?.into(), state: body.rest() },
+            _ => return Err(Rejected::Malformed),
+        })
+    }
+}

@@ -1,0 +1,197 @@
+//! Who is behind each connection ID, and how far they are trusted.
+//!
+//! A relay can check no credential, so it takes the servers' word: they send states only to an
+//! address that has proved itself. Until then an address is a *stranger*. Strangers share one
+//! rate limit and push only each other out, so no flood of them can touch a *player*.
+
+use std::collections::{HashMap, VecDeque};
+use std::hash::Hash;
+use std::time::Duration;
+
+use surefoot_game::Time;
+use surefoot_wire::bundle::{CONNECTION_ID_LIMIT, ConnectionId};
+use surefoot_wire::{Entropy, Kind};
+
+use crate::Limits;
+use crate::counters::{Count, Counters, Dropped};
+
+/// A connection ID lasts this long after its last state. A server closes a silent session sooner.
+type RateLimiter = surefoot_game::RateLimiter<250>;
+
+const CONNECTION_ID_LIFE: Duration = Duration::from_secs(10);
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// A sealed answer shows that a stranger has a credential. This many of its packets then pass
+/// outside the shared rate limit, so that a flood cannot stall a handshake half-way.
+const PASSES_PER_ANSWER: u8 = 32;
+
+pub(crate) struct ConnectionTable<P> {
+    /// An attacker picks these keys, so they get the standard library's stronger hash.
+    by_address: HashMap<P, ConnectionId>,
+    holders: foldhash::HashMap<ConnectionId, Holder<P>>,
+    /// The latest connection IDs issued, oldest first. One that drops off as a stranger's is
+    /// withdrawn.
+    latest: VecDeque<ConnectionId>,
+    players: usize,
+    limits: Limits,
+    packet_cost: Duration,
+    stranger_cost: Duration,
+    strangers_rate_limiter: RateLimiter,
+    swept_at: Time,
+    entropy: Entropy,
+}
+
+struct Holder<P> {
+    address: P,
+    standing: Standing,
+    rate_limiter: RateLimiter,
+    renewed_at: Time,
+}
+
+#[derive(Clone, Copy)]
+enum Standing {
+    Stranger { unanswered_bytes: u32, was_answered: bool, passes: u8 },
+    Player,
+}
+
+impl<P: Copy + Eq + Hash> ConnectionTable<P> {
+    pub fn new(limits: Limits, entropy: Entropy) -> Self {
+        ConnectionTable {
+            by_address: HashMap::new(),
+            holders: Default::default(),
+            latest: VecDeque::new(),
+            players: 0,
+            limits,
+            packet_cost: Duration::from_secs(1) / limits.packets_per_s_each,
+            stranger_cost: Duration::from_secs(1) / limits.stranger_packets_per_s,
+            strangers_rate_limiter: RateLimiter::default(),
+            swept_at: Time(0),
+            entropy,
+        }
+    }
+
+    /// Charges `from` for a packet. Returns its connection ID, and whether it is a player.
+    #[inline]
+    pub fn charge(
+        &mut self,
+        now: Time,
+        from: P,
+        len: usize,
+        counters: &mut Counters,
+    ) -> Result<(ConnectionId, bool), Dropped> {
+        let known =
+            self.by_address.get(&from).and_then(|it| Some((*it, self.holders.get_mut(it)?)));
+        let Some((connection_id, holder)) = known else {
+            self.charge_strangers(now)?;
+            counters.counts[Count::ConnectionIdsIssued] += 1;
+            return Ok((self.issue(now, from, len), false));
+        };
+        if !holder.rate_limiter.take(now, self.packet_cost) {
+            return Err(Dropped::TooFast);
+        }
+        let Standing::Stranger { unanswered_bytes, passes, .. } = &mut holder.standing else {
+            return Ok((connection_id, true));
+        };
+        *unanswered_bytes = unanswered_bytes.saturating_add(len as u32);
+        match passes.checked_sub(1) {
+            Some(left) => *passes = left,
+            None => self.charge_strangers(now)?,
+        }
+        Ok((connection_id, false))
+    }
+
+    fn charge_strangers(&mut self, now: Time) -> Result<(), Dropped> {
+        self.strangers_rate_limiter
+            .take(now, self.stranger_cost)
+            .then_some(())
+            .ok_or(Dropped::Strangers)
+    }
+
+    #[cold]
+    fn issue(&mut self, now: Time, address: P, len: usize) -> ConnectionId {
+        // Two seconds' worth, so that even a flood leaves a stranger time for its handshake.
+        if self.latest.len() >= 2 * self.limits.stranger_packets_per_s as usize
+            && let Some(oldest) = self.latest.pop_front()
+            && let Some(holder) = self.holders.get(&oldest).filter(|it| !it.is_player())
+        {
+            self.by_address.remove(&holder.address);
+            self.holders.remove(&oldest);
+        }
+        // At random, so that a server which still uses a connection ID from before a restart is
+        // unlikely to name anyone. `Limits::check` keeps most connection IDs free.
+        let connection_id = loop {
+            let drawn = ConnectionId::new(self.entropy.below(CONNECTION_ID_LIMIT.into()) as u32);
+            if let Some(free) = drawn.filter(|it| !self.holders.contains_key(it)) {
+                break free;
+            }
+        };
+        let standing =
+            Standing::Stranger { unanswered_bytes: len as u32, was_answered: false, passes: 0 };
+        let holder =
+            Holder { address, standing, rate_limiter: RateLimiter::default(), renewed_at: now };
+        self.holders.insert(connection_id, holder);
+        self.by_address.insert(address, connection_id);
+        self.latest.push_back(connection_id);
+        connection_id
+    }
+
+    /// Where a server's packet for `connection_id` may go.
+    #[inline]
+    pub fn redeem(
+        &mut self,
+        now: Time,
+        connection_id: ConnectionId,
+        packet: &[u8],
+        counters: &mut Counters,
+    ) -> Result<P, Dropped> {
+        let holder = self.holders.get_mut(&connection_id).ok_or(Dropped::UnknownConnectionId)?;
+        match (&mut holder.standing, Kind::of(packet)?) {
+            (Standing::Player, Kind::State) => holder.renewed_at = now,
+            (Standing::Player, _) => {}
+            // Every address is challenged before its first state, so this one is another's.
+            (Standing::Stranger { was_answered: false, .. }, Kind::State) => {
+                return Err(Dropped::Unsolicited);
+            }
+            (_, Kind::State) if self.players >= self.limits.players as usize => {
+                return Err(Dropped::Full);
+            }
+            (_, Kind::State) => {
+                (holder.standing, holder.renewed_at) = (Standing::Player, now);
+                self.players += 1;
+                counters.counts[Count::Admissions] += 1;
+            }
+            (Standing::Stranger { unanswered_bytes, was_answered, passes }, kind) => {
+                let left = unanswered_bytes.checked_sub(packet.len() as u32);
+                *unanswered_bytes = left.ok_or(Dropped::Unsolicited)?;
+                if !matches!(kind, Kind::StatelessReject | Kind::Reset) {
+                    (*was_answered, *passes) = (true, PASSES_PER_ANSWER);
+                }
+            }
+        }
+        Ok(holder.address)
+    }
+
+    /// Withdraws the connection IDs that have run out.
+    pub fn sweep(&mut self, now: Time) {
+        if now - self.swept_at < SWEEP_EVERY {
+            return;
+        }
+        self.swept_at = now;
+        for (_, holder) in
+            self.holders.extract_if(|_, it| now - it.renewed_at >= CONNECTION_ID_LIFE)
+        {
+            self.by_address.remove(&holder.address);
+            self.players -= usize::from(holder.is_player());
+        }
+    }
+
+    /// How many players hold a connection ID, and how many strangers.
+    pub fn census(&self) -> (usize, usize) {
+        (self.players, self.holders.len() - self.players)
+    }
+}
+
+impl<P> Holder<P> {
+    fn is_player(&self) -> bool {
+        matches!(self.standing, Standing::Player)
+    }
+}

@@ -1,0 +1,65 @@
+//! A relay joined to the socket that faces the servers.
+//!
+//! That socket is not the players' own, so a flood there cannot crowd the replies out of its queue.
+
+use std::hash::Hash;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use surefoot_game::Time;
+use surefoot_net::{Endpoint, Inbox, SocketOptions, UdpEndpoint};
+use surefoot_wire::bundle::MAX_BUNDLE_BYTES;
+
+use crate::{Relay, Setup};
+
+/// All of a relay but its players' transport. No call blocks.
+pub struct RelayIo<P> {
+    /// The logic.
+    pub relay: Relay<P>,
+    /// The socket, to wait on or to count from.
+    pub servers: UdpEndpoint,
+    inbox: Inbox,
+}
+
+impl<P: Copy + Eq + Hash> RelayIo<P> {
+    /// Binds a free port, on `source` or else on every address of the first seed's family. After
+    /// a restart the port is another, so replies to the old connection IDs do not even arrive.
+    pub fn open(
+        now: Time,
+        source: Option<IpAddr>,
+        setup: Setup,
+        random_seed: [u8; 32],
+    ) -> io::Result<Self> {
+        let any = match setup.seeds.first() {
+            Some(seed) if seed.is_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let options = SocketOptions { max_datagram_bytes: MAX_BUNDLE_BYTES, ..Default::default() };
+        let servers = UdpEndpoint::bind((source.unwrap_or(any), 0).into(), options)?;
+        let inbox = Inbox::new(MAX_BUNDLE_BYTES);
+        Ok(RelayIo { relay: Relay::new(now, setup, random_seed), servers, inbox })
+    }
+
+    /// Takes a player's packet.
+    #[inline]
+    pub fn handle_player(&mut self, now: Time, from: P, packet: &[u8]) {
+        self.relay.handle_player(now, from, packet, |to, bundle| self.servers.send(to, bundle));
+    }
+
+    /// Reads a batch of bundles, and hands each packet in them to `to_player`.
+    /// Returns how many bundles there were: after [`surefoot_net::BATCH`], more may be waiting.
+    #[inline]
+    pub fn receive(&mut self, now: Time, mut to_player: impl FnMut(P, &mut [u8])) -> usize {
+        let received = self.servers.receive(&mut self.inbox);
+        for bundle in self.inbox.iter_mut() {
+            self.relay.handle_server(now, bundle.from, bundle.bytes, &mut to_player);
+        }
+        received
+    }
+
+    /// Runs the timers, and sends the bundles that are due.
+    pub fn end_pass(&mut self, now: Time) {
+        self.relay.end_pass(now, |to, bundle| self.servers.send(to, bundle));
+        self.servers.flush();
+    }
+}
