@@ -42,6 +42,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Loud stalls, judged reads and throttles](stalls-reads-throttles.md) | What readiness means; what the checker did not see; how a server is kept short |
 | [Full-size trials](trials.md) | What they broke |
 | [The simulator](simulator.md), [the model check](model-check.md), [fuzzing](fuzzing.md) | The bugs that each found |
+| [The node's structure, and our names](structure.md) | How a restructuring was shown to change nothing; the old words and the new |
 | [The witness](witness.md), [an attack](attack.md), [a newcomer's reading](reading.md) | Three independent checks |
 
 | For studios | |

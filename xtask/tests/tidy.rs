@@ -87,7 +87,8 @@ fn the_architecture_names_real_files_and_functions() {
             && !function.contains('/')
         {
             let source = fs::read_to_string(path).unwrap();
-            assert!(source.contains(&format!("fn {function}(")), "{name} has no {function}");
+            let mut forms = ["(", "<"].iter().map(|next| format!("fn {function}{next}"));
+            assert!(forms.any(|it| source.contains(&it)), "{name} has no {function}");
         }
     }
 }

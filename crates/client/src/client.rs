@@ -156,7 +156,9 @@ impl<G: Game> Client<G> {
             Kind::Notice => self.handle_notice(now, Notice::open(packet, &key?)?, &mut on_event),
             Kind::PathChallenge => {
                 let PathChallenge(proof) = PathChallenge::open(packet, &key?)?;
-                self.connection.iter_mut().for_each(|link| link.challenged(now, from, proof));
+                if let Some(link) = &mut self.connection {
+                    link.challenged(now, from, proof);
+                }
             }
             Kind::JoinAnswer => {
                 let (attempt, answer) = Answer::open(packet, &self.token.key)?;
@@ -188,7 +190,9 @@ impl<G: Game> Client<G> {
             if self.login.is_none() {
                 self.start_login(now);
             }
-            self.login.iter_mut().for_each(|login| login.hurry(now, from));
+            if let Some(login) = &mut self.login {
+                login.hurry(now, from);
+            }
             self.is_prediction_stale = true;
         }
     }
@@ -300,7 +304,9 @@ impl<G: Game> Client<G> {
             }
             None => return Ok(()),
         }
-        self.connection.iter_mut().for_each(|connection| connection.state_heard(now));
+        if let Some(connection) = &mut self.connection {
+            connection.state_heard(now);
+        }
         if std::mem::take(&mut self.is_prediction_stale) {
             self.pace.resume(now);
         }
@@ -352,9 +358,13 @@ impl<G: Game> Client<G> {
     /// time, in a program that runs thousands of clients.
     #[inline]
     pub fn prefetch(&self, lead: Lead) {
-        self.prediction.iter().for_each(|prediction| prediction.prefetch(lead));
-        if let (Some(connection), Lead::Far) = (&self.connection, lead) {
-            connection.endpoints().first().into_iter().for_each(prefetch);
+        if let Some(prediction) = &self.prediction {
+            prediction.prefetch(lead);
+        }
+        if let (Some(connection), Lead::Far) = (&self.connection, lead)
+            && let Some(endpoint) = connection.endpoints().first()
+        {
+            prefetch(endpoint);
         }
     }
 

@@ -45,8 +45,8 @@ pub enum Request {
     /// A [`Request::Survey`] without the states, which are most of its cost. Gives
     /// [`Response::Positions`].
     Glance { shard: ShardId, region: [RangeInclusive<i64>; 3] },
-    /// Asks any worker, not only the leader, how far its replica has got. Gives [`Response::Copy`].
-    Copy { shard: ShardId },
+    /// Asks any worker, not only the leader, how far its replica has got. Gives [`Response::LogPosition`].
+    LogPosition { shard: ShardId },
 }
 
 /// The answer to a [`Request`].
@@ -67,7 +67,7 @@ pub enum Response {
     /// Who was seen, at what tick, and where in millimetres.
     Positions(Vec<(SessionId, Tick, [i64; 3])>),
     /// The epoch and the length of the worker's log, if it has a replica. The highest is the best.
-    Copy(Option<(Epoch, u64)>),
+    LogPosition(Option<(Epoch, u64)>),
 }
 
 /// Why a request failed.
@@ -124,7 +124,7 @@ impl Request {
             | Request::Glance { shard, .. }
             | Request::Suspects { shard }
             | Request::Quarantined { shard }
-            | Request::Copy { shard }
+            | Request::LogPosition { shard }
             | Request::Export { shard, .. } => *shard,
         }
     }

@@ -9,7 +9,7 @@ use surefoot_wire::ShardId;
 use surefoot_wire::codec::Writer;
 
 use crate::disk::{Batch, BatchNumber, Lineage, Op, ReadId};
-use crate::replica::session::Session;
+use crate::state::session::Session;
 
 /// Past this many unsynced bytes, snapshots from peers must wait.
 const BACKLOG_BYTES: usize = 16 << 20;
@@ -69,7 +69,7 @@ impl DiskQueue {
         self.unsynced.iter().map(|(.., bytes)| bytes).sum::<usize>() > BACKLOG_BYTES
     }
 
-    pub fn synced(&mut self, batch: BatchNumber) {
+    pub fn handle_synced(&mut self, batch: BatchNumber) {
         self.synced = self.synced.max(batch);
         while self.unsynced.pop_front_if(|(number, ..)| *number <= batch).is_some() {}
     }
@@ -98,7 +98,7 @@ impl DiskQueue {
     }
 
     /// Batches were dropped if the disk has failed, and no op may be written after such a gap: a
-    /// checkpoint would vouch for a cold store that lacks the players evicted in it.
+    /// checkpoint would vouch for a cold store that lacks the players evicted to it.
     pub fn into_last_batch(mut self) -> Batch {
         if self.failed {
             self.open.ops.clear();

@@ -1,37 +1,52 @@
 //! Everything that a worker decides. It opens no socket or file, reads no clock and starts no
 //! thread, so the server and the simulator run the very same code. Start at [`Worker`].
 //!
-//! | Folder | Owns |
+//! Imports point one way: a module uses only those in the rows above its own. `tests/layers.rs`
+//! keeps it so.
+//!
+//! | Module | Holds |
 //! | --- | --- |
-//! | `replica` | a shard's replicated state: sessions, log entries, checkpoints |
-//! | `leader` | answering players: logins, inputs, fillers, held replies, the choice of followers |
-//! | `shard` | one replica's part in replication and takeover |
-//! | `peer` | sealed links between workers, and telling when one is down |
-//! | `fleet` | gossip, who is fit, and deciding where shards should be |
+//! | [`admin`], [`commands`], [`counters`], [`disk`], [`incident`], [`map`], [`outbox`], [`settings`], [`status`] | plain types, which the other crates share |
+//! | [`guard`] | calling the game's code so that a failure of it can be traced to one session |
+//! | `state` | what is replicated: sessions, log entries and snapshots |
+//! | `link` | sealed links between workers, their messages, and the failure detector |
+//! | `gossip` | what each worker last said of itself, and the read-only view of that |
+//! | `health` | whether this worker is fit, and has room for another player |
+//! | `placement` | where shards should be, as a pure function of the view |
+//! | `context` | what all of a worker's shards share |
+//! | `replica` | replication and takeover: follower, candidate and leader |
+//! | `serve` | answering players and the admin API. It knows nothing of followers |
+//! | `shard` | one shard's role, and the changes from one role to the next |
+//! | `worker` | where each event goes, and what runs by the clock |
 
 pub mod admin;
 pub mod commands;
 mod context;
 pub mod counters;
+mod dirty;
 pub mod disk;
 mod disk_queue;
-mod fleet;
-mod gate;
+mod gossip;
 pub mod guard;
+mod health;
 pub mod incident;
-mod leader;
+mod interval;
+mod link;
 pub mod map;
 mod memory_disk;
 pub mod outbox;
-mod peer;
+mod placement;
 pub mod players_port;
-pub mod pressure;
 mod replica;
+mod serve;
 pub mod settings;
 mod shard;
+mod state;
 pub mod status;
+mod status_report;
 mod wall_clock;
 mod worker;
 
+pub use health::pressure;
 pub use memory_disk::MemoryDisk;
 pub use worker::{Setup, Worker};

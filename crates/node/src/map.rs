@@ -158,7 +158,7 @@ impl ReplicaSet {
 }
 
 impl Placement {
-    /// The worker that leads the shard or is taking it over, and its epoch.
+    /// The candidate's claim if there is one, and otherwise the one that made the leader.
     pub fn latest_claim(&self) -> Option<Claim> {
         self.claim.or(self
             .active

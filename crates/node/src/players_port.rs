@@ -9,9 +9,9 @@ use surefoot_wire::bundle::map::{Answer, ClusterInfo, GROUPS, Query, digest};
 use surefoot_wire::bundle::{Bundler, Direction, Unbundler, Unopened};
 use surefoot_wire::{Entropy, Keyring, Kind, MAX_PACKET_BYTES};
 
-use crate::Worker;
 use crate::counters::Dropped;
 use crate::outbox::{Datagrams, Outbox, PlayerAddress};
+use crate::worker::Worker;
 
 /// One query draws no further group once it has drawn this many routes.
 const ROUTES_PER_QUERY: usize = 512;

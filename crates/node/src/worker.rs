@@ -3,34 +3,36 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Lead, TICK, Time, Zeroable};
 use surefoot_wire::input::Header;
 use surefoot_wire::notice::Route;
 use surefoot_wire::{Entropy, Kind, ShardId};
 
 use crate::admin::{Failure, Request, RequestId, Response};
-use crate::context::{Context, elapsed};
+use crate::context::{Context, Env, Io};
 use crate::counters::{Counters, Dropped};
+use crate::dirty::DirtySet;
 use crate::disk::{self, Batch, Recovered};
 use crate::disk_queue::{self, DiskQueue};
-use crate::fleet::fitness::Fitness;
-use crate::fleet::gossip::Fleet;
-use crate::gate::HandshakeGate;
+use crate::gossip::Gossip;
 use crate::guard::Guard;
-use crate::incident::{Call, Incident};
-use crate::leader::Census;
+use crate::health::fitness::Fitness;
+use crate::health::limp::judge_links;
+use crate::health::pressure::{Pressure, Queue};
+use crate::health::vitals::{Census, Vitals};
+use crate::incident::Incident;
+use crate::interval::Interval;
+use crate::link::links::Links;
+use crate::link::message::Frame;
 use crate::map::{Cluster, Member, Peer, Placement, Version};
 use crate::outbox::{Outbox, PlayerAddress};
-use crate::peer::links::Links;
-use crate::peer::message::Frame;
-use crate::pressure::{Pressure, Queue};
-use crate::replica::Replica;
+use crate::replica::local::Replica;
+use crate::serve::gate::HandshakeGate;
 use crate::settings::{Keys, Saved, Settings};
 use crate::shard::Shard;
-use crate::shard::dirty::DirtySet;
 use crate::status::{Load, Status};
 use crate::wall_clock::WallClock;
+use crate::{placement, status_report};
 
 const PLAN_EVERY: Duration = Duration::from_millis(100);
 /// How far the disk trails when replies do not wait for it.
@@ -73,9 +75,9 @@ pub struct Worker<G: Game> {
     gate: HandshakeGate,
     fitness: Fitness,
     passed_at: Time,
-    timers_ran_at: Time,
-    planned_at: Time,
-    wrote_at: Time,
+    tick_timer: Interval,
+    plan_timer: Interval,
+    write_timer: Interval,
 }
 
 impl<G: Game> Worker<G> {
@@ -86,41 +88,36 @@ impl<G: Game> Worker<G> {
         let Setup { me, cluster, settings, keys, random_seed, unix_ms } = setup;
         let mut entropy = Entropy::new(random_seed);
         let mut shards: Vec<_> = (0..cluster.shards.max(1)).map(ShardId).map(Shard::new).collect();
+        let (links, mac_key) = (Links::new(me, &settings), entropy.bytes());
+        let (wall_clock, guard) = (WallClock::new(now, unix_ms), Guard::new(size_of::<G::Input>()));
         let mut cx = Context {
-            now,
-            wall_clock: WallClock::new(now, unix_ms),
-            game,
-            guard: Arc::new(Guard::new(size_of::<G::Input>())),
-            me,
-            cluster,
-            keys,
-            mac_key: entropy.bytes(),
-            entropy,
-            links: Links::new(me, &settings),
-            fleet: Fleet::new(me),
+            vitals: Vitals::new(now, &settings),
+            env: Env {
+                now,
+                wall_clock,
+                game,
+                guard: Arc::new(guard),
+                me,
+                cluster,
+                settings,
+                keys,
+                mac_key,
+            },
+            io: Io { links, disk: DiskQueue::new(), counters: Counters::default(), entropy },
+            gossip: Gossip::new(me),
             copyset: Default::default(),
-            disk: DiskQueue::new(),
-            transfers: Default::default(),
-            counters: Counters::default(),
-            load: Load { session_limit: settings.max_sessions_per_worker, ..Load::default() },
-            settings,
-            weight: 0,
-            pressure: Pressure::default(),
-            crowded_since: None,
-            has_slow_links: false,
-            fillers_held_until: now,
-            deferred_budget: 0,
+            budget: Default::default(),
             before_step: Zeroable::zeroed(),
         };
         for recovered in recovered {
             let shard = shards.get_mut(usize::from(recovered.shard.0));
             if let (Some(shard), Ok(mut replica)) = (shard, Replica::recover(&mut cx, &recovered)) {
                 replica.checkpoint(&mut cx, false);
-                replica.trim(u64::MAX);
-                shard.restore(replica);
+                replica.trim(replica.log.end());
+                shard.core.restore(replica);
             } else {
                 tracing::error!(shard = recovered.shard.0, "setting aside an unreadable replica");
-                cx.disk.quarantine(recovered.shard, &recovered.checkpoint, &recovered.log);
+                cx.io.disk.quarantine(recovered.shard, &recovered.checkpoint, &recovered.log);
             }
         }
         Worker {
@@ -130,9 +127,9 @@ impl<G: Game> Worker<G> {
             gate: HandshakeGate::new(),
             fitness: Fitness::default(),
             passed_at: now,
-            timers_ran_at: Time(0),
-            planned_at: Time(0),
-            wrote_at: now,
+            tick_timer: Interval::default(),
+            plan_timer: Interval::default(),
+            write_timer: Interval::since(now),
         }
     }
 
@@ -143,17 +140,8 @@ impl<G: Game> Worker<G> {
         if let Ok(header) = Header::read(packet)
             && !self.sheds(header)
             && let Some(shard) = self.shards.get(usize::from(header.shard.0))
-            && let (Some(leader), Some(replica)) = (shard.leader(), &shard.replica)
-            && let Some(session) = replica.sessions.get(header.slot)
         {
-            // Only the nearer hint asks the game. If that panics, the step will too, and deal with it.
-            match lead {
-                Lead::Far => session.prefetch(lead),
-                Lead::Near => {
-                    _ = self.cx.guard.run(session.id, Call::Footprint, || session.prefetch(lead));
-                }
-            }
-            leader.prefetch_local(header.slot, bytes_of(&session.state), lead);
+            shard.prefetch(&self.cx.env.guard, header.slot, lead);
         }
     }
 
@@ -166,9 +154,9 @@ impl<G: Game> Worker<G> {
         packet: &mut [u8],
         out: &mut Outbox,
     ) {
-        self.cx.now = now;
+        self.cx.env.now = now;
         if let Err(why) = self.route_player(from, packet, out) {
-            self.cx.counters.dropped[why] += 1;
+            self.cx.io.counters.dropped[why] += 1;
         }
     }
 
@@ -185,19 +173,19 @@ impl<G: Game> Worker<G> {
                 if self.sheds(header) {
                     return Err(Dropped::Shed);
                 }
-                let cx = &mut self.cx;
                 let shard = self.shards.get_mut(usize::from(header.shard.0));
                 let shard = shard.ok_or(Dropped::UnknownSession)?;
-                let outcome = match shard.serving(cx, out) {
-                    Some(mut serving) => serving.handle_inputs(from, header, packet),
-                    None => shard.redirect(cx, from, header, packet, out),
-                };
+                let outcome = shard.handle_inputs(&mut self.cx, from, header, packet, out);
                 if matches!(outcome, Err(Dropped::UnknownSession | Dropped::Forged)) {
-                    self.gate.reset(cx.now, from, header, out);
+                    self.gate.reset(self.cx.env.now, from, header, out);
                 }
                 outcome
             }
-            Kind::Join => self.gate.handle_join(&mut self.cx, &mut self.shards, from, packet, out),
+            Kind::Join => {
+                let login = self.gate.handle_join(&mut self.cx, from, packet, out)?;
+                let shard = self.cx.env.cluster.shard_of(login.claims.session);
+                self.shards[usize::from(shard.0)].handle_login(&mut self.cx, login, out)
+            }
             _ => Err(Dropped::Malformed),
         }
     }
@@ -205,29 +193,29 @@ impl<G: Game> Worker<G> {
     /// Going by its number, no client loses two packets in a row, nor one that it will not repeat.
     #[inline]
     fn sheds(&self, header: Header) -> bool {
-        self.cx.pressure.queue >= Queue::Shedding && !header.probe && header.number % 2 == 1
+        self.cx.vitals.pressure.queue >= Queue::Shedding && !header.probe && header.number % 2 == 1
     }
 
     /// Takes a datagram from the peers' port, and decrypts it in place.
     pub fn handle_peer(&mut self, now: Time, packet: &mut [u8], out: &mut Outbox) {
-        self.cx.now = now;
+        self.cx.env.now = now;
         if let Err(why) = self.route_peer(packet, out) {
-            self.cx.counters.dropped[why] += 1;
+            self.cx.io.counters.dropped[why] += 1;
         }
     }
 
     fn route_peer(&mut self, packet: &mut [u8], out: &mut Outbox) -> Result<(), Dropped> {
         let cx = &mut self.cx;
-        let (from, mut messages) = cx.links.open(cx.now, &cx.keys.peers, packet)?;
-        while !messages.is_empty() {
-            match Frame::read(&mut messages)? {
-                Frame::Gossip(gossip) => cx.fleet.hear(cx.now, gossip)?,
+        let (from, mut frames) = cx.io.links.open(cx.env.now, &cx.env.keys.peers, packet)?;
+        while !frames.is_empty() {
+            match Frame::read(&mut frames)? {
+                Frame::Gossip(gossip) => cx.gossip.hear(cx.env.now, gossip)?,
                 Frame::Shard { shard, epoch, message } => {
                     let shard = self.shards.get_mut(usize::from(shard.0));
                     let shard = shard.ok_or(Dropped::Malformed)?;
-                    self.dirty.add(shard.id);
+                    self.dirty.add(shard.core.id);
                     if let Err(why) = shard.handle_message(cx, from, epoch, message, out) {
-                        cx.counters.dropped[why] += 1;
+                        cx.io.counters.dropped[why] += 1;
                     }
                 }
             }
@@ -237,9 +225,9 @@ impl<G: Game> Worker<G> {
 
     /// Takes a member's record from the coordinator: every one, this server's too, and each change.
     pub fn handle_member(&mut self, now: Time, member: Member) {
-        self.cx.now = now;
-        if self.cx.fleet.admit(&member) {
-            self.cx.links.connect(&member);
+        self.cx.env.now = now;
+        if self.cx.gossip.admit(now, &member) {
+            self.cx.io.links.connect(now, &member);
         }
     }
 
@@ -252,9 +240,9 @@ impl<G: Game> Worker<G> {
         placement: Placement,
         out: &mut Outbox,
     ) {
-        self.cx.now = now;
+        self.cx.env.now = now;
         if let Some(shard) = self.shards.get_mut(usize::from(shard.0)) {
-            self.dirty.add(shard.id);
+            self.dirty.add(shard.core.id);
             shard.handle_placement(&mut self.cx, version, placement, out);
         }
     }
@@ -268,18 +256,17 @@ impl<G: Game> Worker<G> {
         incident: Incident,
         out: &mut Outbox,
     ) {
-        self.cx.now = now;
+        self.cx.env.now = now;
         if let Some(shard) = self.shards.get_mut(usize::from(shard.0)) {
-            shard.crash_report = Some(Box::new((version, incident)));
-            shard.follow_crash_report(&mut self.cx, out);
+            shard.handle_crash_report(&mut self.cx, version, incident, out);
         }
     }
 
     /// Takes an answer from the disk.
     pub fn handle_disk(&mut self, now: Time, event: disk::Event, out: &mut Outbox) {
-        self.cx.now = now;
+        self.cx.env.now = now;
         match event {
-            disk::Event::Synced(batch) => self.cx.disk.synced(batch),
+            disk::Event::Synced(batch) => self.cx.io.disk.handle_synced(batch),
             disk::Event::Read(read, found) => {
                 if let Some(shard) = self.shards.get_mut(usize::from(disk_queue::shard_of(read).0))
                 {
@@ -291,66 +278,59 @@ impl<G: Game> Worker<G> {
                     why,
                     "the disk has failed: giving every shard away until restarted"
                 );
-                self.cx.disk.fail();
+                self.cx.io.disk.fail();
             }
         }
     }
 
     /// Takes a request from the HTTP API. Its response will appear in an [`Outbox`].
     pub fn handle_request(&mut self, now: Time, id: RequestId, request: Request, out: &mut Outbox) {
-        self.cx.now = now;
-        let shard = self.shards.get_mut(usize::from(request.shard(&self.cx.cluster).0));
-        if let Request::Copy { .. } = request {
-            let position =
-                shard.and_then(|it| it.replica.as_ref()).map(|replica| replica.log.position());
-            return out
-                .responses
-                .push((id, Response::Copy(position.map(|it| (it.epoch, it.offset)))));
-        }
-        match shard.and_then(|shard| shard.serving(&mut self.cx, out)) {
-            Some(mut serving) => serving.handle_request(id, request),
+        self.cx.env.now = now;
+        let shard = self.shards.get_mut(usize::from(request.shard(&self.cx.env.cluster).0));
+        match shard {
+            Some(shard) => shard.handle_request(&mut self.cx, id, request, out),
             None => out.responses.push((id, Response::Failed(Failure::NotLeader))),
         }
     }
 
     /// Runs the timers that are due, sends the log and the acks, and releases committed replies.
     pub fn end_pass(&mut self, now: Time, out: &mut Outbox) {
-        self.cx.now = now;
+        self.cx.env.now = now;
         let gap = now - std::mem::replace(&mut self.passed_at, now);
         if gap > PAUSE {
             self.excuse(gap);
         }
-        if elapsed(&mut self.timers_ran_at, now, TICK) {
+        if self.tick_timer.fire(now, TICK) {
             self.run_timers(out);
         }
         let cx = &mut self.cx;
-        let rate = if cx.pressure.is_busy() {
+        let rate = if cx.vitals.pressure.is_busy() {
             SPARING_DEFERRED_STEPS_PER_MS
         } else {
             DEFERRED_STEPS_PER_MS
         };
-        cx.deferred_budget = (gap.as_micros() as usize * rate / 1_000).clamp(500, 6_000);
+        cx.budget.deferred_steps = (gap.as_micros() as usize * rate / 1_000).clamp(500, 6_000);
         let write_log =
-            cx.settings.saved == Saved::Disk || elapsed(&mut self.wrote_at, now, LAZY_WRITE_EVERY);
+            cx.env.settings.saved == Saved::Disk || self.write_timer.fire(now, LAZY_WRITE_EVERY);
         self.dirty.retain(|at| {
             self.shards[at].end_pass(cx, write_log, out);
             !self.shards[at].is_idle()
         });
         if write_log {
-            cx.disk.hurry();
+            cx.io.disk.hurry();
         }
-        cx.transfers.end_pass();
-        cx.links.flush(now, &cx.keys.peers, &mut out.to_peers);
+        cx.budget.transfers.end_pass();
+        cx.io.links.flush(now, &cx.env.keys.peers, &mut out.to_peers);
     }
 
     /// What went unanswered while this worker was not running is nobody else's fault.
     fn excuse(&mut self, gap: Duration) {
         let cx = &mut self.cx;
-        cx.links.excuse(cx.now, gap);
-        cx.fleet.excuse(cx.now, gap);
-        cx.disk.excuse(cx.now, gap);
-        cx.fillers_held_until = cx.filler_hold();
-        self.shards.iter_mut().for_each(|shard| shard.excuse(cx.now));
+        cx.io.links.excuse(cx.env.now, gap);
+        cx.gossip.excuse(cx.env.now, gap);
+        cx.io.disk.excuse(cx.env.now, gap);
+        cx.vitals.hold_fillers(cx.env.now);
+        self.shards.iter_mut().for_each(|shard| shard.core.excuse(cx.env.now));
     }
 
     fn run_timers(&mut self, out: &mut Outbox) {
@@ -359,48 +339,63 @@ impl<G: Game> Worker<G> {
         let mut checkpointed = 0;
         for shard in &mut self.shards {
             shard.run_timers(cx, out);
-            if let Some(leader) = shard.leader() {
-                census.playing += leader.census.playing;
-                census.complaining += leader.census.complaining;
-                census.content += leader.census.content;
+            if let Some(its) = shard.census() {
+                census.playing += its.playing;
+                census.complaining += its.complaining;
+                census.content += its.content;
                 led += 1;
             }
-            if shard.is_mine(cx.now) {
+            if shard.is_mine(cx.env.now) {
                 weight += shard.weight();
             }
             if let Some(replica) =
-                shard.replica.as_mut().filter(|replica| replica.is_checkpoint_due(cx.now))
+                shard.core.replica.as_mut().filter(|replica| replica.is_checkpoint_due(cx.env.now))
                 && checkpointed < CHECKPOINT_SESSIONS
             {
                 replica.checkpoint(cx, false);
                 checkpointed += 1 + replica.sessions.len();
             }
         }
-        cx.judge_links();
-        let condition = self.fitness.judge(cx, census);
-        let changed = condition != cx.load.condition;
-        if changed {
-            tracing::info!(worker = %cx.me.worker, ?condition, "this worker's condition changed");
+        judge_links(cx.env.now, cx.gossip.view(), &mut cx.io.links, &mut cx.vitals);
+        let verdict = self.fitness.judge(&cx.observations(), census);
+        if verdict.holds_fillers {
+            cx.vitals.hold_fillers(cx.env.now);
         }
-        let (sessions, busy_percent) = (census.playing, cx.pressure.told_percent());
-        cx.load = Load { condition, sessions, shards: led, busy_percent, ..cx.load };
-        cx.weight = weight;
-        if elapsed(&mut self.planned_at, cx.now, PLAN_EVERY) || changed {
-            cx.fleet.round(cx.now, cx.load, &mut cx.entropy, &mut cx.links);
-            cx.tend_copyset(&mut self.shards);
-            cx.balance(&mut self.shards);
+        let condition = verdict.condition;
+        let changed = condition != cx.vitals.load.condition;
+        if changed {
+            tracing::info!(worker = %cx.env.me.worker, ?condition, "this worker's condition changed");
+        }
+        let (sessions, busy_percent) = (census.playing, cx.vitals.pressure.told_percent());
+        cx.vitals.load = Load { condition, sessions, shards: led, busy_percent, ..cx.vitals.load };
+        cx.vitals.weight = weight;
+        if self.plan_timer.fire(cx.env.now, PLAN_EVERY) || changed {
+            cx.gossip.round(cx.env.now, cx.vitals.load, &mut cx.io.entropy, &mut cx.io.links);
+            self.place_shards();
+        }
+    }
+
+    fn place_shards(&mut self) {
+        let cx = &mut self.cx;
+        let shards: Vec<_> = self.shards.iter().filter_map(Shard::summary).collect();
+        let cluster = (cx.gossip.view(), &cx.env.settings);
+        let mine = (&cx.vitals.load, &cx.copyset);
+        let plan = placement::plan(cx.env.now, cluster, mine, &shards, &mut cx.io.entropy);
+        cx.copyset = plan.copyset;
+        for planned in plan.moves {
+            self.shards[usize::from(planned.shard().0)].begin_move(planned);
         }
     }
 
     /// The batch to submit, if one is due. `empty` supplies a used one to fill next.
     pub fn poll_disk(&mut self, empty: impl FnOnce() -> Batch) -> Option<Batch> {
-        self.cx.disk.poll(self.cx.now, empty)
+        self.cx.io.disk.poll(self.cx.env.now, empty)
     }
 
     /// Gives back the memory that a burst took, such as a failover's snapshots and whole states.
     /// Call it every few seconds, between passes: the usual amount has to grow again.
     pub fn shrink(&mut self, out: &mut Outbox) {
-        self.cx.links.shrink();
+        self.cx.io.links.shrink();
         out.to_peers.shrink();
         out.to_players.shrink();
     }
@@ -408,32 +403,27 @@ impl<G: Game> Worker<G> {
     /// Tells the wall clock, which is used only to judge tokens' dates. Call it every few seconds,
     /// so that a clock that was wrong at the start does no harm once it is set right.
     pub fn set_wall_clock(&mut self, now: Time, unix_ms: u64) {
-        self.cx.wall_clock.set(now, unix_ms);
+        self.cx.env.wall_clock.set(now, unix_ms);
     }
 
     /// What it is asking of the game, for a watchdog to read.
     pub fn guard(&self) -> Arc<Guard> {
-        self.cx.guard.clone()
+        self.cx.env.guard.clone()
     }
 
     /// Replaces the keys.
     pub fn set_keys(&mut self, keys: Keys) {
-        self.cx.keys = keys;
+        self.cx.env.keys = keys;
     }
 
     /// Says how hard pressed the loop is. Call it in each pass, before [`Worker::end_pass`].
     pub fn set_pressure(&mut self, pressure: Pressure) {
-        let cx = &mut self.cx;
-        cx.pressure = pressure;
-        cx.crowded_since = pressure.crowded.then(|| cx.crowded_since.unwrap_or(cx.now));
-        if pressure.queue == Queue::Strained {
-            cx.fillers_held_until = cx.filler_hold();
-        }
+        self.cx.vitals.set_pressure(self.cx.env.now, pressure);
     }
 
     /// Whether its own network seems slow. That makes replies as late as a slow core would.
     pub fn has_slow_links(&self) -> bool {
-        self.cx.has_slow_links
+        self.cx.vitals.has_slow_links
     }
 
     /// Hands every shard over, and takes no more.
@@ -443,60 +433,63 @@ impl<G: Game> Worker<G> {
 
     /// Whether it neither leads a shard nor is taking one over.
     pub fn leads_nothing(&self) -> bool {
-        !self.shards.iter().any(|shard| shard.is_mine(self.cx.now))
+        !self.shards.iter().any(|shard| shard.is_mine(self.cx.env.now))
     }
 
     /// Whether it could stop without any shard noticing.
     pub fn is_drained(&self) -> bool {
         let mut replica_sets =
-            self.shards.iter().filter_map(|shard| shard.placement.active.as_ref());
+            self.shards.iter().filter_map(|shard| shard.core.placement.active.as_ref());
         self.leads_nothing()
-            && replica_sets.all(|replica_set| replica_set.members().all(|it| it != self.cx.me))
+            && replica_sets.all(|replica_set| replica_set.members().all(|it| it != self.cx.env.me))
     }
 
     /// Stops for good. Once the batch is synced, the disk vouches for all that was confirmed.
     pub fn stop(mut self, out: &mut Outbox) -> Batch {
         for shard in &mut self.shards {
             shard.step_down(out);
-            shard.replica.iter_mut().for_each(|replica| replica.checkpoint(&mut self.cx, true));
+            if let Some(replica) = &mut shard.core.replica {
+                replica.checkpoint(&mut self.cx, true);
+            }
         }
-        self.cx.disk.into_last_batch()
+        self.cx.io.disk.into_last_batch()
     }
 
     /// The whole cluster, as this worker sees it.
     pub fn status(&self) -> Status {
-        self.cx.status(&self.shards)
+        status_report::status(self.cx.view(), &self.cx.env.settings, &self.shards)
     }
 
     /// What this worker says of itself.
     pub fn load(&self) -> Load {
-        self.cx.load
+        self.cx.vitals.load
     }
 
     /// Totals since it started.
     pub fn counters(&self) -> &Counters {
-        &self.cx.counters
+        &self.cx.io.counters
     }
 
     pub(crate) fn count_drop(&mut self, why: Dropped) {
-        self.cx.counters.dropped[why] += 1;
+        self.cx.io.counters.dropped[why] += 1;
     }
 
     pub(crate) fn cluster(&self) -> &Cluster {
-        &self.cx.cluster
+        &self.cx.env.cluster
     }
 
     /// Of each shard's placement, in order.
     pub(crate) fn versions(&self) -> impl Iterator<Item = Version> {
-        self.shards.iter().map(|shard| shard.version)
+        self.shards.iter().map(|shard| shard.core.version)
     }
 
     /// A relay keeps a route until its version rises, so it is given none that lacks a member's
     /// record or has an earlier incarnation's address.
     pub(crate) fn route(&self, shard: u16) -> Option<(ShardId, Route)> {
-        let Shard { id, version, placement, .. } = self.shards.get(usize::from(shard))?;
-        let mut replica_set = placement.active.iter().flat_map(|replica_set| replica_set.members());
-        let is_known = replica_set.all(|peer| self.cx.fleet.latest(peer.worker) >= Some(peer));
-        is_known.then(|| (*id, self.cx.route(*version, placement)))
+        let core = &self.shards.get(usize::from(shard))?.core;
+        let mut members =
+            core.placement.active.iter().flat_map(|replica_set| replica_set.members());
+        let is_known = members.all(|peer| self.cx.view().latest(peer.worker) >= Some(peer));
+        is_known.then(|| (core.id, self.cx.view().route(core.version, &core.placement)))
     }
 }

@@ -51,14 +51,16 @@ pub async fn preview(State(hub): Shared) -> Answer<Json<Vec<LossPreview>>> {
 /// One for each of `shards`, or `None` unless every worker of the server answers.
 async fn best_copies(hub: &Hub, member: &Member, shards: &[ShardStatus]) -> Option<Vec<Best>> {
     let forwarded_requests = shards.iter().flat_map(|shard| {
-        member.peers().map(|(peer, _)| (peer.worker.index, Request::Copy { shard: shard.id }))
+        member
+            .peers()
+            .map(|(peer, _)| (peer.worker.index, Request::LogPosition { shard: shard.id }))
     });
     let answers = timeout(ANSWER_WITHIN, hub.deliver(member.id, forwarded_requests.collect()))
         .await
         .ok()??;
     let best = |answers: &[Response]| {
         answers.iter().try_fold(None, |best: Best, answer| match answer {
-            Response::Copy(copy) => Some(best.max(*copy)),
+            Response::LogPosition(copy) => Some(best.max(*copy)),
             _ => None,
         })
     };

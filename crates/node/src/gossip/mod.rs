@@ -1,0 +1,7 @@
+//! Who is in the cluster, and what each worker last said of itself.
+
+mod rounds;
+mod view;
+
+pub(crate) use self::rounds::Gossip;
+pub(crate) use self::view::ClusterView;

@@ -1,0 +1,142 @@
+//! Spreading what each worker says of itself, to keep the [`ClusterView`] up to date.
+//!
+//! Each worker passes all that it knows to three others in every round, so news reaches everybody
+//! in a few rounds, goes round a bad link, and costs each worker the same few datagrams.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surefoot_game::Time;
+use surefoot_wire::codec::{Reader, Writer};
+use surefoot_wire::{Entropy, Rejected};
+
+use super::view::{ClusterView, Rumour};
+use crate::link::links::{Links, read_peer, write_peer};
+use crate::link::message::Frame;
+use crate::map::{Member, Peer};
+use crate::status::{Condition, Load};
+
+/// A worker whose news has not changed for this long is taken to be down.
+const STALE_AFTER: Duration = Duration::from_millis(1_200);
+const MAX_RUMOUR_BYTES: usize = 33;
+
+pub(crate) struct Gossip {
+    view: ClusterView,
+}
+
+impl Gossip {
+    pub fn new(me: Peer) -> Gossip {
+        let (members, rumours) = (BTreeMap::new(), BTreeMap::new());
+        let view = ClusterView {
+            me,
+            members,
+            rumours,
+            fit: Vec::new(),
+            fit_servers: 0,
+            is_growing: false,
+        };
+        Gossip { view }
+    }
+
+    #[inline]
+    pub fn view(&self) -> &ClusterView {
+        &self.view
+    }
+
+    /// Returns whether the record was news.
+    pub fn admit(&mut self, now: Time, member: &Member) -> bool {
+        if self
+            .view
+            .members
+            .get(&member.id)
+            .is_some_and(|old| old.incarnation >= member.incarnation)
+        {
+            return false;
+        }
+        self.view.rumours.retain(|worker, _| worker.server != member.id);
+        self.view.fit.retain(|(peer, _)| peer.worker.server != member.id);
+        for (peer, _) in member.peers() {
+            let rumour = Rumour { peer, round: 0, heard_at: now, load: Load::default() };
+            self.view.rumours.insert(peer.worker, rumour);
+        }
+        self.view.members.insert(member.id, member.clone());
+        true
+    }
+
+    pub fn hear(&mut self, now: Time, gossip: &[u8]) -> Result<(), Rejected> {
+        let reader = &mut Reader::new(gossip);
+        while !reader.is_empty() {
+            let (peer, round) = (read_peer(reader)?, reader.varint()?);
+            let load = Load {
+                condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
+                sessions: reader.varint()?,
+                shards: reader.varint()?,
+                session_limit: reader.varint()?,
+                busy_percent: reader.u8()?,
+            };
+            if let Some(known) = self.view.rumours.get_mut(&peer.worker)
+                && known.peer == peer
+                && known.round < round
+                && peer != self.view.me
+            {
+                *known = Rumour { peer, round, heard_at: now, load };
+            }
+        }
+        Ok(())
+    }
+
+    /// This worker did not run for `gap`, which says nothing about the others.
+    pub fn excuse(&mut self, now: Time, gap: Duration) {
+        self.view.rumours.values_mut().for_each(|it| it.heard_at = now.min(it.heard_at + gap));
+    }
+
+    /// One round: takes stock, and tells a few others.
+    pub fn round(&mut self, now: Time, load: Load, entropy: &mut Entropy, links: &mut Links) {
+        for rumour in self.view.rumours.values_mut() {
+            if rumour.peer == self.view.me {
+                *rumour =
+                    Rumour { peer: self.view.me, round: rumour.round + 1, heard_at: now, load };
+            } else if now - rumour.heard_at > STALE_AFTER {
+                rumour.load = Load::default();
+            }
+        }
+        self.view.fit =
+            self.view.alive().filter(|(_, load)| load.condition == Condition::Fit).collect();
+        let servers = self.view.fit.chunk_by(|a, b| a.0.worker.server == b.0.worker.server).count();
+        self.view.is_growing = std::mem::replace(&mut self.view.fit_servers, servers) < servers;
+        self.view.fit.sort_by_key(|(peer, _)| (peer.worker.index, peer.worker.server));
+
+        let elsewhere = |peer: &Peer| peer.worker.server != self.view.me.worker.server;
+        let mut alive: Vec<Peer> =
+            self.view.alive().map(|(peer, _)| peer).filter(elsewhere).collect();
+        // One of any, so that a newcomer is found and a partition heals.
+        let mut any: Vec<Peer> =
+            self.view.rumours.values().map(|it| it.peer).filter(elsewhere).collect();
+        let listeners =
+            [draw(&mut alive, entropy), draw(&mut alive, entropy), draw(&mut any, entropy)];
+        for gossip in self.pack(links.max_payload_bytes()) {
+            listeners.iter().flatten().for_each(|to| links.send(*to, &Frame::Gossip(&gossip)));
+        }
+    }
+
+    fn pack(&self, max_bytes: usize) -> Vec<Vec<u8>> {
+        let mut messages: Vec<Vec<u8>> = Vec::new();
+        for rumour in self.view.rumours.values().filter(|it| it.load.condition != Condition::Down) {
+            let has_room = |message: &mut Vec<u8>| message.len() + MAX_RUMOUR_BYTES <= max_bytes;
+            let mut out = messages.pop_if(has_room).unwrap_or_default();
+            write_peer(&mut out, rumour.peer);
+            out.put_varint(rumour.round);
+            out.put_u8(rumour.load.condition as u8);
+            out.put_varint(rumour.load.sessions);
+            out.put_varint(rumour.load.shards);
+            out.put_varint(rumour.load.session_limit);
+            out.put_u8(rumour.load.busy_percent);
+            messages.push(out);
+        }
+        messages
+    }
+}
+
+fn draw(from: &mut Vec<Peer>, entropy: &mut Entropy) -> Option<Peer> {
+    (!from.is_empty()).then(|| from.swap_remove(entropy.below(from.len() as u64) as usize))
+}

@@ -1,0 +1,108 @@
+//! The cluster as this worker last heard of it. Only gossip changes the view; all else reads it.
+
+use std::collections::BTreeMap;
+
+use surefoot_game::Time;
+use surefoot_wire::ShardId;
+use surefoot_wire::notice::Route;
+
+use crate::map::{Member, Peer, Placement, Ports, ServerId, Version, WorkerId};
+use crate::status::{Condition, Load};
+
+pub(crate) struct ClusterView {
+    pub(super) me: Peer,
+    pub(super) members: BTreeMap<ServerId, Member>,
+    pub(super) rumours: BTreeMap<WorkerId, Rumour>,
+    /// The fit workers, ordered so that neighbours are on different servers. As of the last round.
+    pub(super) fit: Vec<(Peer, Load)>,
+    pub(super) fit_servers: usize,
+    /// Whether the last round found more of them than the one before.
+    pub(super) is_growing: bool,
+}
+
+pub(super) struct Rumour {
+    pub peer: Peer,
+    /// Counts the worker's rounds, to tell newer news from older.
+    pub round: u64,
+    pub heard_at: Time,
+    pub load: Load,
+}
+
+impl ClusterView {
+    /// The worker whose view this is.
+    pub fn me(&self) -> Peer {
+        self.me
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values()
+    }
+
+    pub fn zone(&self, server: ServerId) -> &str {
+        self.members.get(&server).map_or("", |member| &member.zone)
+    }
+
+    fn ports(&self, worker: WorkerId) -> Option<Ports> {
+        self.members.get(&worker.server)?.workers.get(usize::from(worker.index)).copied()
+    }
+
+    /// The worker's latest incarnation.
+    pub fn latest(&self, worker: WorkerId) -> Option<Peer> {
+        self.rumours.get(&worker).map(|rumour| rumour.peer)
+    }
+
+    pub fn load(&self, peer: Peer) -> Load {
+        let rumour = self.rumours.get(&peer.worker).filter(|rumour| rumour.peer == peer);
+        rumour.map(|rumour| rumour.load).unwrap_or_default()
+    }
+
+    pub fn condition(&self, peer: Peer) -> Condition {
+        self.load(peer).condition
+    }
+
+    /// Every worker that is up.
+    pub fn alive(&self) -> impl Iterator<Item = (Peer, Load)> {
+        let all = self.rumours.values().map(|rumour| (rumour.peer, rumour.load));
+        all.filter(|(_, load)| load.condition != Condition::Down)
+    }
+
+    pub fn fit(&self) -> &[(Peer, Load)] {
+        &self.fit
+    }
+
+    pub fn fit_servers(&self) -> usize {
+        self.fit_servers
+    }
+
+    /// Who should take a shard that has no follower, once at least `servers` are fit.
+    pub fn drawn_for(&self, shard: ShardId, servers: u16) -> Option<Peer> {
+        let enough = self.fit_servers >= usize::from(servers).max(1) && !self.fit.is_empty();
+        // If the first few to arrive took everything, each shard would then move several times.
+        (enough && !self.is_growing).then(|| self.fit[usize::from(shard.0) % self.fit.len()].0)
+    }
+
+    /// The fit workers of other servers.
+    pub fn fit_elsewhere(&self) -> impl Iterator<Item = &(Peer, Load)> {
+        self.fit.iter().filter(|(peer, _)| peer.worker.server != self.me.worker.server)
+    }
+
+    /// How busy those are, on average.
+    pub fn busy_percent_elsewhere(&self) -> usize {
+        let busy: usize =
+            self.fit_elsewhere().map(|(_, load)| usize::from(load.busy_percent)).sum();
+        busy.checked_div(self.fit_elsewhere().count()).unwrap_or(100)
+    }
+
+    /// The server of each worker in this condition, except on this server.
+    pub fn elsewhere(&self, condition: Condition) -> impl Iterator<Item = ServerId> {
+        let such = self.alive().filter(move |(_, load)| load.condition == condition);
+        such.map(|(peer, _)| peer.worker.server).filter(|it| *it != self.me.worker.server)
+    }
+
+    /// Where the players of a shard with this placement should send.
+    pub fn route(&self, version: Version, placement: &Placement) -> Route {
+        let members = placement.active.iter().flat_map(|replica_set| replica_set.members());
+        let endpoints = members.filter_map(|peer| self.ports(peer.worker));
+        Route { version: version.0, endpoints: endpoints.map(|ports| ports.players).collect() }
+    }
+}

@@ -1,0 +1,150 @@
+//! A worker's verdict on itself. One that is unfit gives its shards away and is given no more.
+
+use std::time::Duration;
+
+use surefoot_game::Time;
+
+use super::limp::Limp;
+use super::pressure::Queue;
+use super::vitals::Census;
+use super::vitals::Observations;
+use crate::settings::Saved;
+use crate::status::Condition;
+
+const ISOLATED_AFTER: Duration = Duration::from_millis(600);
+/// Replies wait for the disk, so it must be given up well within the two seconds.
+const DISK_PATIENCE_WHEN_AWAITED: Duration = Duration::from_millis(500);
+const DISK_PATIENCE: Duration = Duration::from_secs(5);
+/// A disk that stalled must behave for this long before it is trusted again.
+const DISK_PROBATION: Duration = Duration::from_secs(5);
+/// Fewer players than this can move only themselves, when no other is being heard.
+const MIN_COMPLAINTS: u32 = 5;
+const COMPLAINT_PATIENCE: Duration = Duration::from_millis(250);
+/// After complaints that came to nothing, the next ones hold no fillers back for this long.
+/// Otherwise a few players could hover by complaining now and then.
+const DISBELIEVE_FOR: Duration = Duration::from_secs(10);
+/// Only players can show whether they reach us, and trying costs them a pause. So the wait
+/// before each new try doubles, up to about an hour.
+const FIRST_EXILE: Duration = Duration::from_secs(30);
+const MAX_DOUBLINGS: u32 = 7;
+/// Gossip reaches everybody within this.
+const AT_ONCE: Duration = Duration::from_millis(600);
+
+#[derive(Default)]
+pub(crate) struct Fitness {
+    pub draining: bool,
+    limp: Limp,
+    disk_suspect_until: Time,
+    complaints_since: Option<Time>,
+    disbelieved_until: Time,
+    exiled_at: Time,
+    exiled_until: Time,
+    exiles: u32,
+    exiles_elsewhere: usize,
+    /// Complaints that begin before this have the same cause as another server's exile.
+    trouble_shared_until: Time,
+}
+
+pub(crate) struct Verdict {
+    pub condition: Condition,
+    /// Most players say that they cannot reach this worker, so their silence is not their fault.
+    pub holds_fillers: bool,
+}
+
+impl Fitness {
+    pub fn judge(&mut self, seen: &Observations, census: Census) -> Verdict {
+        let holds_fillers = self.weigh_complaints(seen, census);
+        self.limp.review(seen);
+        let patience = match seen.settings.saved {
+            Saved::Disk => DISK_PATIENCE_WHEN_AWAITED,
+            Saved::Memory => DISK_PATIENCE,
+        };
+        let disk_is_stuck = seen.disk.has_failed() || seen.disk.delay(seen.now) > patience;
+        if disk_is_stuck {
+            // If other servers' disks stalled too, the cause is shared and moving would not help.
+            let is_shared = seen.view.elsewhere(Condition::DiskTrouble).next().is_some();
+            self.disk_suspect_until =
+                seen.now + if is_shared { patience / 8 } else { DISK_PROBATION };
+        }
+        let condition = if seen.links.isolation(seen.now) > ISOLATED_AFTER {
+            Condition::CutOffFromPeers
+        } else if disk_is_stuck {
+            Condition::DiskTrouble
+        } else if self.draining {
+            Condition::Draining
+        } else if seen.now < self.exiled_until {
+            Condition::CutOffFromPlayers
+        } else if self.limp.is_resting(seen.now) {
+            Condition::Limping
+        } else if seen.now < self.disk_suspect_until {
+            Condition::DiskOnProbation
+        } else {
+            Condition::Fit
+        };
+        Verdict { condition, holds_fillers }
+    }
+
+    /// Returns whether fillers should be held.
+    fn weigh_complaints(&mut self, seen: &Observations, census: Census) -> bool {
+        let most = census.complaining > census.content
+            && (census.complaining >= MIN_COMPLAINTS || census.content == 0);
+        // Players must not be able to turn the servers out one by one. So when the last fit one
+        // steps aside, those that did so earlier come back: at once, or it would be back first.
+        if seen.now < self.exiled_until && seen.now - self.exiled_at > AT_ONCE && is_needed(seen) {
+            self.exiled_until = Time(0);
+        }
+        if self.blames_players(seen, most) {
+            self.complaints_since = None;
+            return false;
+        }
+        let none_is = |condition| seen.view.elsewhere(condition).next().is_none();
+        let is_last = || none_is(Condition::Fit) && none_is(Condition::CutOffFromPlayers);
+        // A worker that is merely slow would only pass its overload on.
+        let is_slow = seen.vitals.pressure.queue == Queue::Strained;
+        if !most || is_slow || seen.now < self.exiled_until || is_last() {
+            if self.complaints_since.take().is_some() {
+                self.disbelieved_until = seen.now + DISBELIEVE_FOR;
+            }
+            return false;
+        }
+        let is_upheld =
+            seen.now - *self.complaints_since.get_or_insert(seen.now) > COMPLAINT_PATIENCE;
+
+        if is_upheld {
+            self.exiled_until = seen.now + FIRST_EXILE * (1 << self.exiles.min(MAX_DOUBLINGS));
+            (self.exiles, self.exiled_at) = (self.exiles + 1, seen.now);
+        }
+        is_upheld || seen.now >= self.disbelieved_until
+    }
+
+    /// If the players of several servers complain at once, the trouble is at their end. One server
+    /// at most steps aside for that, so that they cannot empty the fleet.
+    fn blames_players(&mut self, seen: &Observations, complaining: bool) -> bool {
+        let exiles = || seen.view.elsewhere(Condition::CutOffFromPlayers);
+        let count = exiles().count();
+        let is_news = std::mem::replace(&mut self.exiles_elsewhere, count) < count;
+        if is_news {
+            self.trouble_shared_until = seen.now + AT_ONCE;
+        } else if complaining && seen.now < self.trouble_shared_until {
+            // Only unbroken complaints are the same trouble. After a lull, the fault may be ours.
+            self.trouble_shared_until =
+                self.trouble_shared_until.max(seen.now + COMPLAINT_PATIENCE);
+        }
+        let is_shared = count > 0 && seen.now < self.trouble_shared_until;
+        let yields = seen.now - self.exiled_at < AT_ONCE
+            && exiles().any(|it| it < seen.view.me().worker.server);
+        if is_shared && yields {
+            self.exiled_until = Time(0);
+        }
+        is_shared
+    }
+}
+
+/// Whether an exile has no fit server to go to. Its own does not count: a shard moves to a follower.
+fn is_needed(seen: &Observations) -> bool {
+    let mut fit = seen.view.elsewhere(Condition::Fit);
+    fit.next().is_none_or(|only| {
+        fit.all(|it| it == only)
+            && seen.view.elsewhere(Condition::CutOffFromPlayers).any(|it| it == only)
+    })
+}

@@ -1,0 +1,229 @@
+//! What workers say to each other. Many messages, for many shards, share one datagram.
+//!
+//! Any message may be lost, and its sender repeats it. None is duplicated or overtaken.
+
+use surefoot_wire::codec::{Reader, Writer};
+use surefoot_wire::{Epoch, Rejected, ShardId, Slot};
+
+use crate::disk::Lineage;
+use crate::map::Incarnation;
+use crate::state::log::{LogOffset, Position, read_offset};
+
+/// More than the fields of any message but its bytes.
+pub(crate) const MAX_OVERHEAD_BYTES: usize = 32;
+
+/// One item in a datagram between workers.
+pub(crate) enum Frame<'a> {
+    /// A slice of the sender's view of the fleet.
+    Gossip(&'a [u8]),
+    /// `epoch` is the one in which the sender acts, or to which it answers.
+    Shard { shard: ShardId, epoch: Epoch, message: Message<'a> },
+}
+
+/// What one replica of a shard says to another.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Message<'a> {
+    /// "I will be your source. What do you have?"
+    LogProbe,
+    /// The answer. `None` asks for a snapshot.
+    LogProbeReply(Option<Position>),
+    /// Part of the log.
+    Append {
+        offset: LogOffset,
+        bytes: &'a [u8],
+    },
+    /// How much of the log the sender has received, and for how much it counts as durable.
+    Ack {
+        held: LogOffset,
+        durable: LogOffset,
+    },
+    /// "Every follower has the log up to here, so none will need that from you."
+    LowWaterMark(LogOffset),
+    /// Part of a snapshot.
+    Chunk {
+        transfer: u32,
+        offset: u64,
+        bytes: &'a [u8],
+    },
+    ChunkAck {
+        transfer: u32,
+        offset: u64,
+    },
+
+    /// "Have you lost this epoch's leader too?" It binds nobody, and only a yes is answered.
+    PreVote,
+    PreVoteGranted(FenceReply),
+    /// "Follow nobody from an earlier epoch, and tell me what you have."
+    Fence,
+    Fenced(FenceReply),
+    /// "You have the most. Be my source."
+    Pull,
+    /// "My takeover is slow because a whole replica is on its way. Do not claim the shard."
+    Copying,
+
+    /// "Take this shard over." Unless the leader must be rid of it, `donor_weight` is all that it
+    /// carries, so that the receiver can check that the move evens them out.
+    TransferLeadership {
+        weight: u32,
+        donor_weight: Option<u32>,
+    },
+    TransferDeclined,
+    /// "Do you still need my replica?"
+    MayDropReplica,
+    /// "No, if it is of this lineage."
+    DropReplica(Lineage),
+    /// "This player is asking me where you are."
+    Unreachable(Slot),
+}
+
+/// What a replica can show for a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct FenceReply {
+    /// `None` if it has no replica.
+    pub position: Option<Position>,
+    /// The replica has all that the worker confirmed from this incarnation on.
+    pub unbroken_since: Incarnation,
+}
+
+impl<'a> Frame<'a> {
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        match self {
+            Frame::Gossip(bytes) => {
+                out.put_u8(0);
+                out.put_blob(bytes);
+            }
+            Frame::Shard { shard, epoch, message } => {
+                let code_at = out.len();
+                out.put_u8(0);
+                out.put_varint(shard.0);
+                out.put_varint(epoch.0);
+                out[code_at] = message.write(out);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<Frame<'a>, Rejected> {
+        Ok(match reader.u8()? {
+            0 => Frame::Gossip(reader.blob()?),
+            code => Frame::Shard {
+                shard: ShardId(reader.varint()?),
+                epoch: Epoch(reader.varint()?),
+                message: Message::read(code, reader)?,
+            },
+        })
+    }
+}
+
+impl<'a> Message<'a> {
+    /// Writes the fields and returns the code.
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) -> u8 {
+        match *self {
+            Message::LogProbe => 1,
+            Message::LogProbeReply(position) => {
+                out.put_option(position, Position::write);
+                2
+            }
+            Message::Append { offset, bytes } => {
+                out.put_varint(offset.0);
+                out.put_blob(bytes);
+                3
+            }
+            Message::Ack { held, durable } => {
+                assert!(durable <= held, "only what was received can be durable");
+                out.put_varint(held.0);
+                out.put_varint(held.0 - durable.0);
+                4
+            }
+            Message::Chunk { transfer, offset, bytes } => {
+                out.put_varint(transfer);
+                out.put_varint(offset);
+                out.put_blob(bytes);
+                5
+            }
+            Message::ChunkAck { transfer, offset } => {
+                out.put_varint(transfer);
+                out.put_varint(offset);
+                6
+            }
+            Message::PreVote => 7,
+            Message::PreVoteGranted(fence_reply) => {
+                fence_reply.write(out);
+                8
+            }
+            Message::Fence => 9,
+            Message::Fenced(fence_reply) => {
+                fence_reply.write(out);
+                10
+            }
+            Message::Pull => 11,
+            Message::Copying => 24,
+            Message::TransferLeadership { weight, donor_weight } => {
+                out.put_varint(weight);
+                out.put_option(donor_weight, Writer::put_varint);
+                12
+            }
+            Message::TransferDeclined => 13,
+            Message::MayDropReplica => 14,
+            Message::DropReplica(lineage) => {
+                out.put_varint(lineage.0);
+                15
+            }
+            Message::Unreachable(slot) => {
+                out.put_varint(slot.0);
+                16
+            }
+            Message::LowWaterMark(offset) => {
+                out.put_varint(offset.0);
+                17
+            }
+        }
+    }
+
+    #[inline]
+    fn read(code: u8, r: &mut Reader<'a>) -> Result<Message<'a>, Rejected> {
+        Ok(match code {
+            1 => Message::LogProbe,
+            2 => Message::LogProbeReply(r.option(Position::read)?),
+            3 => Message::Append { offset: LogOffset::read(r)?, bytes: r.blob()? },
+            4 => {
+                let held = LogOffset::read(r)?;
+                Message::Ack { held, durable: LogOffset(held.0.saturating_sub(r.varint()?)) }
+            }
+            5 => {
+                Message::Chunk { transfer: r.varint()?, offset: read_offset(r)?, bytes: r.blob()? }
+            }
+            6 => Message::ChunkAck { transfer: r.varint()?, offset: read_offset(r)? },
+            7 => Message::PreVote,
+            8 => Message::PreVoteGranted(FenceReply::read(r)?),
+            9 => Message::Fence,
+            10 => Message::Fenced(FenceReply::read(r)?),
+            11 => Message::Pull,
+            24 => Message::Copying,
+            12 => Message::TransferLeadership {
+                weight: r.varint()?,
+                donor_weight: r.option(Reader::varint)?,
+            },
+            13 => Message::TransferDeclined,
+            14 => Message::MayDropReplica,
+            15 => Message::DropReplica(Lineage(r.varint()?)),
+            16 => Message::Unreachable(Slot(r.varint()?)),
+            17 => Message::LowWaterMark(LogOffset::read(r)?),
+            _ => return Err(Rejected::Malformed),
+        })
+    }
+}
+
+impl FenceReply {
+    fn write(self, out: &mut Vec<u8>) {
+        out.put_option(self.position, Position::write);
+        out.put_varint(self.unbroken_since.0);
+    }
+
+    fn read(reader: &mut Reader) -> Result<FenceReply, Rejected> {
+        let position = reader.option(Position::read)?;
+        Ok(FenceReply { position, unbroken_since: Incarnation(reader.varint()?) })
+    }
+}

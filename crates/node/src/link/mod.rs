@@ -1,0 +1,4 @@
+//! Talking to other workers, and telling when one has stopped answering.
+
+pub mod links;
+pub mod message;

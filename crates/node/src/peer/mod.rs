@@ -1,4 +1,0 @@
-//! Talking to other workers.
-
-pub mod links;
-pub mod message;

@@ -1,0 +1,185 @@
+//! Choosing followers from a copyset: the few peers that hold the replicas of this worker's shards.
+//!
+//! Few peers keep datagrams full. Enough of them, evenly used, spread a dead worker's players
+//! thinly. Copysets are mutual where they can be, so acks ride on the other side's log.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surefoot_game::Time;
+
+use super::moves::{Move, ShardSummary};
+use crate::gossip::ClusterView;
+use crate::map::Peer;
+use crate::settings::Settings;
+use crate::status::{Condition, Load};
+
+/// A copyset has this many servers on each side of its leader, on a ring of all of them.
+const REACH: usize = 4;
+/// A peer that failed us is not chosen again for this long, if there is any other.
+const BACK_OFF_FOR: Duration = Duration::from_secs(5);
+/// Tidying copies whole shards, so it waits while this many are changing followers.
+const MAX_UNSETTLED: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Copyset {
+    peers: Vec<Peer>,
+    /// How many of our shards each peer follows, and of how many it is the preferred successor.
+    follows: BTreeMap<Peer, u32>,
+    inherits: BTreeMap<Peer, u32>,
+    failed_at: BTreeMap<Peer, Time>,
+}
+
+/// What speaks against a follower. The fields are compared in order, so the weightiest is first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Demerits {
+    failed_at: Option<Time>,
+    is_unfit: bool,
+    replicas_in_its_zone: usize,
+    is_outside_copyset: bool,
+    shards_followed: u32,
+}
+
+impl Copyset {
+    /// `peer` has failed us, so it is avoided for a while.
+    pub fn back_off(&mut self, now: Time, peer: Peer) {
+        self.failed_at.insert(peer, now);
+    }
+
+    pub fn is_backed_off(&self, peer: Peer) -> bool {
+        self.failed_at.contains_key(&peer)
+    }
+
+    pub fn failed_at(&self, peer: Peer) -> Option<Time> {
+        self.failed_at.get(&peer).copied()
+    }
+
+    fn count(&mut self, followers: &[Peer], by: i32) {
+        let add = |count: &mut u32| *count = count.saturating_add_signed(by);
+        followers.iter().for_each(|peer| add(self.follows.entry(*peer).or_default()));
+        if let Some(successor) = followers.first() {
+            add(self.inherits.entry(*successor).or_default());
+        }
+    }
+
+    /// Picks the best follower to put beside `others`, if there is any, and counts it as used.
+    pub fn recruit(&mut self, view: &ClusterView, others: &[Peer]) -> Option<Peer> {
+        let peer = self.best_follower(view, others)?;
+        *self.follows.entry(peer).or_default() += 1;
+        Some(peer)
+    }
+
+    fn best_follower(&self, view: &ClusterView, others: &[Peer]) -> Option<Peer> {
+        let taken = |peer: Peer| {
+            others.iter().chain([&view.me()]).any(|other| other.worker.server == peer.worker.server)
+        };
+        let usable = |(peer, load): &(Peer, Load)| match load.condition {
+            // Any follower is better than none, but a second can wait for a good one.
+            Condition::Fit | Condition::CutOffFromPlayers | Condition::DiskOnProbation => {
+                others.is_empty() || !self.is_backed_off(*peer)
+            }
+            Condition::Draining | Condition::Limping => others.is_empty(),
+            Condition::DiskTrouble | Condition::CutOffFromPeers | Condition::Down => false,
+        };
+        let candidates = view.alive().filter(usable).map(|(peer, _)| peer);
+        candidates.filter(|peer| !taken(*peer)).min_by_key(|it| self.demerits(view, *it, others))
+    }
+
+    fn demerits(&self, view: &ClusterView, peer: Peer, others: &[Peer]) -> Demerits {
+        let zone = view.zone(peer.worker.server);
+        let shares_zone = |other: &&Peer| view.zone(other.worker.server) == zone;
+        Demerits {
+            failed_at: self.failed_at(peer),
+            is_unfit: view.condition(peer) != Condition::Fit,
+            replicas_in_its_zone: others.iter().chain([&view.me()]).filter(shares_zone).count(),
+            is_outside_copyset: !self.peers.contains(&peer),
+            shards_followed: self.follows.get(&peer).copied().unwrap_or(0),
+        }
+    }
+
+    /// The copyset for the cluster as it is now. It keeps the back-offs that have not run out.
+    pub(super) fn redrawn(
+        &self,
+        now: Time,
+        view: &ClusterView,
+        settings: &Settings,
+        shards: &[ShardSummary],
+    ) -> Copyset {
+        let mut failed_at = self.failed_at.clone();
+        failed_at.retain(|_, failed_at| now - *failed_at < BACK_OFF_FOR);
+        let mut copyset = Copyset { peers: draw(view, settings), failed_at, ..Copyset::default() };
+        shards.iter().for_each(|shard| copyset.count(shard.target_followers, 1));
+        copyset
+    }
+
+    /// Moves a few shards' followers towards an even use of the copyset.
+    pub(super) fn even_out(&mut self, view: &ClusterView, shards: &[ShardSummary]) -> Vec<Move> {
+        let unsettled = shards.iter().filter(|it| it.followers != it.target_followers).count();
+        let mut moves = Vec::new();
+        for shard in shards {
+            let is_unfit = |peer: &Peer| view.condition(*peer) != Condition::Fit;
+            let haste = if shard.target_followers.iter().any(is_unfit) { 4 } else { 1 };
+            if unsettled + moves.len() < MAX_UNSETTLED * haste && shard.handover.is_none() {
+                self.count(shard.target_followers, -1);
+                let better = self.improved(view, shard.target_followers);
+                self.count(better.as_deref().unwrap_or(shard.target_followers), 1);
+                moves.extend(better.map(|to| Move::Followers { shard: shard.id, to }));
+            }
+        }
+        moves
+    }
+
+    /// `followers` with one change that is strictly for the better, so that tidying comes to an end.
+    fn improved(&self, view: &ClusterView, followers: &[Peer]) -> Option<Vec<Peer>> {
+        let is_fit = |peer| view.condition(peer) == Condition::Fit;
+        for at in (0..followers.len()).rev() {
+            let mut others = followers.to_vec();
+            let present = others.remove(at);
+            let best = self.best_follower(view, &others);
+            // With nobody to take its place, it could never finish draining.
+            if best.is_none()
+                && view.condition(present) == Condition::Draining
+                && others.iter().any(|other| is_fit(*other))
+            {
+                return Some(others);
+            }
+            if let Some(best) = best
+                && self.demerits(view, best, &others) < self.demerits(view, present, &others)
+                && !self.is_backed_off(best)
+                // One that failed us lately, but is fit, is still better than one that is leaving.
+                && (is_fit(best) || !is_fit(present))
+            {
+                others.insert(at, best);
+                return Some(others);
+            }
+        }
+        let inherits = |peer: Peer| self.inherits.get(&peer).copied().unwrap_or(0);
+        match *followers {
+            [first, second] if inherits(second) < inherits(first) => Some(vec![second, first]),
+            _ => None,
+        }
+    }
+}
+
+fn draw(view: &ClusterView, settings: &Settings) -> Vec<Peer> {
+    let me = view.me().worker;
+    // The ring takes a server from each zone in turn, so every stretch of it has them all.
+    let mut ranks: BTreeMap<&str, usize> = BTreeMap::new();
+    let mut ring = Vec::new();
+    for member in view.members() {
+        let index = usize::from(me.index) % member.workers.len().max(1);
+        let Some((peer, _)) = member.peers().nth(index) else { continue };
+        if member.id == me.server || view.condition(peer) == Condition::Fit {
+            let rank = ranks.entry(&member.zone).and_modify(|rank| *rank += 1).or_default();
+            ring.push((*rank, &member.zone, peer));
+        }
+    }
+    ring.sort();
+    let (len, half) = (ring.len(), ring.len().min(settings.neighbours.into()) / 2);
+    let Some(mine) = ring.iter().position(|(.., peer)| peer.worker.server == me.server) else {
+        return Vec::new();
+    };
+    // Each of a server's workers reaches a different stretch, so its death spreads widely.
+    let steps = (0..REACH.min(half)).map(|k| 1 + (usize::from(me.index) * REACH + k) % half);
+    steps.flat_map(|step| [mine + step, mine + len - step]).map(|at| ring[at % len].2).collect()
+}

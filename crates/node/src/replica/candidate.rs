@@ -1,0 +1,228 @@
+//! From a granted claim to leadership: fence the old replica set, pull the most advanced replica,
+//! seed new followers with it, and have the coordinator name the new replica set. No step relies on
+//! a clock.
+//!
+//! Once an operator has accepted a loss, the candidate needs no proof. It asks every worker that it
+//! can reach instead, and the best replica among them begins a new lineage.
+
+use std::time::Duration;
+
+use surefoot_game::{Game, Time};
+
+use super::core::{CLAIM_PATIENCE, ShardCore};
+use super::local::Replica;
+use super::progress::Progress;
+use super::quorum::RecoveryQuorum;
+use super::receiver::LogReceiver;
+use crate::context::Context;
+use crate::disk::Lineage;
+use crate::interval::Interval;
+use crate::link::message::Message;
+use crate::map::{Member, Peer, Placement, ReplicaSet};
+use crate::outbox::Outbox;
+use crate::state::entry::Entry;
+use crate::state::log::Position;
+use crate::status::Condition;
+
+const REPEAT_EVERY: Duration = Duration::from_millis(15);
+
+/// A source that is silent for this long is given up.
+const PULL_PATIENCE: Duration = Duration::from_millis(600);
+/// How long the first follower to be ready waits for the second, which saves a later change.
+const STRAGGLER: Duration = Duration::from_millis(4);
+/// Players are waiting, so a slow follower is not waited out: another is asked as well.
+const SEED_PATIENCE: Duration = Duration::from_millis(80);
+const MAX_SEEDED: usize = 3;
+
+/// The role of a worker whose claim on an epoch the coordinator has granted.
+pub(crate) struct Candidate {
+    stage: Stage,
+    repeat_timer: Interval,
+    /// Whether the old leader took part.
+    pub willing: bool,
+}
+
+enum Stage {
+    Fencing(RecoveryQuorum),
+    Pulling {
+        from: Peer,
+        until: Position,
+    },
+    /// The log ends with our epoch's first entries.
+    Seeding {
+        first_ready_at: Option<Time>,
+    },
+}
+
+impl Candidate {
+    pub fn new() -> Candidate {
+        let stage = Stage::Fencing(RecoveryQuorum::default());
+        Candidate { stage, repeat_timer: Interval::default(), willing: false }
+    }
+
+    pub fn pulls_from(&self, peer: Peer) -> bool {
+        matches!(self.stage, Stage::Pulling { from, .. } if from == peer)
+    }
+
+    pub fn is_seeding(&self) -> bool {
+        matches!(self.stage, Stage::Seeding { .. })
+    }
+
+    /// Whether it has found all that was committed.
+    pub fn has_proof(&self) -> bool {
+        !matches!(self.stage, Stage::Fencing(_))
+    }
+
+    /// Takes a message of the promised epoch that is not about the log.
+    pub fn handle_message<G: Game>(
+        &mut self,
+        core: &ShardCore<G>,
+        cx: &mut Context<G>,
+        from: Peer,
+        message: Message,
+    ) {
+        match message {
+            Message::Fenced(reply) => {
+                self.willing |= core.placement.active.as_ref().is_some_and(|it| it.leader == from);
+                if let Stage::Fencing(quorum) = &mut self.stage {
+                    quorum.add(from, reply);
+                }
+            }
+            Message::PreVote if core.epoch_age(cx.env.now) > CLAIM_PATIENCE => {
+                core.say(cx, from, Message::PreVoteGranted(core.fence_reply()));
+            }
+            _ => {}
+        }
+    }
+
+    /// Goes as far as it can. Called in every pass, because players are waiting.
+    pub fn advance<G: Game>(
+        &mut self,
+        core: &mut ShardCore<G>,
+        cx: &mut Context<G>,
+        out: &mut Outbox,
+    ) {
+        let (now, mine) = (cx.env.now, core.fence_reply());
+        let (loss_accepted, is_transferring) =
+            (core.placement.loss_accepted, core.is_transferring());
+        let repeat = self.repeat_timer.fire(now, REPEAT_EVERY);
+        match &mut self.stage {
+            Stage::Fencing(quorum) => {
+                quorum.add(cx.env.me, mine);
+                let awaited = if loss_accepted { await_everyone(cx, quorum) } else { Vec::new() };
+                let salvage = loss_accepted && awaited.is_empty();
+                if salvage || quorum.covers(core.placement.active.as_ref()) {
+                    match quorum.best().filter(|(best, _)| Some(*best) > mine.position) {
+                        Some((until, from)) => {
+                            self.stage = Stage::Pulling { from, until };
+                            core.receiver = Some(LogReceiver::new(now, from));
+                            core.say(cx, from, Message::Pull);
+                        }
+                        None => self.begin_epoch(core, cx),
+                    }
+                } else if repeat && loss_accepted {
+                    awaited.into_iter().for_each(|peer| core.say(cx, peer, Message::Fence));
+                } else if repeat {
+                    core.ask_replica_set(cx, core.promised(), Message::Fence);
+                }
+            }
+            Stage::Pulling { until, .. } if mine.position >= Some(*until) => {
+                self.begin_epoch(core, cx)
+            }
+            &mut Stage::Pulling { from, .. } => {
+                // A second source in one epoch could mix two histories, so start another epoch.
+                if core.receiver.as_ref().is_none_or(|it| now - it.heard_at > PULL_PATIENCE) {
+                    core.propose_claim(cx, out);
+                } else if repeat {
+                    core.say(cx, from, Message::Pull);
+                }
+            }
+            Stage::Seeding { first_ready_at } => {
+                if repeat || core.progress.is_empty() {
+                    recruit(core, cx);
+                }
+                propose_once_seeded(core, cx, first_ready_at, out);
+            }
+        }
+        // With no proof to gather, any follower could displace us, and would have to copy it all again.
+        if repeat && loss_accepted && is_transferring {
+            core.ask_replica_set(cx, core.promised(), Message::Copying);
+            if let Some(drawn) = core.drawn_to_salvage(cx) {
+                core.say(cx, drawn, Message::Copying);
+            }
+        }
+    }
+
+    fn begin_epoch<G: Game>(&mut self, core: &mut ShardCore<G>, cx: &mut Context<G>) {
+        self.stage = Stage::Seeding { first_ready_at: None };
+        core.receiver = None;
+        let (now, epoch) = (cx.env.now, core.promised());
+        // An empty replica must not inherit a cold store that an earlier loss left on this disk.
+        let lineage = Lineage(if core.placement.loss_accepted { epoch.0 } else { 0 });
+        let replica = core.replica.get_or_insert_with(|| Replica::empty(cx, core.id, lineage));
+        replica.record(cx, &Entry::Epoch(epoch));
+        if core.placement.loss_accepted {
+            replica.begin_lineage(cx);
+        }
+        replica.record_clock(cx);
+        // What is left of the old replica set needs the least to catch up.
+        for member in core.replica_set_as_it_runs_now(cx) {
+            cx.io.links.watch(now, member);
+            let can_follow = !cx.io.links.is_down(now, member)
+                && cx.view().condition(member) != Condition::DiskTrouble;
+            if member.worker.server != cx.env.me.worker.server && can_follow {
+                core.progress.push(Progress::new(now, member));
+            }
+        }
+    }
+}
+
+/// Watches the workers that have not said what they hold, and returns those that are not down. One
+/// that left the replica set long ago may have the only replica.
+fn await_everyone<G: Game>(cx: &mut Context<G>, quorum: &RecoveryQuorum) -> Vec<Peer> {
+    let everyone = cx.view().members().flat_map(Member::peers).map(|(peer, _)| peer);
+    let mut silent: Vec<Peer> = everyone.filter(|peer| !quorum.has_heard(*peer)).collect();
+    silent.iter().for_each(|peer| cx.io.links.watch(cx.env.now, *peer));
+    silent.retain(|peer| !cx.io.links.is_down(cx.env.now, *peer));
+    silent
+}
+
+/// Gives up on the followers that have failed, and asks one more if the rest are slow.
+fn recruit<G: Game>(core: &mut ShardCore<G>, cx: &mut Context<G>) {
+    let (now, failed) = (cx.env.now, core.sweep_followers(cx));
+    core.progress.retain(|progress| !failed.contains(&progress.to));
+    let asked: Vec<Peer> = core.progress.iter().map(|progress| progress.to).collect();
+    let end = core.fence_reply().position.unwrap_or_default().offset;
+    let is_slow = asked.len() < MAX_SEEDED
+        && core.epoch_age(now) >= SEED_PATIENCE * asked.len() as u32
+        && !core.progress.iter().any(|it| it.durable == end || it.is_transferring());
+    if is_slow && let Some(peer) = cx.copyset.recruit(cx.gossip.view(), &asked) {
+        core.progress.push(Progress::new(now, peer));
+    }
+    // If we are named and never hear of it, this is how our followers can tell.
+    core.progress.iter().for_each(|progress| core.say(cx, progress.to, Message::Fence));
+}
+
+/// Asks the coordinator to name us and our followers, once the whole log is durable on both sides.
+fn propose_once_seeded<G: Game>(
+    core: &mut ShardCore<G>,
+    cx: &mut Context<G>,
+    first_ready_at: &mut Option<Time>,
+    out: &mut Outbox,
+) {
+    let replica = core.replica.as_mut().expect("seeding begins by making sure of a replica");
+    let ready = core.progress.iter().filter(|progress| progress.durable == replica.log.end());
+    let followers: Vec<Peer> =
+        ready.map(|progress| progress.to).take(cx.env.settings.followers.into()).collect();
+    let is_current = replica.apply_deferred(cx);
+    if !is_current || followers.is_empty() || replica.durable(cx) < replica.log.end() {
+        return;
+    }
+    let now = cx.env.now;
+    let waited = now - *first_ready_at.get_or_insert(now);
+    if followers.len() == core.progress.len() || waited >= STRAGGLER {
+        let active = Some(ReplicaSet { epoch: core.promised(), leader: cx.env.me, followers });
+        let era = core.placement.era;
+        core.propose(now, Placement { active, claim: None, era, loss_accepted: false }, out);
+    }
+}

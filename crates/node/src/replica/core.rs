@@ -1,0 +1,316 @@
+//! What a worker keeps for one shard whatever its role: the placement, its promise, its replica,
+//! and both ends of the log's way from one replica to another.
+
+use std::time::Duration;
+
+use surefoot_game::{Game, Time};
+use surefoot_wire::{Epoch, Rejected, ShardId};
+
+use super::local::Replica;
+use super::progress::Progress;
+use super::receiver::LogReceiver;
+use crate::context::Context;
+use crate::disk::{Evicted, Lineage, ReadId};
+use crate::interval::Interval;
+use crate::link::message::{FenceReply, Message};
+use crate::map::{Claim, Incarnation, Peer, Placement, Proposal, Version};
+use crate::outbox::Outbox;
+use crate::state::log::{LogOffset, Position};
+
+pub(super) const PROPOSE_EVERY: Duration = Duration::from_millis(100);
+/// A candidate that is alive but takes longer than this may have lost the coordinator.
+pub(super) const CLAIM_PATIENCE: Duration = Duration::from_millis(1_200);
+/// A source that has sent nothing for this long may be dead.
+const QUIET: Duration = Duration::from_millis(80);
+
+pub(crate) struct ShardCore<G: Game> {
+    pub id: ShardId,
+    pub version: Version,
+    pub placement: Placement,
+    proposal_timer: Interval,
+    /// We take nothing from an earlier epoch. This needs no disk: after a restart we are another
+    /// incarnation, whose acks no earlier leader counts.
+    promised: Epoch,
+    /// When we made that promise, or its candidate last said that it was still copying. For a promise
+    /// that was read from the disk, it is when the clock started.
+    promised_at: Time,
+    pub replica: Option<Box<Replica<G>>>,
+    /// Where the last replica that we dropped had got to.
+    forgotten: Position,
+    /// Takes the log from this epoch's one source: the leader, or the peer that a candidate pulls from.
+    pub(super) receiver: Option<LogReceiver>,
+    /// The peers that we send the log to: followers, or a candidate that pulls from us.
+    pub(super) progress: Vec<Progress>,
+}
+
+impl<G: Game> ShardCore<G> {
+    pub fn new(id: ShardId) -> Self {
+        ShardCore {
+            id,
+            version: Version(0),
+            placement: Placement::default(),
+            proposal_timer: Interval::default(),
+            promised: Epoch(0),
+            promised_at: Time::default(),
+            replica: None,
+            forgotten: Position::default(),
+            receiver: None,
+            progress: Vec::new(),
+        }
+    }
+
+    /// Takes the replica that the disk held. Nobody from before its epoch can be the leader.
+    pub fn restore(&mut self, replica: Box<Replica<G>>) {
+        assert!(self.promised <= replica.log.position().epoch, "a promise never falls");
+        self.promised = replica.log.position().epoch;
+        self.replica = Some(replica);
+    }
+
+    #[inline]
+    pub fn promised(&self) -> Epoch {
+        self.promised
+    }
+
+    /// How long ago the promise was made or renewed.
+    pub(super) fn epoch_age(&self, now: Time) -> Duration {
+        now - self.promised_at
+    }
+
+    /// The candidate is making progress, so it is given as long again.
+    pub(super) fn renew_promise(&mut self, now: Time) {
+        self.promised_at = now;
+    }
+
+    /// Leaves every earlier epoch behind.
+    pub fn promise(&mut self, now: Time, epoch: Epoch) {
+        assert!(epoch > self.promised, "a promise never falls");
+        self.promised = epoch;
+        self.promised_at = now;
+        self.receiver = None;
+        self.progress.clear();
+    }
+
+    pub fn set_placement(&mut self, version: Version, placement: Placement) {
+        assert!(version > self.version, "a placement is never replaced by an older one");
+        self.version = version;
+        self.placement = placement;
+        self.proposal_timer = Interval::default();
+    }
+
+    /// The followers that the coordinator names.
+    #[inline]
+    pub fn named_followers(&self) -> &[Peer] {
+        self.placement.active.as_ref().map_or(&[], |replica_set| &replica_set.followers)
+    }
+
+    /// Whether we neither hold the shard nor are being sent it.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.replica.is_none() && self.receiver.is_none()
+    }
+
+    pub fn handle_log_probe(&mut self, cx: &mut Context<G>, from: Peer) {
+        // If we were its source for a pull, it has all that it needed.
+        self.progress.clear();
+        self.receiver = Some(LogReceiver::new(cx.env.now, from));
+        self.say(cx, from, Message::LogProbeReply(self.fence_reply().position));
+    }
+
+    #[inline]
+    pub fn handle_append(
+        &mut self,
+        cx: &mut Context<G>,
+        from: Peer,
+        offset: LogOffset,
+        bytes: &[u8],
+    ) -> Result<(), Rejected> {
+        let receiver = self.receiver.as_mut().filter(|receiver| receiver.from == from);
+        let (Some(receiver), Some(replica)) = (receiver, &mut self.replica) else {
+            self.say(cx, from, Message::LogProbeReply(None));
+            return Ok(());
+        };
+        receiver.handle_append(cx, replica, offset, bytes).inspect_err(|_| self.drop_replica())
+    }
+
+    pub fn handle_chunk(
+        &mut self,
+        cx: &mut Context<G>,
+        from: Peer,
+        at: (u32, u64),
+        bytes: &[u8],
+    ) -> Result<(), Rejected> {
+        let highest = self.highest();
+        if let Some(receiver) = self.receiver.as_mut().filter(|it| it.from == from)
+            && let Some(mut replica) = receiver.handle_chunk(cx, (self.id, highest), at, bytes)?
+        {
+            let unbroken_since = self.replica.as_ref().map(|old| old.unbroken_since);
+            replica.unbroken_since = unbroken_since.unwrap_or(cx.env.me.incarnation);
+            if let Some(old) = self.replica.as_mut().filter(|old| old.lineage != replica.lineage) {
+                old.set_aside(cx);
+            }
+            replica.checkpoint(cx, false);
+            self.replica = Some(replica);
+        }
+        Ok(())
+    }
+
+    pub fn handle_low_water_mark(&mut self, offset: LogOffset) {
+        if let Some(replica) = &mut self.replica {
+            replica.low_water_mark = offset.min(replica.log.end());
+        }
+    }
+
+    /// Takes the word of a peer that we send to on how far it has got.
+    #[inline]
+    pub fn handle_progress(&mut self, now: Time, from: Peer, message: Message) {
+        let progress = self.progress.iter_mut().find(|progress| progress.to == from);
+        if let (Some(progress), Some(replica)) = (progress, &self.replica) {
+            progress.handle(now, replica, message);
+        }
+    }
+
+    /// Takes a page of the cold store, for whichever transfer asked for it.
+    pub fn handle_page(&mut self, read: ReadId, page: &[Evicted]) {
+        self.progress.iter_mut().for_each(|progress| progress.handle_page(read, page));
+    }
+
+    #[inline]
+    pub fn flush_acks(&mut self, cx: &mut Context<G>) {
+        if let Some(receiver) = &mut self.receiver {
+            receiver.flush_acks(cx, (self.id, self.promised), self.replica.as_deref());
+        }
+    }
+
+    /// A leader that has gone quiet may be dead. Its preferred successor uses the time that it takes
+    /// to be sure to make its deferred steps, as does a follower that `is_invited` to take over.
+    #[inline]
+    pub fn prepare_to_inherit(&mut self, cx: &mut Context<G>, is_invited: bool) {
+        let Some(receiver) = &self.receiver else { return };
+        let is_successor = || self.named_followers().first() == Some(&cx.env.me);
+        let may_inherit = is_invited || (cx.env.now - receiver.heard_at > QUIET && is_successor());
+        if may_inherit && let Some(replica) = &mut self.replica {
+            replica.apply_deferred(cx);
+        }
+    }
+
+    /// Sends the new log to the peers, and to the disk if `write_log`. A snapshot `can_wait` if no
+    /// player is waiting for it.
+    #[inline]
+    pub fn flush_log(&mut self, cx: &mut Context<G>, write_log: bool, can_wait: bool) {
+        let Some(replica) = &mut self.replica else { return };
+        if write_log {
+            replica.write_log(cx);
+        }
+        for progress in &mut self.progress {
+            progress.flush(cx, (self.id, self.promised), replica, can_wait);
+        }
+    }
+
+    /// Forgets the part of the log that nobody needs any more.
+    pub fn trim_log(&mut self) {
+        if let Some(replica) = &mut self.replica {
+            let end = replica.log.end();
+            replica.trim(self.progress.iter().map(|it| it.needs_from(end)).min().unwrap_or(end));
+        }
+    }
+
+    /// This worker did not run for a while.
+    pub fn excuse(&mut self, now: Time) {
+        self.progress.iter_mut().for_each(|progress| progress.excuse(now));
+    }
+
+    /// Watches the peers that we send to, and backs off from those that are down or stuck.
+    /// Returns those.
+    pub(super) fn sweep_followers(&self, cx: &mut Context<G>) -> Vec<Peer> {
+        let (now, mut failed) = (cx.env.now, Vec::new());
+        for progress in &self.progress {
+            cx.io.links.watch(now, progress.to);
+            if cx.io.links.is_down(now, progress.to) || progress.is_stuck(now) {
+                cx.copyset.back_off(now, progress.to);
+                failed.push(progress.to);
+            }
+        }
+        failed
+    }
+
+    /// How much of the log is durable on the furthest of `followers`.
+    #[inline]
+    pub(super) fn durable_on_one_of(&self, followers: &[Peer]) -> LogOffset {
+        let theirs = self.progress.iter().filter(|progress| followers.contains(&progress.to));
+        theirs.map(|progress| progress.durable).max().unwrap_or(LogOffset::START)
+    }
+
+    pub(super) fn fence_reply(&self) -> FenceReply {
+        let position = self.replica.as_ref().map(|replica| replica.log.position());
+        let since =
+            self.replica.as_ref().map_or(Incarnation(u32::MAX), |replica| replica.unbroken_since);
+        FenceReply { position, unbroken_since: since }
+    }
+
+    /// The furthest that any replica of ours has been in this incarnation.
+    fn highest(&self) -> Position {
+        self.fence_reply().position.unwrap_or(self.forgotten)
+    }
+
+    /// Deletes what we have of `lineage`. A replica of any other is only set aside.
+    pub(super) fn forget(&mut self, cx: &mut Context<G>, lineage: Lineage) {
+        if let Some(replica) = self.replica.as_mut().filter(|replica| replica.lineage != lineage) {
+            replica.set_aside(cx);
+        }
+        self.drop_replica();
+        cx.io.disk.forget(self.id, lineage);
+    }
+
+    /// Drops the replica from memory. The caller tells the disk what to do with its own.
+    fn drop_replica(&mut self) {
+        self.forgotten = self.highest();
+        (self.replica, self.receiver) = (None, None);
+        self.progress.clear();
+    }
+
+    /// Who claims the shard after an accepted loss, if nobody of its replica set does.
+    pub(super) fn drawn_to_salvage(&self, cx: &Context<G>) -> Option<Peer> {
+        self.placement.loss_accepted.then(|| cx.view().drawn_for(self.id, 2))?
+    }
+
+    /// Whether a snapshot is on its way to this worker or from it.
+    pub(super) fn is_transferring(&self) -> bool {
+        self.progress.iter().any(|progress| progress.is_transferring())
+            || self.receiver.as_ref().is_some_and(|receiver| receiver.is_transferring())
+    }
+
+    /// Sends a message in the epoch that we have promised.
+    pub(super) fn say(&self, cx: &mut Context<G>, to: Peer, message: Message) {
+        cx.io.send(to, self.id, self.promised, message);
+    }
+
+    /// The other workers of the last active replica set, in their latest incarnations.
+    pub(super) fn replica_set_as_it_runs_now(&self, cx: &Context<G>) -> Vec<Peer> {
+        let members = self.placement.active.iter().flat_map(|replica_set| replica_set.members());
+        members.filter_map(|it| cx.view().latest(it.worker)).filter(|it| *it != cx.env.me).collect()
+    }
+
+    pub(super) fn ask_replica_set(&self, cx: &mut Context<G>, epoch: Epoch, message: Message) {
+        for member in self.replica_set_as_it_runs_now(cx) {
+            cx.io.send(member, self.id, epoch, message);
+        }
+    }
+
+    /// The latest epoch that the coordinator has granted, as far as we know.
+    pub(super) fn claimed_epoch(&self) -> Epoch {
+        self.placement.latest_claim().map_or(Epoch(0), |claim| claim.epoch)
+    }
+
+    pub(super) fn propose_claim(&mut self, cx: &Context<G>, out: &mut Outbox) {
+        let claim = Claim { epoch: Epoch(self.claimed_epoch().0.saturating_add(1)), by: cx.env.me };
+        self.propose(cx.env.now, Placement { claim: Some(claim), ..self.placement.clone() }, out);
+    }
+
+    pub(super) fn propose(&mut self, now: Time, placement: Placement, out: &mut Outbox) {
+        // If we have promised beyond our map, the map is old and the proposal would fail.
+        let is_current = self.placement.latest_claim().is_none_or(|it| it.epoch == self.promised);
+        if is_current && self.proposal_timer.fire(now, PROPOSE_EVERY) {
+            out.proposals.push(Proposal { shard: self.id, expected: self.version, placement });
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! A replica that does not lead: watching the leader, and deciding when to claim its place.
+//!
+//! Nothing here is needed for safety. Its job is to claim soon, once, and only when the takeover
+//! can finish, so that one bad link or one deaf server deposes nobody.
+
+use std::time::Duration;
+
+use surefoot_game::{Game, Time};
+
+use super::core::{CLAIM_PATIENCE, ShardCore};
+use super::progress::Progress;
+use super::quorum::RecoveryQuorum;
+use crate::context::Context;
+use crate::interval::Interval;
+use crate::link::message::{FenceReply, Message};
+use crate::map::{Claim, Peer};
+use crate::outbox::Outbox;
+use crate::status::Condition;
+
+/// Each replica waits this much longer than the one before it in the replica set.
+const TURN: Duration = Duration::from_millis(120);
+const PRE_VOTE_EVERY: Duration = Duration::from_millis(20);
+/// A yes is believed for this long.
+const PRE_VOTE_LIFE: Duration = Duration::from_millis(500);
+/// A leader that has not heard for this long that it is one may have lost the coordinator too.
+const UNAWARE_PATIENCE: Duration = Duration::from_millis(500);
+const ASK_TO_DROP_EVERY: Duration = Duration::from_secs(1);
+/// How long an accepted offer counts towards this worker's load before its claim is seen.
+const OFFER_LIFE: Duration = Duration::from_millis(300);
+/// The longest that a claim is put off, to get ready for it.
+const PREPARE_FOR: Duration = Duration::from_millis(200);
+
+/// A snapshot whose source has been silent for this long is given up.
+const TRANSFER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The role of every worker that neither leads a shard nor is taking it over, even if it holds no
+/// replica of it.
+#[derive(Default)]
+pub(crate) struct Follower {
+    lost_leader_at: Option<Time>,
+    /// The first and last time that the leader in our map spoke as a candidate.
+    leader_unaware: Option<(Time, Time)>,
+    /// The pre-votes, which are thrown away from time to time so that old ones do not count.
+    granted: RecoveryQuorum,
+    granted_until: Time,
+    pre_vote_timer: Interval,
+    drop_timer: Interval,
+    offer_accepted_at: Option<Time>,
+}
+
+impl Follower {
+    /// Whether it has just accepted an offer of the shard.
+    pub fn expects_shard(&self, now: Time) -> bool {
+        self.offer_accepted_at.is_some_and(|at| now - at < OFFER_LIFE)
+    }
+
+    /// Takes a message of the promised epoch that is not about the log.
+    pub fn handle_message<G: Game>(
+        &mut self,
+        core: &mut ShardCore<G>,
+        cx: &mut Context<G>,
+        from: Peer,
+        message: Message,
+        out: &mut Outbox,
+    ) {
+        match message {
+            Message::PreVote => self.handle_pre_vote(core, cx, from),
+            Message::PreVoteGranted(reply) => {
+                self.handle_pre_vote_granted(core, cx, from, reply, out)
+            }
+            Message::Fence => self.handle_fence(core, cx, from),
+            Message::Pull if core.progress.is_empty() => {
+                core.progress.push(Progress::new(cx.env.now, from));
+            }
+            Message::TransferLeadership { weight, donor_weight } => {
+                self.handle_offer(core, cx, from, (weight, donor_weight), out);
+            }
+            Message::DropReplica(lineage) => core.forget(cx, lineage),
+            Message::Copying => core.renew_promise(cx.env.now),
+            _ => {}
+        }
+    }
+
+    pub fn run_timers<G: Game>(
+        &mut self,
+        core: &mut ShardCore<G>,
+        cx: &mut Context<G>,
+        out: &mut Outbox,
+    ) {
+        self.pre_vote_if_leader_is_lost(core, cx, out);
+        let now = cx.env.now;
+        // A candidate that no longer listens must not hold our log, or our patience.
+        core.progress.retain(|progress| !progress.is_stuck(now));
+        core.receiver.take_if(|it| it.is_transferring() && now - it.heard_at > TRANSFER_PATIENCE);
+    }
+
+    fn pre_vote_if_leader_is_lost<G: Game>(
+        &mut self,
+        core: &mut ShardCore<G>,
+        cx: &mut Context<G>,
+        out: &mut Outbox,
+    ) {
+        let (now, turn) = (cx.env.now, turn(core, cx));
+        if turn.is_some() {
+            watch_leader(core, cx);
+        }
+        let Some(turn) = turn.filter(|_| self.leader_is_lost(core, cx)) else {
+            self.lost_leader_at = None;
+            return self.ask_to_drop_if_spare(core, cx);
+        };
+        if self.lost_leader_at.is_none() || now > self.granted_until {
+            self.granted = RecoveryQuorum::default();
+            self.granted_until = now + PRE_VOTE_LIFE;
+        }
+        let waited = now - *self.lost_leader_at.get_or_insert(now);
+        let turn = match cx.vitals.load.condition {
+            Condition::Fit => turn,
+            Condition::Draining
+            | Condition::CutOffFromPlayers
+            | Condition::Limping
+            | Condition::DiskOnProbation => turn + 3,
+            Condition::DiskTrouble | Condition::CutOffFromPeers | Condition::Down => return,
+        };
+        if waited >= TURN * turn && self.pre_vote_timer.fire(now, PRE_VOTE_EVERY) {
+            core.ask_replica_set(cx, core.claimed_epoch(), Message::PreVote);
+            self.handle_pre_vote_granted(core, cx, cx.env.me, core.fence_reply(), out);
+        }
+    }
+
+    fn leader_is_lost<G: Game>(&self, core: &ShardCore<G>, cx: &Context<G>) -> bool {
+        let Some(claim) = core.placement.latest_claim() else { return true };
+        let (now, condition) = (cx.env.now, cx.view().condition(claim.by));
+        let is_overdue = core.epoch_age(now) > CLAIM_PATIENCE && !core.is_transferring();
+        let claim_is_stuck =
+            core.placement.claim.is_some() && (is_overdue || condition == Condition::DiskTrouble);
+        // Two replicas with a bad link between them would take the claim from each other for ever.
+        // So a claim that has displaced another stands, while third parties still hear its maker.
+        let last_active = core.placement.active.as_ref().map_or(0, |it| it.epoch.0);
+        let is_rematch = claim.epoch.0 - last_active > 1 && condition != Condition::Down;
+        let is_down = cx.io.links.is_down(now, claim.by) && !is_rematch;
+        is_down || claim_is_stuck || self.leader_is_stuck(now)
+    }
+
+    fn leader_is_stuck(&self, now: Time) -> bool {
+        self.leader_unaware
+            .is_some_and(|(first, last)| last - first > UNAWARE_PATIENCE && now - last < TURN)
+    }
+
+    fn handle_fence<G: Game>(&mut self, core: &ShardCore<G>, cx: &mut Context<G>, from: Peer) {
+        if core.placement.active.as_ref().is_some_and(|it| it.epoch == core.promised()) {
+            self.leader_unaware.get_or_insert((cx.env.now, cx.env.now)).1 = cx.env.now;
+        }
+        core.say(cx, from, Message::Fenced(core.fence_reply()));
+    }
+
+    fn handle_pre_vote<G: Game>(&self, core: &ShardCore<G>, cx: &mut Context<G>, from: Peer) {
+        watch_leader(core, cx);
+        if self.leader_is_lost(core, cx) {
+            core.say(cx, from, Message::PreVoteGranted(core.fence_reply()));
+        }
+    }
+
+    fn handle_pre_vote_granted<G: Game>(
+        &mut self,
+        core: &mut ShardCore<G>,
+        cx: &Context<G>,
+        from: Peer,
+        reply: FenceReply,
+        out: &mut Outbox,
+    ) {
+        self.granted.add(from, reply);
+        let could_finish =
+            core.placement.loss_accepted || self.granted.covers(core.placement.active.as_ref());
+        // A sole follower needs nobody's pre-vote, so it must at least show that it is not the one
+        // who is cut off.
+        let connected = cx.io.links.isolation(cx.env.now) < TURN * 2;
+        if self.lost_leader_at.is_some() && could_finish && connected {
+            core.propose_claim(cx, out);
+        }
+    }
+
+    fn handle_offer<G: Game>(
+        &mut self,
+        core: &mut ShardCore<G>,
+        cx: &mut Context<G>,
+        from: Peer,
+        (weight, donor_weight): (u32, Option<u32>),
+        out: &mut Outbox,
+    ) {
+        let now = cx.env.now;
+        if !self.expects_shard(now) {
+            // Many leaders may have picked us from the same stale gossip. Only we know our load.
+            let (after, condition) =
+                (cx.vitals.weight.saturating_add(weight), cx.vitals.load.condition);
+            let is_able = condition == Condition::Fit
+                || (condition == Condition::DiskOnProbation && donor_weight.is_none());
+            if !is_able || donor_weight.is_some_and(|it| after >= it || cx.vitals.has_slow_links) {
+                return core.say(cx, from, Message::TransferDeclined);
+            }
+            cx.vitals.weight = after;
+            self.offer_accepted_at = Some(now);
+        }
+        // A leader that can serve does so until we claim, so our deferred steps are better made now.
+        let is_overdue = self.offer_accepted_at.is_some_and(|at| now - at > PREPARE_FOR);
+        let is_ready = core.replica.as_mut().is_none_or(|replica| replica.apply_deferred(cx));
+        let is_current =
+            core.placement.latest_claim() == Some(Claim { epoch: core.promised(), by: from });
+        if is_current && (is_ready || is_overdue) {
+            core.propose_claim(cx, out);
+        }
+    }
+
+    /// A replica goes only on its leader's word. Our own map could be too old to show that we count.
+    fn ask_to_drop_if_spare<G: Game>(&mut self, core: &ShardCore<G>, cx: &mut Context<G>) {
+        let now = cx.env.now;
+        if let (Some(active), Some(_)) = (&core.placement.active, &core.replica)
+            && active.members().all(|member| member.worker != cx.env.me.worker)
+            && core.receiver.as_ref().is_none_or(|it| now - it.heard_at > ASK_TO_DROP_EVERY)
+            && self.drop_timer.fire(now, ASK_TO_DROP_EVERY)
+        {
+            cx.io.send(active.leader, core.id, active.epoch, Message::MayDropReplica);
+        }
+    }
+}
+
+/// This worker's place in the order of succession, if it has one.
+fn turn<G: Game>(core: &ShardCore<G>, cx: &Context<G>) -> Option<u32> {
+    let Some(active) = &core.placement.active else {
+        let drawn = cx.view().drawn_for(core.id, cx.env.settings.founding_servers);
+        return (drawn == Some(cx.env.me)).then_some(2);
+    };
+    let successors = active.followers.iter().chain([&active.leader]);
+    let turn = (0..).zip(successors).find(|(_, it)| it.worker == cx.env.me.worker);
+    turn.map(|(turn, _)| turn).or((core.drawn_to_salvage(cx) == Some(cx.env.me)).then_some(4))
+}
+
+/// Keeps heartbeats going to the leader, or to the candidate if there is one.
+fn watch_leader<G: Game>(core: &ShardCore<G>, cx: &mut Context<G>) {
+    if let Some(claim) = core.placement.latest_claim() {
+        cx.io.links.watch(cx.env.now, claim.by);
+    }
+}

@@ -1,0 +1,128 @@
+//! The leader's part in replication: deciding what is committed, and keeping enough followers.
+
+use std::time::Duration;
+
+use surefoot_game::Game;
+
+use super::commit::CommitPoint;
+use super::core::ShardCore;
+use super::reconfiguration::{Reconfiguration, TargetPlacement};
+use crate::context::Context;
+use crate::link::message::Message;
+use crate::map::Peer;
+use crate::outbox::Outbox;
+use crate::status::Condition;
+
+/// Early in an epoch the log is kept longer: the last leader may yet come back as a follower.
+const AWAIT_LAST_LEADER: Duration = Duration::from_secs(1);
+
+/// The role of the one worker that adds to a shard's log.
+pub(crate) struct Leader {
+    commit: CommitPoint,
+    reconfiguration: Reconfiguration,
+}
+
+impl Leader {
+    /// For a candidate that the coordinator has named, having seeded its followers.
+    pub fn new<G: Game>(core: &ShardCore<G>, cx: &Context<G>) -> Leader {
+        let replica = core.replica.as_ref().expect("a leader has a replica");
+        let end = replica.log.end();
+        assert_eq!(replica.log.position().epoch, core.promised(), "a leader has begun its epoch");
+        assert_eq!(replica.durable(cx), end, "a leader starts with its whole log durable");
+        assert!(replica.sessions.is_current(), "a leader has no deferred inputs");
+        let followers = core.progress.iter().map(|progress| progress.to).collect();
+        Leader {
+            commit: CommitPoint::new(cx.env.now, end),
+            reconfiguration: Reconfiguration::new(followers, end),
+        }
+    }
+
+    #[inline]
+    pub fn commit(&self) -> CommitPoint {
+        self.commit
+    }
+
+    pub fn target(&self) -> &TargetPlacement {
+        &self.reconfiguration.target
+    }
+
+    pub fn target_mut(&mut self) -> &mut TargetPlacement {
+        &mut self.reconfiguration.target
+    }
+
+    /// Commits what is durable here and on a follower. While a change of followers is pending, an
+    /// entry needs a follower of the old set and one of the new.
+    #[inline]
+    pub fn advance_commit<G: Game>(&mut self, core: &ShardCore<G>, cx: &Context<G>) {
+        let replica = core.replica.as_ref().expect("a leader has a replica");
+        let mut durable = replica.durable(cx).min(core.durable_on_one_of(core.named_followers()));
+        if let Some(next_followers) = self.reconfiguration.next_followers() {
+            durable = durable.min(core.durable_on_one_of(next_followers));
+        }
+        self.commit.advance(cx.env.now, durable, replica.log.end());
+    }
+
+    /// Whether no player is waiting for a new follower, a new leader or room to join.
+    #[inline]
+    pub fn is_at_ease<G: Game>(&self, cx: &Context<G>) -> bool {
+        self.commit.is_advancing(cx.env.now)
+            && cx.vitals.load.condition == Condition::Fit
+            && (self.target().handover.is_none() || cx.observations().has_room(&cx.vitals.load))
+    }
+
+    /// The placement has a new version, and still names us.
+    pub fn handle_placement(&mut self) {
+        self.reconfiguration.end_change();
+    }
+
+    /// Takes a message of the promised epoch that is not about the log.
+    pub fn handle_message<G: Game>(
+        &mut self,
+        core: &ShardCore<G>,
+        cx: &mut Context<G>,
+        from: Peer,
+        message: Message,
+    ) {
+        match message {
+            Message::TransferDeclined => self.target_mut().declined_by(from),
+            Message::MayDropReplica if !needs(core, from) => {
+                let replica = core.replica.as_ref().expect("a leader has a replica");
+                core.say(cx, from, Message::DropReplica(replica.lineage));
+            }
+            _ => {}
+        }
+    }
+
+    /// `weight` is what the shard counts for when load is evened out.
+    pub fn run_timers<G: Game>(
+        &mut self,
+        core: &mut ShardCore<G>,
+        cx: &mut Context<G>,
+        weight: u32,
+        out: &mut Outbox,
+    ) {
+        self.reconfiguration.advance(core, cx, self.commit.offset, weight, out);
+        announce_low_water_mark(core, cx);
+    }
+}
+
+/// Whether any incarnation of this worker is a follower, or may become one.
+fn needs<G: Game>(core: &ShardCore<G>, peer: Peer) -> bool {
+    let sent_to = core.progress.iter().map(|progress| &progress.to);
+    core.named_followers().iter().chain(sent_to).any(|other| other.worker == peer.worker)
+}
+
+/// Lets every replica forget the log that all of them have, every few ticks. Not while a
+/// follower is missing: if it is back soon, the log will spare it a snapshot.
+fn announce_low_water_mark<G: Game>(core: &mut ShardCore<G>, cx: &mut Context<G>) {
+    let followers = core.progress.iter().filter(|progress| !progress.is_transferring());
+    if core.epoch_age(cx.env.now) > AWAIT_LAST_LEADER
+        && let Some(replica) = &mut core.replica
+        && let Some(mark) = followers.clone().map(|progress| progress.durable).min()
+        && mark > replica.low_water_mark + replica.log_bytes_in(1)
+        && followers.clone().count() >= usize::from(cx.env.settings.followers)
+    {
+        replica.low_water_mark = mark;
+        followers.for_each(|it| core.say(cx, it.to, Message::LowWaterMark(mark)));
+    }
+}

@@ -1,0 +1,349 @@
+//! One worker's replica of a shard: its sessions, the log that made them, and how much of that is
+//! on disk.
+//!
+//! A replica applies each entry, committed or not. It is never rolled back: one that has gone the
+//! wrong way is replaced by a snapshot.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::{Blocks, Game, Time};
+use surefoot_wire::codec::{Reader, Writer};
+use surefoot_wire::{Rejected, ShardId, Slot};
+
+use crate::context::Context;
+use crate::disk::{BatchNumber, Lineage, Recovered};
+use crate::incident::{Call, Incident};
+use crate::map::Incarnation;
+use crate::settings::{Follow, Saved};
+use crate::state::backlog::Backlog;
+use crate::state::clock::ShardClock;
+use crate::state::entry::Entry;
+use crate::state::log::{Log, LogOffset, Position};
+use crate::state::session::SNAPSHOT_EVERY;
+use crate::state::session_table::SessionTable;
+use crate::state::snapshot::Snapshot;
+
+/// A leader logs the time at every sweep, so a gap of this many ticks means that none was serving.
+const OUTAGE_TICKS: u32 = 100;
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+/// The log is kept this long for a follower that lags. Beyond that it gets a snapshot.
+const MOST_KEPT_TICKS: usize = 40;
+/// What waits for the disk, or for word that every follower has it.
+const USUAL_KEPT_TICKS: usize = 8;
+/// In a quiet shard, this spares even a follower that has been away a snapshot.
+const LEAST_KEPT_BYTES: usize = 2_048;
+
+pub(crate) struct Replica<G: Game> {
+    shard: ShardId,
+    /// The history that it is part of, and so the cold store that has its offline players.
+    pub lineage: Lineage,
+    pub sessions: SessionTable<G>,
+    pub log: Log,
+    backlog: Backlog,
+    /// It has all that this worker confirmed from this incarnation on. Earlier ones may have
+    /// confirmed more than their disk kept.
+    pub unbroken_since: Incarnation,
+    /// The offset up to which every follower was last known to have the log.
+    pub low_water_mark: LogOffset,
+    clock: ShardClock,
+    /// When this replica last logged the time after an outage.
+    pub outage_ended_at: Option<Time>,
+    /// The offsets up to which the log has been given to the disk, and synced.
+    written: LogOffset,
+    synced: LogOffset,
+    unsynced: VecDeque<(BatchNumber, LogOffset)>,
+    checkpoint_due: Time,
+}
+
+impl<G: Game> Replica<G> {
+    /// A shard that nobody has played in.
+    pub fn empty(cx: &mut Context<G>, shard: ShardId, lineage: Lineage) -> Box<Self> {
+        let since = cx.env.me.incarnation;
+        let mut replica = Self::assemble(
+            cx.env.now,
+            (shard, lineage),
+            SessionTable::new(),
+            Position::default(),
+            since,
+        );
+        replica.checkpoint(cx, false);
+        replica
+    }
+
+    /// Reads what [`Replica::write_snapshot`] wrote.
+    pub fn from_snapshot(
+        cx: &Context<G>,
+        shard: ShardId,
+        bytes: &[u8],
+    ) -> Result<Box<Self>, Rejected> {
+        let Snapshot { lineage, unbroken_since, position, sessions } = Snapshot::read(bytes)?;
+        let since = unbroken_since.unwrap_or(cx.env.me.incarnation);
+        Ok(Self::assemble(cx.env.now, (shard, lineage), sessions, position, since))
+    }
+
+    pub fn recover(cx: &mut Context<G>, recovered: &Recovered) -> Result<Box<Self>, Rejected> {
+        let mut replica = Self::from_snapshot(cx, recovered.shard, &recovered.checkpoint)?;
+        if replica.replay(cx, &recovered.log)? < recovered.log.len() {
+            return Err(Rejected::Malformed);
+        }
+        Ok(replica)
+    }
+
+    fn assemble(
+        now: Time,
+        (shard, lineage): (ShardId, Lineage),
+        sessions: SessionTable<G>,
+        position: Position,
+        unbroken_since: Incarnation,
+    ) -> Box<Self> {
+        Box::new(Replica {
+            shard,
+            lineage,
+            clock: ShardClock::new(now, sessions.clock),
+            outage_ended_at: None,
+            sessions,
+            log: Log::starting_at(position),
+            backlog: Backlog::default(),
+            unbroken_since,
+            low_water_mark: LogOffset::START,
+            written: position.offset,
+            synced: LogOffset::START,
+            unsynced: VecDeque::new(),
+            checkpoint_due: now,
+        })
+    }
+
+    /// `vouch` only if the reader is this worker after a restart, and will find all it confirmed.
+    pub fn write_snapshot(&mut self, game: &G, vouch: bool, out: &mut Vec<u8>) {
+        self.backlog.apply(&self.log.tail, &mut self.sessions, game, Follow::Snapshots);
+        let unbroken_since = vouch.then_some(self.unbroken_since);
+        Snapshot::write(out, self.lineage, unbroken_since, self.log.position(), &self.sessions);
+    }
+
+    /// As a leader that has just logged its epoch: makes this replica the root of a new lineage.
+    /// The earlier log is dropped, so no other replica counts as a prefix of this one. Each is
+    /// replaced by a snapshot, cold store and all.
+    pub fn begin_lineage(&mut self, cx: &mut Context<G>) {
+        let position = self.log.position();
+        let lineage = Lineage(position.epoch.0);
+        cx.io.disk.copy_cold_store(self.shard, self.lineage, lineage);
+        (self.lineage, self.log) = (lineage, Log::starting_at(position));
+        self.checkpoint(cx, false);
+    }
+
+    /// Gives way to a replica of another lineage, which may lack what this one has. The players in
+    /// memory join the offline ones in this lineage's cold store, and that stays on the disk.
+    pub fn set_aside(&mut self, cx: &mut Context<G>) {
+        self.catch_up(cx);
+        self.sessions.apply_deferred(&cx.env.game, &mut { usize::MAX });
+        self.sessions.sessions().for_each(|it| cx.io.disk.evict(self.shard, self.lineage, it));
+        let (shard, lineage) = (self.shard.0, self.lineage.0);
+        tracing::warn!(
+            shard,
+            lineage,
+            "keeping the players of a replica from before an accepted loss"
+        );
+    }
+
+    /// Has the disk keep it for an operator, with the `log` that would not apply to it.
+    pub fn quarantine(&mut self, cx: &mut Context<G>, log: &[u8]) {
+        tracing::error!(shard = self.shard.0, "the log does not apply; setting this replica aside");
+        let mut snapshot = Vec::new();
+        self.write_snapshot(&cx.env.game, false, &mut snapshot);
+        cx.io.disk.quarantine(self.shard, &snapshot, log);
+    }
+
+    /// As leader: logs an entry and applies it.
+    #[inline]
+    pub fn record(&mut self, cx: &mut Context<G>, entry: &Entry<G>) {
+        self.catch_up(cx);
+        let offset = self.log.end();
+        entry.write(&mut self.log.tail);
+        self.apply(cx, offset, entry).expect("a leader logs only what applies");
+    }
+
+    /// As leader: makes a step, with a filler if there is no input, and logs it only if the game's
+    /// code returns. So no follower ever meets a step that fails.
+    ///
+    /// Returns the blocks that may have changed. `cx.before_step` has what they held.
+    #[inline]
+    pub fn record_step(
+        &mut self,
+        cx: &mut Context<G>,
+        slot: Slot,
+        input: Option<&G::Input>,
+    ) -> Result<Blocks, Box<Incident>> {
+        self.catch_up(cx);
+        let clock = self.sessions.clock;
+        let session = self.sessions.get_mut(slot).expect("a leader steps only what it holds");
+        if let Some(input) = input {
+            cx.env.guard.note_input(session.id, session.tick + 1, bytes_of(input));
+        }
+        let (before, mut blocks) = (&mut cx.before_step, Blocks::default());
+        let call = if input.is_some() { Call::Step } else { Call::Filler };
+        let stepped = cx.env.guard.run(session.id, call, || {
+            blocks = session.footprint();
+            copy_blocks::<G>(blocks, &session.state, before);
+            session.step(&cx.env.game, clock, input);
+        });
+        stepped.inspect_err(|_| copy_blocks::<G>(blocks, before, &mut session.state))?;
+        match input {
+            Some(input) => Entry::<G>::Input(slot, *input).write(&mut self.log.tail),
+            None => Entry::<G>::Filler(slot).write(&mut self.log.tail),
+        }
+        Ok(blocks)
+    }
+
+    /// As leader: logs the time, if a tick has passed.
+    #[inline]
+    pub fn record_clock(&mut self, cx: &mut Context<G>) {
+        let ticks = self.clock.ticks_since(cx.env.now, self.logged_clock());
+        if ticks > 0 {
+            self.record(cx, &Entry::Clock(ticks));
+            if ticks >= OUTAGE_TICKS {
+                self.outage_ended_at = Some(cx.env.now);
+            }
+        }
+    }
+
+    /// As follower: logs the whole entries at the start of `bytes`, and returns their length.
+    /// After an error the replica is of no more use.
+    pub fn replay(&mut self, cx: &mut Context<G>, bytes: &[u8]) -> Result<usize, Rejected> {
+        let (epoch, clock) = (self.log.position().epoch, self.logged_clock());
+        let mut rest = bytes;
+        loop {
+            let (waiting, after) = rest.split_at(self.backlog.admit(&self.sessions, rest));
+            self.log.tail.put(waiting);
+            rest = after;
+            let mut reader = Reader::new(rest);
+            let Some(entry) = Entry::read(&mut reader) else { break };
+            self.catch_up(cx);
+            self.apply(cx, self.log.end(), &entry?)?;
+            self.log.tail.put(&rest[..rest.len() - reader.rest().len()]);
+            rest = reader.rest();
+        }
+        if self.backlog.bytes > self.log_bytes_in(USUAL_KEPT_TICKS) {
+            self.catch_up(cx);
+        }
+        if self.log.position().epoch != epoch {
+            // A new leader's clock may be behind the last one's. Were we to succeed it with our old
+            // estimate, its players would be granted the difference.
+            self.clock = ShardClock::new(cx.env.now, self.logged_clock());
+        } else if self.logged_clock() != clock {
+            self.clock.observe(cx.env.now, self.logged_clock());
+        }
+        Ok(bytes.len() - rest.len())
+    }
+
+    #[inline]
+    fn logged_clock(&self) -> u64 {
+        self.sessions.clock.saturating_add(self.backlog.ticks)
+    }
+
+    #[inline]
+    fn catch_up(&mut self, cx: &Context<G>) {
+        if self.backlog.bytes > 0 {
+            self.backlog.apply(
+                &self.log.tail,
+                &mut self.sessions,
+                &cx.env.game,
+                cx.env.settings.follow,
+            );
+        }
+    }
+
+    /// Makes steps that were left for later, as far as this pass allows. Returns whether none is left.
+    pub fn apply_deferred(&mut self, cx: &mut Context<G>) -> bool {
+        self.catch_up(cx);
+        self.sessions.apply_deferred(&cx.env.game, &mut cx.budget.deferred_steps)
+    }
+
+    #[inline]
+    fn apply(
+        &mut self,
+        cx: &mut Context<G>,
+        at: LogOffset,
+        entry: &Entry<G>,
+    ) -> Result<(), Rejected> {
+        if let Entry::Epoch(epoch) = entry {
+            self.log.begin_epoch(*epoch, at);
+        }
+        if let Some(evicted) = self.sessions.apply(&cx.env.game, entry)? {
+            cx.io.disk.evict(self.shard, self.lineage, &evicted);
+        }
+        Ok(())
+    }
+
+    /// The offset up to which this replica counts as one of the two that hold an entry.
+    #[inline]
+    pub fn durable(&self, cx: &Context<G>) -> LogOffset {
+        match cx.env.settings.saved {
+            Saved::Disk => {
+                let synced = self.unsynced.iter().take_while(|(it, _)| cx.io.disk.is_synced(*it));
+                synced.last().map_or(self.synced, |(_, end)| *end)
+            }
+            // Until the first batch is synced, the disk may still vouch for an earlier run.
+            Saved::Memory if cx.io.disk.is_synced(BatchNumber(1)) => self.log.end(),
+            Saved::Memory => LogOffset::START,
+        }
+    }
+
+    /// Gives the disk the entries that it has not had.
+    #[inline]
+    pub fn write_log(&mut self, cx: &mut Context<G>) {
+        let bytes = self.log.from(self.written).expect("the log is kept until the disk has it");
+        if !bytes.is_empty() {
+            cx.io.disk.append(self.shard, bytes);
+            self.note_written(cx);
+        }
+    }
+
+    /// Must come before any [`Replica::write_log`] of a new replica.
+    pub fn checkpoint(&mut self, cx: &mut Context<G>, stopping: bool) {
+        let vouch = stopping || cx.env.settings.saved == Saved::Disk;
+        cx.io.disk.checkpoint(self.shard, |out| self.write_snapshot(&cx.env.game, vouch, out));
+        self.note_written(cx);
+        // At random, so that replicas which were made together do not fall due together.
+        let early = cx.io.entropy.below(CHECKPOINT_EVERY.as_millis() as u64 / 2);
+        self.checkpoint_due = cx.env.now + (CHECKPOINT_EVERY - Duration::from_millis(early));
+    }
+
+    pub fn is_checkpoint_due(&self, now: Time) -> bool {
+        self.checkpoint_due <= now
+    }
+
+    fn note_written(&mut self, cx: &Context<G>) {
+        while let Some((_, end)) = self.unsynced.pop_front_if(|(it, _)| cx.io.disk.is_synced(*it)) {
+            self.synced = end;
+        }
+        self.written = self.log.end();
+        if cx.env.settings.saved == Saved::Disk && !cx.io.disk.has_failed() {
+            self.unsynced.push_back((cx.io.disk.open_batch(), self.written));
+        }
+    }
+
+    /// About how much the log grows in this many ticks, and `LEAST_KEPT_BYTES` more.
+    pub fn log_bytes_in(&self, ticks: usize) -> usize {
+        let per_tick = size_of::<G::Input>() + 2 + size_of::<G::State>() / SNAPSHOT_EVERY as usize;
+        LEAST_KEPT_BYTES + self.sessions.len() * ticks * per_tick
+    }
+
+    /// Keeps what some follower may lack, which it would need from us if its leader died, and
+    /// whatever a peer, the session table or the disk has still to be given.
+    pub fn trim(&mut self, needed: LogOffset) {
+        let before = |ticks| self.log.end() - self.log_bytes_in(ticks);
+        let unwanted = self.low_water_mark.clamp(before(MOST_KEPT_TICKS), before(0));
+        let needed = needed.min(self.log.end() - self.backlog.bytes);
+        self.log.trim(unwanted.min(needed).min(self.written), self.log_bytes_in(USUAL_KEPT_TICKS));
+    }
+}
+
+#[inline]
+fn copy_blocks<G: Game>(blocks: Blocks, from: &G::State, to: &mut G::State) {
+    let (from, to) = (bytes_of(from), bytes_of_mut(to));
+    for (_, window) in blocks.windows(from.len()) {
+        to[window.clone()].copy_from_slice(&from[window]);
+    }
+}

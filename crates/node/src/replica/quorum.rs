@@ -1,0 +1,109 @@
+//! When a candidate has heard enough to know that it can find everything that was ever committed.
+//!
+//! An entry is committed once the leader and one follower hold it. So the leader alone has seen
+//! every such entry, and so have the followers taken together. Either, once fenced, also stops the
+//! old replica set from committing any more.
+
+use crate::link::message::FenceReply;
+use crate::map::{Peer, ReplicaSet};
+use crate::state::log::Position;
+
+/// The latest answer of each worker that has given one.
+#[derive(Default)]
+pub(crate) struct RecoveryQuorum(Vec<(Peer, FenceReply)>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Voter {
+    /// The very process that was in the replica set.
+    Live,
+    /// A later one, with a disk that claims to have kept it all. It may be an old disk, put back by
+    /// mistake, and nothing on it could tell. So it never stands alone.
+    Disk,
+    Absent,
+}
+
+impl RecoveryQuorum {
+    pub fn add(&mut self, from: Peer, fence_reply: FenceReply) {
+        self.0.retain(|(peer, _)| peer.worker != from.worker);
+        self.0.push((from, fence_reply));
+    }
+
+    /// Whether every entry that `replica_set` committed is in the answer with the highest position.
+    pub fn covers(&self, replica_set: Option<&ReplicaSet>) -> bool {
+        let Some(replica_set) = replica_set else { return true };
+        let leader = self.voter(replica_set, replica_set.leader);
+        let pair_is_covered = |follower: &Peer| match self.voter(replica_set, *follower) {
+            Voter::Live => true,
+            Voter::Disk => leader == Voter::Disk,
+            Voter::Absent => false,
+        };
+        leader == Voter::Live || replica_set.followers.iter().all(pair_is_covered)
+    }
+
+    fn voter(&self, replica_set: &ReplicaSet, member: Peer) -> Voter {
+        match self.0.iter().find(|(peer, _)| peer.worker == member.worker) {
+            // Every member had the replica set's epoch before it joined. An older replica is
+            // another one.
+            Some((peer, FenceReply { position: Some(at), unbroken_since }))
+                if at.epoch >= replica_set.epoch && *unbroken_since <= member.incarnation =>
+            {
+                if *peer == member {
+                    Voter::Live
+                } else {
+                    Voter::Disk
+                }
+            }
+            _ => Voter::Absent,
+        }
+    }
+
+    pub fn has_heard(&self, peer: Peer) -> bool {
+        self.0.iter().any(|(voter, _)| *voter == peer)
+    }
+
+    /// Who has the most, and how much.
+    pub fn best(&self) -> Option<(Position, Peer)> {
+        self.0.iter().filter_map(|(peer, fence_reply)| Some((fence_reply.position?, *peer))).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surefoot_wire::Epoch;
+
+    use super::*;
+    use crate::map::{Incarnation, ServerId, WorkerId};
+    use crate::state::log::LogOffset;
+
+    fn peer(server: u16, incarnation: u32) -> Peer {
+        let worker = WorkerId { server: ServerId(server), index: 0 };
+        Peer { worker, incarnation: Incarnation(incarnation) }
+    }
+
+    /// One letter for the leader and each follower: Live, Disk, Partial disk, Older epoch, or none.
+    fn covers(answers: &str) -> bool {
+        let followers = vec![peer(1, 1), peer(2, 1)];
+        let replica_set = ReplicaSet { epoch: Epoch(5), leader: peer(0, 1), followers };
+        let mut quorum = RecoveryQuorum::default();
+        for (server, answer) in (0..).zip(answers.chars()).filter(|(_, answer)| *answer != '-') {
+            let epoch = Epoch(if answer == 'O' { 4 } else { 5 });
+            let unbroken_since = Incarnation(if answer == 'P' { 2 } else { 1 });
+            let fence_reply = FenceReply {
+                position: Some(Position { epoch, offset: LogOffset(9) }),
+                unbroken_since,
+            };
+            quorum.add(peer(server, if answer == 'L' { 1 } else { 2 }), fence_reply);
+        }
+        quorum.covers(Some(&replica_set))
+    }
+
+    #[test]
+    fn only_the_leader_or_all_followers_prove_a_shard_complete() {
+        for enough in ["L--", "-LL", "DLD", "DDD", "PLL"] {
+            assert!(covers(enough), "{enough}");
+        }
+        for too_little in ["-L-", "D--", "DL-", "-LD", "DDP", "PDD", "DDO"] {
+            assert!(!covers(too_little), "{too_little}");
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Taking the log, or a snapshot, from this epoch's one source.
+
+use surefoot_game::{Game, Time};
+use surefoot_wire::codec::Writer;
+use surefoot_wire::{Epoch, Rejected, ShardId};
+
+use super::local::Replica;
+use super::transfer::Incoming;
+use crate::context::Context;
+use crate::link::message::Message;
+use crate::map::Peer;
+use crate::state::log::{LogOffset, Position};
+
+pub(crate) struct LogReceiver {
+    pub from: Peer,
+    pub heard_at: Time,
+    /// The beginning of an entry whose end has not arrived.
+    partial: Vec<u8>,
+    incoming: Option<Incoming>,
+    /// The last `durable` that we acked. `None` until the source has sent log, because only that
+    /// shows that it takes our replica for a prefix of its own.
+    acked: Option<LogOffset>,
+    /// The source repeated itself, so our last ack may have been lost; or it sent part of an entry.
+    asked: bool,
+    chunk_ack_due: bool,
+}
+
+impl LogReceiver {
+    pub fn new(now: Time, from: Peer) -> LogReceiver {
+        LogReceiver {
+            from,
+            heard_at: now,
+            partial: Vec::new(),
+            incoming: None,
+            acked: None,
+            asked: false,
+            chunk_ack_due: false,
+        }
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.incoming.as_ref().is_some_and(|incoming| !incoming.done)
+    }
+
+    /// Adds what is new in `bytes` to the log. After an error the replica must be dropped.
+    #[inline]
+    pub fn handle_append<G: Game>(
+        &mut self,
+        cx: &mut Context<G>,
+        replica: &mut Replica<G>,
+        offset: LogOffset,
+        bytes: &[u8],
+    ) -> Result<(), Rejected> {
+        self.heard_at = cx.env.now;
+        self.acked.get_or_insert(LogOffset::START);
+        let have = replica.log.end() + self.partial.len();
+        let new = have.since(offset).and_then(|old| bytes.get(old..));
+        self.asked |= new.is_none_or(|new| new.is_empty() || new.len() < bytes.len());
+        let new = new.unwrap_or_default();
+        if self.partial.is_empty() {
+            let used = replica.replay(cx, new).inspect_err(|_| replica.quarantine(cx, new))?;
+            self.partial.put(&new[used..]);
+        } else {
+            self.partial.put(new);
+            let log = &self.partial;
+            let used = replica.replay(cx, log).inspect_err(|_| replica.quarantine(cx, log))?;
+            self.partial.drain(..used);
+        }
+        self.asked |= !self.partial.is_empty();
+        Ok(())
+    }
+
+    /// Takes part of a snapshot. With the last part, returns the new replica, which must have got
+    /// at least as far as `highest`.
+    pub fn handle_chunk<G: Game>(
+        &mut self,
+        cx: &mut Context<G>,
+        (shard, highest): (ShardId, Position),
+        (transfer, offset): (u32, u64),
+        bytes: &[u8],
+    ) -> Result<Option<Box<Replica<G>>>, Rejected> {
+        self.incoming.take_if(|incoming| incoming.id != transfer);
+        let incoming = self.incoming.get_or_insert_with(|| Incoming::new(transfer));
+        (self.heard_at, self.chunk_ack_due) = (cx.env.now, true);
+        let new = incoming.received.checked_sub(offset).and_then(|old| bytes.get(old as usize..));
+        let Some(new) = new.filter(|_| !incoming.done && !cx.io.disk.is_backlogged()) else {
+            return Ok(None);
+        };
+        match incoming.receive(cx, shard, new) {
+            Ok(None) => Ok(None),
+            // Going back could lose an entry that we have acked.
+            Ok(Some(replica)) if replica.log.position() >= highest => {
+                self.partial = Vec::new();
+                self.acked = Some(LogOffset::START);
+                Ok(Some(replica))
+            }
+            _ => {
+                self.incoming = None;
+                Err(Rejected::Malformed)
+            }
+        }
+    }
+
+    /// Tells the source how far we have got, if that is news.
+    #[inline]
+    pub fn flush_acks<G: Game>(
+        &mut self,
+        cx: &mut Context<G>,
+        (shard, epoch): (ShardId, Epoch),
+        replica: Option<&Replica<G>>,
+    ) {
+        if std::mem::take(&mut self.chunk_ack_due)
+            && let Some(incoming) = &self.incoming
+        {
+            let message = Message::ChunkAck { transfer: incoming.id, offset: incoming.received };
+            cx.io.send(self.from, shard, epoch, message);
+        }
+        if let (Some(acked), Some(replica)) = (&mut self.acked, replica) {
+            let durable = replica.durable(cx);
+            if std::mem::take(&mut self.asked) | (std::mem::replace(acked, durable) != durable) {
+                let held = replica.log.end() + self.partial.len();
+                cx.io.send(self.from, shard, epoch, Message::Ack { held, durable });
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Changing a shard's followers while play goes on, and offering the shard to a successor.
+//!
+//! A takeover trusts the followers that the coordinator names. So whichever set it names, at any
+//! moment, one of them must hold each committed entry.
+
+use std::time::Duration;
+
+use surefoot_game::{Game, Time};
+
+use super::core::{PROPOSE_EVERY, ShardCore};
+use super::progress::Progress;
+use crate::context::Context;
+use crate::interval::Interval;
+use crate::outbox::Outbox;
+use crate::state::log::LogOffset;
+
+use crate::link::message::Message;
+use crate::map::{Peer, Placement, Proposal, ReplicaSet};
+
+use crate::status::Condition;
+
+const OFFER_EVERY: Duration = Duration::from_millis(30);
+/// A successor that is ready but does not claim within this is given up.
+const OFFER_FOR: Duration = Duration::from_secs(1);
+/// If a change has not landed after this long, we may be the only one without the coordinator.
+const CHANGE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Brings a shard's placement to its target, one safe step at a time.
+pub(super) struct Reconfiguration {
+    pub target: TargetPlacement,
+    change: Option<ReplicaSetChange>,
+    /// What was committed at the last round of timers. A follower that has this is caught up.
+    committed_earlier: LogOffset,
+}
+
+/// Where this worker would like the shard to be.
+pub(crate) struct TargetPlacement {
+    /// The preferred successor first. A named follower that is not among these stays until they
+    /// have caught up.
+    pub followers: Vec<Peer>,
+    pub handover: Option<Handover>,
+}
+
+pub(crate) struct Handover {
+    pub peer: Peer,
+    first_offered_at: Option<Time>,
+    offer_timer: Interval,
+}
+
+/// New followers that the coordinator may name at any moment, once they have been proposed.
+struct ReplicaSetChange {
+    followers: Vec<Peer>,
+    planned_at: Time,
+    was_proposed: bool,
+    proposal_timer: Interval,
+}
+
+impl TargetPlacement {
+    /// `peer` becomes the first follower, so that it has the shard before it
+    /// takes it over.
+    pub fn hand_over_to(&mut self, peer: Peer) {
+        self.followers.retain(|follower| follower.worker.server != peer.worker.server);
+        self.followers.insert(0, peer);
+        self.handover =
+            Some(Handover { peer, first_offered_at: None, offer_timer: Interval::default() });
+    }
+
+    pub(super) fn declined_by(&mut self, peer: Peer) {
+        self.handover.take_if(|handover| handover.peer == peer);
+    }
+}
+
+impl Reconfiguration {
+    pub fn new(followers: Vec<Peer>, committed: LogOffset) -> Reconfiguration {
+        let target = TargetPlacement { followers, handover: None };
+        Reconfiguration { target, change: None, committed_earlier: committed }
+    }
+
+    /// The followers that the coordinator may name at any moment, if a change is under way.
+    #[inline]
+    pub fn next_followers(&self) -> Option<&[Peer]> {
+        self.change.as_ref().map(|change| &change.followers[..])
+    }
+
+    /// The placement has a new version, so the change has either landed or never will.
+    pub fn end_change(&mut self) {
+        self.change = None;
+    }
+
+    pub fn advance<G: Game>(
+        &mut self,
+        core: &mut ShardCore<G>,
+        cx: &mut Context<G>,
+        committed: LogOffset,
+        weight: u32,
+        out: &mut Outbox,
+    ) {
+        let failed = core.sweep_followers(cx);
+        self.refill_target(core, cx, &failed);
+        self.match_progress(core, cx.env.now);
+        // One that was never proposed can be dropped. One that was may land at any time.
+        self.change.take_if(|change| {
+            !change.was_proposed && change.followers.iter().any(|it| failed.contains(it))
+        });
+        if self.change.is_none() {
+            self.plan_change(core, cx, &failed);
+        }
+        self.propose_change(core, cx, committed, weight, out);
+        self.offer(core, cx, weight);
+        self.committed_earlier = committed;
+    }
+
+    fn refill_target<G: Game>(
+        &mut self,
+        core: &ShardCore<G>,
+        cx: &mut Context<G>,
+        failed: &[Peer],
+    ) {
+        let (named, wanted) = (core.named_followers(), usize::from(cx.env.settings.followers));
+        let TargetPlacement { followers, handover } = &mut self.target;
+        followers.retain(|follower| !failed.contains(follower));
+        handover.take_if(|handover| !followers.contains(&handover.peer));
+        followers.truncate(wanted);
+        while followers.len() < wanted {
+            let is_free = |peer: &&Peer| {
+                !failed.contains(peer)
+                    && cx.view().condition(**peer) == Condition::Fit
+                    && followers.iter().all(|other| other.worker.server != peer.worker.server)
+            };
+            let at_hand = named.iter().find(is_free).copied();
+            let recruit = || cx.copyset.recruit(cx.gossip.view(), followers);
+            let Some(peer) = at_hand.or_else(recruit) else { break };
+            followers.push(peer);
+        }
+    }
+
+    /// Sends the log to exactly those who are named, proposed or in the target.
+    fn match_progress<G: Game>(&self, core: &mut ShardCore<G>, now: Time) {
+        let named = core.placement.active.iter().flat_map(|replica_set| &replica_set.followers);
+        let all =
+            named.chain(self.next_followers().unwrap_or_default()).chain(&self.target.followers);
+        core.progress.retain(|progress| all.clone().any(|peer| *peer == progress.to));
+        for peer in all {
+            if core.progress.iter().all(|progress| progress.to != *peer) {
+                core.progress.push(Progress::new(now, *peer));
+            }
+        }
+    }
+
+    fn is_caught_up<G: Game>(&self, core: &ShardCore<G>, peer: Peer) -> bool {
+        core.durable_on_one_of(&[peer]) >= self.committed_earlier
+    }
+
+    fn plan_change<G: Game>(&mut self, core: &ShardCore<G>, cx: &Context<G>, failed: &[Peer]) {
+        let named = core.named_followers();
+        if named == self.target.followers && !core.placement.loss_accepted {
+            return;
+        }
+        let is_ready = |peer: &&Peer| named.contains(peer) || self.is_caught_up(core, **peer);
+        let ready = self.target.followers.iter().filter(is_ready);
+        let all_ready = ready.clone().count() == self.target.followers.len();
+        let stays = |peer: &&Peer| !all_ready || cx.view().condition(**peer) != Condition::Draining;
+        let mut followers: Vec<Peer> = Vec::new();
+        for peer in ready.chain(named.iter().filter(stays)).filter(|peer| !failed.contains(peer)) {
+            if followers.iter().all(|other| other.worker.server != peer.worker.server) {
+                followers.push(*peer);
+            }
+        }
+        followers.truncate(cx.env.settings.followers.into());
+        // A new order alone can wait for the newcomer that it makes way for.
+        let same_set =
+            followers.len() == named.len() && named.iter().all(|it| followers.contains(it));
+        let is_news = !same_set || followers == self.target.followers;
+        if !followers.is_empty() && (is_news || core.placement.loss_accepted) {
+            self.change = Some(ReplicaSetChange {
+                followers,
+                planned_at: cx.env.now,
+                was_proposed: false,
+                proposal_timer: Interval::default(),
+            });
+        }
+    }
+
+    fn propose_change<G: Game>(
+        &mut self,
+        core: &ShardCore<G>,
+        cx: &mut Context<G>,
+        committed: LogOffset,
+        weight: u32,
+        out: &mut Outbox,
+    ) {
+        let Some(change) = &mut self.change else { return };
+        // From now on the new set gets each entry before it counts as committed. What was committed
+        // earlier may be only on a follower that is leaving.
+        let is_safe = core.durable_on_one_of(&change.followers) >= committed;
+        if is_safe && change.proposal_timer.fire(cx.env.now, PROPOSE_EVERY) {
+            change.was_proposed = true;
+            let followers = change.followers.clone();
+            let active = Some(ReplicaSet { epoch: core.promised(), leader: cx.env.me, followers });
+            let era = core.placement.era;
+            let placement = Placement { active, claim: None, era, loss_accepted: false };
+            out.proposals.push(Proposal { shard: core.id, expected: core.version, placement });
+            if cx.env.now - change.planned_at > CHANGE_PATIENCE {
+                self.offer_to_any_follower(core, cx, weight);
+            }
+        }
+    }
+
+    /// A successor writes its own claim, so this works without the coordinator.
+    fn offer_to_any_follower<G: Game>(
+        &self,
+        core: &ShardCore<G>,
+        cx: &mut Context<G>,
+        weight: u32,
+    ) {
+        if let Some(successor) =
+            core.named_followers().iter().find(|peer| self.is_caught_up(core, **peer))
+        {
+            core.say(cx, *successor, Message::TransferLeadership { weight, donor_weight: None });
+        }
+    }
+
+    fn offer<G: Game>(&mut self, core: &ShardCore<G>, cx: &mut Context<G>, weight: u32) {
+        let Some(peer) = self.target.handover.as_ref().map(|it| it.peer) else { return };
+        if !core.named_followers().contains(&peer) || !self.is_caught_up(core, peer) {
+            return;
+        }
+        let now = cx.env.now;
+        let Some(handover) = &mut self.target.handover else { return };
+        if now - *handover.first_offered_at.get_or_insert(now) > OFFER_FOR {
+            self.target.handover = None;
+        } else if handover.offer_timer.fire(now, OFFER_EVERY) {
+            let donor_weight =
+                (cx.vitals.load.condition == Condition::Fit).then_some(cx.vitals.weight);
+            core.say(cx, peer, Message::TransferLeadership { weight, donor_weight });
+        }
+    }
+}

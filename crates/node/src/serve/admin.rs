@@ -1,0 +1,232 @@
+//! Answering the studio's backend and operators.
+
+use std::ops::RangeInclusive;
+
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Era, Game, MAX_COMMAND_BYTES, SessionId};
+use surefoot_wire::Slot;
+use surefoot_wire::notice::Notice;
+
+use super::cold_reads::{Found, PendingOperation};
+use super::quarantine;
+use super::serving::Serving;
+use crate::admin::{Failure, Player, Request, RequestId, Response};
+use crate::commands::{MAX_PENDING_COMMANDS, Receipt};
+use crate::counters::Count;
+use crate::incident::Call;
+use crate::state::entry::{Change, Entry};
+use crate::state::session::Session;
+
+const EXPORT_PAGE: usize = 256;
+
+pub fn handle_request<G: Game>(serving: &mut Serving<G>, id: RequestId, request: Request) {
+    if serving.is_stalled() {
+        return serving.fail(id, Failure::Busy);
+    }
+    let players = match &request {
+        Request::Read { session }
+        | Request::Command { session, .. }
+        | Request::Kick { session }
+        | Request::Release { session, .. }
+        | Request::Import { session, .. } => {
+            return with_player(serving, *session, id, request);
+        }
+        Request::LogPosition { .. } => unreachable!("the shard answers this in any role"),
+        Request::Export { after, .. } => return export(serving, id, *after),
+        Request::Quarantined { .. } => {
+            let incidents =
+                serving.replica.sessions.quarantine.incidents.values().cloned().collect();
+            return respond(serving, id, Response::Incidents(incidents));
+        }
+        Request::Survey { region, .. } => {
+            inside(serving, region).into_iter().map(|(slot, _)| player_in(serving, slot)).collect()
+        }
+        Request::Glance { region, .. } => {
+            let inside = inside(serving, region).into_iter();
+            let seen = |(slot, at)| (serving.session(slot).id, serving.session(slot).tick, at);
+            return respond(serving, id, Response::Positions(inside.map(seen).collect()));
+        }
+        Request::Suspects { .. } => {
+            let struck = |slot: &Slot| serving.players.locals[usize::from(slot.0)].strikes > 0;
+            online(serving)
+                .map(|(slot, _)| slot)
+                .filter(struck)
+                .map(|it| player_in(serving, it))
+                .collect()
+        }
+    };
+    respond(serving, id, Response::Players(players));
+}
+
+/// Finishes a request for one player: now if it is in memory, and otherwise once it has been read.
+fn with_player<G: Game>(
+    serving: &mut Serving<G>,
+    session: SessionId,
+    id: RequestId,
+    request: Request,
+) {
+    if let Some(slot) = serving.replica.sessions.find(session) {
+        return finish_request(serving, id, &request, Found::InMemory(slot));
+    }
+    let operation = PendingOperation::Request(id, request);
+    if !serving.players.reads.fetch(
+        &mut serving.cx.io.disk,
+        (serving.shard, serving.replica.lineage),
+        session,
+        operation,
+    ) {
+        serving.fail(id, Failure::Busy);
+    }
+}
+
+fn online<'a, G: Game>(serving: &'a Serving<G>) -> impl Iterator<Item = (Slot, &'a Session<G>)> {
+    serving.replica.sessions.iter().filter(|(_, session)| session.connection.is_some())
+}
+
+/// The online players in a region, and their positions.
+fn inside<G: Game>(
+    serving: &mut Serving<G>,
+    region: &[RangeInclusive<i64>; 3],
+) -> Vec<(Slot, [i64; 3])> {
+    let (mut inside, mut incidents) = (Vec::new(), Vec::new());
+    for (slot, session) in online(serving) {
+        let position = || serving.cx.env.game.position(&session.state);
+        match serving.cx.env.guard.run(session.id, Call::Position, position) {
+            Ok(at) if region.iter().zip(&at).all(|(range, at)| range.contains(at)) => {
+                inside.push((slot, at));
+            }
+            Ok(_) => {}
+            Err(incident) => incidents.push(*incident),
+        }
+    }
+    incidents.into_iter().for_each(|incident| quarantine::quarantine(serving, incident));
+    inside
+}
+
+/// A deposed leader may not know it yet. Committing one more entry shows that this one is not,
+/// so that even a read is never out of date.
+pub(super) fn respond<G: Game>(serving: &mut Serving<G>, id: RequestId, response: Response) {
+    serving.replica.record(serving.cx, &Entry::Clock(0));
+    serving.players.pending.response(serving.replica.log.end(), id, response);
+}
+
+pub(super) fn finish_request<G: Game>(
+    serving: &mut Serving<G>,
+    id: RequestId,
+    request: &Request,
+    found: Found<G>,
+) {
+    let outcome = match (request, found) {
+        (Request::Read { .. }, found) => Ok(Response::Players(match found {
+            Found::InMemory(slot) => {
+                vec![with_commands(player_in(serving, slot), serving.session(slot))]
+            }
+            Found::Evicted(session) => vec![with_commands(player(serving, session), session)],
+            Found::New(_) => Vec::new(),
+        })),
+        (_, found) => {
+            serving.enter(found).ok_or(Failure::Busy).and_then(|slot| alter(serving, slot, request))
+        }
+    };
+    respond(serving, id, outcome.unwrap_or_else(Response::Failed));
+}
+
+fn alter<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    request: &Request,
+) -> Result<Response, Failure> {
+    let (session, era) = (serving.session(slot), serving.replica.sessions.era);
+    match *request {
+        Request::Command { key, bytes, .. } => {
+            return command(serving, slot, key, bytes).map(Response::Commanded);
+        }
+        Request::Import { .. } if era < serving.placement.era => return Err(Failure::Busy),
+        Request::Import { ref state, ref commands, .. } => {
+            let unseen = era > Era(0) && session.last_login_era < era;
+            if !unseen || state.len() != size_of::<G::State>() || !commands.is_plausible() {
+                return Err(Failure::NotImportable);
+            }
+            // The API may have shown the present state. A repeated import changes nothing.
+            if bytes_of(&session.state) != state {
+                serving.change(slot, Change::SkipTick);
+                serving.reset_local(slot);
+            }
+            serving.change(slot, Change::Restore { state, commands: commands.clone().into() });
+            let lost = serving.session(slot).commands().map(|log| log.lost.clone());
+            return Ok(Response::Imported(lost.unwrap_or_default()));
+        }
+        Request::Release { session, drop_commands } => {
+            quarantine::release_player(serving, session, Some(slot), drop_commands);
+        }
+        _ => {
+            let connection = session.connection;
+            serving.change(slot, Change::Kick);
+            serving.notify_when_committed(connection, &Notice::Kicked);
+        }
+    }
+    Ok(Response::Done)
+}
+
+fn command<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    key: u128,
+    bytes: [u8; MAX_COMMAND_BYTES],
+) -> Result<Receipt, Failure> {
+    let receipt = |it: &Session<G>| it.commands()?.receipt(key, it.tick);
+    let session = serving.session(slot);
+    let has_room = session.commands().is_none_or(|it| it.pending.len() < MAX_PENDING_COMMANDS);
+    if has_room && receipt(session).is_none() {
+        serving.change(slot, Change::Command { key, bytes });
+        serving.cx.io.count(Count::Commands);
+    }
+    receipt(serving.session(slot)).ok_or(Failure::TooManyCommands)
+}
+
+/// Memory is read before the cold store, so a player who moves there meanwhile is not missed.
+fn export<G: Game>(serving: &mut Serving<G>, id: RequestId, after: Option<SessionId>) {
+    let later = serving.replica.sessions.iter().filter(|(_, session)| Some(session.id) > after);
+    let in_memory = later
+        .take(EXPORT_PAGE)
+        .map(|(slot, it)| with_commands(player_in(serving, slot), it))
+        .collect();
+    let read = serving.cx.io.disk.scan(serving.shard, serving.replica.lineage, after, EXPORT_PAGE);
+    serving.players.reads.await_page(id, read, in_memory);
+}
+
+pub(super) fn finish_export<G: Game>(
+    serving: &mut Serving<G>,
+    id: RequestId,
+    mut players: Vec<Player>,
+    evicted: &[Session<G>],
+) {
+    players.extend(evicted.iter().map(|it| with_commands(player(serving, it), it)));
+    // The sort is stable, so of two versions the one from memory is kept.
+    players.sort_by_key(|player| player.session);
+    players.dedup_by_key(|player| player.session);
+    players.truncate(EXPORT_PAGE);
+    respond(serving, id, Response::Players(players));
+}
+
+fn player_in<G: Game>(serving: &Serving<G>, slot: Slot) -> Player {
+    let strikes = serving.players.locals[usize::from(slot.0)].strikes;
+    Player { strikes, ..player(serving, serving.session(slot)) }
+}
+
+fn player<G: Game>(serving: &Serving<G>, session: &Session<G>) -> Player {
+    Player {
+        session: session.id,
+        tick: session.tick,
+        fillers: session.fillers,
+        online: session.connection.is_some(),
+        quarantined: serving.replica.sessions.quarantine.holds(session.id),
+        strikes: 0,
+        commands: None,
+        state: bytes_of(&session.state).to_vec(),
+    }
+}
+
+fn with_commands<G: Game>(player: Player, session: &Session<G>) -> Player {
+    Player { commands: session.commands().cloned(), ..player }
+}

@@ -1,0 +1,88 @@
+//! Work that has to wait for a player to be read from the cold store.
+
+use std::collections::BTreeMap;
+
+use surefoot_game::{Game, SessionId};
+use surefoot_wire::{ShardId, Slot};
+
+use super::login::Login;
+use crate::admin::{Player, Request, RequestId};
+use crate::disk::{Lineage, ReadId};
+use crate::disk_queue::DiskQueue;
+
+use crate::state::session::Session;
+
+/// Bounds what a shard keeps waiting behind a slow disk.
+const MAX_READS: usize = 1_024;
+const MAX_OPERATIONS: usize = 16;
+
+pub(super) enum PendingOperation {
+    Login(Login),
+    Request(RequestId, Request),
+}
+
+#[derive(Default)]
+pub(super) struct Reads {
+    /// Only this read can bring the player into memory, so its answer cannot be out of date.
+    fetching: BTreeMap<SessionId, Vec<PendingOperation>>,
+    awaited: BTreeMap<ReadId, Read>,
+}
+
+pub(super) enum Read {
+    Fetch(SessionId),
+    /// With the players that were in memory when the scan was asked for.
+    Export(RequestId, Vec<Player>),
+}
+
+/// Where a player was found.
+pub(super) enum Found<'a, G: Game> {
+    InMemory(Slot),
+    Evicted(&'a Session<G>),
+    /// It has never played. This is how it would start.
+    New(&'a Session<G>),
+}
+
+impl Reads {
+    /// Has `operation` wait for the player to be read. Returns false if too much is waiting already.
+    pub fn fetch(
+        &mut self,
+        disk: &mut DiskQueue,
+        (shard, lineage): (ShardId, Lineage),
+        id: SessionId,
+        operation: PendingOperation,
+    ) -> bool {
+        if self.awaited.len() < MAX_READS && !self.fetching.contains_key(&id) {
+            self.awaited.insert(disk.fetch(shard, lineage, id), Read::Fetch(id));
+            self.fetching.insert(id, Vec::new());
+        }
+        let waiting = self.fetching.get_mut(&id).filter(|it| it.len() < MAX_OPERATIONS);
+        waiting.map(|operations| operations.push(operation)).is_some()
+    }
+
+    /// Waits for a page of the cold store, to be merged with `in_memory`.
+    pub fn await_page(&mut self, id: RequestId, read: ReadId, in_memory: Vec<Player>) {
+        self.awaited.insert(read, Read::Export(id, in_memory));
+    }
+
+    /// What `read` was for, if it was ours.
+    pub fn finish(&mut self, read: ReadId) -> Option<Read> {
+        self.awaited.remove(&read)
+    }
+
+    /// The operations that were waiting for this player, oldest first.
+    pub fn take_operations(&mut self, id: SessionId) -> Vec<PendingOperation> {
+        self.fetching.remove(&id).unwrap_or_default()
+    }
+
+    pub fn into_requests(self) -> impl Iterator<Item = RequestId> {
+        let operations =
+            self.fetching.into_values().flatten().filter_map(|operation| match operation {
+                PendingOperation::Request(id, _) => Some(id),
+                PendingOperation::Login(_) => None,
+            });
+        operations.chain(self.awaited.into_values().filter_map(|read| match read {
+            Read::Export(id, _) => Some(id),
+            Read::Fetch(_) => None,
+        }))
+    }
+}

@@ -1,0 +1,144 @@
+//! What happens to sessions that send nothing: fillers, then rest, then the cold store.
+
+use std::time::Duration;
+
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Game, Tick, Time};
+use surefoot_wire::Slot;
+use surefoot_wire::notice::Notice;
+
+use super::inputs;
+use super::reply::reply;
+use super::serving::Serving;
+use crate::counters::Count;
+use crate::health::pressure::Queue;
+use crate::health::vitals::{Census, FILLER_HOLD};
+use crate::settings::Follow;
+use crate::state::entry::{Change, Entry};
+use crate::state::session::{HEAD_START, MAX_CREDIT, SNAPSHOT_EVERY};
+
+const SWEEP_EVERY: Duration = Duration::from_millis(50);
+/// Unspent credit beyond this many ticks is spent on fillers, so nobody can hang in mid-air.
+const GRACE: u64 = 50;
+/// The missing inputs may be in our own queue.
+const GRACE_WHEN_BEHIND: u64 = 100;
+/// A hold on fillers gives this much grace and no more, whatever its cause. Credit beyond the most
+/// that can be banked would be lost, and with it the player's time, so this leaves two sweeps' room.
+const GRACE_WHEN_HELD: u64 = MAX_CREDIT - 10;
+/// A long outage fills every bank. Clients then have this long to deliver the inputs that they kept.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
+/// A client that is silent for this long has gone.
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Time passes for this long after a goodbye.
+const LINGER: Duration = Duration::from_secs(1);
+/// A resting session stays in memory for this long, in case its player comes straight back.
+const EVICT_AFTER: Duration = Duration::from_secs(2);
+/// Clients probe several times within this, for as long as they hear nothing.
+const COMPLAINT_LIFE: Duration = Duration::from_millis(200);
+
+pub fn sweep<G: Game>(serving: &mut Serving<G>) {
+    let now = serving.cx.env.now;
+    if serving.is_stalled() {
+        // The silence is ours, not the players'.
+        serving.players.fillers_held_until = now + FILLER_HOLD;
+        serving.players.census.complaining = 0;
+        return;
+    }
+    if !serving.players.sweep_timer.fire(now, SWEEP_EVERY) {
+        return;
+    }
+    let mut census = Census::default();
+    for slot in (0..serving.players.locals.len()).map(|slot| Slot(slot as u16)) {
+        let Some(session) = serving.replica.sessions.get(slot) else { continue };
+        let local = &serving.players.locals[usize::from(slot.0)];
+        let silence = now - local.heard_at;
+        let connected = session.connection.is_some();
+        if !session.playing {
+            // Only committed versions may reach a cold store, because a cold store is never
+            // rolled back.
+            if silence > EVICT_AFTER && local.changed_until <= serving.commit.offset {
+                serving.replica.record(serving.cx, &Entry::Evict(slot));
+            }
+            continue;
+        }
+        census.playing += 1;
+        let complained = local.complained_at.is_some_and(|at| now - at < COMPLAINT_LIFE);
+        census.complaining += u32::from(complained);
+        census.content += u32::from(!complained && silence < COMPLAINT_LIFE);
+        log_state_if_due(serving, slot);
+        serving.replica.record_clock(serving.cx);
+        if silence > if connected { TIMEOUT } else { LINGER } && !holds_fillers(serving) {
+            // A rest forgives no time, or each one would add a grace to the last.
+            fill(serving, slot, 0);
+            serving.change(slot, Change::Rest);
+        } else {
+            fill(serving, slot, grace(serving));
+        }
+    }
+    serving.players.census = census;
+    serving.players.pending.shrink();
+}
+
+fn holds_fillers<G: Game>(serving: &Serving<G>) -> bool {
+    serving.cx.env.now
+        < serving.players.fillers_held_until.max(serving.cx.vitals.fillers_held_until)
+}
+
+/// How much credit a session may leave unspent.
+fn grace<G: Game>(serving: &Serving<G>) -> u64 {
+    let after_outage = |ended: Time| serving.cx.env.now - ended < CATCH_UP_WITHIN;
+    if holds_fillers(serving) {
+        let is_excused = serving.replica.outage_ended_at.is_some_and(after_outage);
+        if is_excused { MAX_CREDIT } else { GRACE_WHEN_HELD }
+    } else if serving.cx.vitals.pressure.queue > Queue::Emptied {
+        GRACE_WHEN_BEHIND
+    } else {
+        GRACE
+    }
+}
+
+/// A new client's first inputs would race the fillers, so get those over with first.
+pub(super) fn fill_before_login<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    let session = serving.session(slot);
+    let credit = session.credit(serving.replica.sessions.clock);
+    if session.playing && credit >= GRACE && !holds_fillers(serving) {
+        record_fillers(serving, slot, credit - HEAD_START);
+    }
+}
+
+fn record_fillers<G: Game>(serving: &mut Serving<G>, slot: Slot, count: u64) {
+    for _ in 0..count {
+        if !inputs::step(serving, slot, None) {
+            return;
+        }
+        serving.cx.io.count(Count::Fillers);
+    }
+}
+
+/// Each session has its own moment, so that a crowd which joined together is spread out.
+fn log_state_if_due<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    let tick = serving.session(slot).tick;
+    let phase = u64::from(slot.0) * 37 + u64::from(serving.shard.0) * 11;
+    let period = |tick: Tick| (tick + phase).0 / SNAPSHOT_EVERY;
+    let last = std::mem::replace(&mut serving.local(slot).swept_tick, tick);
+    if period(last) != period(tick) && serving.cx.env.settings.follow == Follow::Snapshots {
+        let state = serving.session(slot).state;
+        serving.change(slot, Change::State(bytes_of(&state)));
+    }
+}
+
+/// Spends on fillers all of the session's credit but `grace`.
+fn fill<G: Game>(serving: &mut Serving<G>, slot: Slot, grace: u64) {
+    let overdue =
+        serving.session(slot).credit(serving.replica.sessions.clock).saturating_sub(grace);
+    if overdue > 0 {
+        record_fillers(serving, slot, overdue);
+        reply(serving, slot, None);
+        // A client that missed the takeover still writes to the old leader, and since it hears
+        // these states it will not go looking.
+        if !serving.local(slot).knows_leader {
+            let route = Notice::Route(serving.cx.view().route(serving.version, serving.placement));
+            serving.notify_when_committed(serving.session(slot).connection, &route);
+        }
+    }
+}

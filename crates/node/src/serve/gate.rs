@@ -1,0 +1,131 @@
+//! The first look at a request to join, and the answer to a packet with no connection. Strangers
+//! come here, so it keeps nothing for them, and limits what it spends on them.
+
+use std::time::Duration;
+
+use surefoot_game::{Game, Time};
+use surefoot_wire::PROTOCOL_VERSION;
+use surefoot_wire::input::Header;
+use surefoot_wire::join::{Refusal, Request, StatelessReject};
+use surefoot_wire::notice::Reset;
+
+use super::login::Login;
+use crate::context::Context;
+use crate::counters::Dropped;
+use crate::interval::Interval;
+use crate::outbox::{Outbox, PlayerAddress};
+
+/// One attempt is answered at most this often, from wherever it comes: anyone can replay it.
+const ATTEMPT_EVERY: Duration = Duration::from_millis(10);
+/// And one session this often, so that no account can use up a rate limit.
+const SESSION_EVERY: Duration = Duration::from_millis(2);
+const RECENT_REQUESTS: usize = 1_024;
+
+const REJECT_COST: Duration = Duration::from_millis(2);
+const RESET_COST: Duration = Duration::from_micros(200);
+const UNTIMELY_COST: Duration = Duration::from_micros(200);
+const FIRST_REQUEST_COST: Duration = Duration::from_micros(40);
+const LOGIN_COST: Duration = Duration::from_micros(125);
+
+type RateLimiter = surefoot_game::RateLimiter<10>;
+
+pub(crate) struct HandshakeGate {
+    /// Each class has a rate limit of its own, so that a flood of one does not starve the next.
+    rejects: RateLimiter,
+    resets: RateLimiter,
+    untimely: RateLimiter,
+    first_requests: RateLimiter,
+    logins: RateLimiter,
+    /// A hash of each recent session and attempt, and when it was last answered.
+    recent: Vec<(u64, Interval)>,
+}
+
+/// How much a request with a genuine token has shown.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Class {
+    Untimely,
+    First,
+    WithCookie,
+}
+
+impl HandshakeGate {
+    pub fn new() -> HandshakeGate {
+        HandshakeGate {
+            rejects: RateLimiter::default(),
+            resets: RateLimiter::default(),
+            untimely: RateLimiter::default(),
+            first_requests: RateLimiter::default(),
+            logins: RateLimiter::default(),
+            recent: vec![(0, Interval::default()); RECENT_REQUESTS],
+        }
+    }
+
+    /// Returns the login for its shard to answer, if its token is genuine and there is time for it.
+    pub fn handle_join<G: Game>(
+        &mut self,
+        cx: &mut Context<G>,
+
+        from: PlayerAddress,
+        packet: &mut [u8],
+        out: &mut Outbox,
+    ) -> Result<Login, Dropped> {
+        let request = Request::read(packet)?;
+        let claims = match request.game.check(&cx.env.cluster.game) {
+            _ if request.protocol != PROTOCOL_VERSION => Err(Refusal::WrongProtocol),
+            Err(mismatch) => Err(mismatch.into()),
+            Ok(()) => request.token.open(&cx.env.keys.tokens).map_err(|_| Refusal::BadToken),
+        };
+        let claims = claims.map_err(|why| {
+            if self.rejects.take(cx.env.now, REJECT_COST) {
+                out.to_players
+                    .push(from, |out| StatelessReject { attempt: request.attempt, why }.write(out));
+            }
+            Dropped::LoginRejected
+        })?;
+        let cookie = Request::open(packet, &claims.key)?;
+        let login = Login { from, claims, attempt: request.attempt, cookie };
+        let class = if cx.env.wall_clock.check(cx.env.now, &claims).is_err() {
+            Class::Untimely
+        } else {
+            login.stamp(cx).map_or(Class::First, |_| Class::WithCookie)
+        };
+        self.limit_rate(cx, &login, class)?;
+
+        Ok(login)
+    }
+
+    /// Tells the sender of a packet that opens under no connection to log in.
+    #[cold]
+    pub fn reset(&mut self, now: Time, from: PlayerAddress, header: Header, out: &mut Outbox) {
+        if self.resets.take(now, RESET_COST) {
+            out.to_players.push(from, |out| Reset::answering(header).write(out));
+        }
+    }
+
+    fn limit_rate<G: Game>(
+        &mut self,
+        cx: &Context<G>,
+        login: &Login,
+        class: Class,
+    ) -> Result<(), Dropped> {
+        let session = cx.env.mac((login.claims.session, class));
+        let names =
+            [(session, SESSION_EVERY), (cx.env.mac((session, login.attempt.0)), ATTEMPT_EVERY)];
+        let place = |name: u64| name as usize % RECENT_REQUESTS;
+        for (name, every) in names {
+            let (last, timer) = self.recent[place(name)];
+            if last == name && !timer.is_due(cx.env.now, every) {
+                return Err(Dropped::LoginBacklog);
+            }
+        }
+        for (name, _) in names {
+            self.recent[place(name)] = (name, Interval::since(cx.env.now));
+        }
+        let allowed = match class {
+            Class::Untimely => self.untimely.take(cx.env.now, UNTIMELY_COST),
+            Class::First => self.first_requests.take(cx.env.now, FIRST_REQUEST_COST),
+            Class::WithCookie => self.logins.take(cx.env.now, LOGIN_COST),
+        };
+        allowed.then_some(()).ok_or(Dropped::LoginBacklog)
+    }
+}

@@ -1,0 +1,129 @@
+//! The leader's half of the handshake, from a genuine token to a committed connection.
+
+use surefoot_game::Game;
+use surefoot_wire::Slot;
+use surefoot_wire::join::{Answer, Cookie, Refusal, Stamp, connection_key};
+use surefoot_wire::notice::Notice;
+
+use super::cold_reads::{Found, PendingOperation};
+use super::fillers;
+use super::login::Login;
+use super::reply::reply;
+use super::serving::Serving;
+use crate::counters::Count;
+use crate::health::admission::Admission;
+use crate::state::entry::Change;
+use crate::state::session::Connection;
+
+/// Each login costs a whole state, so one session gets only so many.
+const LOGIN_EVERY_NS: u64 = 50_000_000;
+
+pub fn handle_login<G: Game>(serving: &mut Serving<G>, login: Login) {
+    // Only the leader judges dates, so that one wrong clock does not refuse every shard's
+    // players.
+    if let Err(why) = serving.cx.env.wall_clock.check(serving.cx.env.now, &login.claims) {
+        return login.refuse(serving.cx, why, serving.out);
+    }
+    if login.stamp(serving.cx).is_none_or(|stamp| stamp.epoch != serving.epoch) {
+        return challenge(serving, &login);
+    }
+    if serving.is_stalled() {
+        return;
+    }
+    let id = login.claims.session;
+    if let Some(slot) = serving.replica.sessions.find(id) {
+        finish_login(serving, &login, Found::InMemory(slot));
+    } else if has_room_for(serving, &login) {
+        // Asking for room first spares the disk when the cluster is full.
+        // If too much is waiting, the client repeats its login by itself.
+        let operation = PendingOperation::Login(login);
+        serving.players.reads.fetch(
+            &mut serving.cx.io.disk,
+            (serving.shard, serving.replica.lineage),
+            id,
+            operation,
+        );
+    }
+}
+
+fn challenge<G: Game>(serving: &mut Serving<G>, login: &Login) {
+    let cookie =
+        login.cookie_for(serving.cx, Stamp { epoch: serving.epoch, at_ns: serving.cx.env.now.0 });
+    login.answer(serving.cx, &Answer::Challenge { shard: serving.shard, cookie }, serving.out);
+}
+
+fn has_room_for<G: Game>(serving: &mut Serving<G>, login: &Login) -> bool {
+    let admission = serving.cx.observations().admission();
+    if admission == Admission::Full {
+        login.refuse(serving.cx, Refusal::Full, serving.out);
+    }
+    admission == Admission::Open
+}
+
+pub(super) fn finish_login<G: Game>(serving: &mut Serving<G>, login: &Login, found: Found<G>) {
+    let Some(Cookie { stamp, .. }) = login.cookie else { return };
+    let session = match found {
+        Found::InMemory(slot) => serving.session(slot),
+        Found::Evicted(session) | Found::New(session) => session,
+    };
+    let (old, last, was_active) = (session.connection, session.last_login, session.playing);
+    if serving.cx.env.wall_clock.is_superseded(
+        serving.cx.env.now,
+        &login.claims,
+        session.oldest_token_unix_ms,
+    ) {
+        return login.refuse(serving.cx, Refusal::Superseded, serving.out);
+    }
+    if let Found::InMemory(slot) = found
+        && old.is_some_and(|old| old.attempt == login.attempt)
+    {
+        welcome(serving, login, slot);
+        // The first state was of no use without the welcome, and the player's time is running.
+        if !serving.local(slot).knows_leader {
+            reply(serving, slot, None);
+        }
+        return;
+    }
+    // A replayed request has an old stamp, and whoever replays it cannot read a new one.
+    if stamp < (Stamp { at_ns: last.at_ns.saturating_add(LOGIN_EVERY_NS), ..last }) {
+        return challenge(serving, login);
+    }
+    if !was_active && !has_room_for(serving, login) {
+        return;
+    }
+    let Some(slot) = serving.enter(found) else {
+        return login.refuse(serving.cx, Refusal::Full, serving.out);
+    };
+    let key = connection_key(&login.claims.key, login.attempt, stamp);
+    let connection = Connection::new(key, login.attempt, login.from);
+    let token_issued_unix_ms = login.claims.issued_unix_ms;
+    serving.replica.record_clock(serving.cx);
+    fillers::fill_before_login(serving, slot);
+    if serving.replica.sessions.quarantine.holds(login.claims.session) {
+        return login.refuse(serving.cx, Refusal::Quarantined, serving.out);
+    }
+    serving.change(slot, Change::Login { connection, stamp, token_issued_unix_ms });
+    let strikes = serving.local(slot).strikes;
+    serving.reset_local(slot);
+    serving.local(slot).strikes = strikes;
+    serving.cx.io.count(Count::Logins);
+    serving.cx.vitals.load.sessions += u32::from(!was_active);
+    serving.players.census.playing += u32::from(!was_active);
+    serving.notify_when_committed(old, &Notice::Replaced);
+    welcome(serving, login, slot);
+    reply(serving, slot, None);
+}
+
+fn welcome<G: Game>(serving: &mut Serving<G>, login: &Login, slot: Slot) {
+    let route = serving.cx.view().route(serving.version, serving.placement);
+    let stamp = serving.session(slot).last_login;
+    let answer = Answer::Welcome { shard: serving.shard, slot, stamp, route };
+    serving.players.pending.packet(
+        serving.cx.env.now,
+        serving.replica.log.end(),
+        login.from,
+        |out| {
+            answer.write(login.attempt, &login.claims.key, &mut serving.cx.io.entropy, out);
+        },
+    );
+}

@@ -1,0 +1,188 @@
+//! The main job: open a player's packet, step its new inputs, log them, and seal the reply.
+
+use std::time::Duration;
+
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::{Game, Tick, Zeroable};
+use surefoot_wire::Slot;
+use surefoot_wire::input::{Header, Inputs, PROBE_BYTES, Report};
+use surefoot_wire::notice::Notice;
+use surefoot_wire::state::{Downlink, PathChallenge};
+
+use super::reply::reply;
+use super::serving::{NOTIFY_EVERY, Serving};
+use super::{path, quarantine};
+use crate::counters::{Count, Dropped};
+
+use crate::outbox::PlayerAddress;
+use crate::state::entry::Change;
+
+/// A packet that brings no step is answered at most this often, in case a reply was lost.
+const REPEAT_REPLY_EVERY: Duration = Duration::from_millis(30);
+/// An honest client's clock is never this many ticks ahead of its credit for long.
+const SUSPICIOUS_LEAD: u64 = 50;
+
+#[inline]
+pub fn handle_inputs<G: Game>(
+    serving: &mut Serving<G>,
+    from: PlayerAddress,
+    header: Header,
+    packet: &mut [u8],
+) -> Result<(), Dropped> {
+    let (slot, now, packet_len) = (header.slot, serving.cx.env.now, packet.len());
+    let session = serving.replica.sessions.get_mut(slot).ok_or(Dropped::UnknownSession)?;
+    let connection = session.connection.as_mut().ok_or(Dropped::UnknownSession)?;
+    let inputs = match connection.open(header, packet) {
+        Err(Dropped::Replayed) => return path::handle_duplicate(serving, from, header, packet),
+        opened => opened?,
+    };
+    let (report, tick, address) = (inputs.report, session.tick, connection.address);
+    let marks_confirmed = session.marks.iter().any(|it| Some(it.last()) <= report.confirmed);
+
+    // A new leader has not seen the old packets' numbers. But they name an old route, so a
+    // replay cannot pass for a sign of life. A goodbye or a step happens once, so it always is one.
+    let knows_route = report.route == serving.version.0 as u8;
+    if knows_route || report.goodbye {
+        serving.local(slot).heard_at = now;
+    }
+    serving.local(slot).knows_leader |= !header.probe;
+    if report.confirmed > Some(tick) {
+        return strike(serving, slot, Dropped::FromTheFuture);
+    }
+    if serving.is_stalled() {
+        return Err(Dropped::Uncommitted);
+    }
+    if let Some(confirmed) = report.confirmed.filter(|_| marks_confirmed) {
+        serving.change(slot, Change::Confirm(confirmed));
+    }
+    if report.goodbye {
+        serving.change(slot, Change::Hangup);
+        return Ok(());
+    }
+    if from != address || !knows_route {
+        correct_path(serving, header, from, &report, packet_len);
+    }
+    serving.local(slot).confirm(report.confirmed, tick);
+    serving.replica.record_clock(serving.cx);
+
+    let newest = report.confirmed.map(|confirmed| confirmed + inputs.count.into());
+    let horizon = tick + serving.session(slot).credit(serving.replica.sessions.clock);
+    let stepped = step_inputs(serving, slot, inputs, horizon);
+    let has_stepped = serving.session(slot).tick > tick;
+    if has_stepped {
+        serving.local(slot).heard_at = now;
+    }
+    if has_stepped || serving.local(slot).reply_timer.is_due(now, REPEAT_REPLY_EVERY) {
+        let newest = newest.filter(|newest| !header.probe && newest.era() == tick.era());
+        let spare = newest.map(|newest| horizon.0.wrapping_sub(newest.0).cast_signed());
+        reply(serving, slot, spare);
+    }
+    match stepped {
+        Err(why) => strike(serving, slot, why),
+        Ok(()) if newest > Some(horizon + SUSPICIOUS_LEAD) => {
+            strike(serving, slot, Dropped::NoCredit)
+        }
+        Ok(()) => Ok(()),
+    }
+}
+
+/// Steps the inputs that are for the session's next ticks, as far as `horizon`. Those beyond
+/// it have no credit yet; the client will send them again.
+#[inline]
+fn step_inputs<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    mut inputs: Inputs,
+    horizon: Tick,
+) -> Result<(), Dropped> {
+    let session = serving.session(slot);
+    let Some(mut tick) = inputs.report.confirmed else { return Ok(()) };
+    let last = horizon.min(tick + inputs.count.into());
+    if last <= session.tick || !session.can_take_input() {
+        return Ok(());
+    }
+    let first = session.tick + 1;
+    let mut input = G::Input::zeroed();
+    while tick < last && inputs.unpack_next(bytes_of_mut(&mut input))? {
+        tick = tick + 1;
+        if tick >= first {
+            if !step(serving, slot, Some(&input)) {
+                break;
+            }
+            serving.cx.io.count(Count::Inputs);
+        }
+    }
+    Ok(())
+}
+
+/// Records an input, or else a filler, and adds the bytes that it changed to the next delta.
+/// Returns whether it succeeded. If not, the session is in quarantine and must not be stepped.
+#[inline]
+#[must_use]
+pub(super) fn step<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    input: Option<&G::Input>,
+) -> bool {
+    let blocks = match serving.replica.record_step(serving.cx, slot, input) {
+        Ok(blocks) => blocks,
+        Err(incident) => {
+            quarantine::quarantine(serving, *incident);
+            return false;
+        }
+    };
+    if let Some(session) = serving.replica.sessions.get(slot) {
+        let changes = &mut serving.players.locals[usize::from(slot.0)].newer;
+        changes.note(blocks, bytes_of(&serving.cx.before_step), bytes_of(&session.state));
+    }
+    true
+}
+
+/// The client is at a new address, or has an old route.
+#[cold]
+fn correct_path<G: Game>(
+    serving: &mut Serving<G>,
+    header: Header,
+    from: PlayerAddress,
+    report: &Report,
+    packet_len: usize,
+) {
+    let slot = header.slot;
+    let Some(mut connection) = serving.session(slot).connection else { return };
+    let proof = serving.cx.env.mac((from, connection.key.0, serving.epoch));
+    if from != connection.address {
+        let is_proven = report.path_proof == Some(proof);
+        path::handle_stray(serving, header, (connection.address, from), is_proven);
+        if is_proven {
+            return;
+        }
+    }
+    if !connection.notice_timer.fire(serving.cx.env.now, NOTIFY_EVERY) {
+        return;
+    }
+    if let Some(session) = serving.replica.sessions.get_mut(slot) {
+        session.connection = Some(connection);
+    }
+    // Anybody can copy a packet and send it from elsewhere. So a new address gets no state
+    // until it has answered, and never more bytes than it sent.
+    let (key, mut packet) = (&connection.key, Vec::new());
+    let has_old_route = report.route != serving.version.0 as u8;
+    if has_old_route && (from == connection.address || packet_len >= PROBE_BYTES) {
+        let route = serving.cx.view().route(serving.version, serving.placement);
+        Notice::Route(route).write(key, &mut serving.cx.io.entropy, &mut packet);
+    } else if let Some(number) = serving.local(slot).next_packet_number() {
+        PathChallenge(proof).write(Downlink { key, epoch: serving.epoch, number }, &mut packet);
+    }
+    if from == connection.address || (1..=packet_len).contains(&packet.len()) {
+        serving.out.to_players.push(from, |out| out.append(&mut packet));
+    }
+}
+
+/// Strikes are only reported. What to do about them is the studio's choice.
+#[cold]
+fn strike<G: Game>(serving: &mut Serving<G>, slot: Slot, why: Dropped) -> Result<(), Dropped> {
+    let local = serving.local(slot);
+    local.strikes = local.strikes.saturating_add(1);
+    serving.cx.io.count(Count::Strikes);
+    Err(why)
+}

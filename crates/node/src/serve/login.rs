@@ -1,0 +1,49 @@
+//! A request to join, once its token has been checked, and the answers that need no session.
+
+use std::time::Duration;
+
+use surefoot_game::Game;
+use surefoot_wire::Claims;
+use surefoot_wire::join::{Answer, Attempt, Cookie, Refusal, Stamp};
+
+use crate::context::Context;
+use crate::counters::Count;
+use crate::outbox::{Outbox, PlayerAddress};
+
+const COOKIE_LIFE_NS: u64 = 5_000_000_000;
+const RETRY_WHEN_FULL: Duration = Duration::from_secs(2);
+
+/// A request from someone who holds a genuine token and its key.
+#[derive(Clone, Copy)]
+pub(crate) struct Login {
+    pub from: PlayerAddress,
+    pub claims: Claims,
+    pub attempt: Attempt,
+    pub cookie: Option<Cookie>,
+}
+
+impl Login {
+    pub fn answer<G: Game>(&self, cx: &mut Context<G>, answer: &Answer, out: &mut Outbox) {
+        let write =
+            |out: &mut _| answer.write(self.attempt, &self.claims.key, &mut cx.io.entropy, out);
+        out.to_players.push(self.from, write);
+    }
+
+    pub fn refuse<G: Game>(&self, cx: &mut Context<G>, why: Refusal, out: &mut Outbox) {
+        cx.io.count(Count::LoginsRefused);
+        let retry_after = if why == Refusal::Full { RETRY_WHEN_FULL } else { Duration::ZERO };
+        self.answer(cx, &Answer::Refused { why, retry_after }, out);
+    }
+
+    pub(super) fn cookie_for<G: Game>(&self, cx: &Context<G>, stamp: Stamp) -> Cookie {
+        let mac =
+            cx.env.mac((self.from, self.claims.key.0, self.attempt.0, stamp.epoch, stamp.at_ns));
+        Cookie { stamp, mac }
+    }
+
+    /// The stamp of its cookie, if this worker made that lately, for this address.
+    pub fn stamp<G: Game>(&self, cx: &Context<G>) -> Option<Stamp> {
+        let cookie = self.cookie.filter(|cookie| *cookie == self.cookie_for(cx, cookie.stamp))?;
+        (cx.env.now.0.saturating_sub(cookie.stamp.at_ns) < COOKIE_LIFE_NS).then_some(cookie.stamp)
+    }
+}

@@ -1,0 +1,20 @@
+//! Answering players and the admin API, for a shard that this worker leads.
+//!
+//! It adds entries to the log and holds each reply until the log is committed that far. How that
+//! comes about, and who the followers are, it does not know. Each concern is a module of functions
+//! on a [`serving::Serving`].
+
+pub mod admin;
+mod cold_reads;
+pub mod fillers;
+pub mod gate;
+pub mod handshake;
+pub mod inputs;
+mod local_session;
+pub mod login;
+mod path;
+mod pending;
+pub mod quarantine;
+mod reply;
+pub mod resume;
+pub mod serving;

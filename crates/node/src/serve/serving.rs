@@ -1,0 +1,195 @@
+//! What a leader keeps in order to serve its players, and the few operations that all serving uses.
+
+use std::time::Duration;
+
+use surefoot_game::{Era, Game, Lead, Time};
+use surefoot_wire::notice::Notice;
+use surefoot_wire::{Epoch, ShardId, Slot};
+
+use super::cold_reads::{Found, Reads};
+use super::local_session::LocalSession;
+use super::pending::PendingReplies;
+use crate::admin::{Failure, RequestId, Response};
+use crate::context::Context;
+use crate::health::vitals::{Census, FILLER_HOLD};
+use crate::interval::Interval;
+use crate::map::{Placement, Version};
+use crate::outbox::Outbox;
+use crate::replica::commit::CommitPoint;
+use crate::replica::local::Replica;
+use crate::state::entry::{Change, Entry};
+use crate::state::session::{Connection, Session};
+
+/// The least time between two notices or challenges to one client. It bounds a flood's cost.
+pub(crate) const NOTIFY_EVERY: Duration = Duration::from_millis(20);
+
+/// It is forgotten when the leader steps down. What must outlast that goes through the log.
+pub(crate) struct Players {
+    /// By slot.
+    pub(super) locals: Vec<LocalSession>,
+    pub(super) pending: PendingReplies,
+    pub(super) reads: Reads,
+    pub census: Census,
+    pub(super) sweep_timer: Interval,
+    pub(super) fillers_held_until: Time,
+}
+
+/// A shard's players, borrowed with all else that serving them touches.
+pub(crate) struct Serving<'a, G: Game> {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub version: Version,
+    pub placement: &'a Placement,
+    pub commit: CommitPoint,
+    pub players: &'a mut Players,
+    pub replica: &'a mut Replica<G>,
+
+    pub cx: &'a mut Context<G>,
+    pub out: &'a mut Outbox,
+}
+
+impl Players {
+    /// The whole of `replica` must be committed.
+    pub fn new<G: Game>(now: Time, replica: &Replica<G>) -> Players {
+        let committed = replica.log.end();
+        let local = |slot| {
+            let tick = replica.sessions.get(Slot(slot as u16)).map(|session| session.tick);
+            LocalSession::new(now, tick.unwrap_or_default(), committed)
+        };
+        let playing = replica.sessions.iter().filter(|(_, session)| session.playing).count() as u32;
+        Players {
+            locals: (0..replica.sessions.slot_count()).map(local).collect(),
+            pending: PendingReplies::default(),
+            reads: Reads::default(),
+
+            census: Census { playing, content: playing, complaining: 0 },
+            sweep_timer: Interval::since(now),
+            fillers_held_until: now + FILLER_HOLD,
+        }
+    }
+
+    /// A follower says that this session's client cannot hear us.
+    pub fn handle_unreachable(&mut self, now: Time, slot: Slot) {
+        if let Some(local) = self.locals.get_mut(usize::from(slot.0)) {
+            local.complained_at = Some(now);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_local(&self, slot: Slot, state: &[u8], lead: Lead) {
+        if let Some(local) = self.locals.get(usize::from(slot.0)) {
+            local.prefetch(state, lead);
+        }
+    }
+
+    pub fn fail_requests(self, out: &mut Outbox) {
+        let requests = self.pending.into_requests().chain(self.reads.into_requests());
+        out.responses.extend(requests.map(|id| (id, Response::Failed(Failure::NotLeader))));
+    }
+}
+
+impl<G: Game> Serving<'_, G> {
+    /// Tells every client where its inputs go now, without waiting to be probed.
+    pub fn announce(&mut self) {
+        let notice = Notice::Route(self.cx.view().route(self.version, self.placement));
+        for connection in self.replica.sessions.iter().filter_map(|(_, it)| it.connection.as_ref())
+        {
+            let write = |out: &mut _| notice.write(&connection.key, &mut self.cx.io.entropy, out);
+            self.out.to_players.push(connection.address, write);
+        }
+    }
+
+    /// The placement has a new version, and still names us.
+    pub fn follow_placement(&mut self) {
+        // While a loss is accepted, a takeover needs no proof. No state of the new era may exist
+        // until that is over, or it could be lost without its client being told.
+        if !self.placement.loss_accepted {
+            self.enter_era(self.placement.era);
+        }
+    }
+
+    /// The coordinator must have held a placement in this era with no loss accepted.
+    pub fn enter_era(&mut self, era: Era) {
+        if era > self.replica.sessions.era {
+            tracing::warn!(shard = self.shard.0, era = era.0, "starting a new era");
+            self.replica.record(self.cx, &Entry::Era(era));
+            (0..self.players.locals.len()).for_each(|slot| self.reset_local(Slot(slot as u16)));
+        }
+    }
+
+    /// Sends every reply whose entries are committed.
+    #[inline]
+    pub fn release(&mut self) {
+        let holds = &mut self.cx.io.counters.reply_holds;
+        self.players.pending.release(self.cx.env.now, self.commit.offset, holds, self.out);
+    }
+
+    /// Whether entries are waiting for followers that do not keep up.
+    #[inline]
+    pub(super) fn is_stalled(&self) -> bool {
+        !self.commit.is_advancing(self.cx.env.now) && self.commit.offset < self.replica.log.end()
+    }
+
+    #[inline]
+    pub(super) fn session(&self, slot: Slot) -> &Session<G> {
+        self.replica.sessions.get(slot).expect("the slot was looked up just before")
+    }
+
+    #[inline]
+    pub(super) fn local(&mut self, slot: Slot) -> &mut LocalSession {
+        &mut self.players.locals[usize::from(slot.0)]
+    }
+
+    pub(super) fn change(&mut self, slot: Slot, change: Change) {
+        self.replica.record(self.cx, &Entry::Change(slot, change));
+        self.local(slot).changed_until = self.replica.log.end();
+    }
+
+    /// Brings a player into memory on every replica. `None` if the shard has no slot left.
+    pub(super) fn enter(&mut self, found: Found<G>) -> Option<Slot> {
+        let session = match found {
+            Found::InMemory(slot) => return Some(slot),
+            Found::Evicted(session) | Found::New(session) => session,
+        };
+        let slot = self.replica.sessions.free_slot()?;
+        let mut bytes = Vec::new();
+        session.write(&mut bytes);
+        self.replica.record(self.cx, &Entry::Enter(slot, &bytes));
+        self.reset_local(slot);
+        Some(slot)
+    }
+
+    /// Answers at once, since a failure reveals nothing.
+    pub(super) fn fail(&mut self, id: RequestId, failure: Failure) {
+        self.out.responses.push((id, Response::Failed(failure)));
+    }
+
+    /// Starts a slot afresh. Its packets are numbered from 0 again, so it must have no
+    /// connection, or a new one.
+    pub(super) fn reset_local(&mut self, slot: Slot) {
+        let tick = self.replica.sessions.get(slot).map(|session| session.tick).unwrap_or_default();
+        let local = LocalSession::new(self.cx.env.now, tick, self.replica.log.end());
+        match self.players.locals.get_mut(usize::from(slot.0)) {
+            Some(old) => *old = local,
+            None => {
+                // They are large, so doubling would waste more than these few copies cost.
+                if self.players.locals.len() == self.players.locals.capacity() {
+                    self.players.locals.reserve_exact(4 + self.players.locals.len() / 8);
+                }
+                self.players.locals.push(local);
+            }
+        }
+    }
+
+    /// Tells the session's client, if it has one, once all that is logged so far is committed.
+    pub(super) fn notify_when_committed(
+        &mut self,
+        connection: Option<Connection>,
+        notice: &Notice,
+    ) {
+        if let Some(Connection { key, address, .. }) = connection {
+            let write = |out: &mut _| notice.write(&key, &mut self.cx.io.entropy, out);
+            self.players.pending.packet(self.cx.env.now, self.replica.log.end(), address, write);
+        }
+    }
+}

@@ -1,0 +1,420 @@
+//! One worker's part in one shard: which role it plays, and the changes from one to the next.
+//!
+//! ```text
+//! Follower ── its claim is granted ──▶ Candidate ── its replica set is named ──▶ Leader
+//!     ▲──────────────────────── it hears of any later epoch ───────────────────────┘
+//! ```
+
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Game, Lead, Time};
+use surefoot_wire::input::{Header, PROBE_BYTES};
+use surefoot_wire::join::Answer;
+use surefoot_wire::notice::Notice;
+use surefoot_wire::{Epoch, ShardId, Slot};
+
+use crate::admin::{Failure, Request, RequestId, Response};
+use crate::context::Context;
+use crate::counters::{Count, Dropped};
+use crate::disk::{Evicted, ReadId};
+use crate::guard::Guard;
+use crate::health::vitals::Census;
+use crate::incident::{Call, Incident};
+use crate::link::message::Message;
+use crate::map::{Claim, Peer, Placement, Version};
+use crate::outbox::{Outbox, PlayerAddress};
+use crate::placement::balance::shard_weight;
+use crate::placement::moves::{Move, ShardSummary};
+use crate::replica::candidate::Candidate;
+use crate::replica::core::ShardCore;
+use crate::replica::follower::Follower;
+use crate::replica::leader::Leader;
+use crate::serve::login::Login;
+use crate::serve::serving::{NOTIFY_EVERY, Players, Serving};
+use crate::serve::{admin, fillers, handshake, inputs, quarantine, resume};
+
+pub(crate) struct Shard<G: Game> {
+    pub core: ShardCore<G>,
+    role: Role,
+    /// The last time that the game's code ended a leader of this shard, and for whom.
+    crash_report: Option<Box<(Version, Incident)>>,
+}
+
+enum Role {
+    Follower(Box<Follower>),
+    Candidate(Box<Candidate>),
+    Leader(Box<Leading>),
+}
+
+/// A leader replicates the log and serves players. Neither half knows the other.
+struct Leading {
+    leader: Leader,
+    players: Players,
+}
+
+impl<G: Game> Shard<G> {
+    pub fn new(id: ShardId) -> Self {
+        Shard { core: ShardCore::new(id), role: Role::Follower(Box::default()), crash_report: None }
+    }
+
+    #[inline]
+    fn leading(&self) -> Option<&Leading> {
+        if let Role::Leader(leading) = &self.role { Some(leading) } else { None }
+    }
+
+    /// Whether this worker leads the shard or is about to.
+    pub fn is_mine(&self, now: Time) -> bool {
+        if let Role::Follower(follower) = &self.role { follower.expects_shard(now) } else { true }
+    }
+
+    /// Whether this worker is taking the shard over, and has found all that was committed.
+    pub fn has_proof(&self) -> bool {
+        matches!(&self.role, Role::Candidate(candidate) if candidate.has_proof())
+    }
+
+    /// Whether [`Shard::end_pass`] has nothing to do until a message or a placement comes.
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.core.is_empty() && matches!(self.role, Role::Follower(_))
+    }
+
+    /// How its players are, if this worker leads it.
+    pub fn census(&self) -> Option<Census> {
+        self.leading().map(|leading| leading.players.census)
+    }
+
+    /// What the shard counts for when load is evened out.
+    pub fn weight(&self) -> u32 {
+        let followed = || self.core.replica.as_ref().map_or(0, |it| it.sessions.len() as u32);
+        shard_weight(self.census().map_or_else(followed, |census| census.playing))
+    }
+
+    /// What placement needs to know, if this worker leads the shard.
+    pub fn summary(&self) -> Option<ShardSummary<'_>> {
+        let target = self.leading()?.leader.target();
+        Some(ShardSummary {
+            id: self.core.id,
+            weight: self.weight(),
+            followers: self.core.named_followers(),
+            target_followers: &target.followers,
+            handover: target.handover.as_ref().map(|handover| handover.peer),
+        })
+    }
+
+    /// Takes a move that was planned from [`Shard::summary`].
+    pub fn begin_move(&mut self, planned: Move) {
+        let Role::Leader(leading) = &mut self.role else { return };
+        match planned {
+            Move::Followers { to, .. } => leading.leader.target_mut().followers = to,
+            Move::Leadership { to, .. } => leading.leader.target_mut().hand_over_to(to),
+        }
+    }
+
+    /// All that serving players needs, if this worker is the leader.
+    #[inline]
+    fn serving<'a>(
+        &'a mut self,
+        cx: &'a mut Context<G>,
+        out: &'a mut Outbox,
+    ) -> Option<Serving<'a, G>> {
+        let Role::Leader(leading) = &mut self.role else { return None };
+        Some(Serving {
+            shard: self.core.id,
+            epoch: self.core.promised(),
+            version: self.core.version,
+            placement: &self.core.placement,
+            commit: leading.leader.commit(),
+            players: &mut leading.players,
+            replica: self.core.replica.as_mut().expect("a leader has a replica"),
+            cx,
+            out,
+        })
+    }
+
+    pub fn handle_placement(
+        &mut self,
+        cx: &mut Context<G>,
+        version: Version,
+        placement: Placement,
+        out: &mut Outbox,
+    ) {
+        if version <= self.core.version {
+            return;
+        }
+        let era_before = self.core.placement.era;
+        self.core.set_placement(version, placement);
+        let Some(claim) = self.core.placement.latest_claim() else { return };
+        let is_new = self.promise(cx.env.now, claim.epoch, out);
+        if claim != (Claim { epoch: self.core.promised(), by: cx.env.me }) {
+            return;
+        }
+        match (&mut self.role, self.core.placement.claim, &self.core.replica) {
+            (_, Some(_), _) if is_new => self.role = Role::Candidate(Box::new(Candidate::new())),
+            (Role::Candidate(candidate), None, Some(replica)) if candidate.is_seeding() => {
+                if candidate.willing {
+                    cx.io.count(Count::Handovers);
+                } else if claim.epoch > Epoch(1) {
+                    let (shard, epoch, sessions) =
+                        (self.core.id.0, claim.epoch.0, replica.sessions.len());
+                    tracing::info!(shard, epoch, sessions, "took over from a lost leader");
+                    cx.io.count(Count::Failovers);
+                }
+                let (leader, players) =
+                    (Leader::new(&self.core, cx), Players::new(cx.env.now, replica));
+                self.role = Role::Leader(Box::new(Leading { leader, players }));
+                if let Some(mut serving) = self.serving(cx, out) {
+                    serving.announce();
+                    // We were named in that era. Another loss may have been accepted since, and a
+                    // salvaged replica must not be served meanwhile in the era that it rolls back.
+                    serving.enter_era(era_before);
+                }
+            }
+            (Role::Leader(leading), ..) => leading.leader.handle_placement(),
+            _ => {}
+        }
+        if let Some(mut serving) = self.serving(cx, out) {
+            serving.follow_placement();
+        }
+        self.follow_crash_report(cx, out);
+    }
+
+    pub fn handle_crash_report(
+        &mut self,
+        cx: &mut Context<G>,
+        version: Version,
+        incident: Incident,
+        out: &mut Outbox,
+    ) {
+        self.crash_report = Some(Box::new((version, incident)));
+        self.follow_crash_report(cx, out);
+    }
+
+    /// A new leader must do this before it takes any input, or it would end as the last one did.
+    fn follow_crash_report(&mut self, cx: &mut Context<G>, out: &mut Outbox) {
+        if let Some((version, incident)) = self.crash_report.as_deref().cloned()
+            && let Some(mut serving) = self.serving(cx, out)
+        {
+            quarantine::follow_crash_report(&mut serving, version, &incident);
+        }
+    }
+
+    /// Leaves every earlier epoch behind, and returns whether `epoch` was news.
+    #[inline]
+    fn promise(&mut self, now: Time, epoch: Epoch, out: &mut Outbox) -> bool {
+        if epoch <= self.core.promised() {
+            return false;
+        }
+        self.core.promise(now, epoch);
+        self.step_down(out);
+        true
+    }
+
+    /// Replies that were still pending are never sent: the next leader may not have their entries.
+    pub fn step_down(&mut self, out: &mut Outbox) {
+        let last = std::mem::replace(&mut self.role, Role::Follower(Box::default()));
+        if let Role::Leader(leading) = last {
+            leading.players.fail_requests(out);
+        }
+    }
+
+    #[inline]
+    pub fn handle_message(
+        &mut self,
+        cx: &mut Context<G>,
+        from: Peer,
+        epoch: Epoch,
+        message: Message,
+        out: &mut Outbox,
+    ) -> Result<(), Dropped> {
+        if matches!(message, Message::LogProbe | Message::Fence) {
+            self.promise(cx.env.now, epoch, out);
+        }
+        let core = &mut self.core;
+        // A deposed leader may not know it yet. If we acked its entries, it would show a client a
+        // state that its successor never saw.
+        if epoch != core.promised() {
+            return Err(Dropped::StaleEpoch);
+        }
+        let is_source = match &self.role {
+            Role::Follower(_) => true,
+            Role::Candidate(candidate) => candidate.pulls_from(from),
+            Role::Leader(_) => false,
+        };
+        match (message, &mut self.role) {
+            (Message::LogProbe, _) if is_source => core.handle_log_probe(cx, from),
+            (Message::Append { offset, bytes }, _) if is_source => {
+                core.handle_append(cx, from, offset, bytes)?;
+            }
+            (Message::Chunk { transfer, offset, bytes }, _) if is_source => {
+                core.handle_chunk(cx, from, (transfer, offset), bytes)?;
+            }
+            (Message::LowWaterMark(offset), _) if is_source => core.handle_low_water_mark(offset),
+            (Message::LogProbeReply(_) | Message::Ack { .. } | Message::ChunkAck { .. }, _) => {
+                core.handle_progress(cx.env.now, from, message);
+            }
+            (Message::Unreachable(slot), Role::Leader(leading)) => {
+                leading.players.handle_unreachable(cx.env.now, slot);
+            }
+            (_, Role::Follower(follower)) => follower.handle_message(core, cx, from, message, out),
+            (_, Role::Candidate(candidate)) => candidate.handle_message(core, cx, from, message),
+            (_, Role::Leader(leading)) => leading.leader.handle_message(core, cx, from, message),
+        }
+        Ok(())
+    }
+
+    /// Starts to fetch from memory what [`Shard::handle_inputs`] will touch.
+    #[inline]
+    pub fn prefetch(&self, guard: &Guard, slot: Slot, lead: Lead) {
+        if let (Some(leading), Some(replica)) = (self.leading(), &self.core.replica)
+            && let Some(session) = replica.sessions.get(slot)
+        {
+            // Only the nearer hint asks the game. If that panics, the step will too, and deal with it.
+            match lead {
+                Lead::Far => session.prefetch(lead),
+                Lead::Near => _ = guard.run(session.id, Call::Footprint, || session.prefetch(lead)),
+            }
+            leading.players.prefetch_local(slot, bytes_of(&session.state), lead);
+        }
+    }
+
+    #[inline]
+    pub fn handle_inputs(
+        &mut self,
+        cx: &mut Context<G>,
+        from: PlayerAddress,
+        header: Header,
+        packet: &mut [u8],
+        out: &mut Outbox,
+    ) -> Result<(), Dropped> {
+        match self.serving(cx, out) {
+            Some(mut serving) => inputs::handle_inputs(&mut serving, from, header, packet),
+            None => self.redirect(cx, from, header, packet, out),
+        }
+    }
+
+    /// A player's packet for a shard that we hold but do not serve: say who does.
+    fn redirect(
+        &mut self,
+        cx: &mut Context<G>,
+        from: PlayerAddress,
+        header: Header,
+        packet: &mut [u8],
+        out: &mut Outbox,
+    ) -> Result<(), Dropped> {
+        // In a takeover, or after its own restart, a worker may lack connections that live on. It
+        // must not send their clients off to log in.
+        let placement = &self.core.placement;
+        let leader = placement.latest_claim().filter(|_| placement.claim.is_none());
+        let is_settled = leader.is_some_and(|claim| claim.by.worker != cx.env.me.worker);
+        let unknown = if is_settled { Dropped::UnknownSession } else { Dropped::NotLeader };
+        let session =
+            self.core.replica.as_mut().and_then(|replica| replica.sessions.get_mut(header.slot));
+        let connection = session.and_then(|it| it.connection.as_mut()).ok_or(unknown)?;
+        let may_answer = packet.len() >= PROBE_BYTES || from == connection.address;
+        connection.open(header, packet)?;
+        if !may_answer || !connection.notice_timer.fire(cx.env.now, NOTIFY_EVERY) {
+            return Err(Dropped::NotLeader);
+        }
+        let notice = Notice::Route(cx.view().route(self.core.version, &self.core.placement));
+        out.to_players.push(from, |out| notice.write(&connection.key, &mut cx.io.entropy, out));
+        if let Some(replica_set) = self.core.placement.active.as_ref().filter(|_| header.probe) {
+            cx.io.send(
+                replica_set.leader,
+                self.core.id,
+                replica_set.epoch,
+                Message::Unreachable(header.slot),
+            );
+        }
+        Ok(())
+    }
+
+    pub fn handle_login(
+        &mut self,
+        cx: &mut Context<G>,
+        login: Login,
+        out: &mut Outbox,
+    ) -> Result<(), Dropped> {
+        if let Some(mut serving) = self.serving(cx, out) {
+            handshake::handle_login(&mut serving, login);
+        } else if self.core.placement.latest_claim().is_some_and(|claim| claim.by != cx.env.me) {
+            let route = cx.view().route(self.core.version, &self.core.placement);
+            login.answer(cx, &Answer::Redirect { shard: self.core.id, route }, out);
+        } else {
+            return Err(Dropped::NotLeader);
+        }
+        Ok(())
+    }
+
+    pub fn handle_request(
+        &mut self,
+        cx: &mut Context<G>,
+        id: RequestId,
+        request: Request,
+        out: &mut Outbox,
+    ) {
+        if let Request::LogPosition { .. } = request {
+            let position = self.core.replica.as_ref().map(|replica| replica.log.position());
+            return out
+                .responses
+                .push((id, Response::LogPosition(position.map(|it| (it.epoch, it.offset.0)))));
+        }
+        match self.serving(cx, out) {
+            Some(mut serving) => admin::handle_request(&mut serving, id, request),
+            None => out.responses.push((id, Response::Failed(Failure::NotLeader))),
+        }
+    }
+
+    pub fn handle_read(
+        &mut self,
+        cx: &mut Context<G>,
+        read: ReadId,
+        found: &[Evicted],
+        out: &mut Outbox,
+    ) {
+        self.core.handle_page(read, found);
+        if let Some(mut serving) = self.serving(cx, out) {
+            resume::handle_read(&mut serving, read, found);
+        }
+    }
+
+    /// Sends all that this pass has made ready.
+    #[inline]
+    pub fn end_pass(&mut self, cx: &mut Context<G>, write_log: bool, out: &mut Outbox) {
+        let core = &mut self.core;
+        match &mut self.role {
+            Role::Follower(follower) => {
+                core.flush_acks(cx);
+                core.prepare_to_inherit(cx, follower.expects_shard(cx.env.now));
+                core.flush_log(cx, write_log, false);
+            }
+            Role::Candidate(candidate) => {
+                candidate.advance(core, cx, out);
+                core.flush_acks(cx);
+                core.prepare_to_inherit(cx, false);
+                core.flush_log(cx, write_log, false);
+            }
+            Role::Leader(leading) => {
+                core.flush_log(cx, write_log, leading.leader.is_at_ease(cx));
+                leading.leader.advance_commit(core, cx);
+            }
+        }
+        if let Some(mut serving) = self.serving(cx, out) {
+            serving.release();
+        }
+    }
+
+    /// The work that is done by the clock, about every tick.
+    pub fn run_timers(&mut self, cx: &mut Context<G>, out: &mut Outbox) {
+        if let Some(mut serving) = self.serving(cx, out) {
+            fillers::sweep(&mut serving);
+        }
+        match &mut self.role {
+            Role::Follower(follower) => follower.run_timers(&mut self.core, cx, out),
+            Role::Candidate(_) => {}
+            Role::Leader(leading) => {
+                let weight = shard_weight(leading.players.census.playing);
+                leading.leader.run_timers(&mut self.core, cx, weight, out);
+            }
+        }
+        self.core.trim_log();
+    }
+}

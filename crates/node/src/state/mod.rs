@@ -1,0 +1,13 @@
+//! What every replica of a shard holds: its sessions, and the log entries that change them.
+//!
+//! Nothing here knows of peers, disks or roles. The same entries give the same sessions everywhere.
+
+pub mod backlog;
+pub mod clock;
+mod deferred;
+pub mod entry;
+pub mod log;
+mod quarantine;
+pub mod session;
+pub mod session_table;
+pub mod snapshot;

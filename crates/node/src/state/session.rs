@@ -1,0 +1,348 @@
+//! One player, as every replica and the cold store hold it.
+
+use std::num::NonZeroU32;
+
+use surefoot_game::bytemuck::{bytes_of, pod_read_unaligned};
+use surefoot_game::{Blocks, Era, Game, Lead, SessionId, Tick, prefetch, prefetch_step};
+use surefoot_wire::codec::{Reader, Writer};
+use surefoot_wire::input::{Header, Inputs};
+use surefoot_wire::join::{Attempt, Stamp};
+use surefoot_wire::state::{MAX_COMMAND_MARKS, MAX_FILLER_MARKS, MAX_MARKS, Mark};
+use surefoot_wire::{Key, Rejected};
+
+use super::deferred::DeferredInputs;
+use crate::commands::CommandLog;
+use crate::counters::Dropped;
+use crate::interval::Interval;
+use crate::outbox::PlayerAddress;
+
+/// The most credit that is ever banked, in ticks: enough to ride out a failover.
+pub(crate) const MAX_CREDIT: u64 = 240;
+/// The credit that a player starts with, so that inputs which arrive in clumps need not wait.
+pub(crate) const HEAD_START: u64 = 15;
+/// A leader logs a session's whole state once in this many ticks, if followers are not to step.
+pub(crate) const SNAPSHOT_EVERY: u64 = 200;
+/// A follower steps after all if the next state is this late.
+const MAX_DEFERRED: usize = SNAPSHOT_EVERY as usize + 12;
+
+/// The fields that every input touches come first, to share cache lines. The order also starts
+/// the state on a line, and leaves no padding: a few bytes more cost every copy a whole line.
+#[repr(C, align(64))]
+pub(crate) struct Session<G: Game> {
+    pub tick: Tick,
+    /// The reading of the shard's clock up to which credit has been spent.
+    paid_until: u64,
+    /// Whether time passes for it, and it takes one of a worker's session limit. That begins with a
+    /// login and outlasts the connection, so neither logging in nor quitting is a way to hover.
+    pub playing: bool,
+    /// Whether `commands` has any pending. It is here so that an input need not look there.
+    has_pending_commands: bool,
+    /// What its replies say of the past steps that no client has confirmed.
+    pub marks: Vec<Mark>,
+    /// The inputs for the ticks up to `tick` that `state` has yet to take. A leader has none.
+    deferred: DeferredInputs<G::Input>,
+    pub fillers: u64,
+    pub connection: Option<Connection>,
+    pub id: SessionId,
+    /// Counts the changes that are not steps. With the tick, it orders any two committed versions.
+    pub revision: u32,
+    pub last_login_era: Era,
+    /// Tokens issued before this are refused.
+    pub oldest_token_unix_ms: u64,
+    /// `None` until its first command.
+    commands: Option<Box<CommandLog>>,
+    pub last_login: Stamp,
+    pub state: G::State,
+}
+
+/// A login. Followers hold it too, so a failover needs no new handshake.
+#[derive(Clone, Copy)]
+pub(crate) struct Connection {
+    pub key: Key,
+    pub attempt: Attempt,
+    /// Validated: the client has shown that it receives here.
+    pub address: PlayerAddress,
+    /// The highest packet number that this replica has seen. Not replicated.
+    pub number_seen: u32,
+    /// Spaces out what this replica sends it other than states. Not replicated.
+    pub notice_timer: Interval,
+}
+
+impl<G: Game> Session<G> {
+    pub fn spawn(game: &G, id: SessionId) -> Self {
+        Session {
+            tick: Tick(0),
+            paid_until: 0,
+            fillers: 0,
+            marks: Vec::new(),
+            deferred: DeferredInputs::NONE,
+            connection: None,
+            state: game.spawn(id),
+            id,
+            playing: false,
+            revision: 0,
+            last_login: Stamp::default(),
+            last_login_era: Era(0),
+            oldest_token_unix_ms: 0,
+            commands: None,
+            has_pending_commands: false,
+        }
+    }
+
+    /// How many ticks it may step now.
+    #[inline]
+    pub fn credit(&self, clock: u64) -> u64 {
+        clock.saturating_sub(self.paid_until).min(MAX_CREDIT)
+    }
+
+    /// Starts its time, unless that is running. Time away earns nothing but the head start, and
+    /// not even that if it was spent already.
+    pub fn start_playing(&mut self, clock: u64) {
+        if !std::mem::replace(&mut self.playing, true) {
+            self.paid_until = self.paid_until.clamp(clock.saturating_sub(HEAD_START), clock);
+        }
+    }
+
+    /// An input ends a run of fillers, so the next filler must find room for a mark of its own.
+    #[inline]
+    pub fn can_take_input(&self) -> bool {
+        let runs = self.marks.iter().filter(|mark| matches!(mark, Mark::Fillers { .. }));
+        runs.count() < MAX_FILLER_MARKS
+    }
+
+    pub fn commands(&self) -> Option<&CommandLog> {
+        self.commands.as_deref()
+    }
+
+    pub fn change_commands(&mut self, change: impl FnOnce(&mut CommandLog)) {
+        let mut log = self.commands.take().unwrap_or_default();
+        change(&mut log);
+        self.has_pending_commands = !log.pending.is_empty();
+        self.commands = Some(log).filter(|log| **log != CommandLog::default());
+    }
+
+    /// Steps with the client's input, or else with a filler. If the game panics, nothing but the
+    /// state has changed, and the leader can put that back.
+    #[inline]
+    pub fn step(&mut self, game: &G, clock: u64, input: Option<&G::Input>) {
+        self.apply_deferred(game);
+        if self.has_pending_commands {
+            self.apply_commands(game);
+        }
+        match input {
+            Some(input) => game.step(&mut self.state, input),
+            None => {
+                let filler = game.filler(&self.state);
+                game.step(&mut self.state, &filler);
+            }
+        }
+        self.spend_tick(clock);
+        if self.has_pending_commands {
+            self.mark_commands();
+        }
+        if input.is_none() {
+            self.mark_filler();
+        }
+    }
+
+    /// Counts the step, but leaves the game's part of it until the state is needed. Most often
+    /// it never is, because the leader sends a later state first.
+    #[inline]
+    pub fn step_later(&mut self, game: &G, clock: u64, input: &G::Input) {
+        if self.has_pending_commands || self.deferred.len() >= MAX_DEFERRED {
+            return self.step(game, clock, Some(input));
+        }
+        self.spend_tick(clock);
+        self.deferred.push(*input);
+    }
+
+    /// What a leader touches for an input.
+    #[inline]
+    pub fn prefetch(&self, lead: Lead) {
+        if lead == Lead::Far {
+            prefetch(&self.tick);
+            prefetch(&self.connection);
+        }
+        prefetch_step::<G>(&self.state, lead);
+    }
+
+    /// The parts of the state that the next step might change. A command may change any.
+    #[inline]
+    pub fn footprint(&self) -> Blocks {
+        if self.has_pending_commands { Blocks::ALL } else { G::footprint(&self.state) }
+    }
+
+    #[inline]
+    pub fn prefetch_deferred(&self) {
+        self.deferred.prefetch();
+    }
+
+    /// Whether no step has been left for later.
+    pub fn is_current(&self) -> bool {
+        self.deferred.len() == 0
+    }
+
+    /// Makes the steps that were left for later, and returns how many.
+    #[inline]
+    pub fn apply_deferred(&mut self, game: &G) -> usize {
+        if self.deferred.len() == 0 {
+            return 0;
+        }
+        let inputs = std::mem::replace(&mut self.deferred, DeferredInputs::NONE);
+        inputs.for_each(|input| game.step(&mut self.state, input));
+        inputs.len()
+    }
+
+    /// Replaces the state at the present tick.
+    pub fn set_state(&mut self, state: G::State) {
+        self.state = state;
+        self.deferred = DeferredInputs::NONE;
+    }
+
+    #[inline]
+    fn spend_tick(&mut self, clock: u64) {
+        self.tick = self.tick + 1;
+        self.paid_until = self.paid_until.max(clock.saturating_sub(MAX_CREDIT)).saturating_add(1);
+    }
+
+    fn mark_filler(&mut self) {
+        self.fillers = self.fillers.saturating_add(1);
+        match self.marks.iter_mut().rfind(|mark| matches!(mark, Mark::Fillers { .. })) {
+            Some(Mark::Fillers { last, .. }) if *last + 1 == self.tick => *last = self.tick,
+            _ => self.marks.push(Mark::Fillers { first: self.tick, last: self.tick }),
+        }
+    }
+
+    /// A command never waits for room among the marks: its mark displaces the oldest command's.
+    #[cold]
+    fn apply_commands(&mut self, game: &G) {
+        for (_, bytes) in self.commands.iter().flat_map(|log| &log.pending) {
+            game.command(&mut self.state, &pod_read_unaligned(&bytes[..size_of::<G::Command>()]));
+        }
+    }
+
+    /// Notes that the step which it has just made applied the pending commands.
+    #[cold]
+    fn mark_commands(&mut self) {
+        let Some(log) = self.commands.as_deref_mut() else { return };
+        for (&(_, bytes), place) in log.pending.iter().zip(0..) {
+            let number = log.next_number() + place;
+            self.marks.push(Mark::Command { tick: self.tick, number, bytes });
+        }
+        log.note_applied(self.tick);
+        self.has_pending_commands = false;
+        let unlisted = (log.next_number() - 1).saturating_sub(MAX_COMMAND_MARKS as u64);
+        self.marks.retain(|it| !matches!(*it, Mark::Command { number, .. } if number <= unlisted));
+        self.marks.shrink_to(MAX_MARKS);
+    }
+
+    /// Moves it to the start of `era`, if it is in an earlier one. It must then log in again.
+    /// Its pending commands go with it.
+    pub fn lift(&mut self, era: Era) {
+        if self.tick.era() < era {
+            (self.tick, self.fillers, self.paid_until) = (era.first_tick(), 0, 0);
+            (self.connection, self.playing) = (None, false);
+            self.marks.clear();
+        }
+    }
+
+    /// Orders the committed versions of one player, for the cold store.
+    pub fn version(&self) -> u128 {
+        u128::from(self.tick.0) << 32 | u128::from(self.revision)
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.put_u64(self.id.0);
+        out.put_varint(self.tick.0);
+        out.put_varint(self.revision);
+        out.put_varint(self.paid_until);
+        out.put_varint(self.fillers);
+        out.put_u8(self.playing.into());
+        self.last_login.write(out);
+        out.put_varint(self.last_login_era.0);
+        out.put_varint(self.oldest_token_unix_ms);
+        out.put_option(self.connection.as_ref(), Connection::write);
+        out.put_list(&self.marks, |out, mark| mark.write(self.tick, out));
+        out.put_option(self.commands(), CommandLog::write);
+        out.put_varint((self.deferred.len() * size_of::<G::Input>()) as u64);
+        self.deferred.for_each(|input| out.put(bytes_of(input)));
+        out.put(bytes_of(&self.state));
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Self, Rejected> {
+        let (id, tick) = (SessionId(reader.u64()?), Tick(reader.varint()?));
+        let mut session = Session {
+            id,
+            tick,
+            revision: reader.varint()?,
+            paid_until: reader.varint()?,
+            fillers: reader.varint()?,
+            playing: reader.bool()?,
+            last_login: Stamp::read(reader)?,
+            last_login_era: Era(reader.varint()?),
+            oldest_token_unix_ms: reader.varint()?,
+            connection: reader.option(Connection::read)?,
+            marks: reader.list(|reader| Mark::read(tick, reader))?,
+            commands: reader.option(CommandLog::read)?.map(Box::new),
+            has_pending_commands: false,
+            deferred: read_deferred::<G>(reader)?,
+            state: pod_read_unaligned(reader.bytes(size_of::<G::State>())?),
+        };
+        session.has_pending_commands = session.commands().is_some_and(|it| !it.pending.is_empty());
+        Ok(session)
+    }
+}
+
+impl Connection {
+    pub fn new(key: Key, attempt: Attempt, address: PlayerAddress) -> Connection {
+        Connection { key, attempt, address, number_seen: 0, notice_timer: Interval::default() }
+    }
+
+    /// Opens a packet, unless it is a replay. One that was overtaken is not missed either, since
+    /// every packet repeats all unconfirmed inputs.
+    #[inline]
+    pub fn open<'a>(
+        &mut self,
+        header: Header,
+        packet: &'a mut [u8],
+    ) -> Result<Inputs<'a>, Dropped> {
+        if header.number <= self.number_seen {
+            return Err(Dropped::Replayed);
+        }
+        let inputs = header.open(packet, &self.key)?;
+        self.number_seen = header.number;
+        Ok(inputs)
+    }
+
+    pub fn write(out: &mut Vec<u8>, connection: &Connection) {
+        out.put(&connection.key.0);
+        out.put_u64(connection.attempt.0);
+        write_address(out, connection.address);
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Connection, Rejected> {
+        Ok(Connection::new(Key(reader.array()?), Attempt(reader.u64()?), read_address(reader)?))
+    }
+}
+
+fn read_deferred<G: Game>(reader: &mut Reader) -> Result<DeferredInputs<G::Input>, Rejected> {
+    let inputs = reader.blob()?.chunks_exact(size_of::<G::Input>());
+    if inputs.len() > MAX_DEFERRED {
+        return Err(Rejected::Malformed);
+    }
+    let mut deferred = DeferredInputs::NONE;
+    inputs.for_each(|input| deferred.push(pod_read_unaligned(input)));
+    Ok(deferred)
+}
+
+pub(super) fn write_address(out: &mut Vec<u8>, address: PlayerAddress) {
+    out.put_address(&address.socket);
+    out.put_varint(address.connection_id.map_or(0, NonZeroU32::get));
+}
+
+pub(super) fn read_address(reader: &mut Reader) -> Result<PlayerAddress, Rejected> {
+    Ok(PlayerAddress {
+        socket: reader.address()?,
+        connection_id: NonZeroU32::new(reader.varint()?),
+    })
+}

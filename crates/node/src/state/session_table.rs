@@ -1,0 +1,225 @@
+//! A shard's sessions in memory, and what each log entry does to them.
+
+use std::collections::BTreeMap;
+
+use surefoot_game::bytemuck::try_pod_read_unaligned;
+use surefoot_game::{Era, Game, SessionId};
+use surefoot_wire::codec::{Reader, Writer};
+use surefoot_wire::{Rejected, Slot};
+
+use super::entry::{Change, Entry};
+use super::quarantine::Quarantine;
+use super::session::Session;
+
+/// A new shard's clock starts here, so that its first players get their head start too.
+const FIRST_CLOCK: u64 = 100;
+
+pub(crate) struct SessionTable<G: Game> {
+    /// In ticks. It is logged, so credit is the same on every replica and survives a failover.
+    pub clock: u64,
+    pub era: Era,
+    pub quarantine: Quarantine,
+    slots: Vec<Option<Box<Session<G>>>>,
+    by_id: BTreeMap<SessionId, Slot>,
+    /// No slot below this has a step left for later.
+    applied_slots: usize,
+}
+
+impl<G: Game> SessionTable<G> {
+    pub fn new() -> Self {
+        SessionTable {
+            clock: FIRST_CLOCK,
+            era: Era(0),
+            quarantine: Quarantine::default(),
+            slots: Vec::new(),
+            by_id: BTreeMap::new(),
+            applied_slots: 0,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    /// One more than the highest slot that has been used.
+    pub fn slot_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    #[inline]
+    pub fn get(&self, slot: Slot) -> Option<&Session<G>> {
+        self.slots.get(usize::from(slot.0))?.as_deref()
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, slot: Slot) -> Option<&mut Session<G>> {
+        self.slots.get_mut(usize::from(slot.0))?.as_deref_mut()
+    }
+
+    pub fn find(&self, id: SessionId) -> Option<Slot> {
+        self.by_id.get(&id).copied()
+    }
+
+    pub fn free_slot(&self) -> Option<Slot> {
+        let free = self.slots.iter().position(Option::is_none).unwrap_or(self.slots.len());
+        free.try_into().ok().map(Slot)
+    }
+
+    /// In order of slot.
+    pub fn sessions(&self) -> impl Iterator<Item = &Session<G>> {
+        self.slots.iter().flatten().map(|session| &**session)
+    }
+
+    /// In order of ID.
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &Session<G>)> {
+        self.by_id.values().filter_map(|slot| Some((*slot, self.get(*slot)?)))
+    }
+
+    /// Applies an entry, and returns the session that it evicted, if any.
+    #[inline]
+    pub fn apply(
+        &mut self,
+        game: &G,
+        entry: &Entry<G>,
+    ) -> Result<Option<Box<Session<G>>>, Rejected> {
+        let (clock, era) = (self.clock, self.era);
+        match entry {
+            Entry::Input(slot, input) => self.named(*slot)?.step(game, clock, Some(input)),
+            Entry::Filler(slot) => self.named(*slot)?.step(game, clock, None),
+            Entry::Clock(ticks) => self.clock = clock.saturating_add((*ticks).into()),
+            Entry::Epoch(_) => {}
+            Entry::Era(era) => {
+                self.era = *era;
+                self.slots.iter_mut().flatten().for_each(|session| session.lift(*era));
+            }
+            Entry::Enter(slot, bytes) => {
+                let mut session = Session::read(&mut Reader::new(bytes))?;
+                session.lift(era);
+                self.insert(*slot, session)?;
+            }
+            Entry::Evict(slot) => {
+                let session = self.named(*slot)?;
+                session.apply_deferred(game);
+                let id = session.id;
+                self.by_id.remove(&id);
+                return Ok(self.slots[usize::from(slot.0)].take());
+            }
+            Entry::Change(slot, change) => apply_change(self.named(*slot)?, change, clock, era)?,
+            Entry::Quarantine(report, incident) => {
+                if let Some(slot) = self.find(incident.session) {
+                    apply_change(self.named(slot)?, &Change::Rest, clock, era)?;
+                }
+                self.quarantine.last_report = *report;
+                self.quarantine.incidents.insert(incident.session, (**incident).clone());
+            }
+            Entry::Release(session) => drop(self.quarantine.incidents.remove(session)),
+        }
+        Ok(None)
+    }
+
+    /// [`SessionTable::apply`] for an input, on a follower that steps only when it must.
+    #[inline]
+    pub fn apply_later(&mut self, game: &G, slot: Slot, input: &G::Input) -> Result<(), Rejected> {
+        let clock = self.clock;
+        self.named(slot)?.step_later(game, clock, input);
+        self.applied_slots = 0;
+        Ok(())
+    }
+
+    /// Makes steps that were left for later, while `budget` lasts. Returns whether none is left.
+    pub fn apply_deferred(&mut self, game: &G, budget: &mut usize) -> bool {
+        while *budget > 0 && self.applied_slots < self.slots.len() {
+            let steps =
+                self.slots[self.applied_slots].as_mut().map_or(0, |it| it.apply_deferred(game));
+            *budget = budget.saturating_sub(steps);
+            self.applied_slots += 1;
+        }
+        self.applied_slots == self.slots.len()
+    }
+
+    #[inline]
+    fn named(&mut self, slot: Slot) -> Result<&mut Session<G>, Rejected> {
+        self.get_mut(slot).ok_or(Rejected::Malformed)
+    }
+
+    /// Whether every session's state is at its tick, as a leader needs.
+    pub fn is_current(&self) -> bool {
+        self.sessions().all(Session::is_current)
+    }
+
+    fn insert(&mut self, slot: Slot, session: Session<G>) -> Result<(), Rejected> {
+        if self.get(slot).is_some() || self.by_id.insert(session.id, slot).is_some() {
+            return Err(Rejected::Malformed);
+        }
+        let at = usize::from(slot.0);
+        self.slots.resize_with(self.slots.len().max(at + 1), || None);
+        self.applied_slots = self.applied_slots.min(at);
+        self.slots[at] = Some(Box::new(session));
+        Ok(())
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.clock);
+        out.put_varint(self.era.0);
+        self.quarantine.write(out);
+        for (slot, session) in self.iter() {
+            out.put_u16(slot.0);
+            session.write(out);
+        }
+    }
+
+    /// Reads to the end.
+    pub fn read(reader: &mut Reader) -> Result<Self, Rejected> {
+        let mut sessions = SessionTable {
+            clock: reader.varint()?,
+            era: Era(reader.varint()?),
+            ..SessionTable::new()
+        };
+        sessions.quarantine = Quarantine::read(reader)?;
+        while !reader.is_empty() {
+            sessions.insert(Slot(reader.u16()?), Session::read(reader)?)?;
+        }
+        Ok(sessions)
+    }
+}
+
+fn apply_change<G: Game>(
+    session: &mut Session<G>,
+    change: &Change,
+    clock: u64,
+    era: Era,
+) -> Result<(), Rejected> {
+    session.revision = session.revision.wrapping_add(1);
+    match *change {
+        Change::Login { connection, stamp, token_issued_unix_ms } => {
+            session.start_playing(clock);
+            session.connection = Some(connection);
+            (session.last_login, session.last_login_era) = (stamp, era);
+            session.oldest_token_unix_ms = token_issued_unix_ms;
+        }
+        Change::Move(address) => {
+            session.connection.as_mut().ok_or(Rejected::Malformed)?.address = address;
+        }
+        Change::Confirm(tick) => session.marks.retain(|mark| mark.last() > tick),
+        Change::Command { key, bytes } => session.change_commands(|log| log.push(key, bytes)),
+        Change::DropCommands => {
+            let tick = session.tick;
+            session.change_commands(|log| log.drop_pending(tick));
+        }
+        Change::Hangup => session.connection = None,
+        Change::SkipTick => session.tick = session.tick + 1,
+        Change::Kick => {
+            session.connection = None;
+            session.oldest_token_unix_ms = session.oldest_token_unix_ms.saturating_add(1);
+        }
+        Change::Rest => (session.connection, session.playing) = (None, false),
+        Change::Restore { state, ref commands } => {
+            session.set_state(try_pod_read_unaligned(state).map_err(|_| Rejected::Malformed)?);
+            session.change_commands(|log| *log = log.restored(commands));
+        }
+        Change::State(state) => {
+            session.set_state(try_pod_read_unaligned(state).map_err(|_| Rejected::Malformed)?);
+        }
+    }
+    Ok(())
+}
