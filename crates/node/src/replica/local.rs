@@ -143,7 +143,7 @@ impl<G: Game> Replica<G> {
         tracing::warn!(
             shard,
             lineage,
-            "keeping the players of a replica from before an accepted loss"
+            "keeping the players of a copy from before an accepted loss"
         );
     }
 
