@@ -23,8 +23,9 @@ pub enum Record {
     Member(Member),
     /// A shard's placement was written.
     Placement(ShardId, Version, Placement),
-    /// The game's code ended a shard's leader, in a call for this player.
-    CrashReport(ShardId, Version, Incident),
+    /// The game's code ended a server, in a call for this player. Reports are numbered from 1,
+    /// come in order, and never change.
+    CrashReport(Version, Incident),
 }
 
 /// The latest of every record.
@@ -52,6 +53,13 @@ struct Registration {
     /// Two processes with one config write the same member. If both took that for their own,
     /// they would share an incarnation, and so their nonces and their votes.
     lot: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CrashReport {
+    incident: Incident,
+    /// Two servers may fail in just the same way, and only one of them wrote this.
+    by: ServerId,
 }
 
 impl Coordinator {
@@ -104,13 +112,24 @@ impl Coordinator {
     }
 
     /// Tells a shard's next leader which player to quarantine, and waits until that is written.
-    pub fn report_crash(&self, shard: ShardId, incident: &Incident) -> Result<()> {
-        let key = format!("crash/{}", shard.0);
+    /// Returns `false`, and writes nothing, if a report after `last_read` already names the player.
+    /// So however many servers meet one failure, and in whatever order, exactly one gets `true`.
+    pub fn report_crash(
+        &self,
+        by: ServerId,
+        last_read: Version,
+        incident: &Incident,
+    ) -> Result<bool> {
+        let (ours, mut number) = (CrashReport { incident: incident.clone(), by }, last_read.0);
         loop {
-            let last = self.kv.get(&key).map_or(0, |entry| entry.version);
-            let write = write(key.clone(), last, incident);
-            if self.kv.settle(&write)?.value == write.value {
-                return Ok(());
+            number += 1;
+            // The zeros make the order of the keys that of the numbers.
+            let write = write(format!("crash/{number:010}"), 0, &ours);
+            let found = self.kv.settle(&write)?.value;
+            if serde_json::from_str(&found)
+                .is_ok_and(|it: CrashReport| it.incident.session == incident.session)
+            {
+                return Ok(found == write.value);
             }
         }
     }
@@ -137,8 +156,8 @@ impl Record {
                 Record::Placement(shard, Version(*version), serde_json::from_str(value)?)
             }
             Some(("crash", number)) => {
-                let shard = ShardId(number.parse()?);
-                Record::CrashReport(shard, Version(*version), serde_json::from_str(value)?)
+                let report: CrashReport = serde_json::from_str(value)?;
+                Record::CrashReport(Version(number.parse()?), report.incident)
             }
             _ => return Ok(None),
         }))

@@ -23,6 +23,8 @@ pub enum Bug {
     Loop,
     /// It overflows its stack, which raises the same signal as a bad pointer in C.
     Crash,
+    /// It sleeps for ever, as in a deadlock.
+    Hang,
 }
 
 impl Bug {
@@ -40,7 +42,7 @@ impl Bug {
 
     fn triggered_by<T: Pod>(value: &T) -> Option<Bug> {
         let matches = |bug: &Bug| bytes_of(value) == bytes_of(&bug.trigger::<T>());
-        [Bug::Panic, Bug::Loop, Bug::Crash]
+        [Bug::Panic, Bug::Loop, Bug::Crash, Bug::Hang]
             .into_iter()
             .find(matches)
             .filter(|_| Bug::has_trigger::<T>())
@@ -51,6 +53,7 @@ impl Bug {
             Bug::Panic => panic!("{PLANTED_PANIC}"),
             Bug::Loop => while black_box(true) {},
             Bug::Crash => _ = overflow_stack(0),
+            Bug::Hang => std::thread::sleep(std::time::Duration::MAX),
         }
     }
 }

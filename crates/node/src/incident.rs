@@ -28,7 +28,7 @@ pub struct Incident {
 pub enum Cause {
     /// It panicked. The server went on.
     Panic,
-    /// It did not return. The server ended itself.
+    /// It did not return: it looped, or waited for ever. One server ended itself.
     Loop,
     /// It ended the process: by a bad pointer, a stack overflow, `abort` or `exit`.
     Crash,

@@ -72,8 +72,8 @@ pub struct Ports {
     pub peers: SocketAddr,
 }
 
-/// How many times a shard's placement, or its crash report, has been written. At 0 a placement is
-/// [`Placement::default`].
+/// How many times a shard's placement has been written. At 0 it is [`Placement::default`]. Also
+/// the number of a crash report, among all of the cluster's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 

@@ -35,8 +35,9 @@ use crate::serve::{admin, fillers, handshake, inputs, quarantine, resume};
 pub(crate) struct Shard<G: Game> {
     pub core: ShardCore<G>,
     role: Role,
-    /// The last time that the game's code ended a leader of this shard, and for whom.
-    crash_report: Option<Box<(Version, Incident)>>,
+    /// Each time that the game's code has ended a leader of this shard, oldest first. A leader may
+    /// end before it has committed its answer to the last report, so that one alone would not do.
+    crash_reports: Vec<(Version, Incident)>,
 }
 
 enum Role {
@@ -53,7 +54,11 @@ struct Leading {
 
 impl<G: Game> Shard<G> {
     pub fn new(id: ShardId) -> Self {
-        Shard { core: ShardCore::new(id), role: Role::Follower(Box::default()), crash_report: None }
+        Shard {
+            core: ShardCore::new(id),
+            role: Role::Follower(Box::default()),
+            crash_reports: Vec::new(),
+        }
     }
 
     #[inline]
@@ -174,7 +179,7 @@ impl<G: Game> Shard<G> {
         if let Some(mut serving) = self.serving(cx, out) {
             serving.follow_placement();
         }
-        self.follow_crash_report(cx, out);
+        self.follow_crash_reports(cx, out);
     }
 
     pub fn handle_crash_report(
@@ -184,17 +189,19 @@ impl<G: Game> Shard<G> {
         incident: Incident,
         out: &mut Outbox,
     ) {
-        self.crash_report = Some(Box::new((version, incident)));
-        self.follow_crash_report(cx, out);
+        self.crash_reports.push((version, incident));
+        self.follow_crash_reports(cx, out);
     }
 
     /// A new leader must do this before it takes any input, or it would end as the last one did.
-    fn follow_crash_report(&mut self, cx: &mut Context<G>, out: &mut Outbox) {
-        if let Some((version, incident)) = self.crash_report.as_deref().cloned()
-            && let Some(mut serving) = self.serving(cx, out)
-        {
-            quarantine::follow_crash_report(&mut serving, version, &incident);
+    fn follow_crash_reports(&mut self, cx: &mut Context<G>, out: &mut Outbox) {
+        let reports = std::mem::take(&mut self.crash_reports);
+        if let Some(mut serving) = self.serving(cx, out) {
+            for (version, incident) in &reports {
+                quarantine::follow_crash_report(&mut serving, *version, incident);
+            }
         }
+        self.crash_reports = reports;
     }
 
     /// Leaves every earlier epoch behind, and returns whether `epoch` was news.
@@ -270,6 +277,8 @@ impl<G: Game> Shard<G> {
             // Only the nearer hint asks the game. If that panics, the step will too, and deal with it.
             match lead {
                 Lead::Far => session.prefetch(lead),
+                // The packet is not yet authenticated, and may name a session in quarantine.
+                Lead::Near if session.connection.is_none() => return,
                 Lead::Near => _ = guard.run(session.id, Call::Footprint, || session.prefetch(lead)),
             }
             leading.players.prefetch_local(slot, bytes_of(&session.state), lead);

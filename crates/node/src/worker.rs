@@ -247,16 +247,17 @@ impl<G: Game> Worker<G> {
         }
     }
 
-    /// Takes a shard's latest crash report from the coordinator. Versions may be skipped or repeated.
+    /// Takes a crash report from the coordinator: every one, in order of version.
     pub fn handle_crash_report(
         &mut self,
         now: Time,
-        shard: ShardId,
         version: Version,
         incident: Incident,
         out: &mut Outbox,
     ) {
         self.cx.env.now = now;
+        self.cx.env.guard.note_report(version);
+        let shard = self.cx.env.cluster.shard_of(incident.session);
         if let Some(shard) = self.shards.get_mut(usize::from(shard.0)) {
             shard.handle_crash_report(&mut self.cx, version, incident, out);
         }

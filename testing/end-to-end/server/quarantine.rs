@@ -1,5 +1,9 @@
 //! What a studio sees and does when its game's code fails on one player.
 
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
 use skyreach::{Command, Input};
 use surefoot_client::{Ending, Status};
 use surefoot_game::bytemuck::bytes_of;
@@ -100,4 +104,34 @@ fn a_crash_report_keeps_the_input_and_is_acted_on_only_once() {
     wait_until("all is protected", || rig.admin(first).status().is_ok_and(|it| it.is_protected()));
     rig.kill(rig.owner(ALICE));
     alice.plays_on();
+}
+
+#[test]
+fn a_loop_costs_one_server_even_if_its_successor_meets_it_before_any_report() {
+    let mut rig = buggy(5);
+    let admin = rig.admin(0);
+    let alice = Player::playing(&admin, ALICE);
+    let first = rig.owner(ALICE);
+    alice.send(Bug::Loop.trigger());
+    // The input leaves within 10 ms, and the watchdog needs 40 ms of the loop.
+    sleep(Duration::from_millis(25));
+    rig.signal(first, Signal::STOP);
+    wait_until("it is told", || alice.seen().status == Status::Ended(Ending::Quarantined));
+    rig.signal(first, Signal::CONT);
+    wait_until("the first server is back or gone", || {
+        rig.admin(first).status().is_ok() || rig.ended().contains(&first)
+    });
+    sleep(Duration::from_millis(500));
+    assert_eq!(rig.ended().len(), 1);
+}
+
+#[test]
+fn a_step_that_sleeps_for_ever_is_reported_like_a_loop() {
+    let mut rig = buggy(4);
+    let first = rig.owner(ALICE);
+    let admin = rig.admin((first + 1) % 4);
+    let alice = Player::playing(&admin, ALICE);
+    alice.send(Bug::Hang.trigger());
+    assert!(!rig.wait(first).success());
+    assert_eq!(the_incident(&admin, &alice).cause, Cause::Loop);
 }

@@ -115,6 +115,12 @@ impl Rig {
         self.running[server].take().unwrap().wait().unwrap()
     }
 
+    /// The servers that have exited by themselves.
+    pub fn ended(&mut self) -> Vec<usize> {
+        let children = self.running.iter_mut().enumerate();
+        children.filter_map(|(at, it)| it.as_mut()?.try_wait().unwrap().map(|_| at)).collect()
+    }
+
     pub fn kill(&mut self, server: usize) {
         self.signal(server, Signal::KILL);
         self.wait(server);

@@ -181,14 +181,13 @@ impl<G: Game> Replica<G> {
         if let Some(input) = input {
             cx.env.guard.note_input(session.id, session.tick + 1, bytes_of(input));
         }
-        let (before, mut blocks) = (&mut cx.before_step, Blocks::default());
+        let (guard, before) = (&cx.env.guard, &mut cx.before_step);
         let call = if input.is_some() { Call::Step } else { Call::Filler };
-        let stepped = cx.env.guard.run(session.id, call, || {
-            blocks = session.footprint();
-            copy_blocks::<G>(blocks, &session.state, before);
-            session.step(&cx.env.game, clock, input);
-        });
+        let blocks = guard.run(session.id, call, || session.footprint())?;
+        copy_blocks::<G>(blocks, &session.state, before);
+        let stepped = guard.run(session.id, call, || session.step_state(&cx.env.game, input));
         stepped.inspect_err(|_| copy_blocks::<G>(blocks, before, &mut session.state))?;
+        session.count_step(clock, input.is_none());
         match input {
             Some(input) => Entry::<G>::Input(slot, *input).write(&mut self.log.tail),
             None => Entry::<G>::Filler(slot).write(&mut self.log.tail),

@@ -121,11 +121,18 @@ impl<G: Game> Session<G> {
         self.commands = Some(log).filter(|log| **log != CommandLog::default());
     }
 
-    /// Steps with the client's input, or else with a filler. If the game panics, nothing but the
-    /// state has changed, and the leader can put that back.
+    /// Steps with the client's input, or else with a filler.
     #[inline]
     pub fn step(&mut self, game: &G, clock: u64, input: Option<&G::Input>) {
         self.apply_deferred(game);
+        self.step_state(game, input);
+        self.count_step(clock, input.is_none());
+    }
+
+    /// The game's part of a step. It changes only the state, which a leader can put back if the
+    /// game fails. No input may be deferred.
+    #[inline]
+    pub fn step_state(&mut self, game: &G, input: Option<&G::Input>) {
         if self.has_pending_commands {
             self.apply_commands(game);
         }
@@ -136,11 +143,16 @@ impl<G: Game> Session<G> {
                 game.step(&mut self.state, &filler);
             }
         }
+    }
+
+    /// The engine's part of a step, which follows [`Session::step_state`].
+    #[inline]
+    pub fn count_step(&mut self, clock: u64, is_filler: bool) {
         self.spend_tick(clock);
         if self.has_pending_commands {
             self.mark_commands();
         }
-        if input.is_none() {
+        if is_filler {
             self.mark_filler();
         }
     }

@@ -9,6 +9,7 @@ mod logins;
 mod losses;
 mod paths;
 mod pressure;
+mod quarantine;
 mod takeover;
 mod time;
 

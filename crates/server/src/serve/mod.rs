@@ -151,13 +151,11 @@ fn spawn_worker<G: Served>(
     let port = PlayersPort::new(hub.secrets.read().relay_keys()?, random());
     let core = hub.config.cores.get(usize::from(index)).copied();
     let gather = Duration::from_micros(hub.config.gather_us.into());
-    let (cluster, coordinator) = (hub.cluster.clone(), hub.coordinator.clone());
+    let (id, coordinator) = (hub.me.id, hub.coordinator.clone());
     let run = move || {
         let _span = tracing::info_span!("worker", index).entered();
         let worker = Worker::new(Time(0), game, setup, recovered);
-        if let Err(error) =
-            watchdog::watch_this_thread(worker.guard(), cluster, coordinator.clone())
-        {
+        if let Err(error) = watchdog::watch_this_thread(worker.guard(), id, coordinator.clone()) {
             tracing::error!("a loop or a crash in the game's code could spread: {error:#}");
         }
         process::catch_panics_under(worker.guard());

@@ -190,8 +190,8 @@ impl<G: Game> Loop<G> {
                 Control::Record(Record::Placement(shard, version, placement)) => {
                     self.worker.handle_placement(now, shard, version, placement, &mut self.out);
                 }
-                Control::Record(Record::CrashReport(shard, version, incident)) => {
-                    self.worker.handle_crash_report(now, shard, version, incident, &mut self.out);
+                Control::Record(Record::CrashReport(version, incident)) => {
+                    self.worker.handle_crash_report(now, version, incident, &mut self.out);
                 }
                 Control::Keys(keys, for_relays) => {
                     self.worker.set_keys(keys);

@@ -1,72 +1,130 @@
 //! Names the player on whom the game's code has looped or crashed, and then ends the process.
 //!
-//! The player's client will send the same input to the next leader. So the report must be in the
-//! coordinator before that leader starts, which is a quarter of a second after this one fell
-//! silent.
+//! The player's client will send the same input to the next leader. Usually that leader has read the
+//! report by then, but nothing can ensure it: this server may be starved or frozen. So the
+//! coordinator lets only one server report a failure. Any other that meets the same failure jumps out
+//! of the call, quarantines the player as after a panic, and goes on.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use surefoot_coordinator::Coordinator;
-use surefoot_net::thread::Watched;
-use surefoot_node::guard::Guard;
+use surefoot_net::thread::{Watched, run_abandonable};
+use surefoot_node::guard::{CallId, Guard};
 use surefoot_node::incident::{Cause, Incident};
-use surefoot_node::map::Cluster;
+use surefoot_node::map::ServerId;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A call that has run for this long is taken for a loop. A step takes about a microsecond.
 const LOOP_AFTER: Duration = Duration::from_millis(40);
+/// A call that has slept for this long will never wake. A game has no cause to sleep at all, but one
+/// that allocates may wait briefly for the allocator's lock.
+const HUNG_AFTER: Duration = Duration::from_millis(150);
 /// Time for the log's thread to write the last lines.
 const LAST_WORDS: Duration = Duration::from_millis(10);
+
+struct Watchdog {
+    worker: Watched,
+    guard: Arc<Guard>,
+    server: ServerId,
+    coordinator: Coordinator,
+}
+
+/// What a look at the worker can find wrong.
+enum Failure {
+    InGame(CallId, Incident),
+    InEngine,
+}
 
 /// Starts a watchdog for the calling thread. Call it before pinning that thread, or the watchdog
 /// would have to share a core with the loop that it is to notice.
 pub fn watch_this_thread(
     guard: Arc<Guard>,
-    cluster: Cluster,
+    server: ServerId,
     coordinator: Coordinator,
 ) -> Result<()> {
     let worker = Watched::this_thread().context("cannot watch the worker for crashes")?;
-    let watch = move || {
-        let Some(incident) = wait_for_failure(&worker, &guard) else { return };
-        if let Some(incident) = incident {
-            report(&incident, &cluster, &coordinator);
-        }
-        std::thread::sleep(LAST_WORDS);
-        std::process::abort();
-    };
+    guard.set_runner(run_abandonable);
+    let watchdog = Watchdog { worker, guard, server, coordinator };
     let thread = std::thread::Builder::new().name("watchdog".into());
-    thread.spawn(watch).map(drop).context("cannot start a watchdog")
+    thread.spawn(move || watchdog.run()).map(drop).context("cannot start a watchdog")
 }
 
-/// `None` if the worker has stopped in good order, and `Some(None)` if no player is to blame.
-fn wait_for_failure(worker: &Watched, guard: &Guard) -> Option<Option<Incident>> {
-    let mut stopwatch = Stopwatch::NEW;
-    loop {
-        std::thread::sleep(LOOK_EVERY);
-        if let Some(how) = worker.crash() {
-            tracing::error!("a worker has crashed: {how}");
-            return Some(guard.current_call().and_then(|it| guard.blame(it, Cause::Crash, how)));
-        }
-        let (call, user_time) = (guard.current_call(), worker.user_time().ok()?);
-        if stopwatch.observe(call, user_time) >= LOOP_AFTER {
-            let message = format!("it had not returned after {LOOP_AFTER:?} of CPU time");
-            if let Some(incident) = call.and_then(|it| guard.blame(it, Cause::Loop, message)) {
-                return Some(Some(incident));
+impl Watchdog {
+    fn run(self) {
+        while let Some(failure) = self.wait_for_failure() {
+            let goes_on = match failure {
+                Failure::InGame(call, incident) => !self.report(&incident) && self.abandon(call),
+                Failure::InEngine => false,
+            };
+            if !goes_on {
+                tracing::error!("ending this server");
+                std::thread::sleep(LAST_WORDS);
+                std::process::abort();
             }
         }
     }
-}
 
-/// While the coordinator is away, no other server can take the shard over. So this waits for it.
-fn report(incident: &Incident, cluster: &Cluster, coordinator: &Coordinator) {
-    let Incident { session, cause, call, message, .. } = incident;
-    let why = "the game's code has failed on a player: reporting that, and ending this server";
-    tracing::error!(session = session.0, ?cause, ?call, detail = message, "{why}");
-    while let Err(error) = coordinator.report_crash(cluster.shard_of(*session), incident) {
-        tracing::error!("still trying to report the player: {error:#}");
-        std::thread::sleep(LOOK_EVERY);
+    /// `None` if the worker has stopped in good order.
+    fn wait_for_failure(&self) -> Option<Failure> {
+        let (mut running, mut sleeping) = (Stopwatch::NEW, Stopwatch::NEW);
+        let mut slept = Duration::ZERO;
+        loop {
+            std::thread::sleep(LOOK_EVERY);
+            if let Some(how) = self.worker.crash() {
+                tracing::error!("a worker has crashed: {how}");
+                let blamed = self.blame(self.guard.current_call(), Cause::Crash, how);
+                return blamed.or(Some(Failure::InEngine));
+            }
+            let (call, user_time) = (self.guard.current_call(), self.worker.user_time().ok()?);
+            if call.is_some() && call == sleeping.call && self.worker.is_asleep() {
+                slept += LOOK_EVERY;
+            }
+            let (ran, waited) = (running.observe(call, user_time), sleeping.observe(call, slept));
+            let message = if ran >= LOOP_AFTER {
+                format!("it had not returned after {LOOP_AFTER:?} of CPU time")
+            } else if waited >= HUNG_AFTER {
+                format!("it had not returned after {HUNG_AFTER:?} asleep")
+            } else {
+                continue;
+            };
+            if let Some(failure) = self.blame(call, Cause::Loop, message) {
+                return Some(failure);
+            }
+        }
+    }
+
+    fn blame(&self, call: Option<CallId>, cause: Cause, message: String) -> Option<Failure> {
+        Some(Failure::InGame(call?, self.guard.blame(call?, cause, message)?))
+    }
+
+    /// Returns whether this server was the first to report the player. While the coordinator is
+    /// away, no other server can take the shard over. So this waits for it.
+    fn report(&self, incident: &Incident) -> bool {
+        let Incident { session, cause, call, message, .. } = incident;
+        let why = "the game's code has failed on a player: reporting that";
+        tracing::error!(session = session.0, ?cause, ?call, detail = message, "{why}");
+        let last_read = self.guard.last_report();
+        loop {
+            match self.coordinator.report_crash(self.server, last_read, incident) {
+                Ok(is_first) => return is_first,
+                Err(error) => tracing::error!("still trying to report the player: {error:#}"),
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    /// Returns whether the worker has left the call.
+    fn abandon(&self, call: CallId) -> bool {
+        tracing::error!("another server has ended for that player: abandoning the call");
+        while self.guard.current_call() == Some(call) {
+            if !self.worker.abandon(call.0) {
+                return false;
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        true
     }
 }
 

@@ -1,13 +1,19 @@
 //! A game that costs nothing and takes any state, so that all the fuzzing goes to the engine.
 
+use std::cell::Cell;
 use std::sync::LazyLock;
 
-use surefoot_game::{Game, Loaded, Movement, Playtest, SessionId};
+use surefoot_game::{Blocks, Game, Loaded, Movement, Playtest, SessionId};
 
 pub struct Toy;
 
 /// Loaded once, because a fuzzer starts many clients and workers.
 pub static TOY: LazyLock<Loaded<Toy>> = LazyLock::new(|| Loaded::new(0));
+
+thread_local! {
+    /// How often this thread has asked the game for a footprint.
+    pub static FOOTPRINTS: Cell<u64> = const { Cell::new(0) };
+}
 
 impl Game for Toy {
     const NAME: &'static str = "toy";
@@ -29,6 +35,11 @@ impl Game for Toy {
     fn step(&self, state: &mut [u8; 70], &[at, add, mix]: &[u8; 3]) {
         state[0] = state[0].wrapping_mul(3).wrapping_add(add);
         state[usize::from(at) % 70] ^= mix;
+    }
+
+    fn footprint(_: &[u8; 70]) -> Blocks {
+        FOOTPRINTS.set(FOOTPRINTS.get() + 1);
+        Blocks::ALL
     }
 
     fn filler(&self, state: &[u8; 70]) -> [u8; 3] {

@@ -1,0 +1,46 @@
+//! What a leader does with the reports of servers that the game's code has ended.
+
+use surefoot_client::{Ending, Status};
+use surefoot_game::{Lead, SessionId};
+use surefoot_node::incident::{Call, Cause, Incident};
+use surefoot_node::map::Version;
+use surefoot_node::outbox::Outbox;
+
+use crate::cluster::Cluster;
+use crate::cluster::toy::FOOTPRINTS;
+
+fn report(cluster: &mut Cluster, number: u32, player: u64) {
+    let incident = Incident {
+        session: SessionId(player),
+        cause: Cause::Loop,
+        call: Call::Footprint,
+        message: String::new(),
+        inputs: Vec::new(),
+    };
+    for worker in cluster.servers.iter_mut().flat_map(|it| &mut it.worker) {
+        let out = &mut Outbox::default();
+        worker.handle_crash_report(cluster.now, Version(number), incident.clone(), out);
+    }
+}
+
+#[test]
+fn a_later_report_does_not_hide_an_earlier_one() {
+    let mut cluster = Cluster::playing();
+    cluster.servers[cluster.leader()].worker = None;
+    report(&mut cluster, 1, 0);
+    report(&mut cluster, 2, 1);
+    cluster.run(100);
+    for player in &cluster.players {
+        assert_eq!(player.client.status(cluster.now), Status::Ended(Ending::Quarantined));
+    }
+}
+
+#[test]
+fn no_packet_makes_the_game_look_at_a_quarantined_player() {
+    let mut cluster = Cluster::playing();
+    let packet = cluster.forge(0, Default::default(), 0);
+    report(&mut cluster, 1, 0);
+    let before = FOOTPRINTS.get();
+    cluster.servers[cluster.leader()].worker.as_ref().unwrap().prefetch(&packet.bytes, Lead::Near);
+    assert_eq!(FOOTPRINTS.get(), before);
+}
