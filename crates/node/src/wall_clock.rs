@@ -7,41 +7,64 @@ use surefoot_wire::join::Refusal;
 /// How far the clock that dates tokens may be ahead of ours.
 const SKEW_MS: u64 = 1_000;
 
-/// Two readings of the machine's wall clock, each carried forward by the worker's own time.
+/// The machine's wall clock, unless most servers disagree with it.
 ///
-/// When the wall clock jumps, a worker cannot tell whether it went wrong or was set right. So a
-/// token is good if it fits either reading, and neither mishap locks players out.
+/// One machine alone cannot tell a clock that has gone wrong from one that was set right. So the
+/// servers gossip their dates, and one that is far from the median goes by the median.
 pub(crate) struct WallClock {
-    /// The Unix time at the worker's time zero, by the first reading and by the latest.
-    first_ms: u64,
-    latest_ms: u64,
+    /// Each is the Unix time at the worker's time zero.
+    own_ms: u64,
+    median_ms: Option<u64>,
 }
 
 impl WallClock {
     pub fn new(now: Time, unix_ms: u64) -> WallClock {
-        let at_zero_ms = unix_ms.saturating_sub(now.millis());
-        WallClock { first_ms: at_zero_ms, latest_ms: at_zero_ms }
+        WallClock { own_ms: unix_ms.saturating_sub(now.millis()), median_ms: None }
     }
 
     pub fn set(&mut self, now: Time, unix_ms: u64) {
-        self.latest_ms = unix_ms.saturating_sub(now.millis());
+        self.own_ms = unix_ms.saturating_sub(now.millis());
     }
 
-    /// Returns the date by a reading that the token fits. A token from the future must wait,
-    /// because using it would bar every token that is issued until then.
-    pub fn check(&self, now: Time, claims: &Claims) -> Result<u64, Refusal> {
-        let by = |at_zero_ms: u64| match at_zero_ms + now.millis() {
+    /// The date by this machine's clock alone.
+    pub fn own_unix_ms(&self, now: Time) -> u64 {
+        self.own_ms + now.millis()
+    }
+
+    /// The date to go by.
+    pub fn unix_ms(&self, now: Time) -> u64 {
+        self.median_ms.unwrap_or(self.own_ms).saturating_add(now.millis())
+    }
+
+    /// Takes the other servers' dates. A tie goes to the later date, which admits no expired token.
+    pub fn compare(&mut self, now: Time, others_unix_ms: impl Iterator<Item = u64>) {
+        let own = self.own_unix_ms(now);
+        let mut dates: Vec<u64> = others_unix_ms.chain([own]).collect();
+        dates.sort_unstable();
+        let median = dates[dates.len() / 2];
+        let is_outvoted = median.abs_diff(own) > SKEW_MS;
+        if is_outvoted && self.median_ms.is_none() {
+            tracing::warn!(own, median, "most servers disagree with this one's wall clock");
+        }
+        self.median_ms = is_outvoted.then(|| median.saturating_sub(now.millis()));
+    }
+
+    /// A token from the future must wait, because using it would bar every token that is issued
+    /// until then.
+    pub fn check(&self, now: Time, claims: &Claims) -> Result<(), Refusal> {
+        match self.unix_ms(now) {
             date if date > claims.expires_unix_ms => Err(Refusal::Expired),
-            date if date + SKEW_MS < claims.issued_unix_ms => Err(Refusal::NotYetValid),
-            date => Ok(date),
-        };
-        by(self.first_ms).or(by(self.latest_ms))
+            date if date.saturating_add(SKEW_MS) < claims.issued_unix_ms => {
+                Err(Refusal::NotYetValid)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether a token is older than the oldest that its session takes. A bar in the future counts
-    /// for nothing: a server whose clock was wrong set it, and it would outlast the repair.
+    /// for nothing: it was set while most clocks were wrong, and it would outlast the repair.
     pub fn is_superseded(&self, now: Time, claims: &Claims, oldest_unix_ms: u64) -> bool {
-        let is_void = self.check(now, claims).is_ok_and(|date| oldest_unix_ms > date + 2 * SKEW_MS);
+        let is_void = oldest_unix_ms > self.unix_ms(now).saturating_add(2 * SKEW_MS);
         claims.issued_unix_ms < oldest_unix_ms && !is_void
     }
 }

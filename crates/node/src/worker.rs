@@ -371,7 +371,15 @@ impl<G: Game> Worker<G> {
         cx.vitals.load = Load { condition, sessions, shards: led, busy_percent, ..cx.vitals.load };
         cx.vitals.weight = weight;
         if self.plan_timer.fire(cx.env.now, PLAN_EVERY) || changed {
-            cx.gossip.round(cx.env.now, cx.vitals.load, &mut cx.io.entropy, &mut cx.io.links);
+            let (now, clock) = (cx.env.now, &mut cx.env.wall_clock);
+            cx.gossip.round(
+                now,
+                cx.vitals.load,
+                clock.own_unix_ms(now),
+                &mut cx.io.entropy,
+                &mut cx.io.links,
+            );
+            clock.compare(now, cx.gossip.view().dates_elsewhere(now));
             self.place_shards();
         }
     }
@@ -405,6 +413,11 @@ impl<G: Game> Worker<G> {
     /// so that a clock that was wrong at the start does no harm once it is set right.
     pub fn set_wall_clock(&mut self, now: Time, unix_ms: u64) {
         self.cx.env.wall_clock.set(now, unix_ms);
+    }
+
+    /// The date by which it judges tokens: its own wall clock's, unless most servers disagree.
+    pub fn unix_ms(&self) -> u64 {
+        self.cx.env.wall_clock.unix_ms(self.cx.env.now)
     }
 
     /// What it is asking of the game, for a watchdog to read.

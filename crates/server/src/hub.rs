@@ -28,6 +28,8 @@ pub struct Hub {
     pub failovers: Failovers,
     pub draining: AtomicBool,
     pub recent_servers: Mutex<Option<(Instant, Arc<[ServerStatus]>)>>,
+    /// The date by the first worker, and when it said so.
+    pub recent_date: Mutex<Option<(Instant, u64)>>,
     /// For calls to the other servers.
     pub http: reqwest::Client,
 }
@@ -45,6 +47,20 @@ impl Hub {
             *recent = Some((Instant::now(), self.status().await?.servers.into()));
         }
         recent.as_ref().map(|(_, servers)| servers.clone())
+    }
+
+    /// The date for a new token: this machine's, unless the other servers have outvoted it.
+    pub async fn unix_ms(&self) -> u64 {
+        let mut recent = self.recent_date.lock().await;
+        if recent.is_none_or(|(at, _)| at.elapsed() > Duration::from_secs(1))
+            && let Some(report) = self.workers[0].report().await
+        {
+            *recent = Some((Instant::now(), report.unix_ms));
+        }
+        let agreed = recent.map(|(at, unix_ms)| unix_ms + at.elapsed().as_millis() as u64);
+        // The agreed date wavers with the network's delay, and a later token must not seem older.
+        let own = crate::unix_ms();
+        agreed.filter(|agreed| agreed.abs_diff(own) > 1_000).unwrap_or(own)
     }
 
     /// Every worker's figures, unless one is stuck or has stopped.

@@ -18,7 +18,7 @@ use crate::status::{Condition, Load};
 
 /// A worker whose news has not changed for this long is taken to be down.
 const STALE_AFTER: Duration = Duration::from_millis(1_200);
-const MAX_RUMOUR_BYTES: usize = 33;
+const MAX_RUMOUR_BYTES: usize = 44;
 
 pub(crate) struct Gossip {
     view: ClusterView,
@@ -56,7 +56,13 @@ impl Gossip {
         self.view.rumours.retain(|worker, _| worker.server != member.id);
         self.view.fit.retain(|(peer, _)| peer.worker.server != member.id);
         for (peer, _) in member.peers() {
-            let rumour = Rumour { peer, round: 0, heard_at: now, load: Load::default() };
+            let rumour = Rumour {
+                peer,
+                round: 0,
+                heard_at: now,
+                load: Load::default(),
+                clock_offset_ms: None,
+            };
             self.view.rumours.insert(peer.worker, rumour);
         }
         self.view.members.insert(member.id, member.clone());
@@ -74,12 +80,14 @@ impl Gossip {
                 session_limit: reader.varint()?,
                 busy_percent: reader.u8()?,
             };
+            let unix_ms: Option<u64> = reader.option(Reader::varint)?;
+            let clock_offset_ms = unix_ms.map(|it| it.saturating_sub(now.millis()));
             if let Some(known) = self.view.rumours.get_mut(&peer.worker)
                 && known.peer == peer
                 && known.round < round
                 && peer != self.view.me
             {
-                *known = Rumour { peer, round, heard_at: now, load };
+                *known = Rumour { peer, round, heard_at: now, load, clock_offset_ms };
             }
         }
         Ok(())
@@ -91,11 +99,25 @@ impl Gossip {
     }
 
     /// One round: takes stock, and tells a few others.
-    pub fn round(&mut self, now: Time, load: Load, entropy: &mut Entropy, links: &mut Links) {
+    pub fn round(
+        &mut self,
+        now: Time,
+        load: Load,
+        unix_ms: u64,
+        entropy: &mut Entropy,
+        links: &mut Links,
+    ) {
+        let clock_offset_ms =
+            (self.view.me.worker.index == 0).then(|| unix_ms.saturating_sub(now.millis()));
         for rumour in self.view.rumours.values_mut() {
             if rumour.peer == self.view.me {
-                *rumour =
-                    Rumour { peer: self.view.me, round: rumour.round + 1, heard_at: now, load };
+                *rumour = Rumour {
+                    peer: self.view.me,
+                    round: rumour.round + 1,
+                    heard_at: now,
+                    load,
+                    clock_offset_ms,
+                };
             } else if now - rumour.heard_at > STALE_AFTER {
                 rumour.load = Load::default();
             }
@@ -114,12 +136,12 @@ impl Gossip {
             self.view.rumours.values().map(|it| it.peer).filter(elsewhere).collect();
         let listeners =
             [draw(&mut alive, entropy), draw(&mut alive, entropy), draw(&mut any, entropy)];
-        for gossip in self.pack(links.max_payload_bytes()) {
+        for gossip in self.pack(now, links.max_payload_bytes()) {
             listeners.iter().flatten().for_each(|to| links.send(*to, &Frame::Gossip(&gossip)));
         }
     }
 
-    fn pack(&self, max_bytes: usize) -> Vec<Vec<u8>> {
+    fn pack(&self, now: Time, max_bytes: usize) -> Vec<Vec<u8>> {
         let mut messages: Vec<Vec<u8>> = Vec::new();
         for rumour in self.view.rumours.values().filter(|it| it.load.condition != Condition::Down) {
             let has_room = |message: &mut Vec<u8>| message.len() + MAX_RUMOUR_BYTES <= max_bytes;
@@ -131,6 +153,7 @@ impl Gossip {
             out.put_varint(rumour.load.shards);
             out.put_varint(rumour.load.session_limit);
             out.put_u8(rumour.load.busy_percent);
+            out.put_option(rumour.unix_ms(now), Writer::put_varint);
             messages.push(out);
         }
         messages

@@ -26,6 +26,14 @@ pub(super) struct Rumour {
     pub round: u64,
     pub heard_at: Time,
     pub load: Load,
+    /// Its wall clock, less this worker's time. Only a server's first worker tells it.
+    pub clock_offset_ms: Option<u64>,
+}
+
+impl Rumour {
+    pub fn unix_ms(&self, now: Time) -> Option<u64> {
+        self.clock_offset_ms.map(|offset| offset.saturating_add(now.millis()))
+    }
 }
 
 impl ClusterView {
@@ -64,6 +72,14 @@ impl ClusterView {
     pub fn alive(&self) -> impl Iterator<Item = (Peer, Load)> {
         let all = self.rumours.values().map(|rumour| (rumour.peer, rumour.load));
         all.filter(|(_, load)| load.condition != Condition::Down)
+    }
+
+    /// The wall clock of each other server that is up.
+    pub fn dates_elsewhere(&self, now: Time) -> impl Iterator<Item = u64> {
+        let others = self.rumours.values().filter(|it| {
+            it.peer.worker.server != self.me.worker.server && it.load.condition != Condition::Down
+        });
+        others.filter_map(move |rumour| rumour.unix_ms(now))
     }
 
     pub fn fit(&self) -> &[(Peer, Load)] {

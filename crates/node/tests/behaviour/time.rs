@@ -10,7 +10,7 @@ use surefoot_node::pressure::{Pressure, Queue};
 use surefoot_wire::input::Report;
 use surefoot_wire::{Claims, Entropy, Keyring};
 
-use crate::cluster::{Cluster, Datagram, SECRET, UNIX_MS, ports};
+use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, UNIX_MS, ports};
 use crate::pressure::press;
 
 const YEAR_MS: u64 = 365 * 86_400_000;
@@ -111,8 +111,11 @@ fn log_in_dated(cluster: &mut Cluster, issued_unix_ms: u64) -> Status {
     cluster.players[0].client.status(cluster.now)
 }
 
-fn set_wall_clock(cluster: &mut Cluster, server: usize, unix_ms: u64) {
-    cluster.servers[server].worker.as_mut().unwrap().set_wall_clock(cluster.now, unix_ms);
+fn set_wall_clocks(cluster: &mut Cluster, servers: impl IntoIterator<Item = usize>, unix_ms: u64) {
+    for server in servers {
+        cluster.servers[server].worker.as_mut().unwrap().set_wall_clock(cluster.now, unix_ms);
+    }
+    cluster.run(30);
 }
 
 #[test]
@@ -126,26 +129,46 @@ fn a_token_from_the_future_is_refused_and_bars_nobody() {
 }
 
 #[test]
-fn a_clock_that_jumps_locks_nobody_out_and_leaves_no_bar_behind() {
+fn one_wrong_clock_locks_nobody_out_and_admits_no_token_of_its_own_date() {
     let mut cluster = alone();
     let leader = cluster.leader();
-    for wrong in [UNIX_MS + YEAR_MS, UNIX_MS - YEAR_MS] {
-        set_wall_clock(&mut cluster, leader, wrong);
-        // The server dates a token itself, and then a right clock dates the next.
-        assert_eq!(log_in_dated(&mut cluster, wrong), Status::Playing);
-        assert_eq!(log_in_dated(&mut cluster, UNIX_MS), Status::Playing);
+    let (ahead, behind) = (UNIX_MS + YEAR_MS, UNIX_MS - YEAR_MS);
+    for (wrong, refusal) in [(ahead, Refusal::NotYetValid), (behind, Refusal::Expired)] {
+        set_wall_clocks(&mut cluster, [leader], wrong);
+        assert_eq!(log_in_dated(&mut cluster, wrong), Status::Refused(refusal));
+        let own_token = cluster.servers[leader].worker.as_ref().unwrap().unix_ms();
+        assert_eq!(log_in_dated(&mut cluster, own_token), Status::Playing);
     }
 }
 
 #[test]
-fn a_clock_that_was_behind_at_the_start_needs_no_restart_and_matters_only_on_the_leader() {
+fn a_clock_that_is_behind_undoes_no_kick() {
     let mut cluster = alone();
-    let (leader, today) = (cluster.leader(), UNIX_MS + YEAR_MS);
-    cluster.players[0].token.endpoints.retain(|endpoint| *endpoint != ports(leader).players);
+    assert_eq!(log_in_dated(&mut cluster, UNIX_MS), Status::Playing);
+    cluster.ask(Request::Kick { session: SessionId(0) });
+    let leader = cluster.leader();
+    set_wall_clocks(&mut cluster, [leader], UNIX_MS - 30_000);
+    assert_eq!(log_in_dated(&mut cluster, UNIX_MS - 40_000), Status::Refused(Refusal::Superseded));
+}
+
+#[test]
+fn clocks_that_all_jump_leave_no_bar_behind() {
+    let mut cluster = alone();
+    for date in [UNIX_MS + YEAR_MS, UNIX_MS, UNIX_MS - YEAR_MS, UNIX_MS] {
+        set_wall_clocks(&mut cluster, 0..SERVERS, date);
+        assert_eq!(log_in_dated(&mut cluster, date), Status::Playing);
+    }
+}
+
+#[test]
+fn clocks_that_were_behind_at_the_start_need_no_restart() {
+    let mut cluster = alone();
+    let today = UNIX_MS + YEAR_MS;
     assert_eq!(log_in_dated(&mut cluster, today), Status::Refused(Refusal::NotYetValid));
-    set_wall_clock(&mut cluster, leader, today);
+    set_wall_clocks(&mut cluster, 0..SERVERS, today);
     cluster.run(200);
     assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+    assert_eq!(log_in_dated(&mut cluster, UNIX_MS), Status::Refused(Refusal::Expired));
 }
 
 #[test]

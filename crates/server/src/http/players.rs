@@ -14,8 +14,8 @@ use surefoot_wire::{Claims, Entropy, Key, Keyring, ShardId};
 use super::{Answer, Refusal, Shared};
 use crate::api::*;
 use crate::hub::Hub;
+use crate::random;
 use crate::route::{PATIENCE, needs_repeating};
-use crate::{random, unix_ms};
 
 const DEFAULT_VALID_S: u32 = 300;
 /// One would do, if no server ever died.
@@ -42,7 +42,7 @@ pub async fn token(
     };
     endpoints.rotate_left(first);
     endpoints.truncate(ENDPOINTS);
-    let issued_unix_ms = unix_ms();
+    let issued_unix_ms = hub.unix_ms().await;
     let valid_ms = u64::from(asked.valid_s.unwrap_or(DEFAULT_VALID_S)) * 1_000;
     let expires_unix_ms = issued_unix_ms + valid_ms;
     let key = Key(entropy.bytes());

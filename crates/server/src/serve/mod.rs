@@ -71,6 +71,7 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
         failovers: Default::default(),
         draining: false.into(),
         recent_servers: Default::default(),
+        recent_date: Default::default(),
         http,
     });
     let superseded = forward_records(&hub);

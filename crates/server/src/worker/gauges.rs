@@ -16,6 +16,8 @@ pub struct Report {
     pub passes: Durations,
     pub cpu_time: Duration,
     pub strained: bool,
+    /// The date by which it judges tokens.
+    pub unix_ms: u64,
     pub leads_nothing: bool,
     pub drained: bool,
 }

@@ -215,6 +215,7 @@ impl<G: Game> Loop<G> {
             passes: self.passes,
             cpu_time: thread::cpu_time(),
             strained: self.strain.pressure().queue == Queue::Strained,
+            unix_ms: self.worker.unix_ms(),
             leads_nothing: self.worker.leads_nothing(),
             drained: self.worker.is_drained(),
         }
