@@ -279,6 +279,9 @@ impl<G: Game> Worker<G> {
                     why,
                     "the disk has failed: giving every shard away until restarted"
                 );
+                for replica in self.shards.iter_mut().flat_map(|it| &mut it.core.replica) {
+                    replica.handle_disk_failure(&self.cx);
+                }
                 self.cx.io.disk.fail();
             }
         }

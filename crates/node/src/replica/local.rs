@@ -283,10 +283,19 @@ impl<G: Game> Replica<G> {
                 let synced = self.unsynced.iter().take_while(|(it, _)| cx.io.disk.is_synced(*it));
                 synced.last().map_or(self.synced, |(_, end)| *end)
             }
+            // Memory counts only because the disk soon follows. Without one, players would go on
+            // being shown states that the next restart, which is the only cure, must lose.
+            Saved::Memory if cx.io.disk.has_failed() => self.synced,
             // Until the first batch is synced, the disk may still vouch for an earlier run.
             Saved::Memory if cx.io.disk.is_synced(BatchNumber(1)) => self.log.end(),
             Saved::Memory => LogOffset::START,
         }
+    }
+
+    /// Must come before the disk is marked as failed. What was durable stays so, and nothing more
+    /// will be.
+    pub fn handle_disk_failure(&mut self, cx: &Context<G>) {
+        self.synced = self.durable(cx);
     }
 
     /// Gives the disk the entries that it has not had.

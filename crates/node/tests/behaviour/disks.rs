@@ -1,0 +1,31 @@
+//! Disks that fill up or break.
+
+use surefoot_node::disk::Event;
+use surefoot_node::outbox::Outbox;
+
+use crate::cluster::{Cluster, SERVERS};
+
+fn fail_disk(cluster: &mut Cluster, server: usize) {
+    let worker = cluster.servers[server].worker.as_mut().unwrap();
+    worker.handle_disk(cluster.now, Event::Failed("it is full".into()), &mut Outbox::default());
+}
+
+#[test]
+fn play_goes_on_when_any_one_disk_fails() {
+    for server in 0..SERVERS {
+        let mut cluster = Cluster::playing();
+        let before = cluster.confirmed(0).unwrap();
+        fail_disk(&mut cluster, server);
+        cluster.run(100);
+        assert!(cluster.confirmed(0).unwrap() > before + 80);
+    }
+}
+
+#[test]
+fn no_state_is_confirmed_once_no_disk_can_keep_it() {
+    let mut cluster = Cluster::playing();
+    let before = cluster.confirmed(0).unwrap();
+    (0..SERVERS).for_each(|server| fail_disk(&mut cluster, server));
+    cluster.run(250);
+    assert!(cluster.confirmed(0).unwrap() <= before + 3, "only what was on its way may arrive");
+}
