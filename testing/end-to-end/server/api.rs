@@ -167,3 +167,11 @@ fn idle_strangers_leave_the_disks_some_file_descriptors() {
     drop(strangers);
     wait_until("the API answers again", || rig.admin(0).status().is_ok());
 }
+
+#[test]
+fn a_kick_or_a_release_does_not_make_a_player() {
+    let rig = Rig::started(3);
+    rig.admin(0).kick(ALICE).unwrap();
+    rig.cli(&["release", &BOB.to_string()]).unwrap();
+    assert_eq!([ALICE, BOB].map(|it| rig.admin(0).player(it).unwrap()), [None, None]);
+}

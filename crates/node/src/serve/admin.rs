@@ -124,6 +124,8 @@ pub(super) fn finish_request<G: Game>(
             Found::Evicted(session) => vec![with_commands(player(serving, session), session)],
             Found::New(_) => Vec::new(),
         })),
+        // Neither has anything to act on, and neither may make a player who has never played.
+        (Request::Kick { .. } | Request::Release { .. }, Found::New(_)) => Ok(Response::Done),
         (_, found) => {
             serving.enter(found).ok_or(Failure::Busy).and_then(|slot| alter(serving, slot, request))
         }
