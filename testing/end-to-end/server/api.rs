@@ -175,3 +175,13 @@ fn a_kick_or_a_release_does_not_make_a_player() {
     rig.cli(&["release", &BOB.to_string()]).unwrap();
     assert_eq!([ALICE, BOB].map(|it| rig.admin(0).player(it).unwrap()), [None, None]);
 }
+
+#[test]
+fn a_feed_ends_when_its_secret_is_removed() {
+    let mut rig = Rig::started(3);
+    let mut feed = rig.admin(0).feed(&Subscription::default()).unwrap();
+    assert!(feed.next().is_some());
+    rig.secrets.admin = surefoot_server::Secrets::generate().admin;
+    rig.write_secrets();
+    assert!(feed.nth(100).is_none());
+}

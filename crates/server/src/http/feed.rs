@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Query, State};
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +17,7 @@ use surefoot_node::admin::{Player, Request, Response};
 use surefoot_wire::ShardId;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-use super::{Answer, Refusal, Shared};
+use super::{Answer, Refusal, Shared, is_admitted};
 use crate::api::{Frame, Sighting, Subscription};
 use crate::hub::Hub;
 use crate::unix_ms;
@@ -26,6 +27,7 @@ const PATIENCE: Duration = Duration::from_millis(250);
 
 struct Subscriber {
     hub: Arc<Hub>,
+    headers: HeaderMap,
     wants: Subscription,
     region: [RangeInclusive<i64>; 3],
     frames: Interval,
@@ -39,6 +41,7 @@ struct Subscriber {
 pub async fn feed(
     State(hub): Shared,
     Query(wants): Query<Subscription>,
+    headers: HeaderMap,
 ) -> Answer<impl IntoResponse> {
     let (low, high) = (corner(&wants.min_mm, i64::MIN)?, corner(&wants.max_mm, i64::MAX)?);
     let hz = Some(wants.hz.unwrap_or(10)).filter(|hz| (1..=100).contains(hz));
@@ -47,9 +50,13 @@ pub async fn feed(
     frames.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let region = std::array::from_fn(|axis| low[axis]..=high[axis]);
     let frame = Frame { unix_ms: 0, players: vec![], missing_shards: vec![] };
-    let subscriber = Subscriber { hub, wants, region, frames, frame };
+    let subscriber = Subscriber { hub, headers, wants, region, frames, frame };
     let lines = stream::unfold(subscriber, async |mut subscriber| {
         subscriber.take_frame().await;
+        // A secret is often removed because it has leaked, and a stream could outlive it for ever.
+        if !is_admitted(&subscriber.hub, &subscriber.headers) {
+            return None;
+        }
         let pieces = super::frame::write(&subscriber.frame);
         Some((pieces.map(|it| stream::iter(it).map(serde_json::Result::Ok)), subscriber))
     });

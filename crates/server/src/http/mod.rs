@@ -20,8 +20,8 @@ use anyhow::{Context, Result};
 use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -99,10 +99,14 @@ pub fn openapi() -> String {
     description.to_pretty_json().expect("a description is plain data") + "\n"
 }
 
-async fn authorize(State(hub): Shared, request: Request, next: Next) -> Answer<Response> {
-    let header = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
+fn is_admitted(hub: &Hub, headers: &HeaderMap) -> bool {
+    let header = headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok());
     let bearer = header.and_then(|it| it.strip_prefix("Bearer "));
-    if !bearer.is_some_and(|bearer| hub.secrets.read().admits(bearer)) {
+    bearer.is_some_and(|bearer| hub.secrets.read().admits(bearer))
+}
+
+async fn authorize(State(hub): Shared, request: Request, next: Next) -> Answer<Response> {
+    if !is_admitted(&hub, request.headers()) {
         return Err(Refusal::new(StatusCode::UNAUTHORIZED, "the admin token is missing or wrong"));
     }
     Ok(next.run(request).await)
