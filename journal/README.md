@@ -43,6 +43,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Full-size trials](trials.md) | What they broke |
 | [The simulator](simulator.md), [the model check](model-check.md), [fuzzing](fuzzing.md) | The bugs that each found |
 | [The node's structure, and our names](structure.md) | How a restructuring was shown to change nothing; the old words and the new |
+| [A search in rare paths](search-in-rare-paths.md) | Kicks, clocks, secrets, full disks and the game's bugs: what broke and what held |
 | [The witness](witness.md), [an attack](attack.md), [a newcomer's reading](reading.md) | Three independent checks |
 
 | For studios | |

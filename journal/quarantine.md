@@ -60,9 +60,8 @@ The simulator draws panics only. It runs in one thread, so it cannot play a loop
 
 ## What remains
 
-- The report races the takeover, which comes 250 ms after the owner falls silent. A looping thread that gets less than about a fifth of
-  a core is convicted too late, and a second server runs the input. So does a report that the coordinator is slow to take.
-- Rules that block without running, on a lock or in a sleep, are not noticed. Nor is the loop in a game's own `Serialize`.
+- The report raced the takeover, and rules that block without running were not noticed. [A later search](search-in-rare-paths.md) mended both.
+- A loop in a game's own `Serialize` is not noticed.
 - Rules that corrupt memory and fail later may blame the wrong player, or nobody.
-- After an accepted loss, a shard may have forgotten acting on its last report, and quarantine that player once more.
+- After an accepted loss, a shard may have forgotten acting on its reports, and quarantine those players once more.
 - Each account that knows a loop or a crash can end one server.

@@ -51,7 +51,7 @@ The server's own clock can be the wrong one, and the new refusal made that matte
 - A server that is ahead would accept such a token. So a bar that lies in the future is ignored.
 - A worker read the wall clock once, to be safe from jumps. One that started before its clock was set would now have refused everybody until a restart.
   Our first cure was to follow the wall clock, but then a jump locks players out, which the `clock-step` trial forbids. A worker cannot tell which reading is right,
-  so a token may fit either. The cost is that a clock that is behind accepts tokens that expired at that date.
+  so a token may fit either. The cost is that a clock that is behind accepts tokens that expired at that date. ([Since replaced](search-in-rare-paths.md) by the median of the servers' clocks.)
 - Any worker at the door used to refuse an expired token, for every shard. Only the owner judges dates now.
 
 We did not try storing the earlier of the token's date and the present as the bar: a kick could then not bar the token that was in use.

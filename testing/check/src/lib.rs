@@ -1,4 +1,4 @@
-//! The judge of the safety promises, S1 to S9. It sees only what clients send and receive.
+//! The judge of the safety promises, S1 to S11. It sees only what clients send and receive.
 //!
 //! A harness keeps one [`Audit`] for each thread and one [`Checker`] for each session, which
 //! outlives that session's clients. Neither does any I/O. An audit can also keep a [`record`] of

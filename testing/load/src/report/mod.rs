@@ -137,7 +137,7 @@ pub struct Report {
 /// One part of one promise.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Verdict {
-    /// `S1-S9`, `S12`, or `T1` to `T6`.
+    /// `S1-S11`, `S12`, or `T1` to `T6`.
     pub promise: String,
     /// Whether it was kept.
     pub held: bool,

@@ -92,7 +92,7 @@ impl Judge {
         let first = first.map(|it| format!("; the first: {it}")).unwrap_or_default();
         let finding =
             format!("{} violations in {} states{first}", report.violations, players.states_checked);
-        self.rule("S1-S9", Rigour::Safety, report.violations == 0, finding);
+        self.rule("S1-S11", Rigour::Safety, report.violations == 0, finding);
         let (lost, joined) = (players.sessions_lost, players.sessions_joined);
         let finding = format!("{lost} of {joined} sessions could not be read back");
         self.rule("S1", Rigour::Safety, lost == 0, finding);
