@@ -1,10 +1,10 @@
 //! The studio's backend: it takes requests to leaders, loses some answers, and asks its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_node::admin::{Failure, Request, RequestId, Response};
+use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
 use surefoot_node::map::{ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
@@ -23,8 +23,8 @@ const MISHAPS: f64 = 0.15;
 pub(crate) struct Backend {
     asked: u64,
     unanswered: BTreeMap<RequestId, AdminCall>,
-    /// The players that a read has shown.
-    known: BTreeSet<SessionId>,
+    /// The newest state that has been read of each player, and when.
+    newest: BTreeMap<SessionId, (Player, Time)>,
     /// When each command, by its key, was first refused.
     refused: BTreeMap<u128, Time>,
 }
@@ -85,9 +85,26 @@ impl<G: Playtest> World<G> {
                 self.check_read(admin_call.asked_at, session, None);
             }
             for player in players {
-                self.backend.known.insert(player.session);
                 self.check_read(admin_call.asked_at, player.session, Some(&player));
+                self.compare_reads(admin_call.asked_at, player);
             }
+        }
+    }
+
+    /// Whatever a read shows is saved, so no read that begins later may show less. The checker
+    /// does not cover this: it knows only the crowd's players, and only while the crowd plays.
+    fn compare_reads(&mut self, asked_at: Time, player: Player) {
+        let Player { session, tick, .. } = player;
+        match self.backend.newest.get(&session) {
+            Some((seen, at)) if seen.tick > tick && *at < asked_at => {
+                let detail = format!("session {session} was read at {}, then at {tick}", seen.tick);
+                self.breach("S1", detail);
+            }
+            Some((seen, _)) if seen.tick == tick && seen.state != player.state => {
+                self.breach("S4", format!("two reads of session {session} differ at tick {tick}"));
+            }
+            Some((seen, _)) if seen.tick >= tick => {}
+            _ => drop(self.backend.newest.insert(session, (player, self.now))),
         }
     }
 
@@ -101,7 +118,7 @@ impl<G: Playtest> World<G> {
             self.answer_crowd(id, &Response::Failed(Failure::Busy));
         }
         let shard = ShardId(self.rng.within(0..self.plan.shards));
-        let known: Vec<_> = self.backend.known.iter().copied().collect();
+        let known: Vec<_> = self.backend.newest.keys().copied().collect();
         let may_kick = self.plan.story == Story::Beyond && self.now < self.nemesis.ends_at;
         match (self.rng.within(0..100), self.rng.pick(&known)) {
             (0..40, Some(session)) => {

@@ -49,7 +49,7 @@ fn the_last_fit_server_has_somewhere_to_send_its_players() {
 #[test]
 fn a_cut_soon_after_another_servers_exile_is_not_blamed_on_the_players() {
     let (story, faults) = (Some(Story::Within), Some(vec![Fault::CutFromPlayers]));
-    check(Fixed { story, faults, servers: Some(3), seconds: Some(16) }, 748..749);
+    check(Fixed { story, faults, servers: Some(3), seconds: Some(16) }, 5_508..5_509);
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn a_draining_server_is_not_taken_back_in_place_of_one_that_failed_lately() {
     use Fault::*;
     let faults =
         Some(vec![Limp, Limp, Rush, Crash, Pause, Isolate, Drain, Stop, DiskStall, OneLink]);
-    check(Fixed { story: Some(Story::Within), faults, ..Fixed::default() }, 7_472..7_473);
+    check(Fixed { story: Some(Story::Within), faults, ..Fixed::default() }, 5_113..5_114);
 }
 
 #[test]
