@@ -211,7 +211,7 @@ impl<G: Playtest> Checker<G> {
     ) {
         let entry = || Entry::Command { key: key.to_be_bytes(), command, at_us: now.micros() };
         audit.note(Some(self.session), entry);
-        self.chain.commands.get_or_insert_default().issue(key, command);
+        self.chain.commands.get_or_insert_default().issue(key, command, audit.losses_accepted);
     }
 
     /// The admin API said that the command is saved, and where it will show.
@@ -229,8 +229,8 @@ impl<G: Playtest> Checker<G> {
         }
         let commands = self.chain.commands.get_or_insert_default();
         // A salvaged copy may have had the command where no client saw it, in a past of its own.
-        if audit.losses_accepted > 0 && tick <= self.chain.tick {
-            commands.excuse_key(key, tick);
+        if tick <= self.chain.tick {
+            commands.excuse_if_before_loss(key, tick, audit.losses_accepted);
         }
         let verdict =
             commands.promise(key, receipt).and_then(|()| commands.check_due(self.chain.tick));

@@ -15,6 +15,8 @@ struct Issued {
     promised: Option<Tick>,
     /// Whether it was issued again once its era was known to have ended without it.
     repeated_after_its_era: bool,
+    /// How many losses had been accepted when it was first issued.
+    losses_before: u32,
 }
 
 #[derive(Default)]
@@ -44,7 +46,7 @@ pub(crate) fn listed_from(marks: &[Mark]) -> Option<u64> {
 }
 
 impl Commands {
-    pub fn issue(&mut self, key: u128, bytes: CommandBytes) {
+    pub fn issue(&mut self, key: u128, bytes: CommandBytes, losses_before: u32) {
         match self.issued.iter_mut().find(|issued| issued.key == key) {
             Some(issued) => {
                 issued.repeated_after_its_era =
@@ -55,6 +57,7 @@ impl Commands {
                 bytes,
                 promised: None,
                 repeated_after_its_era: false,
+                losses_before,
             }),
         }
     }
@@ -147,8 +150,9 @@ impl Commands {
         !self.issued.is_empty()
     }
 
-    pub fn excuse_key(&mut self, key: u128, tick: Tick) {
-        let issued = self.issued.iter().filter(|issued| issued.key == key);
+    /// Excuses the command at `tick`, if it was issued before the last of so many accepted `losses`.
+    pub fn excuse_if_before_loss(&mut self, key: u128, tick: Tick, losses: u32) {
+        let issued = self.issued.iter().filter(|it| it.key == key && it.losses_before < losses);
         self.excused.extend(issued.map(|issued| (tick, issued.bytes)));
     }
 

@@ -93,6 +93,16 @@ fn s10_a_new_era_drops_a_command_and_goes_on_confirming_it() {
 }
 
 #[test]
+fn s10_a_loss_excuses_no_command_that_was_issued_after_it() {
+    let mut rig = played(10);
+    rig.audit.accept_loss(rig.now);
+    let receipt = rig.issue(1);
+    rig.play(1);
+    rig.checker.command_promised(&mut rig.audit, 1, receipt);
+    rig.breaks(Promise::S10);
+}
+
+#[test]
 fn s11_a_command_is_kept_out() {
     let mut rig = played(10);
     rig.issue(1);
