@@ -9,13 +9,18 @@ use surefoot_wire::ShardId;
 
 pub const SHARDS: u16 = 3;
 
+/// Every vault that a test may write to.
+pub fn vaults() -> impl Iterator<Item = (ShardId, Lineage)> {
+    (0..SHARDS).flat_map(|shard| [0, 1].map(|lineage| (ShardId(shard), Lineage(lineage))))
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Model {
     shards: BTreeMap<ShardId, Recovered>,
     players: BTreeMap<(ShardId, Lineage, SessionId), (u128, Vec<u8>)>,
 }
 
-/// All that can be seen of a disk: its shards, and the offline players of each one's first lineage.
+/// All that can be seen of a disk: its shards, and the offline players in each of its [`vaults`].
 pub type Contents = (Vec<Recovered>, Vec<Vec<Evicted>>);
 
 impl Model {
@@ -63,7 +68,7 @@ impl Model {
     }
 
     pub fn contents(&self) -> Contents {
-        let players = (0..SHARDS).map(|shard| self.evicted(ShardId(shard), Lineage(0)).collect());
+        let players = vaults().map(|(shard, lineage)| self.evicted(shard, lineage).collect());
         (self.shards.values().cloned().collect(), players.collect())
     }
 

@@ -5,12 +5,11 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use surefoot_node::disk::{Batch, BatchNumber, Event, Lineage, Op, ReadId, Recovered};
+use surefoot_node::disk::{Batch, BatchNumber, Event, Op, ReadId, Recovered};
 use surefoot_store::{Options, Store};
-use surefoot_wire::ShardId;
 use tempfile::TempDir;
 
-use crate::model::{Contents, SHARDS, batch};
+use crate::model::{Contents, batch, vaults};
 
 pub const IDENTITY: &str = "cluster a, server 1, worker 0";
 pub const NEVER: Duration = Duration::from_secs(3600);
@@ -71,14 +70,14 @@ impl Rig {
 
     /// What the disk held when it was opened, if nothing has been submitted since.
     pub fn contents(&mut self) -> Contents {
-        let scan = |shard| Op::Scan {
+        let scan = |(shard, lineage)| Op::Scan {
             read: ReadId(0),
             shard,
-            lineage: Lineage(0),
+            lineage,
             after: None,
             limit: usize::MAX,
         };
-        let answers = self.run(&[batch((0..SHARDS).map(ShardId).map(scan).collect(), 0, 0)]);
+        let answers = self.run(&[batch(vaults().map(scan).collect(), 0, 0)]);
         let players = answers.into_iter().map(|answer| match answer {
             Event::Read(_, players) => players,
             other => panic!("{other:?}"),
