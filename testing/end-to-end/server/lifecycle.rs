@@ -138,7 +138,9 @@ fn stalled_shards_are_named_and_wait_for_an_operator() {
     }
     lost.iter().for_each(|&server| rig.start(server));
     wait_until("the status says so", || {
-        rig.cli(&["status"]).is_err_and(|it| it.contains("stalled"))
+        let status = rig.command(&["status"]).output().unwrap();
+        status.status.code() == Some(3)
+            && String::from_utf8_lossy(&status.stdout).contains("Stalled")
     });
     assert!(rig.cli(&["accept-loss"]).unwrap_err().contains("--yes"));
     assert!(!player.seen().told_of_loss);
