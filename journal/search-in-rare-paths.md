@@ -72,3 +72,9 @@ that no clock locks anybody out, leaves a bar behind, or needs a restart.
 A lossy link loses about 100 inputs among 300 joins. That is the [known price](stopped-time.md) of starting a player's time at the login, and no answer is wrong.
 We considered spending the credit on fillers whenever a Join is repeated. But on a link with a round trip over 120 ms every Join is repeated, and those
 fillers would void inputs that are already on their way.
+
+Three of the simulator's first 6,000 seeds fail, and are not mended. Two of them fail in the same way without these changes.
+
+- In seed 5868 a leader's disk stalls with `node.saved = "memory"`, and an honest player pauses for 2.8 s. The worker waits 5 s before it gives such a disk up,
+  although a returning player's login waits for a read from it. The wait should be short whenever a read is outstanding.
+- In seeds 1506 and 4059, after restores, the checker cannot place a command, and so cannot replay two or three states. It finds no wrong state.
