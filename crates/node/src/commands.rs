@@ -37,6 +37,8 @@ pub struct CommandLog {
     pub pending: Vec<(u128, [u8; MAX_COMMAND_BYTES])>,
     /// Those that a restore has undone or an operator has dropped, and that have not been sent again.
     pub lost: Vec<(u128, Receipt)>,
+    /// How many of `pending`, from the first, came out of a backup.
+    pub pending_from_backup: usize,
 }
 
 impl CommandLog {
@@ -75,25 +77,53 @@ impl CommandLog {
         for (key, _) in std::mem::take(&mut self.pending) {
             self.applied.push((key, Receipt { tick, number: self.next_number() }));
         }
-        let recent = self.applied.iter().filter(|(_, it)| tick.since(it.tick) <= RECENT_TICKS);
-        let count = recent.count().clamp(REMEMBERED_COMMANDS, MAX_PENDING_COMMANDS);
+        self.pending_from_backup = 0;
+        let count = self.count_recent(tick).clamp(REMEMBERED_COMMANDS, MAX_PENDING_COMMANDS);
         keep_last(&mut self.applied, count);
+    }
+
+    /// How many commands were applied in the last minute of play before `tick`. The jump to a new
+    /// era is not play: it is just when a backend repeats its commands, and needs their keys known.
+    fn count_recent(&self, tick: Tick) -> usize {
+        let (mut later, mut played) = (tick, 0_u64);
+        let recent = self.applied.iter().rev().take_while(|(_, receipt)| {
+            let steps = later.since(receipt.tick.max(later.era().first_tick()));
+            (later, played) = (receipt.tick, played.saturating_add(steps));
+            played <= RECENT_TICKS
+        });
+        recent.count()
     }
 
     /// Gives up the commands that wait for the step after `tick`, and lists them as lost.
     pub(crate) fn drop_pending(&mut self, tick: Tick) {
         let receipts = (self.next_number()..).map(|number| Receipt { tick: tick + 1, number });
         self.lost.extend(self.pending.drain(..).map(|(key, _)| key).zip(receipts));
+        self.pending_from_backup = 0;
         keep_last(&mut self.lost, MAX_PENDING_COMMANDS);
     }
 
     /// The log for a player whose state goes back to a backup's. A command that the backup lacks
     /// stays pending if it was, and is otherwise lost with the state that it changed. Restoring
     /// again changes nothing, so a repeated request reports the same losses.
+    ///
+    /// After an older backup has been restored by mistake, this log has commands that the newer one
+    /// reflects and no longer remembers. Those are neither pending nor lost.
     pub(crate) fn restored(&self, backup: &CommandLog) -> CommandLog {
-        let mut log = CommandLog { lost: Vec::new(), ..backup.clone() };
-        log.pending.extend(self.pending.iter().filter(|(key, _)| !backup.knows(*key)));
-        for &(key, receipt) in backup.lost.iter().chain(&self.lost).chain(&self.applied) {
+        let oldest = backup.applied.first().map(|(_, receipt)| *receipt);
+        let is_forgotten = |number| oldest.is_some_and(|oldest| number < oldest.number);
+        let pending_from_backup = backup.pending.len();
+        let mut log = CommandLog { lost: Vec::new(), pending_from_backup, ..backup.clone() };
+        for (place, &(key, bytes)) in self.pending.iter().enumerate() {
+            let was_applied_since =
+                place < self.pending_from_backup && is_forgotten(self.next_number() + place as u64);
+            if !was_applied_since && !backup.knows(key) {
+                log.pending.push((key, bytes));
+            }
+        }
+        let undone = self.applied.iter().filter(|(_, receipt)| {
+            !(is_forgotten(receipt.number) && oldest.is_some_and(|it| receipt.tick <= it.tick))
+        });
+        for &(key, receipt) in backup.lost.iter().chain(&self.lost).chain(undone) {
             if !log.knows(key) && log.lost.iter().all(|(known, _)| *known != key) {
                 log.lost.push((key, receipt));
             }
@@ -116,6 +146,7 @@ impl CommandLog {
             out.put(&key.to_le_bytes());
             out.put(bytes);
         }
+        out.put_varint(log.pending_from_backup as u64);
     }
 
     pub(crate) fn read(reader: &mut Reader) -> Result<CommandLog, Rejected> {
@@ -125,6 +156,7 @@ impl CommandLog {
             applied: read_keyed(reader, receipt)?,
             lost: read_keyed(reader, receipt)?,
             pending: read_keyed(reader, |it| it.array())?,
+            pending_from_backup: reader.varint()?,
         })
     }
 }
@@ -143,6 +175,8 @@ fn keep_last<T>(list: &mut Vec<T>, count: usize) {
 
 #[cfg(test)]
 mod tests {
+    use surefoot_game::Era;
+
     use super::*;
 
     fn log(applied: impl IntoIterator<Item = u128>, pending: &[u128]) -> CommandLog {
@@ -167,6 +201,32 @@ mod tests {
         assert_eq!(restored.restored(&backup), restored);
         restored.push(3, [0; _]);
         assert_eq!(restored.lost, []);
+    }
+
+    #[test]
+    fn a_newer_backup_after_an_older_one_neither_repeats_nor_loses_what_it_has_forgotten() {
+        let older = log([1], &[2]);
+        let mut newer = older.clone();
+        newer.note_applied(Tick(20));
+        (3..100).for_each(|key| newer.push(key, [0; _]));
+        newer.note_applied(Tick(21 + RECENT_TICKS));
+        assert!(!newer.knows(1) && !newer.knows(2));
+
+        let mut mistaken = newer.restored(&older);
+        mistaken.push(100, [0; _]);
+        let restored = mistaken.restored(&newer);
+        assert_eq!((keys(&restored.pending), keys(&restored.lost)), (vec![100], vec![]));
+        assert_eq!(restored.restored(&newer), restored);
+    }
+
+    #[test]
+    fn a_new_era_does_not_age_the_keys_of_a_burst() {
+        let mut log = log(1..=1_000, &[1_001]);
+        log.note_applied(Era(5).first_tick() + 1);
+        assert!(log.knows(1));
+        log.push(1_002, [0; _]);
+        log.note_applied(Era(5).first_tick() + RECENT_TICKS + 1);
+        assert_eq!(log.applied.len(), REMEMBERED_COMMANDS);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use surefoot_wire::{Keyring, Secret};
 
 /// It goes into the peers' key, so builds that would misread each other hear nothing instead.
-const PEER_PROTOCOL: u8 = 2;
+const PEER_PROTOCOL: u8 = 3;
 
 /// What must have happened to a state before a client may see it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

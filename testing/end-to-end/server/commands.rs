@@ -54,6 +54,20 @@ fn an_offline_player_takes_commands_up_to_the_documented_bound() {
 }
 
 #[test]
+fn a_burst_that_is_repeated_after_a_restore_is_not_applied_again() {
+    let rig = Rig::started(3);
+    let admin = rig.admin(0);
+    let send = |key: usize| admin.send_command(ALICE, &teleport(&key.to_string(), 0.0)).unwrap();
+    let burst: Vec<_> = (0..100).map(send).collect();
+    play_and_leave(&rig, &[ALICE]);
+    rig.cli(&["backup", "saved"]).unwrap();
+    rig.cli(&["restore", "saved"]).unwrap();
+    send(100);
+    logs_in_near(&rig, ALICE, 0.0);
+    assert_eq!((0..100).map(send).collect::<Vec<_>>(), burst);
+}
+
+#[test]
 fn a_restore_keeps_the_pending_command_of_a_player_who_is_not_in_the_backup() {
     let rig = Rig::started(3);
     rig.cli(&["backup", "saved"]).unwrap();

@@ -91,6 +91,7 @@ impl From<&Commands> for CommandLog {
             applied: commands.applied.iter().map(past).collect(),
             pending: commands.pending.iter().map(pending).collect(),
             lost: commands.lost.iter().map(past).collect(),
+            pending_from_backup: 0,
         }
     }
 }
