@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::{MAX_COMMAND_BYTES, SessionId, Tick};
+use surefoot_game::{Era, MAX_COMMAND_BYTES, SessionId, Tick};
 use surefoot_wire::{Epoch, ShardId};
 
 use crate::commands::{CommandLog, MAX_PENDING_COMMANDS, Receipt};
@@ -47,6 +47,8 @@ pub enum Request {
     Glance { shard: ShardId, region: [RangeInclusive<i64>; 3] },
     /// Asks any worker, not only the leader, how far its replica has got. Gives [`Response::LogPosition`].
     LogPosition { shard: ShardId },
+    /// Asks which era the shard's players are in. Gives [`Response::Era`].
+    Era { shard: ShardId },
 }
 
 /// The answer to a [`Request`].
@@ -68,6 +70,8 @@ pub enum Response {
     Positions(Vec<(SessionId, Tick, [i64; 3])>),
     /// The epoch and the length of the worker's log, if it has a replica. The highest is the best.
     LogPosition(Option<(Epoch, u64)>),
+    /// The shard's entry into this era is committed.
+    Era(Era),
 }
 
 /// Why a request failed.
@@ -124,6 +128,7 @@ impl Request {
             | Request::Glance { shard, .. }
             | Request::Suspects { shard }
             | Request::Quarantined { shard }
+            | Request::Era { shard }
             | Request::LogPosition { shard }
             | Request::Export { shard, .. } => *shard,
         }

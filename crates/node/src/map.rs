@@ -166,8 +166,14 @@ impl Placement {
             .map(|replica_set| Claim { epoch: replica_set.epoch, by: replica_set.leader }))
     }
 
-    /// What an operator writes to accept a loss, or before restoring a backup: the shard moves
-    /// to a new era, with whatever replica can be found, and all its clients are told.
+    /// What an operator writes before restoring a backup. The shard's clients are told of the new
+    /// era, but a takeover needs its proof as ever, so players who are not in the backup are safe.
+    pub fn in_era(&self, era: Era) -> Placement {
+        Placement { era: self.era.max(era), ..self.clone() }
+    }
+
+    /// What an operator writes to accept a loss: the shard moves to a new era, with whatever
+    /// replica can be found, and all its clients are told.
     pub fn with_loss_accepted(&self, unix_s: u64) -> Placement {
         Placement { era: self.era.next(unix_s), loss_accepted: true, ..self.clone() }
     }

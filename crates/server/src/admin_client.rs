@@ -194,7 +194,7 @@ impl AdminClient {
         self.get("/v1/loss-preview")
     }
 
-    /// Moves shards to a new era, whatever they have lost, and returns them.
+    /// Moves shards to a new era, and returns them.
     pub fn accept_loss(&self, which: AcceptLoss) -> Result<Vec<ShardId>, AdminError> {
         Ok(self.post::<LossAccepted>("/v1/accept-loss", &which)?.shards)
     }
@@ -270,6 +270,9 @@ impl AdminClient {
                 Err(error @ AdminError::Refused(status, _)) if status.is_client_error() => {
                     return Err(error);
                 }
+                // What one server said tells more than that a later one is down.
+                Err(AdminError::Unreachable(_))
+                    if matches!(last_error, Some(AdminError::Refused(..))) => {}
                 Err(error) => last_error = Some(error),
             }
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::{Identity, SessionId, Tick};
+use surefoot_game::{Era, Identity, SessionId, Tick};
 use surefoot_node::incident::{Call, Cause};
 use surefoot_node::map::{ServerId, WorkerId};
 use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus};
@@ -299,14 +299,19 @@ pub struct Commanded {
     pub number: u64,
 }
 
-/// Which shards to move to a new era, whatever they have lost.
+/// Which shards to move to a new era.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", tag = "shards")]
 pub enum AcceptLoss {
-    /// Those that are stalled.
+    /// Those that are stalled, whatever they have lost.
     Stalled,
-    /// All of them, as a restore needs.
-    All,
+    /// All of them, as a restore needs. They lose nothing, so none may be stalled.
+    All {
+        /// The highest era in the backup. The new one is higher, whatever the calendar says.
+        #[serde(default)]
+        #[schema(value_type = u32)]
+        after: Era,
+    },
 }
 
 /// What accepting the loss of one stalled shard would keep, and where more may be.

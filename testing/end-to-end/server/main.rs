@@ -2,6 +2,7 @@
 
 mod api;
 mod commands;
+mod eras;
 mod lifecycle;
 mod mistakes;
 mod player;

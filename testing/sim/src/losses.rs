@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use surefoot_game::{Era, Playtest, SessionId, Time};
 use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
-use surefoot_node::map::Proposal;
+use surefoot_node::map::{Placement, Proposal};
 use surefoot_wire::ShardId;
 
 use crate::fault::Fault;
@@ -48,11 +48,13 @@ impl<G: Playtest> World<G> {
                     && !replica_set.followers.iter().all(|it| self.is_running(*it))
             })
         };
-        self.begin_eras(self.coordinator.shards().filter(is_stalled).collect());
+        let shards = self.coordinator.shards().filter(is_stalled).collect();
+        self.begin_eras(shards, Placement::with_loss_accepted);
     }
 
     pub fn restore(&mut self) {
-        self.begin_eras(self.coordinator.shards().collect());
+        let shards = self.coordinator.shards().collect();
+        self.begin_eras(shards, |placement, unix_s| placement.in_era(placement.era.next(unix_s)));
         self.losses.restored = true;
         self.tell_players_of_restore();
         for Player { session, state, commands, .. } in self.losses.backup.clone().into_values() {
@@ -62,11 +64,10 @@ impl<G: Playtest> World<G> {
         }
     }
 
-    fn begin_eras(&mut self, shards: Vec<ShardId>) {
+    fn begin_eras(&mut self, shards: Vec<ShardId>, change: fn(&Placement, u64) -> Placement) {
         self.tell_players_of_loss();
         for shard in shards {
-            let placement =
-                self.coordinator.placement(shard).with_loss_accepted(self.unix_ms() / 1_000);
+            let placement = change(self.coordinator.placement(shard), self.unix_ms() / 1_000);
             self.outcome.losses_accepted += 1;
             self.write(Proposal { shard, expected: self.coordinator.version(shard), placement });
         }

@@ -33,6 +33,10 @@ pub fn handle_request<G: Game>(serving: &mut Serving<G>, id: RequestId, request:
         }
         Request::LogPosition { .. } => unreachable!("the shard answers this in any role"),
         Request::Export { after, .. } => return export(serving, id, *after),
+        Request::Era { .. } => {
+            let era = serving.replica.sessions.era;
+            return respond(serving, id, Response::Era(era));
+        }
         Request::Quarantined { .. } => {
             let incidents =
                 serving.replica.sessions.quarantine.incidents.values().cloned().collect();

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, IsTerminal, Write};
+use std::io::{BufRead, BufReader, BufWriter, IsTerminal, Seek, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use surefoot_game::Identity;
+use surefoot_game::{Era, Identity};
 
 use super::say;
 use crate::api::{AcceptLoss, ClusterStatus, Commands, Imported, LostCommand, PastCommand, Player};
@@ -99,13 +99,17 @@ pub fn backup(client: &AdminClient, file: &Path) -> Result<()> {
 }
 
 pub fn restore(client: &AdminClient, file: &Path, while_online: bool) -> Result<()> {
-    let (mut total, mut state_sizes) = (0, BTreeSet::new());
-    let world = read(file, |player| {
+    let cannot_restore = || format!("cannot restore {}", file.display());
+    // Opened once, so that a backup which takes its name meanwhile is not restored unchecked.
+    let opened = File::open(file).with_context(cannot_restore)?;
+    let (mut total, mut state_sizes, mut highest_era) = (0, BTreeSet::new(), Era(0));
+    let world = read(&opened, |player| {
+        highest_era = highest_era.max(player.tick.era());
         state_sizes.insert(player.state.len());
         total += 1;
         Ok(())
     });
-    let world = world.with_context(|| format!("cannot restore {}", file.display()))?;
+    let world = world.with_context(cannot_restore)?;
     let status = client.status()?;
     world.check(&state_sizes, &status).context("the backup does not match the cluster")?;
     let online = status.sessions_reported();
@@ -114,10 +118,10 @@ pub fn restore(client: &AdminClient, file: &Path, while_online: bool) -> Result<
         "{online} players are online, and would not be restored: wait, or add --while-online"
     );
 
-    client.accept_loss(AcceptLoss::All).context("cannot start a new era")?;
+    client.accept_loss(AcceptLoss::All { after: highest_era }).context("cannot start a new era")?;
     let (mut batch, mut done) = (Vec::new(), Imported::default());
     let mut commands = 0;
-    read(file, |player| {
+    read(&opened, |player| {
         commands += player.commands.as_ref().map_or(0, Commands::count);
         batch.push(player);
         let seen = done.saved + done.refused.len() + batch.len();
@@ -148,9 +152,10 @@ fn report_loss(LostCommand { session, command }: &LostCommand) -> Result<()> {
 }
 
 /// Visits every player. Only at the end is it known that the file is intact.
-fn read(file: &Path, mut visit: impl FnMut(Player) -> Result<()>) -> Result<World> {
+fn read(mut file: &File, mut visit: impl FnMut(Player) -> Result<()>) -> Result<World> {
+    file.rewind().context("it is read twice, so it cannot be a pipe")?;
     let (mut world, mut hasher) = (None, blake3::Hasher::new());
-    for (number, text) in (1..).zip(BufReader::new(File::open(file)?).lines()) {
+    for (number, text) in (1..).zip(BufReader::new(file).lines()) {
         let text = text? + "\n";
         let line = serde_json::from_str(&text);
         match line.with_context(|| format!("line {number} is damaged, or this is no backup"))? {

@@ -84,11 +84,20 @@ pub fn accept_loss(client: &AdminClient, yes: bool) -> Result<()> {
     for (outcome, shards) in by_outcome {
         say(&format!("Shards {}: {outcome}", shards.join(" ")))?;
     }
+    say(
+        "Absent servers must stay stopped or cut off from your backend: any that only seem down may go on answering from the old era.",
+    )?;
     if !yes {
         bail!("nothing was done: bring the missing servers back, or add --yes to go on without");
     }
     let shards = client.accept_loss(AcceptLoss::Stalled)?;
-    say(&format!("{} shards are served again, in a new era. Their players are told.", shards.len()))
+    say(&format!(
+        "{} shards are served again, in a new era. Their players are told.",
+        shards.len()
+    ))?;
+    say(
+        "Commands that were confirmed lately may be lost. Have your backend repeat them with their keys.",
+    )
 }
 
 fn describe_loss(preview: &LossPreview) -> String {

@@ -1,24 +1,16 @@
 //! The routes about servers and shards, for operators.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use surefoot_coordinator::Map;
-use surefoot_game::Era;
-use surefoot_node::map::{Cluster, Proposal, ServerId};
-use surefoot_node::status::{Condition, ShardHealth, ShardStatus};
-use surefoot_wire::ShardId;
-use tokio::time::{Instant, sleep};
+use surefoot_node::map::{Cluster, ServerId};
+use surefoot_node::status::Condition;
 
 use super::{Answer, Refusal, Shared};
-use crate::api::{AcceptLoss, ClusterStatus, LossAccepted, Readiness, ReadinessCheck};
-use crate::hub::Hub;
-use crate::route::PATIENCE;
-use crate::unix_ms;
+use crate::api::{ClusterStatus, Readiness, ReadinessCheck};
 
 /// Whether every worker's loop is turning.
 #[utoipa::path(get, path = "/healthz", tag = "health", security(()), responses(
@@ -90,81 +82,4 @@ pub async fn drain(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCode
         Ok(_) => Ok(StatusCode::ACCEPTED),
         Err(error) => Err(Refusal::unavailable(format!("server {id} does not answer: {error}"))),
     }
-}
-
-/// Move shards to a new era, with whatever copy of each can be found.
-///
-/// Saved progress may be lost, and the shards' clients are told so. It returns once the shards
-/// are served again.
-#[utoipa::path(post, path = "/v1/accept-loss", tag = "operate", request_body = AcceptLoss,
-    responses((status = 200, body = LossAccepted)))]
-pub async fn accept_loss(
-    State(hub): Shared,
-    Json(which): Json<AcceptLoss>,
-) -> Answer<Json<LossAccepted>> {
-    let deadline = Instant::now() + PATIENCE;
-    let mut old_eras = BTreeMap::new();
-    for shard in chosen(&hub, which).await? {
-        old_eras.insert(shard.id, shard.era);
-    }
-    tracing::warn!(shards = old_eras.len(), ?which, "an operator is accepting a loss");
-    loop {
-        // Versions first: a shard that recovers after it was judged must fail its compare.
-        let map = hub.coordinator.read(Map::clone);
-        let still_chosen = chosen(&hub, which).await?;
-        let mut waiting = 0;
-        old_eras.retain(|&shard, &mut old_era| {
-            let at = still_chosen.binary_search_by_key(&shard, |it| it.id).ok();
-            let progress = advance(&hub, &map, shard, old_era, at.map(|at| &still_chosen[at]));
-            waiting += usize::from(progress == Progress::Waiting);
-            progress != Progress::Recovered
-        });
-        if waiting == 0 {
-            return Ok(Json(LossAccepted { shards: old_eras.into_keys().collect() }));
-        } else if Instant::now() > deadline {
-            let why = "the coordinator and at least two servers must be up";
-            return Err(Refusal::unavailable(format!(
-                "{waiting} shards are not served yet: {why}"
-            )));
-        }
-        sleep(Duration::from_millis(100)).await;
-    }
-}
-
-#[derive(PartialEq)]
-enum Progress {
-    Waiting,
-    Served,
-    /// It found its proof in time, and loses nothing.
-    Recovered,
-}
-
-async fn chosen(hub: &Hub, which: AcceptLoss) -> Answer<Vec<ShardStatus>> {
-    let mut shards = hub.status().await.ok_or_else(Refusal::worker_is_silent)?.shards;
-    shards.retain(|it| which == AcceptLoss::All || matches!(it.health, ShardHealth::Stalled(_)));
-    Ok(shards)
-}
-
-fn advance(
-    hub: &Hub,
-    map: &Map,
-    shard: ShardId,
-    old_era: Era,
-    chosen: Option<&ShardStatus>,
-) -> Progress {
-    let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
-    if placement.era > old_era {
-        return if placement.loss_accepted { Progress::Waiting } else { Progress::Served };
-    }
-    let epoch = placement.active.as_ref().map(|replica_set| replica_set.epoch).unwrap_or_default();
-    match chosen {
-        None if placement.claim.is_none() => return Progress::Recovered,
-        // The worker that judged it may have been a step behind the map.
-        Some(judged) if judged.epoch == epoch => {
-            let placement = placement.with_loss_accepted(unix_ms() / 1_000);
-            hub.coordinator.propose(&Proposal { shard, expected, placement });
-        }
-        _ => {}
-    }
-    Progress::Waiting
 }

@@ -2,6 +2,7 @@
 
 mod cluster;
 pub mod dashboard;
+mod eras;
 mod feed;
 mod frame;
 mod loss;
@@ -74,7 +75,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(cluster::constants))
         .routes(routes!(cluster::drain))
         .routes(routes!(loss::preview))
-        .routes(routes!(cluster::accept_loss))
+        .routes(routes!(eras::accept_loss))
         .routes(routes!(players::token))
         .routes(routes!(players::locate))
         .routes(routes!(players::read_one))

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Error, Result, ensure};
 use surefoot_check::{Promise, Violation};
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Loaded, Playtest, SessionId, Tick};
+use surefoot_game::{Era, Loaded, Playtest, SessionId, Tick};
 use surefoot_load::{OfflinePlayers, Tally};
 use surefoot_node::map::Cluster;
 use surefoot_server::AdminClient;
@@ -35,7 +35,7 @@ impl<G: Playtest> Offline<G> {
         world: Option<&Path>,
         admin: &AdminClient,
     ) -> Result<Self> {
-        admin.accept_loss(AcceptLoss::All).context("cannot start a new era")?;
+        admin.accept_loss(AcceptLoss::All { after: Era(0) }).context("cannot start a new era")?;
         let (cluster, ClusterStatus { shards, .. }) = (admin.cluster()?, admin.status()?);
         let ticks = shards.iter().map(|shard| OfflinePlayers::tick(shard.era)).collect();
         let game = Loaded::load(cluster.world_seed, &read_world(world)?).map_err(Error::msg)?;

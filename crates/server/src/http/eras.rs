@@ -1,0 +1,170 @@
+//! Moving shards to a new era: the stalled ones with a loss, or all of them for a restore.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use surefoot_coordinator::Map;
+use surefoot_game::Era;
+use surefoot_node::admin::{Request, Response};
+use surefoot_node::map::Proposal;
+use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus, Status};
+use surefoot_wire::ShardId;
+use tokio::time::{Instant, sleep};
+
+use super::{Answer, Refusal, Shared};
+use crate::api::{AcceptLoss, LossAccepted};
+use crate::hub::Hub;
+use crate::route::PATIENCE;
+use crate::unix_ms;
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// The calendar gives at most 2^29, and a tick has room for eras below 2^30.
+const HIGHEST_PLAUSIBLE_ERA: Era = Era(3 << 28);
+
+/// Move shards to a new era.
+///
+/// The stalled ones resume from whatever replica of each can be found, so saved progress may be
+/// lost. The shards' clients are told of a loss. It returns once the shards are served again.
+#[utoipa::path(post, path = "/v1/accept-loss", tag = "operate", request_body = AcceptLoss,
+    responses((status = 200, body = LossAccepted),
+        (status = 409, description = "All shards were asked for, and some are stalled")))]
+pub async fn accept_loss(
+    State(hub): Shared,
+    Json(which): Json<AcceptLoss>,
+) -> Answer<Json<LossAccepted>> {
+    let shards = match which {
+        AcceptLoss::Stalled => resume_stalled(&hub).await?,
+        AcceptLoss::All { after } => move_all(&hub, after).await?,
+    };
+    Ok(Json(LossAccepted { shards }))
+}
+
+async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
+    if after > HIGHEST_PLAUSIBLE_ERA {
+        return Err(Refusal::bad_request(format!("no cluster has reached era {}", after.0)));
+    } else if let Some(stall) = crate::stalls::headline(&status(hub).await?.shards) {
+        return Err(Refusal::new(StatusCode::CONFLICT, stall));
+    }
+    let deadline = Instant::now() + PATIENCE;
+    let highest = hub
+        .coordinator
+        .read(|map| map.placements.values().map(|(_, it)| it.era).fold(after, Era::max));
+    let era = highest.next(unix_ms() / 1_000);
+    tracing::warn!(era = era.0, "an operator is starting a new era, for a restore");
+    let shards: Vec<_> = (0..hub.cluster.shards).map(ShardId).collect();
+    let requests: Vec<_> = shards.iter().map(|&shard| Request::Era { shard }).collect();
+    loop {
+        let map = hub.coordinator.read(Map::clone);
+        for &shard in &shards {
+            let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
+            if placement.era < era {
+                let placement = placement.in_era(era);
+                hub.coordinator.propose(&Proposal { shard, expected, placement });
+            }
+        }
+        sleep(CHECK_EVERY).await;
+        // The map is not enough: a leader that has yet to see it would import into the old era.
+        let entered = |it: &&Response| matches!(it, Response::Era(entered) if *entered >= era);
+        let answers = hub.ask(&requests, 10 * CHECK_EVERY).await;
+        let waiting = shards.len() - answers.iter().filter(entered).count();
+        if waiting == 0 {
+            return Ok(shards);
+        } else if Instant::now() > deadline {
+            let why = format!("{waiting} shards have not entered the new era: see the status");
+            return Err(Refusal::unavailable(why));
+        }
+    }
+}
+
+async fn resume_stalled(hub: &Hub) -> Answer<Vec<ShardId>> {
+    let deadline = Instant::now() + PATIENCE;
+    // The decision is final, and is carried out by whichever servers are up first. Written while
+    // none could act on it, it would pass over the better replicas of those that start later.
+    while !hub.coordinator.is_reachable()
+        || status(hub).await?.servers.iter().filter(|it| can_lead(it)).count() < 2
+    {
+        if Instant::now() > deadline {
+            let why = "nothing was done: the coordinator and at least two servers must be up";
+            return Err(Refusal::unavailable(why));
+        }
+        sleep(CHECK_EVERY).await;
+    }
+    let mut old_eras: BTreeMap<_, _> =
+        stalled(hub).await?.iter().map(|shard| (shard.id, shard.era)).collect();
+    tracing::warn!(shards = old_eras.len(), "an operator is accepting a loss");
+    // A repeated request waits for the shards that the first one is still resuming.
+    hub.coordinator.read(|map| {
+        let resuming = map.placements.iter().filter(|(_, (_, it))| it.loss_accepted);
+        old_eras.extend(resuming.map(|(&shard, _)| (shard, Era(0))));
+    });
+    loop {
+        // Versions first: a shard that recovers after it was judged must fail its compare.
+        let map = hub.coordinator.read(Map::clone);
+        let still_stalled = stalled(hub).await?;
+        let mut waiting = 0;
+        old_eras.retain(|&shard, &mut old_era| {
+            let at = still_stalled.binary_search_by_key(&shard, |it| it.id).ok();
+            let progress = advance(hub, &map, shard, old_era, at.map(|at| &still_stalled[at]));
+            waiting += usize::from(progress == Progress::Waiting);
+            progress != Progress::Recovered
+        });
+        if waiting == 0 {
+            return Ok(old_eras.into_keys().collect());
+        } else if Instant::now() > deadline {
+            return Err(Refusal::unavailable(format!(
+                "{waiting} shards are not served yet, but their loss may stand accepted: see the status"
+            )));
+        }
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+fn can_lead(server: &ServerStatus) -> bool {
+    use Condition::{CutOffFromPeers, DiskTrouble, Down};
+    server.loads.iter().any(|it| !matches!(it.condition, Down | CutOffFromPeers | DiskTrouble))
+}
+
+async fn status(hub: &Hub) -> Answer<Status> {
+    hub.status().await.ok_or_else(Refusal::worker_is_silent)
+}
+
+async fn stalled(hub: &Hub) -> Answer<Vec<ShardStatus>> {
+    let mut shards = status(hub).await?.shards;
+    shards.retain(|it| matches!(it.health, ShardHealth::Stalled(_)));
+    Ok(shards)
+}
+
+#[derive(PartialEq)]
+enum Progress {
+    Waiting,
+    Served,
+    /// It found its proof in time, and loses nothing.
+    Recovered,
+}
+
+fn advance(
+    hub: &Hub,
+    map: &Map,
+    shard: ShardId,
+    old_era: Era,
+    stalled: Option<&ShardStatus>,
+) -> Progress {
+    let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
+    if placement.era > old_era {
+        return if placement.loss_accepted { Progress::Waiting } else { Progress::Served };
+    }
+    let epoch = placement.active.as_ref().map(|replica_set| replica_set.epoch).unwrap_or_default();
+    match stalled {
+        None if placement.claim.is_none() => return Progress::Recovered,
+        // The worker that judged it may have been a step behind the map.
+        Some(judged) if judged.epoch == epoch => {
+            let placement = placement.with_loss_accepted(unix_ms() / 1_000);
+            hub.coordinator.propose(&Proposal { shard, expected, placement });
+        }
+        _ => {}
+    }
+    Progress::Waiting
+}
