@@ -92,6 +92,9 @@ pub enum Failure {
     /// The command was not taken. There is room again after the player's next step.
     #[error("{MAX_PENDING_COMMANDS} commands are already waiting for this player's next step")]
     TooManyCommands,
+    /// Its bytes stay as they are. An export stops before such a player, and can go on after it.
+    #[error("the stored bytes of offline player {0} cannot be read")]
+    Unreadable(SessionId),
 }
 
 /// A committed state.

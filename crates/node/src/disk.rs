@@ -73,7 +73,9 @@ pub struct Batch {
 pub struct Evicted {
     /// Who it is.
     pub session: SessionId,
-    /// What [`Op::Evict`] was given.
+    /// The version that [`Op::Evict`] was given.
+    pub version: u128,
+    /// The bytes that it was given.
     pub bytes: Vec<u8>,
 }
 

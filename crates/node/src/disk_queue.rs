@@ -122,6 +122,13 @@ impl DiskQueue {
         self.open.ops.push(Op::Evict { shard, lineage, session, version, bytes });
     }
 
+    /// Keeps an offline player as another disk had it, whether or not it can be read.
+    pub fn keep(&mut self, shard: ShardId, lineage: Lineage, player: (SessionId, u128, &[u8])) {
+        let (session, version, bytes) = player;
+        let bytes = self.put(|out| out.put(bytes));
+        self.open.ops.push(Op::Evict { shard, lineage, session, version, bytes });
+    }
+
     pub fn copy_cold_store(&mut self, shard: ShardId, from: Lineage, to: Lineage) {
         self.open.ops.push(Op::CopyColdStore { shard, from, to });
     }

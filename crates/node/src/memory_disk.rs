@@ -109,7 +109,7 @@ impl MemoryDisk {
             .flat_map(|cold_store| cold_store.range(ids));
         found
             .take(limit)
-            .map(|(&session, kept)| Evicted { session, bytes: kept.1.clone() })
+            .map(|(&session, kept)| Evicted { session, version: kept.0, bytes: kept.1.clone() })
             .collect()
     }
 }

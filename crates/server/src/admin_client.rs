@@ -200,13 +200,8 @@ impl AdminClient {
     }
 
     /// The next page of a shard's players, in order of ID. An empty page is the end.
-    pub fn export(
-        &self,
-        shard: ShardId,
-        after: Option<SessionId>,
-    ) -> Result<Vec<Player>, AdminError> {
+    pub fn export(&self, shard: ShardId, page: Page) -> Result<Vec<Player>, AdminError> {
         let path = format!("/v1/shards/{}/players", shard.0);
-        let page = Page { after: after.map(|session| session.0) };
         Ok(self.send(Method::GET, &path, |it| it.query(&page))?.json()?)
     }
 

@@ -362,6 +362,9 @@ pub struct Imported {
 pub struct Page {
     /// The last session of the page before.
     pub after: Option<u64>,
+    /// Leave out offline players whose stored bytes cannot be read, in place of failing.
+    #[serde(default)]
+    pub skip_unreadable: bool,
 }
 
 /// What a subscriber wants to watch.

@@ -232,8 +232,12 @@ impl<'t> Players<'t> {
         let mut found = Vec::new();
         for entry in self.table.range(range).map_err(fault)?.take(limit) {
             let (key, record) = entry.map_err(fault)?;
-            let (_, bytes) = decode(key.value(), record.value())?;
-            found.push(Evicted { session: SessionId(key.value().2), bytes: bytes.to_vec() });
+            let (version, bytes) = decode(key.value(), record.value())?;
+            found.push(Evicted {
+                session: SessionId(key.value().2),
+                version,
+                bytes: bytes.to_vec(),
+            });
         }
         Ok(found)
     }

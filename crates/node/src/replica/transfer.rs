@@ -13,7 +13,6 @@ use super::local::Replica;
 use crate::context::Context;
 use crate::disk::{Evicted, Lineage, ReadId};
 use crate::state::log::LogOffset;
-use crate::state::session::Session;
 use crate::state::snapshot::lineage_in;
 
 /// More at once would crowd out the inputs.
@@ -111,8 +110,9 @@ impl Outgoing {
         if !matches!(self.cold_store, ColdStore::Reading(awaited) if awaited == read) {
             return;
         }
-        for player in page {
-            self.frames.put_blob(&[&[EVICTED], &player.bytes[..]].concat());
+        for Evicted { session, version, bytes } in page {
+            let (session, version) = (session.0.to_le_bytes(), version.to_le_bytes());
+            self.frames.put_blob(&[&[EVICTED][..], &session, &version, bytes].concat());
         }
         self.cold_store = match page.get(PAGE_PLAYERS - 1) {
             Some(last) => ColdStore::ReadUpTo(Some(last.session)),
@@ -144,13 +144,13 @@ impl Incoming {
             used = self.unread.len() - reader.rest().len();
             match frame {
                 [SNAPSHOT, snapshot @ ..] => self.snapshot = snapshot.to_vec(),
+                // Its bytes are not parsed: one bad player must not cost a shard its new follower.
                 [EVICTED, player @ ..] => {
+                    let mut player = Reader::new(player);
+                    let session = SessionId(player.u64()?);
+                    let version = u128::from_le_bytes(player.array()?);
                     let lineage = lineage_in(&self.snapshot)?;
-                    cx.io.disk.evict(
-                        shard,
-                        lineage,
-                        &Session::<G>::read(&mut Reader::new(player))?,
-                    );
+                    cx.io.disk.keep(shard, lineage, (session, version, player.rest()));
                 }
                 [END] => {
                     let snapshot = std::mem::take(&mut self.snapshot);

@@ -206,12 +206,19 @@ pub(super) fn finish_export<G: Game>(
     id: RequestId,
     mut players: Vec<Player>,
     evicted: &[Session<G>],
+    unreadable: &[SessionId],
 ) {
     players.extend(evicted.iter().map(|it| with_commands(player(serving, it), it)));
     // The sort is stable, so of two versions the one from memory is kept.
     players.sort_by_key(|player| player.session);
     players.dedup_by_key(|player| player.session);
     players.truncate(EXPORT_PAGE);
+    if let Some(&gap) = unreadable.iter().find(|id| players.iter().all(|it| it.session != **id)) {
+        players.retain(|player| player.session < gap);
+        if players.is_empty() {
+            return serving.fail(id, Failure::Unreadable(gap));
+        }
+    }
     respond(serving, id, Response::Players(players));
 }
 

@@ -1,6 +1,6 @@
 //! Going on with the logins and requests that were waiting for the cold store.
 
-use surefoot_game::Game;
+use surefoot_game::{Game, SessionId};
 use surefoot_wire::codec::Reader;
 use surefoot_wire::join::Refusal;
 
@@ -20,14 +20,20 @@ pub fn handle_read<G: Game>(serving: &mut Serving<G>, read: ReadId, found: &[Evi
             .inspect_err(|_| tracing::error!(shard, session, "cannot read an offline player"))
             .ok()
     };
-    let mut evicted: Option<Vec<_>> = found.iter().map(read).collect();
-    evicted.iter_mut().flatten().for_each(|session| session.lift(serving.replica.sessions.era));
-    match (awaited, evicted) {
-        (Read::Export(id, in_memory), Some(evicted)) => {
-            admin::finish_export(serving, id, in_memory, &evicted)
+    let (mut evicted, mut unreadable) = (Vec::new(), Vec::new());
+    for player in found {
+        match read(player) {
+            Some(session) => evicted.push(session),
+            None => unreadable.push(player.session),
         }
-        (Read::Export(id, _), None) => serving.fail(id, Failure::Busy),
-        (Read::Fetch(id), evicted) => {
+    }
+    evicted.iter_mut().for_each(|session| session.lift(serving.replica.sessions.era));
+    match awaited {
+        Read::Export(id, in_memory) => {
+            admin::finish_export(serving, id, in_memory, &evicted, &unreadable)
+        }
+        Read::Fetch(id) => {
+            let evicted = unreadable.is_empty().then_some(evicted);
             let is_new = evicted.as_ref().is_some_and(Vec::is_empty);
             let new = if is_new { quarantine::spawn(serving, id) } else { None };
             for operation in serving.players.reads.take_operations(id) {
@@ -38,7 +44,7 @@ pub fn handle_read<G: Game>(serving: &mut Serving<G>, read: ReadId, found: &[Evi
                         Some(new) => run(serving, operation, Found::New(new)),
                         None => run_unspawned(serving, operation),
                     },
-                    (None, None) => give_up(serving, operation),
+                    (None, None) => refuse_unreadable(serving, operation, id),
                 }
             }
         }
@@ -54,10 +60,14 @@ fn run<G: Game>(serving: &mut Serving<G>, operation: PendingOperation, found: Fo
     }
 }
 
-/// A client repeats its login by itself.
-fn give_up<G: Game>(serving: &mut Serving<G>, operation: PendingOperation) {
+/// A login gets no answer.
+fn refuse_unreadable<G: Game>(
+    serving: &mut Serving<G>,
+    operation: PendingOperation,
+    session: SessionId,
+) {
     if let PendingOperation::Request(id, _) = operation {
-        serving.fail(id, Failure::Busy);
+        serving.fail(id, Failure::Unreadable(session));
     }
 }
 

@@ -1,5 +1,9 @@
 //! Disks that hold what a worker cannot read.
 
+use surefoot_game::SessionId;
+use surefoot_node::admin::{Failure, Request, Response};
+use surefoot_wire::ShardId;
+
 use crate::cluster::{Cluster, SERVERS};
 
 #[test]
@@ -33,4 +37,52 @@ fn a_copy_that_the_log_does_not_apply_to_is_set_aside_and_then_replaced() {
     let (mut cluster, server) = with_no_sessions.unwrap();
     cluster.run_until(|it| !it.servers[server].disk.quarantined.is_empty());
     cluster.run_until(|it| !it.servers[server].disk.recovered().is_empty());
+}
+
+const UNREADABLE: [u8; 3] = [0xff; 3];
+
+fn answer(cluster: &mut Cluster, request: Request) -> Response {
+    cluster.responses.clear();
+    cluster.ask(request);
+    cluster.run_until(|it| !it.responses.is_empty());
+    cluster.responses.remove(0)
+}
+
+/// Players 10, 11 and 12 are offline, and every disk has bytes for 11 that cannot be read.
+fn with_an_unreadable_player() -> Cluster {
+    let mut cluster = Cluster::playing();
+    for session in (10..=12).map(SessionId) {
+        assert_eq!(answer(&mut cluster, Request::Kick { session }), Response::Done);
+    }
+    cluster.run(250);
+    for server in &mut cluster.servers {
+        // The checkpoint and the log come first.
+        *server.disk.contents()[3] = UNREADABLE.into();
+    }
+    cluster
+}
+
+#[test]
+fn an_unreadable_offline_player_does_not_keep_its_shard_from_being_copied() {
+    let mut cluster = with_an_unreadable_player();
+    let server = (cluster.leader() + 1) % SERVERS;
+    cluster.servers[server].disk = Default::default();
+    cluster.start(server);
+    cluster.run_until(|it| !it.servers[server].disk.recovered().is_empty());
+    assert_eq!(*cluster.servers[server].disk.contents()[3], UNREADABLE);
+}
+
+#[test]
+fn an_export_names_an_unreadable_offline_player_and_can_go_on_after_it() {
+    let mut cluster = with_an_unreadable_player();
+    let mut page = |after| {
+        let export = Request::Export { shard: ShardId(0), after: Some(SessionId(after)) };
+        match answer(&mut cluster, export) {
+            Response::Players(players) => Ok(players.iter().map(|it| it.session.0).collect()),
+            other => Err(other),
+        }
+    };
+    assert_eq!(page(9), Ok(vec![10]));
+    assert_eq!(page(10), Err(Response::Failed(Failure::Unreadable(SessionId(11)))));
+    assert_eq!(page(11), Ok(vec![12]));
 }

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use surefoot_game::{Era, Identity};
 
 use super::say;
-use crate::api::{AcceptLoss, ClusterStatus, Commands, Imported, LostCommand, PastCommand, Player};
+use crate::api::{
+    AcceptLoss, ClusterStatus, Commands, Imported, LostCommand, Page, PastCommand, Player,
+};
 use crate::{AdminClient, unix_ms};
 
 const PLAYERS_PER_IMPORT: usize = 1_024;
@@ -73,7 +75,7 @@ impl Writer {
 }
 
 /// `file` appears only once it is whole.
-pub fn backup(client: &AdminClient, file: &Path) -> Result<()> {
+pub fn backup(client: &AdminClient, file: &Path, skip_unreadable: bool) -> Result<()> {
     let (status, file) = (client.status()?, std::path::absolute(file)?);
     let dir = file.parent().context("that is not a file's name")?;
     let draft = tempfile::NamedTempFile::new_in(dir)?;
@@ -83,9 +85,11 @@ pub fn backup(client: &AdminClient, file: &Path) -> Result<()> {
     for shard in status.shards.iter().map(|shard| shard.id) {
         let mut after = None;
         loop {
-            let page = client.export(shard, after).with_context(|| format!("shard {}", shard.0))?;
+            let page = client
+                .export(shard, Page { after, skip_unreadable })
+                .with_context(|| format!("shard {}", shard.0))?;
             let Some(last) = page.last() else { break };
-            after = Some(last.session);
+            after = Some(last.session.0);
             players += page.len();
             page.into_iter().try_for_each(|player| out.write(Line::Player(player)))?;
         }

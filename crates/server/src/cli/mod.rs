@@ -84,6 +84,9 @@ enum Command {
     Backup {
         /// Where to write it
         file: PathBuf,
+        /// Leave out offline players whose stored bytes cannot be read. The servers log their IDs
+        #[arg(long)]
+        skip_unreadable: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -186,7 +189,9 @@ fn run<G: Served>(command: Command) -> Result<()> {
         }
         Command::Drain { server, remote } => remote::drain(&remote.client()?, ServerId(server)),
         Command::AcceptLoss { yes, remote } => remote::accept_loss(&remote.client()?, yes),
-        Command::Backup { file, remote } => backup::backup(&remote.client()?, &file),
+        Command::Backup { file, skip_unreadable, remote } => {
+            backup::backup(&remote.client()?, &file, skip_unreadable)
+        }
         Command::Restore { file, while_online, remote } => {
             backup::restore(&remote.client()?, &file, while_online)
         }

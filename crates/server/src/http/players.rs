@@ -165,7 +165,17 @@ pub async fn export(
     if shard.0 >= hub.cluster.shards {
         return Err(Refusal::not_found(format!("there are {} shards", hub.cluster.shards)));
     }
-    read(&hub, &[Request::Export { shard, after: page.after.map(SessionId) }]).await.map(Json)
+    let mut after = page.after.map(SessionId);
+    loop {
+        let requests = [Request::Export { shard, after }];
+        let responses = hub.ask(&requests, PATIENCE).await;
+        match responses[..] {
+            [Response::Failed(Failure::Unreadable(session))] if page.skip_unreadable => {
+                after = Some(session);
+            }
+            _ => return players_in(answered(responses)?).map(Json),
+        }
+    }
 }
 
 /// Restore exported players. Their shards must have been moved to a new era first.
@@ -202,7 +212,15 @@ fn check_bulk(count: usize) -> Answer<()> {
 
 /// Fails unless a leader answered every request.
 pub(super) async fn ask(hub: &Hub, requests: &[Request]) -> Answer<Vec<Response>> {
-    let responses = hub.ask(requests, PATIENCE).await;
+    answered(hub.ask(requests, PATIENCE).await)
+}
+
+fn answered(responses: Vec<Response>) -> Answer<Vec<Response>> {
+    for response in &responses {
+        if let Response::Failed(why @ Failure::Unreadable(_)) = response {
+            return Err(Refusal::new(StatusCode::CONFLICT, why));
+        }
+    }
     match responses.iter().find(|response| needs_repeating(response)) {
         Some(Response::Failed(Failure::Busy)) => Err(Refusal::unavailable(Failure::Busy)),
         Some(_) => Err(Refusal::unavailable("no leader answered in time: see the status")),
@@ -211,8 +229,12 @@ pub(super) async fn ask(hub: &Hub, requests: &[Request]) -> Answer<Vec<Response>
 }
 
 async fn read(hub: &Hub, requests: &[Request]) -> Answer<Vec<Player>> {
+    players_in(ask(hub, requests).await?)
+}
+
+fn players_in(responses: Vec<Response>) -> Answer<Vec<Player>> {
     let mut all = Vec::new();
-    for response in ask(hub, requests).await? {
+    for response in responses {
         let Response::Players(players) = response else {
             return Err(Refusal::unavailable(format!("the leader answered {response:?}")));
         };

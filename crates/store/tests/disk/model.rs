@@ -81,7 +81,11 @@ impl Model {
     fn evicted(&self, shard: ShardId, lineage: Lineage) -> impl Iterator<Item = Evicted> {
         let players =
             self.players.iter().filter(move |(key, _)| (key.0, key.1) == (shard, lineage));
-        players.map(|(key, held)| Evicted { session: key.2, bytes: held.1.clone() })
+        players.map(|(key, held)| Evicted {
+            session: key.2,
+            version: held.0,
+            bytes: held.1.clone(),
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_game::Time;
-use surefoot_node::admin::{Request, RequestId};
+use surefoot_node::admin::{Request, RequestId, Response};
 use surefoot_node::map::{
     self, Incarnation, Member, Peer, Placement, Ports, ServerId, Version, WorkerId,
 };
@@ -51,6 +51,8 @@ pub struct Cluster {
     pub from_players: Vec<Datagram>,
     /// What was sent to addresses where no player is.
     pub to_strangers: Vec<Datagram>,
+    /// What the workers have answered to requests, oldest first.
+    pub responses: Vec<Response>,
     /// Of the only shard.
     pub placement: (Version, Placement),
     /// While it is, every proposal is lost.
@@ -82,6 +84,7 @@ impl Cluster {
             to_peers: Vec::new(),
             from_players: Vec::new(),
             to_strangers: Vec::new(),
+            responses: Vec::new(),
             placement: Default::default(),
             coordinator_is_down: false,
         };
@@ -203,6 +206,7 @@ impl Cluster {
             }
         });
         assert!(out.to_players.iter().all(|(_, bytes)| bytes.len() <= MAX_PACKET_BYTES));
+        self.responses.extend(out.responses.into_iter().map(|(_, response)| response));
         for proposal in out.proposals {
             let held = &mut self.placement;
             if held.0 == proposal.expected && !self.coordinator_is_down {
