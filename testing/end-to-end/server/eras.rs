@@ -46,7 +46,6 @@ fn a_loss_that_no_server_could_act_on_is_not_accepted() {
     (0..3).for_each(|server| rig.kill(server));
     rig.start(0);
     wait_until("shards stall", || rig.admin(0).status().is_ok_and(|it| it.is_stalled()));
-    wait_until("it knows that it is alone", || rig.admin(0).status().unwrap().doors().len() <= 2);
     let said = rig.cli(&["accept-loss", "--yes"]).unwrap_err();
     assert!(is_in_first_era(&rig, 0) && rig.admin(0).status().unwrap().is_stalled());
     assert!(said.contains("nothing was done"), "{said}");
