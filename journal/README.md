@@ -46,6 +46,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A search in rare paths](search-in-rare-paths.md) | Kicks, clocks, secrets, full disks and the game's bugs: what broke and what held |
 | [The witness](witness.md), [an attack](attack.md), [a newcomer's reading](reading.md) | Three independent checks |
 | [Why the checkers missed ten bugs](why-the-checkers-missed-ten.md) | Their common blind spots, and a check of the cures and of the changed tests |
+| [A search around eras and backups](search-after-loss.md) | What a restore and an accepted loss could still lose |
 
 | For studios | |
 | --- | --- |
