@@ -223,11 +223,11 @@ impl<G: Playtest> Checker<G> {
             number,
         });
         // Until a player's first step in an era, an import may move its commands on by a tick, or
-        // bring a state that has them already. The answer then says nothing of where they show.
-        if audit.is_restoring && tick.era().0 > 0 && tick <= tick.era().first_tick() + 2 {
-            return;
-        }
+        // bring a state that has them already. The answer then binds nobody.
         let commands = self.chain.commands.get_or_insert_default();
+        if audit.is_restoring && tick.era().0 > 0 && tick <= tick.era().first_tick() + 2 {
+            return commands.carry(key, receipt);
+        }
         // A salvaged copy may have had the command where no client saw it, in a past of its own.
         if tick <= self.chain.tick {
             commands.excuse_if_before_loss(key, tick, audit.losses_accepted);

@@ -87,6 +87,15 @@ impl Commands {
         Ok(())
     }
 
+    /// Notes a receipt that an import may overturn. Nothing is held against it, but if the marks
+    /// have no room for the command, a replay tries it there.
+    pub fn carry(&mut self, key: u128, receipt: Receipt) {
+        if let Some(&Issued { bytes, .. }) = self.issued.iter().find(|issued| issued.key == key) {
+            self.carried.retain(|(_, carried)| *carried != bytes);
+            self.carried.insert(0, (receipt, bytes));
+        }
+    }
+
     /// The cluster said that too many commands are waiting.
     pub fn refuse(&self) -> Result<(), Objection> {
         match self.issued.len() {
@@ -172,9 +181,13 @@ impl Commands {
     /// A new era begins at `start`. The last is known to have ended just before `unreached`, if given.
     pub fn begin_era(&mut self, start: Tick, unreached: Option<Tick>) {
         self.never_reached.extend(unreached);
-        self.carried.retain(|(it, _)| it.tick == self.unknown_until + 1);
+        let (later, mut earlier): (Vec<_>, Vec<_>) =
+            self.carried.drain(..).partition(|(it, _)| it.tick > start);
+        earlier.retain(|(it, _)| it.tick == self.unknown_until + 1);
+        self.carried = earlier;
         self.carried.extend(self.due.extract_if(.., |(it, _)| it.tick < start));
         self.carried.iter_mut().for_each(|(receipt, _)| receipt.tick = start + 1);
+        self.carried.splice(..0, later);
     }
 
     /// The commands that were promised for `tick`, and their numbers. With `carried`, also those
