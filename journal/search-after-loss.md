@@ -22,6 +22,9 @@ No way is known for a player to become unreadable, since each record has a check
 For the first, a check for stalls in the command line would have been shorter. It would have left a window: a shard that lost two servers just
 after the check would still have resumed without proof. The flag also served as a handshake, since only a leader that had seen the new era could
 clear it. The server now asks each leader for its era instead. The simulator's restores were changed to match.
+That made seed 52 of its test of disasters and restores fail, with a state that the checker could not replay. Twelve commands fell on a player's first
+step in an era, a reply marks only the last four, and the checker threw such receipts away because an import may overturn them. It now tries them in
+a replay, and still holds nothing against them. Seeds 1506 and 4059, which had failed in that way before, pass too, though the new restore may have changed their course.
 
 For the wrong backup, a rule on numbers alone was considered. It would have reported as lost a command sent to a new cluster just before its
 restore, which is far more common than the mistake that it guards against.
@@ -39,7 +42,7 @@ The simulator missed these because most lie in the command line and the HTTP ser
   that the backend must repeat its recent commands. A restore in place names only those whose keys are remembered.
 - If a player plays between a wrong restore and the right one, a command that waited in the wrong backup can still be reported as lost when it is not.
 - **No command reads set-aside data back, or says how much there is.** Each accepted loss adds another copy of the offline players.
-- A refused import, or a release, of an ID that has never played creates that player at its spawn.
+- A refused import of an ID that has never played creates that player at its spawn.
 
 ## What held
 

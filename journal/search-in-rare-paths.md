@@ -78,3 +78,4 @@ Three of the simulator's first 6,000 seeds fail, and are not mended. Two of them
 - In seed 5868 a leader's disk stalls with `node.saved = "memory"`, and an honest player pauses for 2.8 s. The worker waits 5 s before it gives such a disk up,
   although a returning player's login waits for a read from it. The wait should be short whenever a read is outstanding.
 - In seeds 1506 and 4059, after restores, the checker cannot place a command, and so cannot replay two or three states. It finds no wrong state.
+  [A later search](search-after-loss.md) mended one cause of this.

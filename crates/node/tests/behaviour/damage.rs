@@ -52,7 +52,7 @@ fn answer(cluster: &mut Cluster, request: Request) -> Response {
 fn with_an_unreadable_player() -> Cluster {
     let mut cluster = Cluster::playing();
     for session in (10..=12).map(SessionId) {
-        assert_eq!(answer(&mut cluster, Request::Kick { session }), Response::Done);
+        answer(&mut cluster, Request::Command { session, key: 1, bytes: [0; _] });
     }
     cluster.run(250);
     for server in &mut cluster.servers {
