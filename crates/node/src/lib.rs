@@ -47,6 +47,6 @@ mod status_report;
 mod wall_clock;
 mod worker;
 
-pub use health::pressure;
+pub use health::{pressure, strain};
 pub use memory_disk::MemoryDisk;
 pub use worker::{Setup, Worker};

@@ -56,6 +56,17 @@ pub(crate) fn drifters(duration: Duration, rng: &mut Rng) -> Scenario {
     }
 }
 
+/// Honest players on clean links, who join at once and stay.
+pub(crate) fn crowd(duration: Duration, rng: &mut Rng) -> Scenario {
+    let players = Population { join_s: Span::between(0.0, 0.5), ..Population::default() };
+    Scenario {
+        seed: rng.number(),
+        duration_s: duration.as_secs_f64(),
+        populations: vec![Population { share: 1.0, ..players }],
+        ..Scenario::default()
+    }
+}
+
 fn home(rng: &mut Rng) -> Network {
     Network {
         rtt_ms: Span::between(2.0, rng.one_of([10.0, 80.0])),

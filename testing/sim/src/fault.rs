@@ -7,6 +7,7 @@ use surefoot_node::pressure::{Gait, Pressure, Queue};
 
 use crate::network::{End, Link, LinkProfile};
 use crate::plan::Story;
+use crate::resources::Resource;
 use crate::rng::Rng;
 
 /// A kind of fault.
@@ -97,6 +98,8 @@ pub(crate) enum Act {
     StallDisks(ServerId, Duration),
     FailDisks(ServerId),
     LinkProfile(LinkProfile),
+    /// Leaves the server this share of what it has been using, or lifts the limit.
+    Throttle(ServerId, Resource, Option<f64>),
     AcceptLoss,
     Restore,
 }
@@ -130,7 +133,7 @@ impl Fault {
                 !matches!(self, Split | Clog | Gale | CrashAll | StopAll | Disaster | Restore)
             }
             Story::Beyond => true,
-            Story::Drift => false,
+            Story::Drift | Story::Shortage => false,
             Story::Blackout => matches!(self, CrashAll | StopAll),
         }
     }

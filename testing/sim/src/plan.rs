@@ -6,13 +6,16 @@ use std::fmt;
 use std::time::Duration;
 
 use strum::IntoEnumIterator;
+use surefoot_game::TICK;
 use surefoot_load::Scenario;
 use surefoot_node::settings::{Saved, Settings};
 
 use crate::cast;
 use crate::fault::Fault;
 use crate::network::LinkProfile;
+use crate::resources::Costs;
 use crate::rng::Rng;
+use crate::shortage::Shortage;
 
 /// What a run is about, and so what it must show besides safety.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, enum_map::Enum)]
@@ -26,6 +29,9 @@ pub enum Story {
     /// No fault, but clocks are off by 0.1% either way. No input may be dropped or corrected.
     /// No seed draws this, because it says little unless it is long.
     Drift,
+    /// Busy servers run short of CPU or network for a while, and must keep T6. No seed draws this
+    /// either, because it needs many more players than the others.
+    Shortage,
 }
 
 /// What the caller fixes instead of leaving it to the seed.
@@ -74,6 +80,8 @@ pub(crate) struct Plan {
     /// How long players wait, at the least, for a new cluster to even out.
     pub warm_up: Duration,
     pub scenario: Scenario,
+    pub costs: Costs,
+    pub shortage: Option<Shortage>,
 }
 
 impl Plan {
@@ -81,6 +89,9 @@ impl Plan {
         use Story::*;
         let story = rng.one_of([Within, Within, Within, Beyond, Beyond, Beyond, Beyond, Blackout]);
         let story = fixed.story.unwrap_or(story);
+        if story == Story::Shortage {
+            return Plan::draw_shortage(fixed, rng);
+        }
         let servers = fixed.servers.unwrap_or(rng.one_of([3, 3, 4, 4, 4, 5, 5, 6, 7]));
         let faults = fixed.faults.clone().unwrap_or_else(|| draw_faults(story, rng));
         // A worker believes that players cannot reach it only when most of them say so.
@@ -116,11 +127,45 @@ impl Plan {
             longest_lull: rng.any_scale_millis(200..=3_000),
             calm: rng.millis(if witnesses { 1_200 } else { 200 }..=1_500),
             trouble,
+            costs: Costs::default(),
+            shortage: None,
             warm_up: Duration::from_secs(if servers > 7 { 10 } else { 0 }),
             scenario: match story {
                 Drift => cast::drifters(trouble, rng),
                 _ => cast::draw(story, trouble, witnesses, rng),
             },
+        }
+    }
+
+    /// A quick network and quick disks, so that inputs are on time but for the shortage.
+    fn draw_shortage(fixed: &Fixed, rng: &mut Rng) -> Plan {
+        let servers = fixed.servers.unwrap_or(rng.within(4..=6));
+        let players_each = rng.within(6..=10);
+        let input = TICK.mul_f64(rng.within(0.3..0.55)) / players_each;
+        let shortage = Shortage::draw(servers, rng);
+        let calm = Fixed { story: Some(Story::Drift), faults: Some(Vec::new()), ..fixed.clone() };
+        let plan = Plan::draw(&calm, rng);
+        Plan {
+            story: Story::Shortage,
+            servers,
+            workers: 1,
+            shards: servers * 6,
+            players: u32::from(servers) * players_each,
+            settings: Settings { founding_servers: servers, ..Settings::default() },
+            link_profile: LinkProfile {
+                jitter: Duration::ZERO,
+                delay: rng.micros(50..=500),
+                loss: 0.0,
+                stragglers: 0.0,
+                ..plan.link_profile
+            },
+            slowest_pass: Duration::from_micros(500),
+            late_writes: 0.0,
+            trouble: Duration::ZERO,
+            scenario: cast::crowd(shortage.play_for(), rng),
+            costs: Costs::for_input(input, rng.within(0.6..0.85)),
+            shortage: Some(shortage),
+            ..plan
         }
     }
 }
@@ -137,6 +182,9 @@ impl fmt::Display for Plan {
         let Plan { slowest_sync, slowest_pass, slowest_coordinator, late_writes, .. } = self;
         write!(f, "sync {slowest_sync:.1?}, pass {slowest_pass:?}, ")?;
         write!(f, "coordinator {slowest_coordinator:.1?} with {late_writes} of writes late")?;
+        if let Some(shortage) = self.shortage {
+            write!(f, "\n{shortage:?}\n{:?}", self.costs)?;
+        }
         for it in &self.scenario.populations {
             write!(f, "\nplayers: {}, on a {} network", it.name, it.network)?;
             it.behaviour.iter().try_for_each(|behaviour| write!(f, ", {behaviour:?}"))?;

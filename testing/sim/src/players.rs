@@ -23,7 +23,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Players<G: Playtest> {
     crowd: Crowd<G>,
-    started_at: Time,
+    pub started_at: Time,
     play_at: Time,
 }
 
@@ -58,6 +58,7 @@ impl<G: Playtest> World<G> {
         crowd.forget_nothing();
         self.players = Some(Players { crowd, started_at: self.now, play_at: self.now });
         self.events.add(self.now, Event::Play);
+        self.schedule_shortage();
     }
 
     /// Lets `act` use the crowd, at the crowd's own time, and wakes it when it next has work.
@@ -80,7 +81,7 @@ impl<G: Playtest> World<G> {
         self.with_crowd(|world, crowd, now| {
             crowd.advance(now, |from, to, packet| {
                 let arrival = |packet| Arrival::Player(address_of(from).into(), packet);
-                world.send_to_worker(End::Players, to, packet, arrival);
+                world.send_to_worker(End::Players, world.now, to, packet, arrival);
             });
             while let Some((id, session, request)) = crowd.poll_request() {
                 world.ask(world.cluster.shard_of(session), request, Some(id));
@@ -88,7 +89,7 @@ impl<G: Playtest> World<G> {
         });
     }
 
-    pub fn send_to_player(&mut self, sender: WorkerId, to: SocketAddr, packet: &[u8]) {
+    pub fn send_to_player(&mut self, sender: WorkerId, at: Time, to: SocketAddr, packet: &[u8]) {
         self.note(packet);
         if packet.len() > MAX_PACKET_BYTES {
             self.breach("datagram size", format!("{sender} sent a player {} bytes", packet.len()));
@@ -97,8 +98,10 @@ impl<G: Playtest> World<G> {
             self.breach("nonces", format!("{sender} used one again for {to}"));
         }
         let from = ports_of(sender).players;
+        let Some(left_at) = self.server(sender.server).outward.carry(at, packet) else { return };
         for delay in self.network.carry(Link(End::Server(sender.server), End::Players)) {
-            self.after(delay, Event::ReachPlayer { to, from, packet: packet.to_vec() });
+            self.events
+                .add(left_at + delay, Event::ReachPlayer { to, from, packet: packet.to_vec() });
         }
     }
 
@@ -158,6 +161,7 @@ impl<G: Playtest> World<G> {
             return self
                 .breach("T2", format!("{dropped} inputs dropped, {corrections} corrections"));
         }
+        self.judge_shortage(report);
         if self.plan.story == Story::Within {
             let pause = Duration::from_secs_f64(players.pause_max_ms_outside_faults / 1e3);
             self.outcome.worst_pause = Some(pause);

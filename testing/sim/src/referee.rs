@@ -230,6 +230,7 @@ impl<G: Playtest> World<G> {
             self.outcome.takeover_times.extend(took);
         }
         let ShardRecord { takeovers, writes, .. } = *record;
+        let moved_from = before.active.as_ref().filter(|_| epochs[0] != epochs[1]);
         let leaders = [before, after].map(|it| it.latest_claim().map(|claim| claim.epoch));
         if epochs[1] < epochs[0] || leaders[1] < leaders[0] || after.era < before.era {
             self.breach("map", format!("shard {} went back from {before:?}", shard.0));
@@ -238,6 +239,8 @@ impl<G: Playtest> World<G> {
         {
             let detail = format!("shard {}: {takeovers} takeovers, {writes} writes", shard.0);
             self.breach("flapping", detail);
+        } else if let (Some(old), Some(players)) = (moved_from, &self.players) {
+            self.judge_move_in_shortage(old.leader.worker.server, players.started_at);
         }
     }
 }

@@ -1,12 +1,13 @@
 //! One machine: its clock, its disks, and the process that may be running on it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use surefoot_game::{Game, Time};
 use surefoot_node::MemoryDisk;
 use surefoot_node::Worker;
 use surefoot_node::admin::{Request, RequestId};
-use surefoot_node::disk::Batch;
+use surefoot_node::counters::Count;
 use surefoot_node::map::{Incarnation, Peer};
 use surefoot_node::outbox::{Outbox, PlayerAddress};
 use surefoot_node::pressure::Pressure;
@@ -15,14 +16,19 @@ use crate::coordinator::{News, Watch};
 use crate::disk::Disk;
 use crate::fault::Found;
 use crate::plan::Plan;
+use crate::resources::{Core, Costs, Pipe};
 use crate::rng::Rng;
 
 /// What a frozen worker's sockets hold before they overflow.
 const INBOX_LIMIT: usize = 512;
+/// A pass takes no more of the players' packets once it has worked for this long.
+const LONGEST_PASS: Duration = Duration::from_millis(2);
 
 pub(crate) struct Server<G: Game> {
     pub clock: Clock,
     pub disks: Vec<Disk>,
+    pub outward: Pipe,
+    pub inward: Pipe,
     /// What the disks held at some earlier time.
     backup: Vec<MemoryDisk>,
     pub process: Option<Process<G>>,
@@ -48,7 +54,11 @@ pub(crate) struct Process<G: Game> {
 pub(crate) struct Thread<G: Game> {
     pub worker: Worker<G>,
     pub watch: Watch,
+    /// What has come from peers and the backend, which a pass takes first.
     inbox: VecDeque<Arrival>,
+    from_players: VecDeque<Arrival>,
+    pub core: Core,
+    pub strain: surefoot_node::strain::Strain,
     pub pass_at: Time,
 }
 
@@ -76,6 +86,8 @@ impl<G: Game> Server<G> {
             clock: Clock::draw(plan.clock_error_ppm, rng),
             disks: (0..plan.workers).map(|_| Disk::default()).collect(),
             backup: vec![MemoryDisk::default(); plan.workers.into()],
+            outward: Pipe::default(),
+            inward: Pipe::default(),
             process: None,
             last_incarnation: Incarnation(0),
             lossy_through: Incarnation(0),
@@ -110,12 +122,22 @@ impl<G: Game> Server<G> {
 
 impl<G: Game> Thread<G> {
     pub fn new(worker: Worker<G>) -> Self {
-        Thread { worker, watch: Watch::default(), inbox: VecDeque::new(), pass_at: Time(u64::MAX) }
+        Thread {
+            worker,
+            watch: Watch::default(),
+            inbox: VecDeque::new(),
+            from_players: VecDeque::new(),
+            core: Core::default(),
+            strain: Default::default(),
+            pass_at: Time(u64::MAX),
+        }
     }
 
     pub fn receive(&mut self, arrival: Arrival) {
-        if self.inbox.len() < INBOX_LIMIT {
-            self.inbox.push_back(arrival);
+        let is_players = matches!(arrival, Arrival::Player(..));
+        let queue = if is_players { &mut self.from_players } else { &mut self.inbox };
+        if queue.len() < INBOX_LIMIT {
+            queue.push_back(arrival);
         }
     }
 
@@ -128,20 +150,41 @@ impl<G: Game> Thread<G> {
         }
     }
 
-    /// Handles all that has arrived, and returns the batch for the disk if one is due.
-    pub fn pass(&mut self, clock: Time, out: &mut Outbox) -> Option<Batch> {
-        for arrival in self.inbox.drain(..) {
-            match arrival {
-                Arrival::Player(from, mut packet) => {
-                    self.worker.handle_player(clock, from, &mut packet, out);
-                }
-                Arrival::Peer(mut packet) => self.worker.handle_peer(clock, &mut packet, out),
-                Arrival::Request(id, request) => {
-                    self.worker.handle_request(clock, id, request, out)
-                }
+    pub fn is_backlogged(&self) -> bool {
+        !self.from_players.is_empty()
+    }
+
+    /// Handles what has arrived, as far as one pass may, and returns the processor time that took.
+    pub fn take_arrivals(&mut self, clock: Time, costs: &Costs, out: &mut Outbox) -> Duration {
+        let mut cost = Duration::ZERO;
+        while let Some(arrival) = self.inbox.pop_front() {
+            cost += self.take(clock, arrival, costs, out);
+        }
+        let peers_cost = cost;
+        while cost - peers_cost < LONGEST_PASS
+            && let Some(arrival) = self.from_players.pop_front()
+        {
+            cost += self.take(clock, arrival, costs, out);
+        }
+        cost
+    }
+
+    fn take(&mut self, clock: Time, arrival: Arrival, costs: &Costs, out: &mut Outbox) -> Duration {
+        match arrival {
+            Arrival::Player(from, mut packet) => {
+                let before = self.worker.counters().counts[Count::Inputs];
+                self.worker.handle_player(clock, from, &mut packet, out);
+                let steps = self.worker.counters().counts[Count::Inputs] - before;
+                costs.of_packet(costs.player_packet, &packet) + costs.step * steps as u32
+            }
+            Arrival::Peer(mut packet) => {
+                self.worker.handle_peer(clock, &mut packet, out);
+                costs.of_packet(costs.peer_packet, &packet)
+            }
+            Arrival::Request(id, request) => {
+                self.worker.handle_request(clock, id, request, out);
+                Duration::ZERO
             }
         }
-        self.worker.end_pass(clock, out);
-        self.worker.poll_disk(Batch::default)
     }
 }

@@ -37,9 +37,15 @@ const START_UNIX_MS: u64 = 1_800_000_000_000;
 const IDLE_PASS: Duration = Duration::from_millis(5);
 
 pub(crate) enum Event {
+    /// A datagram has crossed the network, and has the server's inward queue before it.
+    Reach(WorkerId, Arrival),
     Arrive(WorkerId, Arrival),
     Pass(WorkerId),
-    ReachPlayer { to: SocketAddr, from: SocketAddr, packet: Vec<u8> },
+    ReachPlayer {
+        to: SocketAddr,
+        from: SocketAddr,
+        packet: Vec<u8>,
+    },
     Play,
     Write(Proposal),
     Respond(RequestId, Response),
@@ -128,6 +134,7 @@ impl<G: Playtest> World<G> {
             self.now = now;
             crate::trace::set_time(now);
             match event {
+                Event::Reach(worker, arrival) => self.reach(worker, arrival),
                 Event::Arrive(worker, arrival) => self.arrive(worker, arrival),
                 Event::Pass(worker) => self.pass(worker),
                 Event::ReachPlayer { to, from, packet } => self.reach_player(to, from, packet),
@@ -154,6 +161,16 @@ impl<G: Playtest> World<G> {
         self.network.is_open(Link(End::Server(server), End::Coordinator))
     }
 
+    fn reach(&mut self, worker: WorkerId, arrival: Arrival) {
+        let (Arrival::Player(_, packet) | Arrival::Peer(packet)) = &arrival else { return };
+        let server = self.servers.get_mut(usize::from(worker.server.0));
+        match server.and_then(|server| server.inward.carry(self.now, packet)) {
+            Some(at) if at == self.now => self.arrive(worker, arrival),
+            Some(at) => self.events.add(at, Event::Arrive(worker, arrival)),
+            None => {}
+        }
+    }
+
     fn arrive(&mut self, worker: WorkerId, arrival: Arrival) {
         let Some(thread) = self.thread(worker) else { return };
         thread.receive(arrival);
@@ -177,8 +194,9 @@ impl<G: Playtest> World<G> {
         if thread.pass_at != now {
             return;
         }
-        if process.paused_until > now {
-            thread.pass_at = process.paused_until;
+        let free_at = process.paused_until.max(thread.core.free_at);
+        if free_at > now {
+            thread.pass_at = free_at;
             return self.events.add(thread.pass_at, Event::Pass(id));
         }
         let _span = tracing::error_span!("worker", "{id}").entered();
@@ -191,16 +209,24 @@ impl<G: Playtest> World<G> {
         while let Some(event) = disk.poll(now) {
             thread.worker.handle_disk(clock, event, out);
         }
-        thread.worker.set_pressure(process.pressure);
-        if let Some(batch) = thread.pass(clock, out) {
+        let cost = thread.take_arrivals(clock, &self.plan.costs, out);
+        let backlogged = thread.is_backlogged();
+        thread.strain.note_queue(clock, backlogged);
+        let sensed = self.plan.shortage.map(|_| thread.strain.pressure());
+        thread.worker.set_pressure(sensed.unwrap_or(process.pressure));
+        thread.worker.end_pass(clock, out);
+        let ends_at = thread.core.work(now, cost + self.plan.costs.of_sending(out));
+        thread.strain.note_pass(clock, ends_at - now, thread.worker.has_slow_links());
+        if let Some(batch) = thread.worker.poll_disk(Default::default) {
             disk.submit(now, batch, self.plan.slowest_sync, &mut self.rng);
         }
-        let due = [disk.next_event_at(), thread.watch.next_news_at().filter(|_| watching)];
+        let news_at = thread.watch.next_news_at().filter(|_| watching);
+        let due = [disk.next_event_at(), news_at, backlogged.then_some(ends_at)];
         thread.pass_at =
             due.into_iter().flatten().fold(now + IDLE_PASS, Time::min).max(Time(now.0 + 1));
         self.events.add(thread.pass_at, Event::Pass(id));
         let stopping = process.stop_by.is_some();
-        self.flush(id);
+        self.flush_at(id, ends_at);
         if stopping {
             self.stop_if_ready(id.server);
         }
@@ -208,6 +234,10 @@ impl<G: Playtest> World<G> {
 
     /// Sends what the worker left in the outbox.
     pub fn flush(&mut self, from: WorkerId) {
+        self.flush_at(from, self.now);
+    }
+
+    fn flush_at(&mut self, from: WorkerId, at: Time) {
         let mut out = std::mem::take(&mut self.outbox);
         for (to, packet) in out.to_peers.iter() {
             self.outcome.peer_traffic.add(packet);
@@ -217,10 +247,12 @@ impl<G: Playtest> World<G> {
             if self.nonces.is_fresh_for_peer(packet) != Ok(true) {
                 self.breach("nonces", format!("{from} used one again for a peer"));
             }
-            self.send_to_worker(End::Server(from.server), to, packet, Arrival::Peer);
+            if let Some(left_at) = self.server(from.server).outward.carry(at, packet) {
+                self.send_to_worker(End::Server(from.server), left_at, to, packet, Arrival::Peer);
+            }
         }
         for (to, packet) in out.to_players.iter() {
-            self.send_to_player(from, to.socket, packet);
+            self.send_to_player(from, at, to.socket, packet);
         }
         for proposal in out.proposals.drain(..) {
             self.propose(from.server, proposal);
@@ -236,6 +268,7 @@ impl<G: Playtest> World<G> {
     pub fn send_to_worker(
         &mut self,
         from: End,
+        left_at: Time,
         to: SocketAddr,
         packet: &[u8],
         arrival: impl Fn(Vec<u8>) -> Arrival,
@@ -243,7 +276,7 @@ impl<G: Playtest> World<G> {
         self.note(packet);
         let Some(worker) = worker_at(to) else { return };
         for delay in self.network.carry(Link(from, End::Server(worker.server))) {
-            self.after(delay, Event::Arrive(worker, arrival(packet.to_vec())));
+            self.events.add(left_at + delay, Event::Reach(worker, arrival(packet.to_vec())));
         }
     }
 

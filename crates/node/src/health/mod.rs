@@ -2,6 +2,9 @@
 
 pub mod admission;
 pub mod fitness;
+mod lateness;
 pub mod limp;
 pub mod pressure;
+#[expect(missing_docs, reason = "only the server and the simulator call it")]
+pub mod strain;
 pub mod vitals;

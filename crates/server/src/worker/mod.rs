@@ -1,10 +1,8 @@
 //! A worker's thread, and the queues by which the rest of the process talks to it.
 
 mod gauges;
-mod lateness;
 mod pass;
 mod question;
-mod strain;
 pub mod watchdog;
 
 use std::sync::Arc;

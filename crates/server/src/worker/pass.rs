@@ -21,8 +21,8 @@ use surefoot_node::status::Condition;
 use surefoot_store::Store;
 use tokio::sync::oneshot;
 
-use super::strain::Strain;
 use super::{Control, Mailbox, Report};
+use surefoot_node::strain::Strain;
 
 /// Peers get the larger share: their acks finish work that has been started.
 const PEER_BATCHES: usize = 8;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use surefoot_node::pressure::Gait;
+use crate::health::pressure::Gait;
 
 /// No stop counts for more than this. A long one is over by now, or the others have noticed.
 const LONGEST_STOP: Duration = Duration::from_millis(100);

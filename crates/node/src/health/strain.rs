@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
+use crate::health::pressure::{Pressure, Queue};
 use surefoot_game::{TICK, Time};
-use surefoot_node::pressure::{Pressure, Queue};
 
 use super::lateness::Lateness;
 
@@ -71,7 +71,7 @@ impl Strain {
 
 #[cfg(test)]
 mod tests {
-    use surefoot_node::pressure::Gait;
+    use crate::health::pressure::Gait;
 
     use super::*;
 

@@ -1,0 +1,184 @@
+//! What a machine can run short of: the time of each core, and its link in each direction.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use surefoot_game::Time;
+use surefoot_node::outbox::Outbox;
+
+/// What Ethernet, IP and UDP add to a datagram.
+const FRAMING_BYTES: u64 = 42;
+/// A throttle is a share of what was used in this long before it.
+const NEED_MEASURED_OVER: Duration = Duration::from_secs(1);
+/// A throttled link drops a datagram that would wait longer than this.
+const LONGEST_QUEUE: Duration = Duration::from_millis(300);
+
+/// Something that a server can be left too little of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resource {
+    NetworkOut,
+    NetworkIn,
+    /// Granted anew in each period, as a container's quota is.
+    Cpu {
+        period: Duration,
+    },
+}
+
+/// The processor time that a worker's work takes. A simulated player stands for a crowd, so these
+/// are far higher than on a real core, but in the same proportions.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Costs {
+    pub player_packet: Duration,
+    pub peer_packet: Duration,
+    pub step: Duration,
+    pub kilobyte: Duration,
+}
+
+/// How fast a total has been growing.
+#[derive(Default)]
+struct Usage {
+    total: u64,
+    earlier: VecDeque<(Time, u64)>,
+}
+
+/// One direction of a server's link.
+#[derive(Default)]
+pub(crate) struct Pipe {
+    bytes: Usage,
+    /// `None` while it is not throttled.
+    bytes_per_s: Option<f64>,
+    free_at: Time,
+}
+
+/// The core that one worker runs on.
+#[derive(Default)]
+pub(crate) struct Core {
+    nanos: Usage,
+    quota: Option<Quota>,
+    pub free_at: Time,
+}
+
+struct Quota {
+    period: Duration,
+    granted: Duration,
+    left: Duration,
+    renewed_at: Time,
+}
+
+impl Costs {
+    /// The costs at which one input and its reply take `input` in all. `kernel_share` of that is
+    /// paid for each packet, and so can be saved by sending fewer.
+    pub fn for_input(input: Duration, kernel_share: f64) -> Costs {
+        let (packets, rest) = (input.mul_f64(kernel_share), input.mul_f64(1.0 - kernel_share));
+        Costs {
+            player_packet: packets * 2 / 5,
+            peer_packet: packets / 40,
+            step: rest * 9 / 10,
+            kilobyte: rest / 4,
+        }
+    }
+
+    pub fn of_sending(&self, out: &Outbox) -> Duration {
+        let to_peers = out.to_peers.iter().map(|(_, it)| self.of_packet(self.peer_packet, it));
+        let to_players =
+            out.to_players.iter().map(|(_, it)| self.of_packet(self.player_packet, it));
+        to_peers.chain(to_players).sum()
+    }
+
+    pub fn of_packet(&self, fixed: Duration, packet: &[u8]) -> Duration {
+        fixed + self.kilobyte * packet.len() as u32 / 1_000
+    }
+}
+
+impl Usage {
+    fn add(&mut self, now: Time, amount: u64) {
+        if self.earlier.back().is_none_or(|(at, _)| now - *at > NEED_MEASURED_OVER / 10) {
+            self.earlier.push_back((now, self.total));
+            self.earlier.retain(|(at, _)| now - *at <= NEED_MEASURED_OVER);
+        }
+        self.total += amount;
+    }
+
+    fn per_second(&self, now: Time) -> f64 {
+        let (at, total) = self.earlier.front().copied().unwrap_or_default();
+        (self.total - total) as f64 / (now - at).max(NEED_MEASURED_OVER / 10).as_secs_f64()
+    }
+}
+
+impl Pipe {
+    /// Leaves it this share of what it has been carrying, or lifts the limit.
+    pub fn throttle(&mut self, now: Time, share: Option<f64>) {
+        self.bytes_per_s = share.map(|share| (share * self.bytes.per_second(now)).max(1_000.0));
+    }
+
+    /// When a datagram that enters now comes out, unless the queue is full.
+    pub fn carry(&mut self, now: Time, packet: &[u8]) -> Option<Time> {
+        let bytes = FRAMING_BYTES + packet.len() as u64;
+        if self.free_at - now > LONGEST_QUEUE {
+            return None;
+        }
+        self.bytes.add(now, bytes);
+        let takes_s = self.bytes_per_s.map_or(0.0, |rate| bytes as f64 / rate);
+        self.free_at = self.free_at.max(now) + Duration::from_secs_f64(takes_s);
+        Some(self.free_at)
+    }
+}
+
+impl Core {
+    /// Leaves it this share of the time that it has been using.
+    pub fn throttle(&mut self, now: Time, share: f64, period: Duration) {
+        let granted = period.mul_f64(share * self.nanos.per_second(now) / 1e9).max(period / 100);
+        self.quota = Some(Quota { period, granted, left: granted, renewed_at: now });
+    }
+
+    pub fn unthrottle(&mut self) {
+        self.quota = None;
+    }
+
+    /// Does work that begins now, and returns when it ends.
+    pub fn work(&mut self, now: Time, mut cost: Duration) -> Time {
+        self.nanos.add(now, cost.as_nanos() as u64);
+        self.free_at = now;
+        while let Some(quota) = &mut self.quota {
+            while self.free_at - quota.renewed_at >= quota.period {
+                quota.renewed_at += quota.period;
+                quota.left = quota.granted;
+            }
+            if cost <= quota.left {
+                quota.left -= cost;
+                break;
+            }
+            cost -= quota.left;
+            self.free_at = (self.free_at + quota.left).max(quota.renewed_at + quota.period);
+        }
+        self.free_at += cost;
+        self.free_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(millis: u64) -> Time {
+        Duration::from_millis(millis).into()
+    }
+
+    #[test]
+    fn a_narrow_pipe_queues_and_then_drops() {
+        let mut pipe = Pipe::default();
+        (0..1_000).for_each(|at| assert_eq!(pipe.carry(ms(at), &[0; 58]), Some(ms(at))));
+        pipe.throttle(ms(1_000), Some(0.5));
+        let left: Vec<_> = (1_000..2_000).filter_map(|at| pipe.carry(ms(at), &[0; 58])).collect();
+        assert!((640..=660).contains(&left.len()), "{} got through", left.len());
+    }
+
+    #[test]
+    fn a_core_stops_when_its_quota_is_spent() {
+        let mut core = Core::default();
+        (0..1_000).for_each(|at| _ = core.work(ms(at), Duration::from_micros(500)));
+        core.throttle(ms(1_000), 0.5, Duration::from_millis(100));
+        assert_eq!(core.work(ms(1_000), Duration::from_millis(20)), ms(1_020));
+        assert_eq!(core.work(ms(1_020), Duration::from_millis(20)).millis(), 1_115);
+    }
+}
