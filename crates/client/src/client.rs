@@ -98,12 +98,8 @@ impl<G: Game> Client<G> {
         let prediction = self.prediction.as_mut()?;
         prediction.push(&self.game, now, input);
         self.pace.input_made(now);
-        // Packets are what a server pays for. If it has fallen behind, fewer and fuller ones let it
-        // catch up, so the input then waits for the next resend.
-        if let Some(connection) = &mut self.connection
-            && !self.round_trip.is_overdue(prediction.waited(now))
-        {
-            connection.send_now(now);
+        if let Some(connection) = &mut self.connection {
+            connection.input_made(now, self.round_trip.gap(prediction.waited(now)));
         }
         Some(prediction.predicted_tick())
     }
@@ -125,7 +121,9 @@ impl<G: Game> Client<G> {
             return login.poll_transmit(now, *self.identity, &self.token, &mut self.entropy, out);
         }
         let inputs = self.prediction.iter().flat_map(Prediction::unconfirmed);
-        self.connection.as_mut()?.poll_transmit(now, confirmed, inputs, out)
+        let waited = self.prediction.as_ref().map_or(Duration::ZERO, |it| it.waited(now));
+        let (connection, gap) = (self.connection.as_mut()?, self.round_trip.gap(waited));
+        connection.poll_transmit(now, confirmed, inputs, gap, &mut self.entropy, out)
     }
 
     /// When [`Client::poll_transmit`] will next have something to send, if nothing else happens.
@@ -284,7 +282,7 @@ impl<G: Game> Client<G> {
                 match reconciled.input_made_at {
                     None => self.pace.restart(now, &reply.account),
                     Some(_) if was_full => {}
-                    Some(made_at) => self.round_trip.measure(now - made_at),
+                    Some(made_at) => self.round_trip.measure(now, now - made_at),
                 }
                 if let Some(jump_mm) = reconciled.correction_mm {
                     self.smoothing.absorb(now, jump_mm);
@@ -304,8 +302,9 @@ impl<G: Game> Client<G> {
             }
             None => return Ok(()),
         }
-        if let Some(connection) = &mut self.connection {
-            connection.state_heard(now);
+        self.round_trip.skipped_ticks = reply.account.skipped_ticks;
+        if let (Some(connection), Some(prediction)) = (&mut self.connection, &self.prediction) {
+            connection.state_heard(now, self.round_trip.gap(prediction.waited(now)));
         }
         if std::mem::take(&mut self.is_prediction_stale) {
             self.pace.resume(now);

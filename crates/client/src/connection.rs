@@ -3,16 +3,17 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use surefoot_game::{Tick, Time};
-use surefoot_wire::Epoch;
+use surefoot_game::{TICK, Tick, Time};
 use surefoot_wire::input::{Report, Uplink};
 use surefoot_wire::notice::{Reset, Route};
+use surefoot_wire::{Entropy, Epoch};
 
 /// With no new input, repeat the last packet this often.
 const RESEND: Duration = Duration::from_millis(40);
-/// After this much silence, ask every replica who the owner is.
-const PROBE_AFTER: Duration = Duration::from_millis(120);
-const PROBE_EVERY: Duration = Duration::from_millis(60);
+/// After this much silence, ask every replica who the owner is. A slow owner answers sooner.
+const PROBE_AFTER: Duration = Duration::from_millis(200);
+/// The wait between rounds of probes, before its jitter.
+const PROBE_EVERY: Duration = Duration::from_millis(100);
 /// After this much silence with no word from any replica, the session has probably been closed.
 const LOGIN_AFTER: Duration = Duration::from_secs(1);
 /// A replica that still answers may be out of date, so it is not believed for ever.
@@ -30,7 +31,10 @@ pub(crate) struct Connection {
     /// Whether a worker has said, since the last state, that it knows no such connection.
     is_reset: bool,
     send_at: Time,
-    probed_at: Time,
+    sent_at: Time,
+    /// Whether an input has been made since then.
+    has_news: bool,
+    probe_at: Time,
     /// How many endpoints the present round of probes has still to try.
     probes_left: usize,
     path_proof: Option<u64>,
@@ -50,7 +54,9 @@ impl Connection {
             route_heard: now,
             is_reset: false,
             send_at: now + RESEND,
-            probed_at: now,
+            sent_at: now,
+            has_news: false,
+            probe_at: now + PROBE_AFTER,
             probes_left: 0,
             path_proof: None,
             endpoint_chosen_at: now,
@@ -86,8 +92,23 @@ impl Connection {
         self.newest_reply != before
     }
 
-    pub fn state_heard(&mut self, now: Time) {
+    /// Sends the input at once, or as soon as `gap` has passed since the last packet.
+    #[inline]
+    pub fn input_made(&mut self, now: Time, gap: Duration) {
+        self.has_news = true;
+        // Inputs come a tick apart, give or take, and a packet should leave just after one.
+        let is_due = self.sent_at + gap <= now + TICK / 2 || self.send_at <= now;
+        self.send_at = if is_due { now } else { self.sent_at + gap + TICK / 2 };
+    }
+
+    /// A state shows that the path works, so an input that was held back may be due now.
+    #[inline]
+    pub fn state_heard(&mut self, now: Time, gap: Duration) {
         (self.state_heard, self.is_reset) = (now, false);
+        self.probe_at = now + PROBE_AFTER;
+        if self.has_news {
+            self.send_at = self.send_at.min(now.max(self.sent_at + gap + TICK / 2));
+        }
     }
 
     /// Returns whether the reset is news. It is not sealed, so it counts only while no states come.
@@ -130,11 +151,7 @@ impl Connection {
     }
 
     pub fn next_deadline(&self) -> Time {
-        self.send_at.min(self.next_probe())
-    }
-
-    fn next_probe(&self) -> Time {
-        (self.state_heard + PROBE_AFTER).max(self.probed_at + PROBE_EVERY)
+        self.send_at.min(self.probe_at)
     }
 
     pub fn poll_transmit<'a>(
@@ -142,18 +159,23 @@ impl Connection {
         now: Time,
         confirmed: Option<Tick>,
         inputs: impl Iterator<Item = &'a [u8]>,
+        gap: Duration,
+        entropy: &mut Entropy,
         out: &mut Vec<u8>,
     ) -> Option<SocketAddr> {
         let mut report = Report { confirmed, route: self.route_version as u8, ..Report::default() };
         if self.send_at <= now {
-            self.send_at = now + RESEND;
+            self.send_at = now + RESEND.max(gap + TICK / 2);
+            self.sent_at = now;
+            self.has_news = false;
             report.path_proof = self.path_proof.take();
             let endpoint = *self.endpoints.first()?;
             self.uplink.write_inputs(&report, inputs, out);
             return Some(endpoint);
         }
-        if self.next_probe() <= now {
-            (self.probed_at, self.probes_left) = (now, self.endpoints.len());
+        if self.probe_at <= now {
+            self.probe_at = now + PROBE_EVERY + crate::login::jitter(PROBE_EVERY, entropy);
+            self.probes_left = self.endpoints.len();
         }
         self.probes_left = self.probes_left.checked_sub(1)?;
         self.uplink.write_probe(&report, out);

@@ -151,6 +151,6 @@ impl Login {
 }
 
 /// Keeps a crowd that arrived together from retrying together.
-fn jitter(wait: Duration, entropy: &mut Entropy) -> Duration {
+pub(crate) fn jitter(wait: Duration, entropy: &mut Entropy) -> Duration {
     Duration::from_micros(entropy.below(wait.as_micros() as u64 / 2))
 }

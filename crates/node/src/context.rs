@@ -7,6 +7,7 @@ use siphasher::sip::SipHasher24;
 use surefoot_game::{Game, Time};
 use surefoot_wire::{Entropy, Epoch, ShardId};
 
+use crate::budget::CopyBudget;
 use crate::counters::{Count, Counters};
 use crate::disk_queue::DiskQueue;
 use crate::gossip::{ClusterView, Gossip};
@@ -58,16 +59,7 @@ pub(crate) struct Io {
 pub(crate) struct Budget {
     /// How many steps that were left for later may still be made in this pass.
     pub deferred_steps: usize,
-    pub transfers: Transfers,
-}
-
-/// Counts the snapshots that a worker sends.
-#[derive(Default)]
-pub(crate) struct Transfers {
-    pub started: u32,
-    pub running: u32,
-    /// Those that have shown a sign of life in this pass.
-    pub seen: u32,
+    pub copies: CopyBudget,
 }
 
 impl<G: Game> Context<G> {
@@ -106,11 +98,5 @@ impl Io {
     #[inline]
     pub fn send(&mut self, to: Peer, shard: ShardId, epoch: Epoch, message: Message) {
         self.links.send(to, &Frame::Shard { shard, epoch, message });
-    }
-}
-
-impl Transfers {
-    pub fn end_pass(&mut self) {
-        self.running = std::mem::take(&mut self.seen);
     }
 }

@@ -33,7 +33,7 @@ pub enum Count {
     Handovers,
     /// Whole shards copied to a peer.
     SnapshotsSent,
-    /// Times that a peer's log was sent again for want of an ack.
+    /// Times that a peer's log was sent again because part of it was lost.
     Retransmits,
 }
 
@@ -53,8 +53,6 @@ pub enum Dropped {
     NotLeader,
     /// Its shard's followers are not keeping up, so nothing more can be committed yet.
     Uncommitted,
-    /// The worker is behind. The sender's next packet will be taken, and repeats this one's inputs.
-    Shed,
     /// It claims to hold a state that has not been made.
     FromTheFuture,
     /// Its inputs run far ahead of real time. Those that had credit were applied.
@@ -69,6 +67,51 @@ pub enum Dropped {
     StaleEpoch,
 }
 
+/// Why a login was refused as full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Refused {
+    /// With more sessions, the survivors of a crash would have no time for them all.
+    AtCapacity,
+    /// The worker has a standing queue.
+    Overloaded,
+    /// It has as many sessions as the operator allows.
+    SessionLimit,
+}
+
+/// Why a peer was suspected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Suspicion {
+    /// No new echo has come from it.
+    Silent,
+    /// It answers, but takes no more of a shard's log.
+    Stuck,
+}
+
+/// Why a shard changed its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, IntoStaticStr, strum::FromRepr)]
+#[strum(serialize_all = "snake_case")]
+#[repr(u8)]
+pub enum MoveCause {
+    /// The leader was lost.
+    Failover,
+    /// It was taken for lost, but then answered.
+    Deposed,
+    /// It carried more than its share.
+    Balance,
+    /// An operator was emptying it.
+    Drain,
+    /// It was too slow for its players, and the others were not.
+    Ejection,
+    /// Its players or its peers could not reach it.
+    CutOff,
+    /// Its disk was stalled, full or broken.
+    Disk,
+    /// It could not reach the coordinator.
+    Coordinator,
+}
+
 /// Totals since the worker started.
 #[derive(Clone, Debug, Default)]
 pub struct Counters {
@@ -76,6 +119,12 @@ pub struct Counters {
     pub counts: EnumMap<Count, u64>,
     /// What was ignored.
     pub dropped: EnumMap<Dropped, u64>,
+    /// Logins refused as full.
+    pub refusals: EnumMap<Refused, u64>,
+    /// Peers suspected.
+    pub suspicions: EnumMap<Suspicion, u64>,
+    /// Shards taken over.
+    pub moves: EnumMap<MoveCause, u64>,
     /// How long each packet for a client waited for what it reveals to be committed.
     pub reply_holds: Durations,
 }

@@ -11,7 +11,7 @@
 //! | `state` | what is replicated: sessions, log entries and snapshots |
 //! | `link` | sealed links between workers, their messages, and the failure detector |
 //! | `gossip` | what each worker last said of itself, and the read-only view of that |
-//! | `health` | whether this worker is fit, and has room for another player |
+//! | `health` | the overload controller, admission, and whether this worker is fit to lead |
 //! | `placement` | where shards should be, as a pure function of the view |
 //! | `context` | what all of a worker's shards share |
 //! | `replica` | replication and takeover: follower, candidate and leader |
@@ -20,6 +20,7 @@
 //! | `worker` | where each event goes, and what runs by the clock |
 
 pub mod admin;
+mod budget;
 pub mod commands;
 mod context;
 pub mod counters;
@@ -44,9 +45,10 @@ mod shard;
 mod state;
 pub mod status;
 mod status_report;
+mod tuning;
 mod wall_clock;
 mod worker;
 
-pub use health::{pressure, strain};
+pub use health::controller::Pass;
 pub use memory_disk::MemoryDisk;
 pub use worker::{Setup, Worker};

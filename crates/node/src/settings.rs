@@ -28,6 +28,17 @@ pub enum Follow {
     Replay,
 }
 
+/// Which logins a worker takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Admit {
+    /// As many as it has measured that it can carry, with room left for one server's crash.
+    #[default]
+    Measured,
+    /// All of them, however overloaded it gets. This is for measuring capacity.
+    Everyone,
+}
+
 /// The operator's choices. Servers may differ in them, so they can be changed by rolling restart.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -41,9 +52,10 @@ pub struct Settings {
     pub neighbours: u16,
     /// How they keep up.
     pub follow: Follow,
-    /// How many sessions one worker can carry. New players are refused before that, so that the
-    /// survivors of a server's loss stay within it.
-    pub max_sessions_per_worker: u32,
+    /// Which logins it takes.
+    pub admit: Admit,
+    /// If set, a worker takes no login beyond this many sessions, whatever `admit` allows.
+    pub max_sessions_per_worker: Option<u32>,
     /// A new cluster hands out no shard until this many servers are up. At least 2.
     pub founding_servers: u16,
     /// A peer is suspected after this long without a round trip.
@@ -68,7 +80,8 @@ impl Default for Settings {
             followers: 2,
             neighbours: 1_000,
             follow: Follow::default(),
-            max_sessions_per_worker: 2_000,
+            admit: Admit::default(),
+            max_sessions_per_worker: None,
             founding_servers: 3,
             suspect_after_ms: 250,
             peer_datagram_bytes: 1_400,
@@ -86,7 +99,7 @@ impl Settings {
                 self.neighbours >= 2 && self.neighbours.is_multiple_of(2),
                 "neighbours must be even, and at least 2",
             ),
-            (self.max_sessions_per_worker > 0, "max_sessions_per_worker must be at least 1"),
+            (self.max_sessions_per_worker != Some(0), "max_sessions_per_worker must be at least 1"),
             (self.founding_servers >= 2, "founding_servers must be at least 2"),
             (self.suspect_after_ms >= 100, "suspect_after_ms must be at least 100"),
             (

@@ -13,7 +13,9 @@ use surefoot_wire::notice::Notice;
 use surefoot_wire::{Epoch, ShardId, Slot};
 
 use crate::admin::{Failure, Request, RequestId, Response};
+use crate::budget::Purpose;
 use crate::context::Context;
+use crate::counters::MoveCause;
 use crate::counters::{Count, Dropped};
 use crate::disk::{Evicted, ReadId};
 use crate::guard::Guard;
@@ -148,20 +150,18 @@ impl<G: Game> Shard<G> {
         let era_before = self.core.placement.era;
         self.core.set_placement(version, placement);
         let Some(claim) = self.core.placement.latest_claim() else { return };
+        let offered = if let Role::Follower(it) = &self.role { it.offered() } else { None };
         let is_new = self.promise(cx.env.now, claim.epoch, out);
         if claim != (Claim { epoch: self.core.promised(), by: cx.env.me }) {
             return;
         }
         match (&mut self.role, self.core.placement.claim, &self.core.replica) {
-            (_, Some(_), _) if is_new => self.role = Role::Candidate(Box::new(Candidate::new())),
+            (_, Some(_), _) if is_new => {
+                self.role = Role::Candidate(Box::new(Candidate::new(offered)))
+            }
             (Role::Candidate(candidate), None, Some(replica)) if candidate.is_seeding() => {
-                if candidate.willing {
-                    cx.io.count(Count::Handovers);
-                } else if claim.epoch > Epoch(1) {
-                    let (shard, epoch, sessions) =
-                        (self.core.id.0, claim.epoch.0, replica.sessions.len());
-                    tracing::info!(shard, epoch, sessions, "took over from a lost leader");
-                    cx.io.count(Count::Failovers);
+                if claim.epoch > Epoch(1) {
+                    report_move(cx, self.core.id, claim.epoch, candidate, replica.sessions.len());
                 }
                 let (leader, players) =
                     (Leader::new(&self.core, cx), Players::new(cx.env.now, replica));
@@ -255,8 +255,15 @@ impl<G: Game> Shard<G> {
                 core.handle_chunk(cx, from, (transfer, offset), bytes)?;
             }
             (Message::LowWaterMark(offset), _) if is_source => core.handle_low_water_mark(offset),
-            (Message::LogProbeReply(_) | Message::Ack { .. } | Message::ChunkAck { .. }, _) => {
-                core.handle_progress(cx.env.now, from, message);
+            (Message::Reserve(purpose), _) if is_source => core.handle_reserve(cx, from, purpose),
+            (
+                Message::LogProbeReply(_)
+                | Message::Reserved(_)
+                | Message::Ack { .. }
+                | Message::ChunkAck { .. },
+                _,
+            ) => {
+                core.handle_progress(cx, from, message);
             }
             (Message::Unreachable(slot), Role::Leader(leading)) => {
                 leading.players.handle_unreachable(cx.env.now, slot);
@@ -393,16 +400,16 @@ impl<G: Game> Shard<G> {
             Role::Follower(follower) => {
                 core.flush_acks(cx);
                 core.prepare_to_inherit(cx, follower.expects_shard(cx.env.now));
-                core.flush_log(cx, write_log, false);
+                core.flush_log(cx, write_log, Purpose::Takeover);
             }
             Role::Candidate(candidate) => {
                 candidate.advance(core, cx, out);
                 core.flush_acks(cx);
                 core.prepare_to_inherit(cx, false);
-                core.flush_log(cx, write_log, false);
+                core.flush_log(cx, write_log, Purpose::Takeover);
             }
             Role::Leader(leading) => {
-                core.flush_log(cx, write_log, leading.leader.is_at_ease(cx));
+                core.flush_log(cx, write_log, leading.leader.purpose());
                 leading.leader.advance_commit(core, cx);
             }
         }
@@ -425,5 +432,25 @@ impl<G: Game> Shard<G> {
             }
         }
         self.core.trim_log();
+    }
+}
+
+/// Logs and counts that this worker now leads a shard that another led before.
+fn report_move<G: Game>(
+    cx: &mut Context<G>,
+    shard: ShardId,
+    epoch: Epoch,
+    by: &Candidate,
+    sessions: usize,
+) {
+    let unasked = if by.willing { MoveCause::Deposed } else { MoveCause::Failover };
+    let cause = by.offered.unwrap_or(unasked);
+    cx.io.counters.moves[cause] += 1;
+    let is_failover = cause == MoveCause::Failover;
+    cx.io.count(if is_failover { Count::Failovers } else { Count::Handovers });
+    let (shard, epoch, cause) = (shard.0, epoch.0, <&str>::from(cause));
+    match is_failover {
+        true => tracing::info!(shard, epoch, sessions, cause, "took over from a lost leader"),
+        false => tracing::info!(shard, epoch, sessions, cause, "took over from a live leader"),
     }
 }

@@ -34,10 +34,18 @@ pub struct Load {
     pub sessions: u32,
     /// The shards that it leads.
     pub shards: u16,
-    /// How many sessions it can carry.
+    /// How many it admits.
     pub session_limit: u32,
-    /// How much of its time it works. At 100 it has none for more players, whatever its limit says.
+    /// How many would take all of its time, by its own measurements.
+    pub capacity: u32,
+    /// The sessions that it has had on average while it measured that.
+    pub mean_sessions: u32,
+    /// How much of its time it has worked lately.
     pub busy_percent: u8,
+    /// Its level of overload. At 0 it has no standing queue.
+    pub level: u8,
+    /// Whether it has had time to spare, no standing queue and little lateness for a while.
+    pub calm: bool,
 }
 
 /// Whether a worker can take shards, and if not, why.
@@ -61,7 +69,7 @@ pub enum Condition {
     /// Its disk stalled lately but works now. It is used only if there is no other.
     DiskOnProbation,
     /// It was too slow for its players, and the others were not. It will try again later.
-    Limping,
+    Ejected,
 }
 
 /// One shard.

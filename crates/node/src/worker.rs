@@ -10,15 +10,15 @@ use surefoot_wire::{Entropy, Kind, ShardId};
 
 use crate::admin::{Failure, Request, RequestId, Response};
 use crate::context::{Context, Env, Io};
+use crate::counters::Suspicion;
 use crate::counters::{Counters, Dropped};
 use crate::dirty::DirtySet;
 use crate::disk::{self, Batch, Recovered};
 use crate::disk_queue::{self, DiskQueue};
 use crate::gossip::Gossip;
 use crate::guard::Guard;
+use crate::health::controller::Pass;
 use crate::health::fitness::Fitness;
-use crate::health::limp::judge_links;
-use crate::health::pressure::{Pressure, Queue};
 use crate::health::vitals::{Census, Vitals};
 use crate::incident::Incident;
 use crate::interval::Interval;
@@ -31,18 +31,16 @@ use crate::serve::gate::HandshakeGate;
 use crate::settings::{Keys, Saved, Settings};
 use crate::shard::Shard;
 use crate::status::{Load, Status};
+use crate::tuning::{INTERVAL, TARGET_DELAY};
 use crate::wall_clock::WallClock;
 use crate::{placement, status_report};
 
-const PLAN_EVERY: Duration = Duration::from_millis(100);
 /// How far the disk trails when replies do not wait for it.
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
 /// A gap between passes longer than this means that the process was frozen or starved.
 const PAUSE: Duration = Duration::from_millis(80);
-/// Catching up on a dead leader's sessions gets about half of the time, so our own go on.
-const DEFERRED_STEPS_PER_MS: usize = 2_000;
-/// Or, when they need most of it, about what those sessions will take once they are ours.
-const SPARING_DEFERRED_STEPS_PER_MS: usize = 500;
+/// How many of a dead leader's steps one pass catches up on. With a backlog it makes an eighth.
+const DEFERRED_STEPS: usize = 4_000;
 /// Checkpoints stop for this round once they have copied this many sessions.
 const CHECKPOINT_SESSIONS: usize = 128;
 
@@ -91,7 +89,7 @@ impl<G: Game> Worker<G> {
         let (links, mac_key) = (Links::new(me, &settings), entropy.bytes());
         let (wall_clock, guard) = (WallClock::new(now, unix_ms), Guard::new(size_of::<G::Input>()));
         let mut cx = Context {
-            vitals: Vitals::new(now, &settings),
+            vitals: Vitals::new(now),
             env: Env {
                 now,
                 wall_clock,
@@ -138,7 +136,6 @@ impl<G: Game> Worker<G> {
     #[inline]
     pub fn prefetch(&self, packet: &[u8], lead: Lead) {
         if let Ok(header) = Header::read(packet)
-            && !self.sheds(header)
             && let Some(shard) = self.shards.get(usize::from(header.shard.0))
         {
             shard.prefetch(&self.cx.env.guard, header.slot, lead);
@@ -170,9 +167,6 @@ impl<G: Game> Worker<G> {
         match Kind::of(packet)? {
             Kind::Input | Kind::Probe => {
                 let header = Header::read(packet)?;
-                if self.sheds(header) {
-                    return Err(Dropped::Shed);
-                }
                 let shard = self.shards.get_mut(usize::from(header.shard.0));
                 let shard = shard.ok_or(Dropped::UnknownSession)?;
                 let outcome = shard.handle_inputs(&mut self.cx, from, header, packet, out);
@@ -188,12 +182,6 @@ impl<G: Game> Worker<G> {
             }
             _ => Err(Dropped::Malformed),
         }
-    }
-
-    /// Going by its number, no client loses two packets in a row, nor one that it will not repeat.
-    #[inline]
-    fn sheds(&self, header: Header) -> bool {
-        self.cx.vitals.pressure.queue >= Queue::Shedding && !header.probe && header.number % 2 == 1
     }
 
     /// Takes a datagram from the peers' port, and decrypts it in place.
@@ -298,8 +286,9 @@ impl<G: Game> Worker<G> {
     }
 
     /// Runs the timers that are due, sends the log and the acks, and releases committed replies.
-    pub fn end_pass(&mut self, now: Time, out: &mut Outbox) {
+    pub fn end_pass(&mut self, now: Time, pass: Pass, out: &mut Outbox) {
         self.cx.env.now = now;
+        self.cx.vitals.controller.note_pass(now, pass);
         let gap = now - std::mem::replace(&mut self.passed_at, now);
         if gap > PAUSE {
             self.excuse(gap);
@@ -308,12 +297,7 @@ impl<G: Game> Worker<G> {
             self.run_timers(out);
         }
         let cx = &mut self.cx;
-        let rate = if cx.vitals.pressure.is_busy() {
-            SPARING_DEFERRED_STEPS_PER_MS
-        } else {
-            DEFERRED_STEPS_PER_MS
-        };
-        cx.budget.deferred_steps = (gap.as_micros() as usize * rate / 1_000).clamp(500, 6_000);
+        cx.budget.deferred_steps = DEFERRED_STEPS / if pass.backlogged { 8 } else { 1 };
         let write_log =
             cx.env.settings.saved == Saved::Disk || self.write_timer.fire(now, LAZY_WRITE_EVERY);
         self.dirty.retain(|at| {
@@ -323,7 +307,7 @@ impl<G: Game> Worker<G> {
         if write_log {
             cx.io.disk.hurry();
         }
-        cx.budget.transfers.end_pass();
+        cx.budget.copies.end_pass(gap);
         cx.io.links.flush(now, &cx.env.keys.peers, &mut out.to_peers);
     }
 
@@ -360,21 +344,38 @@ impl<G: Game> Worker<G> {
                 checkpointed += 1 + replica.sessions.len();
             }
         }
-        judge_links(cx.env.now, cx.gossip.view(), &mut cx.io.links, &mut cx.vitals);
-        let verdict = self.fitness.judge(&cx.observations(), census);
-        if verdict.holds_fillers {
-            cx.vitals.hold_fillers(cx.env.now);
+        cx.vitals.weight = weight;
+        self.judge_health(census, led);
+    }
+
+    /// Ends the controller's interval if that is due, and acts on how this worker is.
+    fn judge_health(&mut self, census: Census, led: u16) {
+        let (now, cx) = (self.cx.env.now, &mut self.cx);
+        let ends_interval = self.plan_timer.fire(now, INTERVAL);
+        if ends_interval {
+            end_interval(cx, census.playing);
         }
-        let condition = verdict.condition;
-        let changed = condition != cx.vitals.load.condition;
-        if changed {
+        cx.io.links.report_silences(now, |peer, round_trip| {
+            tracing::warn!(peer = %peer.worker, ?round_trip, "suspecting a peer that is silent");
+            cx.io.counters.suspicions[Suspicion::Silent] += 1;
+        });
+        let verdict = self.fitness.judge(&cx.observations(), census);
+        if verdict.holds_fillers || cx.vitals.controller.silence_is_ours() {
+            cx.vitals.hold_fillers(now);
+        }
+        let (condition, before) = (verdict.condition, cx.vitals.load);
+        if condition != before.condition {
             tracing::info!(worker = %cx.env.me.worker, ?condition, "this worker's condition changed");
         }
-        let (sessions, busy_percent) = (census.playing, cx.vitals.pressure.told_percent());
-        cx.vitals.load = Load { condition, sessions, shards: led, busy_percent, ..cx.vitals.load };
-        cx.vitals.weight = weight;
-        if self.plan_timer.fire(cx.env.now, PLAN_EVERY) || changed {
-            let (now, clock) = (cx.env.now, &mut cx.env.wall_clock);
+        cx.vitals.recount(
+            now,
+            condition,
+            (census.playing, led),
+            cx.gossip.view(),
+            &cx.env.settings,
+        );
+        if ends_interval || condition != before.condition {
+            let clock = &mut cx.env.wall_clock;
             cx.gossip.round(
                 now,
                 cx.vitals.load,
@@ -392,7 +393,7 @@ impl<G: Game> Worker<G> {
         let shards: Vec<_> = self.shards.iter().filter_map(Shard::summary).collect();
         let cluster = (cx.gossip.view(), &cx.env.settings);
         let mine = (&cx.vitals.load, &cx.copyset);
-        let plan = placement::plan(cx.env.now, cluster, mine, &shards, &mut cx.io.entropy);
+        let plan = placement::plan(cx.env.now, cluster, mine, &shards);
         cx.copyset = plan.copyset;
         for planned in plan.moves {
             self.shards[usize::from(planned.shard().0)].begin_move(planned);
@@ -431,16 +432,6 @@ impl<G: Game> Worker<G> {
     /// Replaces the keys.
     pub fn set_keys(&mut self, keys: Keys) {
         self.cx.env.keys = keys;
-    }
-
-    /// Says how hard pressed the loop is. Call it in each pass, before [`Worker::end_pass`].
-    pub fn set_pressure(&mut self, pressure: Pressure) {
-        self.cx.vitals.set_pressure(self.cx.env.now, pressure);
-    }
-
-    /// Whether its own network seems slow. That makes replies as late as a slow core would.
-    pub fn has_slow_links(&self) -> bool {
-        self.cx.vitals.has_slow_links
     }
 
     /// Hands every shard over, and takes no more.
@@ -509,4 +500,16 @@ impl<G: Game> Worker<G> {
         let is_known = members.all(|peer| self.cx.view().latest(peer.worker) >= Some(peer));
         is_known.then(|| (core.id, self.cx.view().route(core.version, &core.placement)))
     }
+}
+
+/// Turns what the last interval measured into a level, a capacity and a rate for copying.
+fn end_interval<G: Game>(cx: &mut Context<G>, sessions: u32) {
+    let Vitals { controller, admission, load, .. } = &mut cx.vitals;
+    let link_delay = cx.io.links.end_interval();
+    let sample = controller.end_interval(link_delay);
+    admission.measure(&sample, sessions, controller);
+    let level = controller.level();
+    tracing::debug!(level, ?link_delay, sessions, load.busy_percent, load.calm, load.session_limit);
+    let is_quick = level == 0 && sample.most_wait + link_delay < TARGET_DELAY;
+    cx.budget.copies.end_interval(sessions, is_quick, load.calm && cx.gossip.view().is_calm());
 }

@@ -7,7 +7,8 @@ use std::path::Path;
 /// A top-level module may use those in earlier layers. Within a layer, only cycles are barred.
 const LAYERS: &[&str] = &[
     "admin commands counters disk incident map outbox settings status",
-    "dirty guard interval memory_disk wall_clock",
+    "tuning",
+    "budget dirty guard interval memory_disk wall_clock",
     "state",
     "link disk_queue",
     "gossip",

@@ -76,11 +76,6 @@ impl Uplink {
         inputs: impl IntoIterator<Item = &'a [u8]>,
         out: &mut Vec<u8>,
     ) {
-        // A worker that is behind passes over odd numbers, and the next packet repeats neither of
-        // these. A proof that always followed an even Input would never get through.
-        if report.path_proof.is_some() || report.goodbye {
-            self.sent |= 1;
-        }
         let limit = out.len() + MAX_INPUTS_PACKET_BYTES - TAG_BYTES;
         self.write(Kind::Input, report, out, |out| {
             let count_at = out.len();

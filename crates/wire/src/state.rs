@@ -15,6 +15,10 @@ pub const MAX_COMMAND_MARKS: usize = 4;
 /// The most marks in one reply. All of them fit beside a whole state.
 pub const MAX_MARKS: usize = MAX_FILLER_MARKS + MAX_COMMAND_MARKS;
 
+/// A client is never told to send less often than once in this many ticks.
+pub const MAX_SEND_EVERY: u8 = 4;
+
+const SKIPPED_SHIFT: u8 = 6;
 const WHOLE: u8 = 0x10;
 const HAS_SPARE: u8 = 0x20;
 const MARK_COUNT: u8 = 0x0f;
@@ -42,6 +46,9 @@ pub struct Account {
     /// In answer to inputs: the credit that stepping up to the newest of them leaves, which is
     /// negative if the client is ahead. The client trims its clock by this.
     pub spare: Option<i8>,
+    /// How many ticks the client should skip between packets, because the owner is overloaded.
+    /// It is less than [`MAX_SEND_EVERY`].
+    pub skipped_ticks: u8,
 }
 
 /// A state as the owner has it.
@@ -164,10 +171,11 @@ impl Outgoing<'_> {
     /// Appends the packet.
     #[inline]
     pub fn write(&self, downlink: Downlink, out: &mut Vec<u8>) {
-        let Account { tick, fillers, credit, spare } = self.account;
+        let Account { tick, fillers, credit, spare, skipped_ticks } = self.account;
         downlink.write(Kind::State, out, |out| {
             let flags_at = out.len();
-            out.put_u8(self.marks.len() as u8 | (HAS_SPARE * u8::from(spare.is_some())));
+            let flags = (HAS_SPARE * u8::from(spare.is_some())) | skipped_ticks << SKIPPED_SHIFT;
+            out.put_u8(self.marks.len() as u8 | flags);
             out.put_varint(tick.0);
             out.put_varint(fillers);
             out.put_u8(credit);
@@ -202,6 +210,7 @@ impl<'a> Reply<'a> {
             fillers: body.varint()?,
             credit: body.u8()?,
             spare: (flags & HAS_SPARE != 0).then(|| body.u8()).transpose()?.map(u8::cast_signed),
+            skipped_ticks: flags >> SKIPPED_SHIFT,
         };
         let mut marks = Vec::new();
         for _ in 0..flags & MARK_COUNT {

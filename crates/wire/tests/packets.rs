@@ -191,7 +191,7 @@ proptest! {
         let (mut before, mut after, mut changes) = ([0; MAX_STATE_BYTES], [0; MAX_STATE_BYTES], Changes::default());
         writes.into_iter().for_each(|(at, value)| after[at] = value);
         changes.note(Blocks::ALL, &before, &after);
-        let account = Account { tick: last_tick(), fillers: (1 << 34) - 1, credit, spare };
+        let account = Account { tick: last_tick(), fillers: (1 << 34) - 1, credit, spare, skipped_ticks: 3 };
         let delta = (!whole).then_some((Tick(account.tick.0 - 3), [&changes, &changes]));
         let outgoing = Outgoing { account, marks: &marks, state: &after, delta };
         let mut packet = written(|out| outgoing.write(DOWNLINK, out));

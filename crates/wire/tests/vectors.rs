@@ -83,13 +83,20 @@ impl Vectors {
 
         let downlink = |number| Downlink { key: &key, epoch: STAMP.epoch, number };
         let (before, mut after, mut changes) = ([0; 80], [0; 80], Changes::default());
-        let account = Account { tick: Tick(300), fillers: 0, credit: 15, spare: None };
+        let account =
+            Account { tick: Tick(300), fillers: 0, credit: 15, spare: None, skipped_ticks: 0 };
         let whole = Outgoing { account, marks: &[], state: &before, delta: None };
         self.add("whole state", |out| whole.write(downlink(1), out));
         (after[1], after[9], after[70]) = (0xaa, 0xbb, 0xcc);
         changes.note(Blocks::ALL, &before, &after);
         let delta = Outgoing {
-            account: Account { tick: Tick(303), fillers: 2, credit: 0, spare: Some(-1) },
+            account: Account {
+                tick: Tick(303),
+                fillers: 2,
+                credit: 0,
+                spare: Some(-1),
+                skipped_ticks: 0,
+            },
             marks: &[
                 Mark::Fillers { first: Tick(301), last: Tick(302) },
                 Mark::Command { tick: Tick(303), number: 5, bytes: [0x44; 16] },

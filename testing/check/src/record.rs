@@ -191,7 +191,7 @@ impl State {
                 Mark::Command { tick, number, bytes: command }
             }
         });
-        let account = Account { tick, fillers, credit, spare: None };
+        let account = Account { tick, fillers, credit, ..Account::default() };
         Reply {
             epoch,
             number: 0,

@@ -7,10 +7,11 @@ use anyhow::{Result, ensure};
 use surefoot_game::Playtest;
 use surefoot_load::{Rigour, Scenario};
 
-use crate::cli::{Capacity, Play};
+use crate::cli::{Capacity, Cluster, Play};
 use crate::findings::Findings;
 use crate::rig::Sandbox;
 use crate::{floor, search, trial, wait};
+use surefoot_node::settings::Admit;
 
 /// Searches, printing each probe and then the result. Fails if no load holds.
 pub fn run<G: Playtest>(sandbox: &Sandbox, options: &Capacity) -> Result<bool> {
@@ -20,6 +21,9 @@ pub fn run<G: Playtest>(sandbox: &Sandbox, options: &Capacity) -> Result<bool> {
     let scenario: Scenario = include_str!("capacity.toml").parse()?;
     let mut seed = options.seed.unwrap_or_else(|| wait::unix_time().as_millis() as u64);
     let mut last = None;
+    // The servers would refuse what they take to be too many, and hide what they can really carry.
+    let admit = options.cluster.admit.or(Some(Admit::Everyone));
+    let cluster = Cluster { admit, ..options.cluster.clone() };
     let most = search::highest(options.from.saturating_mul(fleet.cores()), |sessions| {
         let record = options.record.clone();
         let play = Play {
@@ -32,7 +36,7 @@ pub fn run<G: Playtest>(sandbox: &Sandbox, options: &Capacity) -> Result<bool> {
             quiet: true,
         };
         let scenario = Scenario { seed, ..scenario.clone() };
-        let mut findings = trial::run::<G>(sandbox, &options.cluster, &play, scenario)?;
+        let mut findings = trial::run::<G>(sandbox, &cluster, &play, scenario)?;
         let players = &findings.report.players;
         if players.sessions_joined < players.sessions_offered {
             findings.fail("not every session got in".into());

@@ -10,7 +10,7 @@ use clap::{Args, Parser, ValueEnum, value_parser};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use surefoot_load::{Rigour, Scenario};
 use surefoot_node::map::ServerId;
-use surefoot_node::settings::Saved;
+use surefoot_node::settings::{Admit, Saved};
 use surefoot_relay::Shape;
 use surefoot_server::Config;
 use surefoot_testbed as testbed;
@@ -252,7 +252,10 @@ pub struct Cluster {
     /// Followers for each shard.
     #[arg(long, value_name = "1|2")]
     pub followers: Option<u8>,
-    /// Sessions that one worker admits [default: room for all that are offered]
+    /// `everyone` overrides what the servers measure [default: `measured`, but not for `capacity`]
+    #[arg(long, value_parser = parse_name::<Admit>)]
+    pub admit: Option<Admit>,
+    /// The most sessions that one worker admits [default: admission is left to the servers]
     #[arg(long, value_name = "N")]
     pub seats: Option<u32>,
     /// Shards [default: 32 for each worker]

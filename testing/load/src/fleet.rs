@@ -75,7 +75,7 @@ impl Fleet {
                 if fit().count() > 0 { &mut up } else { &mut down }.push(endpoints);
             }
         }
-        self.room = users.iter().sum::<u64>() - users.iter().max().unwrap_or(&0);
+        self.room = users.iter().sum();
         // A server that is cut off thinks that all the others are down.
         if up.len() < 2 {
             up.append(&mut down);

@@ -41,7 +41,7 @@ impl<G: Playtest> World<G> {
                 process.stop_by.get_or_insert(now + STOP_PATIENCE);
             }),
             Act::Pause(id, span) => self.with_process(id, |it| it.paused_until = now + span),
-            Act::Press(id, pressure) => self.with_process(id, |it| it.pressure = pressure),
+            Act::Backlog(id, span) => self.with_process(id, |it| it.backlogged_until = now + span),
             Act::LagWatch(id, span) => self.with_process(id, |it| it.watch_held_until = now + span),
             Act::Cut(links) => links.into_iter().for_each(|link| self.network.cut(link)),
             Act::Mend(links) => links.into_iter().for_each(|link| self.network.mend(link)),
@@ -94,7 +94,7 @@ impl<G: Playtest> World<G> {
             threads,
             paused_until: now,
             watch_held_until: now,
-            pressure: Default::default(),
+            backlogged_until: now,
             stop_by: None,
         });
         workers.for_each(|worker| self.wake(worker, now));

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use surefoot_node::map::ServerId;
-use surefoot_node::pressure::{Gait, Pressure, Queue};
 
 use crate::network::{End, Link, LinkProfile};
 use crate::plan::Story;
@@ -59,9 +58,9 @@ pub enum Fault {
     CrashAll,
     /// Every server is asked to stop.
     StopAll,
-    /// A server runs only in snatches, and knows it. Drawn only if asked for.
+    /// A server runs only in snatches. Drawn only if asked for.
     Limp,
-    /// Every server is short of time, and sheds packets. Drawn only if asked for.
+    /// Every server has a receive queue that never empties. Drawn only if asked for.
     Rush,
     /// A server misses some play, and then all the others fail. An operator accepts the loss with
     /// its old copies, and later the others come back with their newer ones.
@@ -91,7 +90,7 @@ pub(crate) enum Act {
     Start(ServerId, Found),
     Drain(ServerId),
     Pause(ServerId, Duration),
-    Press(ServerId, Pressure),
+    Backlog(ServerId, Duration),
     Cut(Vec<Link>),
     Mend(Vec<Link>),
     LagWatch(ServerId, Duration),
@@ -121,8 +120,6 @@ const AT_ONCE: Duration = Duration::ZERO;
 /// A limping server runs for this long between its stops.
 const SNATCH: Duration = Duration::from_millis(10);
 const MOST_STOPS: usize = 200;
-const BUSY: Pressure =
-    Pressure { queue: Queue::Emptied, busy_percent: 90, crowded: false, gait: Gait::Steady };
 
 impl Fault {
     pub(crate) fn belongs_in(self, story: Story) -> bool {
@@ -155,11 +152,7 @@ impl Fault {
             }
             Fault::Pause => vec![(AT_ONCE, Act::Pause(target, lasts))],
             Fault::Limp => limp(aim, rng),
-            Fault::Rush => {
-                let gait = rng.one_of([Gait::Steady, Gait::Limping]);
-                let pressure = Pressure { queue: Queue::Shedding, gait, ..BUSY };
-                aim.everyone().flat_map(|server| press_for(lasts, server, pressure)).collect()
-            }
+            Fault::Rush => aim.everyone().map(|it| (AT_ONCE, Act::Backlog(it, lasts))).collect(),
             Fault::Stop => vec![(AT_ONCE, Act::Stop(target)), restart],
             Fault::Drain => {
                 vec![(AT_ONCE, Act::Drain(target)), (lasts, Act::Stop(target)), restart]
@@ -264,17 +257,12 @@ fn disaster(aim: &Aim, rng: &mut Rng) -> Script {
 }
 
 fn limp(aim: &Aim, rng: &mut Rng) -> Script {
-    let queue = rng.one_of([Queue::Emptied, Queue::Shedding, Queue::Strained]);
-    let pressure = Pressure { queue, gait: Gait::Limping, ..BUSY };
-    let mut script = press_for(aim.lasts, aim.target, pressure);
+    let backlog = (AT_ONCE, Act::Backlog(aim.target, aim.lasts));
+    let mut script = Script::from_iter(rng.one_of([None, Some(backlog.clone()), Some(backlog)]));
     let stop = rng.millis(20..=100);
     let starts = (0..).map(|nth| (stop + SNATCH) * nth).take_while(|at| *at < aim.lasts);
     script.extend(starts.take(MOST_STOPS).map(|at| (at, Act::Pause(aim.target, stop))));
     script
-}
-
-fn press_for(lasts: Duration, server: ServerId, pressure: Pressure) -> Script {
-    vec![(AT_ONCE, Act::Press(server, pressure)), (lasts, Act::Press(server, Pressure::default()))]
 }
 
 fn cut_for(lasts: Duration, links: Vec<Link>) -> Script {

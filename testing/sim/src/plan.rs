@@ -8,7 +8,7 @@ use std::time::Duration;
 use strum::IntoEnumIterator;
 use surefoot_game::TICK;
 use surefoot_load::Scenario;
-use surefoot_node::settings::{Saved, Settings};
+use surefoot_node::settings::{Admit, Saved, Settings};
 
 use crate::cast;
 use crate::fault::Fault;
@@ -151,7 +151,11 @@ impl Plan {
             workers: 1,
             shards: servers * 6,
             players: u32::from(servers) * players_each,
-            settings: Settings { founding_servers: servers, ..Settings::default() },
+            settings: Settings {
+                founding_servers: servers,
+                admit: Admit::Everyone,
+                ..Settings::default()
+            },
             link_profile: LinkProfile {
                 jitter: Duration::ZERO,
                 delay: rng.micros(50..=500),

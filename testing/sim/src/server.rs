@@ -10,7 +10,6 @@ use surefoot_node::admin::{Request, RequestId};
 use surefoot_node::counters::Count;
 use surefoot_node::map::{Incarnation, Peer};
 use surefoot_node::outbox::{Outbox, PlayerAddress};
-use surefoot_node::pressure::Pressure;
 
 use crate::coordinator::{News, Watch};
 use crate::disk::Disk;
@@ -46,7 +45,8 @@ pub(crate) struct Process<G: Game> {
     pub threads: Vec<Thread<G>>,
     pub paused_until: Time,
     pub watch_held_until: Time,
-    pub pressure: Pressure,
+    /// Until then its passes report a receive queue that they could not empty.
+    pub backlogged_until: Time,
     /// Once asked to stop, when it gives up on handing its shards over.
     pub stop_by: Option<Time>,
 }
@@ -58,7 +58,7 @@ pub(crate) struct Thread<G: Game> {
     inbox: VecDeque<Arrival>,
     from_players: VecDeque<Arrival>,
     pub core: Core,
-    pub strain: surefoot_node::strain::Strain,
+    pub last_pass_took: Duration,
     pub pass_at: Time,
 }
 
@@ -128,7 +128,7 @@ impl<G: Game> Thread<G> {
             inbox: VecDeque::new(),
             from_players: VecDeque::new(),
             core: Core::default(),
-            strain: Default::default(),
+            last_pass_took: Duration::ZERO,
             pass_at: Time(u64::MAX),
         }
     }

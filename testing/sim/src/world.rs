@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_game::{Buggy, Game, Loaded, Playtest, Time};
+use surefoot_node::Pass;
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::map::{Cluster, Proposal, ServerId, WorkerId};
 use surefoot_node::outbox::Outbox;
@@ -211,12 +212,13 @@ impl<G: Playtest> World<G> {
         }
         let cost = thread.take_arrivals(clock, &self.plan.costs, out);
         let backlogged = thread.is_backlogged();
-        thread.strain.note_queue(clock, backlogged);
-        let sensed = self.plan.shortage.map(|_| thread.strain.pressure());
-        thread.worker.set_pressure(sensed.unwrap_or(process.pressure));
-        thread.worker.end_pass(clock, out);
+        let pass = Pass {
+            backlogged: backlogged || now < process.backlogged_until,
+            previous_took: thread.last_pass_took,
+        };
+        thread.worker.end_pass(clock, pass, out);
         let ends_at = thread.core.work(now, cost + self.plan.costs.of_sending(out));
-        thread.strain.note_pass(clock, ends_at - now, thread.worker.has_slow_links());
+        thread.last_pass_took = ends_at - now;
         if let Some(batch) = thread.worker.poll_disk(Default::default) {
             disk.submit(now, batch, self.plan.slowest_sync, &mut self.rng);
         }

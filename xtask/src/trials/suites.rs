@@ -20,9 +20,6 @@ const TRADE_OFFS: [(&str, &str, &str); 9] = [
     ("pause", "default", ""),
     ("pause", "one-follower", "--followers 1"),
 ];
-/// T5 takes any refusal with room to spare for a failure, so this trial cannot pass.
-/// It shows how far a worker protects itself.
-const NO_SEATS: &str = "--seats 100000";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Suite {
@@ -45,8 +42,8 @@ pub struct Trial {
 impl Suite {
     pub fn trials(self, capacity: u32) -> Vec<Trial> {
         let percent = |percent: u32| format!("--sessions {}", capacity * percent / 100);
-        // Capacity is what five survivors carry.
-        let seated = |share| format!("{} --seats {}", percent(share), capacity / 5);
+        // Six servers share what five survivors can carry.
+        let seated = |share| format!("{} --seats {}", percent(share), capacity / 6);
         let each = |scenarios: &'static str, variant: &str, flags: &str| -> Vec<Trial> {
             let trial = |scenario| Trial {
                 name: format!("{scenario}{variant}"),
@@ -67,7 +64,7 @@ impl Suite {
                 each("one-owner", "", &seated(80)),
                 each("overload", "+2x", &seated(100)),
                 each("overload", "+1_5x", &seated(75)),
-                each("overload", "+2x-no-seats", &format!("{} {NO_SEATS}", percent(100))),
+                each("overload", "+2x-no-seats", &percent(100)),
             ],
             Suite::Saved => (1..=3)
                 .flat_map(|run| ["memory", "disk"].map(|saved| (run, saved)))

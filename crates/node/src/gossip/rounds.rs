@@ -18,7 +18,7 @@ use crate::status::{Condition, Load};
 
 /// A worker whose news has not changed for this long is taken to be down.
 const STALE_AFTER: Duration = Duration::from_millis(1_200);
-const MAX_RUMOUR_BYTES: usize = 44;
+const MAX_RUMOUR_BYTES: usize = 56;
 
 pub(crate) struct Gossip {
     view: ClusterView,
@@ -33,6 +33,7 @@ impl Gossip {
             rumours,
             fit: Vec::new(),
             fit_servers: 0,
+            typical_capacity: 0,
             is_growing: false,
         };
         Gossip { view }
@@ -78,6 +79,10 @@ impl Gossip {
                 sessions: reader.varint()?,
                 shards: reader.varint()?,
                 session_limit: reader.varint()?,
+                capacity: reader.varint()?,
+                mean_sessions: reader.varint()?,
+                level: reader.u8()?,
+                calm: reader.bool()?,
                 busy_percent: reader.u8()?,
             };
             let unix_ms: Option<u64> = reader.option(Reader::varint)?;
@@ -126,6 +131,9 @@ impl Gossip {
             self.view.alive().filter(|(_, load)| load.condition == Condition::Fit).collect();
         let servers = self.view.fit.chunk_by(|a, b| a.0.worker.server == b.0.worker.server).count();
         self.view.is_growing = std::mem::replace(&mut self.view.fit_servers, servers) < servers;
+        self.view.fit.sort_by_key(|(_, load)| load.capacity);
+        let median = self.view.fit.get(self.view.fit.len() / 2);
+        self.view.typical_capacity = median.map_or(0, |(_, load)| load.capacity);
         self.view.fit.sort_by_key(|(peer, _)| (peer.worker.index, peer.worker.server));
 
         let elsewhere = |peer: &Peer| peer.worker.server != self.view.me.worker.server;
@@ -152,6 +160,10 @@ impl Gossip {
             out.put_varint(rumour.load.sessions);
             out.put_varint(rumour.load.shards);
             out.put_varint(rumour.load.session_limit);
+            out.put_varint(rumour.load.capacity);
+            out.put_varint(rumour.load.mean_sessions);
+            out.put_u8(rumour.load.level);
+            out.put_u8(rumour.load.calm.into());
             out.put_u8(rumour.load.busy_percent);
             out.put_option(rumour.unix_ms(now), Writer::put_varint);
             messages.push(out);

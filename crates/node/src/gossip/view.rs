@@ -16,6 +16,7 @@ pub(crate) struct ClusterView {
     /// The fit workers, ordered so that neighbours are on different servers. As of the last round.
     pub(super) fit: Vec<(Peer, Load)>,
     pub(super) fit_servers: usize,
+    pub(super) typical_capacity: u32,
     /// Whether the last round found more of them than the one before.
     pub(super) is_growing: bool,
 }
@@ -102,11 +103,15 @@ impl ClusterView {
         self.fit.iter().filter(|(peer, _)| peer.worker.server != self.me.worker.server)
     }
 
-    /// How busy those are, on average.
-    pub fn busy_percent_elsewhere(&self) -> usize {
-        let busy: usize =
-            self.fit_elsewhere().map(|(_, load)| usize::from(load.busy_percent)).sum();
-        busy.checked_div(self.fit_elsewhere().count()).unwrap_or(100)
+    /// Whether at least two thirds of those are calm. If not, no shard moves for slowness or balance.
+    pub fn is_calm(&self) -> bool {
+        let calm = self.fit_elsewhere().filter(|(_, load)| load.calm).count();
+        3 * calm >= 2 * self.fit_elsewhere().count()
+    }
+
+    /// The median of the fit workers' capacities.
+    pub fn typical_capacity(&self) -> u32 {
+        self.typical_capacity
     }
 
     /// The server of each worker in this condition, except on this server.

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use super::limp::Limp;
-use super::pressure::Queue;
+use super::ejection::Ejection;
 use super::vitals::Census;
 use super::vitals::Observations;
 use crate::settings::Saved;
@@ -33,7 +32,7 @@ const AT_ONCE: Duration = Duration::from_millis(600);
 #[derive(Default)]
 pub(crate) struct Fitness {
     pub draining: bool,
-    limp: Limp,
+    ejection: Ejection,
     disk_suspect_until: Time,
     complaints_since: Option<Time>,
     disbelieved_until: Time,
@@ -54,7 +53,7 @@ pub(crate) struct Verdict {
 impl Fitness {
     pub fn judge(&mut self, seen: &Observations, census: Census) -> Verdict {
         let holds_fillers = self.weigh_complaints(seen, census);
-        self.limp.review(seen);
+        let is_ejected = self.ejection.review(seen.now, &seen.vitals.controller, seen.view);
         let patience = match seen.settings.saved {
             Saved::Disk => DISK_PATIENCE_WHEN_AWAITED,
             Saved::Memory => DISK_PATIENCE,
@@ -74,8 +73,8 @@ impl Fitness {
             Condition::Draining
         } else if seen.now < self.exiled_until {
             Condition::CutOffFromPlayers
-        } else if self.limp.is_resting(seen.now) {
-            Condition::Limping
+        } else if is_ejected {
+            Condition::Ejected
         } else if seen.now < self.disk_suspect_until {
             Condition::DiskOnProbation
         } else {
@@ -100,7 +99,7 @@ impl Fitness {
         let none_is = |condition| seen.view.elsewhere(condition).next().is_none();
         let is_last = || none_is(Condition::Fit) && none_is(Condition::CutOffFromPlayers);
         // A worker that is merely slow would only pass its overload on.
-        let is_slow = seen.vitals.pressure.queue == Queue::Strained;
+        let is_slow = seen.vitals.controller.level() > 0;
         if !most || is_slow || seen.now < self.exiled_until || is_last() {
             if self.complaints_since.take().is_some() {
                 self.disbelieved_until = seen.now + DISBELIEVE_FOR;

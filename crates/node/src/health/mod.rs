@@ -1,10 +1,7 @@
 //! A worker's verdict on itself: whether it is fit to lead, and has room for another player.
 
 pub mod admission;
+pub mod controller;
+pub mod ejection;
 pub mod fitness;
-mod lateness;
-pub mod limp;
-pub mod pressure;
-#[expect(missing_docs, reason = "only the server and the simulator call it")]
-pub mod strain;
 pub mod vitals;

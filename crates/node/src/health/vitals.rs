@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use super::pressure::{Pressure, Queue};
+use super::admission::Admission;
+use super::controller::Controller;
 use crate::disk_queue::DiskQueue;
 use crate::gossip::ClusterView;
 use crate::link::links::Links;
 use crate::settings::Settings;
+use crate::status::Condition;
 use crate::status::Load;
+use crate::tuning::CALM_BELOW_PERCENT;
 
 /// After an outage of the cluster's own, players get this long to resend before fillers resume.
 pub(crate) const FILLER_HOLD: Duration = Duration::from_secs(1);
@@ -19,11 +22,8 @@ pub(crate) struct Vitals {
     pub load: Load,
     /// The weight of the shards that this worker leads or is about to.
     pub weight: u32,
-    pub pressure: Pressure,
-    /// Since when it has had no time for more players.
-    pub crowded_since: Option<Time>,
-    /// What [`Links::are_slow`] said at the last round of timers.
-    pub has_slow_links: bool,
+    pub controller: Controller,
+    pub admission: Admission,
     pub fillers_held_until: Time,
 }
 
@@ -48,23 +48,39 @@ pub(crate) struct Census {
 }
 
 impl Vitals {
-    pub fn new(now: Time, settings: &Settings) -> Vitals {
+    pub fn new(now: Time) -> Vitals {
         Vitals {
-            load: Load { session_limit: settings.max_sessions_per_worker, ..Load::default() },
+            load: Load::default(),
             weight: 0,
-            pressure: Pressure::default(),
-            crowded_since: None,
-            has_slow_links: false,
+            controller: Controller::new(now),
+            admission: Admission::default(),
             fillers_held_until: now,
         }
     }
 
-    pub fn set_pressure(&mut self, now: Time, pressure: Pressure) {
-        self.pressure = pressure;
-        self.crowded_since = pressure.crowded.then(|| self.crowded_since.unwrap_or(now));
-        if pressure.queue == Queue::Strained {
-            self.hold_fillers(now);
-        }
+    /// Works out what this worker tells the others.
+    pub fn recount(
+        &mut self,
+        now: Time,
+        condition: Condition,
+        (sessions, shards): (u32, u16),
+        view: &ClusterView,
+        settings: &Settings,
+    ) {
+        let busy_percent = self.admission.busy_percent();
+        self.load = Load {
+            condition,
+            sessions,
+            shards,
+            session_limit: self.admission.session_limit(view, settings),
+            capacity: self.admission.capacity(),
+            mean_sessions: self.admission.mean_sessions(),
+            busy_percent,
+            level: self.controller.level(),
+            calm: self.controller.is_calm() && busy_percent < CALM_BELOW_PERCENT,
+            ..self.load
+        };
+        self.admission.review(now, &self.load, settings);
     }
 
     /// The players' silence is this worker's fault, so none of them gets a filler for a while.

@@ -1,9 +1,10 @@
 //! Sealed datagrams between workers, and the failure detector that rides on them.
 //!
-//! Each datagram carries the sender's time and echoes the latest that it has heard. A link is up
-//! while fresh echoes come back, so a peer that can send but not receive is as down as a dead one.
+//! Each datagram carries the sender's time and echoes the latest that it has heard, which measures
+//! the round trip. A link is up while new echoes keep arriving, however old they are by then: a
+//! slow peer is not a silent one, but one that can send and not receive is as down as a dead one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -14,22 +15,25 @@ use surefoot_wire::{Keyring, Rejected, TAG_BYTES};
 use super::message::{Frame, MAX_OVERHEAD_BYTES};
 use crate::counters::Dropped;
 
+use super::rtt::{LeastDelay, RttEstimator};
 use crate::map::{Incarnation, Member, Peer, ServerId, WorkerId};
 use crate::outbox::Datagrams;
 use crate::settings::Settings;
+use crate::tuning::{HEARTBEAT, MOST_EXTRA_PATIENCE};
 
-const HEARTBEAT: Duration = Duration::from_millis(25);
 /// A link is watched for this long after the last call of [`Links::watch`].
 const WATCH_FOR: Duration = Duration::from_millis(200);
-/// An echo can be two heartbeats old on a link that is well.
-const SLOW_AFTER: Duration = Duration::from_millis(80);
-/// A peer that has been silent for this long says nothing of our own network.
-const GONE_AFTER: Duration = Duration::from_millis(1_200);
-
+/// An echo that is older than this is no measure of the round trip.
+const OLDEST_ECHO: Duration = Duration::from_secs(1);
+/// A datagram's flags. The time for which its echo was held stands above them.
+const ASKS_ECHO: u32 = 1;
+const HAS_ECHO: u32 = 2;
+const HELD_SHIFT: u32 = 2;
+const HELD_UNIT: Duration = Duration::from_micros(16);
 /// The key's ID, then the sender and its number for the datagram, which make the nonce.
 const HEADER_BYTES: usize = 2 + 7 + 6;
-/// The receiver, two times and a flag.
-const MAX_PREAMBLE_BYTES: usize = 7 + 2 * 7 + 1;
+/// The receiver, two times, and the flags.
+const MAX_PREAMBLE_BYTES: usize = 7 + 2 * 4 + 3;
 
 pub(crate) struct Links {
     me: Peer,
@@ -38,8 +42,9 @@ pub(crate) struct Links {
     datagrams_sent: u64,
     max_body_bytes: usize,
     suspect_after: Duration,
-    /// The latest time of ours that another server has echoed.
+    /// When a new echo last came from any other server.
     echoed: Option<Time>,
+    least_delay: LeastDelay,
 }
 
 struct Link {
@@ -52,13 +57,54 @@ struct Link {
     sent_at: Time,
     owes_echo: bool,
     their_number: u64,
-    their_time_ms: u64,
-    /// Silence is counted from here: the latest echo, or else the start of the watch.
+    /// The latest time of theirs that we have heard, in microseconds that wrap, and when.
+    their_time: Option<(u32, Time)>,
+    /// The latest time of ours that they have echoed.
+    our_time: Option<u32>,
+    rtt: RttEstimator,
+    /// Whether its present silence has been reported.
+    is_suspected: bool,
+    /// Silence is counted from here: the arrival of the latest echo, or else the start of the watch.
     trusted_at: Time,
     watched_until: Option<Time>,
 }
 
 impl Link {
+    fn is_silent(&self, now: Time, suspect_after: Duration) -> bool {
+        let patience = suspect_after + self.rtt.smoothed().min(MOST_EXTRA_PATIENCE);
+        self.is_watched(now) && now - self.trusted_at > patience
+    }
+
+    /// Appends our time, their latest, and for how long we have held that.
+    fn write_times(&self, now: Time, asks_echo: bool, out: &mut Vec<u8>) {
+        let (echo, heard_at) = self.their_time.unwrap_or((0, now));
+        let held = ((now - heard_at).min(OLDEST_ECHO).as_micros() / HELD_UNIT.as_micros()) as u32;
+        let flag = |bit, is_set| bit * u32::from(is_set);
+        out.put_u32(now.micros() as u32);
+        out.put_u32(echo);
+        out.put_varint(
+            held << HELD_SHIFT
+                | flag(HAS_ECHO, self.their_time.is_some())
+                | flag(ASKS_ECHO, asks_echo),
+        );
+    }
+
+    /// Reads what [`Link::write_times`] wrote. For a new echo, returns how long it spent in queues.
+    #[inline]
+    fn read_times(&mut self, now: Time, body: &mut Reader) -> Result<Option<Duration>, Rejected> {
+        let (their_time, echo, flags) = (body.u32()?, body.u32()?, body.varint::<u32>()?);
+        self.their_time = Some((their_time, now));
+        self.owes_echo |= flags & ASKS_ECHO != 0;
+        let held = HELD_UNIT * (flags >> HELD_SHIFT);
+        if flags & HAS_ECHO == 0 || self.our_time.replace(echo) == Some(echo) || held >= OLDEST_ECHO
+        {
+            return Ok(None);
+        }
+        self.trusted_at = now;
+        let age = Duration::from_micros((now.micros() as u32).wrapping_sub(echo).into());
+        Ok(Some(self.rtt.measure(now, age.saturating_sub(held).min(OLDEST_ECHO))))
+    }
+
     #[inline]
     fn is_watched(&self, now: Time) -> bool {
         self.watched_until.is_some_and(|until| now < until)
@@ -75,6 +121,7 @@ impl Links {
             max_body_bytes: usize::from(settings.peer_datagram_bytes) - overhead,
             suspect_after: Duration::from_millis(settings.suspect_after_ms.into()),
             echoed: None,
+            least_delay: LeastDelay::default(),
         }
     }
 
@@ -90,7 +137,10 @@ impl Links {
                 sent_at: Time::default(),
                 owes_echo: false,
                 their_number: 0,
-                their_time_ms: 0,
+                their_time: None,
+                our_time: None,
+                rtt: RttEstimator::default(),
+                is_suspected: false,
                 trusted_at: now,
                 watched_until: None,
             };
@@ -132,9 +182,7 @@ impl Links {
     /// Whether `peer` has been replaced, or has failed to answer for too long while it was watched.
     pub fn is_down(&self, now: Time, peer: Peer) -> bool {
         match self.links.get(&peer.worker) {
-            Some(link) if link.peer == peer => {
-                link.is_watched(now) && now - link.trusted_at > self.suspect_after
-            }
+            Some(link) if link.peer == peer => link.is_silent(now, self.suspect_after),
             // A later incarnation than we know of is not down: our map is behind.
             Some(link) => link.peer > peer,
             None => peer != self.me,
@@ -146,19 +194,23 @@ impl Links {
         self.echoed.map_or(Duration::MAX, |echoed| now - echoed)
     }
 
-    /// Whether most of the links that are watched are slow, to more than one server. The trouble
-    /// is then likely to be at this end.
-    pub fn are_slow(&self, now: Time) -> bool {
-        let (mut slow, mut quick, mut servers) = (0, 0, BTreeSet::new());
-        for link in self.links.values().filter(|link| link.is_watched(now)) {
-            if now - link.trusted_at <= SLOW_AFTER {
-                quick += 1;
-            } else if now - link.trusted_at < GONE_AFTER {
-                slow += 1;
-                servers.insert(link.peer.worker.server);
+    pub fn rtt(&self, peer: Peer) -> RttEstimator {
+        self.links.get(&peer.worker).map(|link| link.rtt).unwrap_or_default()
+    }
+
+    /// Returns the least time that any round trip has spent in queues since the last call.
+    pub fn end_interval(&mut self) -> Duration {
+        self.least_delay.end_interval()
+    }
+
+    /// Reports each watched peer that has fallen silent since the last call, with its round trip.
+    pub fn report_silences(&mut self, now: Time, mut report: impl FnMut(Peer, Duration)) {
+        for link in self.links.values_mut() {
+            let is_silent = link.is_silent(now, self.suspect_after);
+            if !std::mem::replace(&mut link.is_suspected, is_silent) && is_silent {
+                report(link.peer, link.rtt.smoothed());
             }
         }
-        slow > quick && servers.len() > 1
     }
 
     /// This worker did not run for `gap`, which says nothing about its peers.
@@ -185,7 +237,7 @@ impl Links {
             }
             link.cuts.push(link.queued.len());
             let mut from = 0;
-            for until in link.cuts.drain(..) {
+            for &until in &link.cuts {
                 self.datagrams_sent += 1;
                 out.push(link.address, |out| {
                     let start = out.len();
@@ -194,14 +246,13 @@ impl Links {
                     out.put(&self.datagrams_sent.to_le_bytes()[..6]);
                     let nonce = nonce(&out[start..]);
                     write_peer(out, link.peer);
-                    out.put_varint(now.millis() + 1);
-                    out.put_varint(link.their_time_ms);
-                    out.put_u8(asks_echo.into());
+                    link.write_times(now, asks_echo, out);
                     out.put(&link.queued[std::mem::replace(&mut from, until)..until]);
                     key.seal(&nonce, out, start, start + HEADER_BYTES);
                 });
             }
             link.queued.clear();
+            link.cuts.clear();
             link.sent_at = now;
             link.owes_echo = false;
         }
@@ -225,14 +276,10 @@ impl Links {
         if number <= link.their_number {
             return Err(Dropped::Replayed);
         }
-        (link.their_number, link.their_time_ms) = (number, body.varint()?);
-        let echo_ms = body.varint::<u64>()?.checked_sub(1);
-        link.owes_echo |= body.bool()?;
-        if let Some(echo) = echo_ms.map(|ms| now.min(Duration::from_millis(ms).into())) {
-            link.trusted_at = link.trusted_at.max(echo);
-            if from.worker.server != self.me.worker.server {
-                self.echoed = self.echoed.max(Some(echo));
-            }
+        link.their_number = number;
+        if let Some(delay) = link.read_times(now, &mut body)? {
+            self.least_delay.note(delay);
+            self.echoed = Some(now);
         }
         Ok((from, body))
     }

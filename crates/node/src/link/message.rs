@@ -5,6 +5,8 @@
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Epoch, Rejected, ShardId, Slot};
 
+use crate::budget::Purpose;
+use crate::counters::MoveCause;
 use crate::disk::Lineage;
 use crate::map::Incarnation;
 use crate::state::log::{LogOffset, Position, read_offset};
@@ -36,7 +38,13 @@ pub(crate) enum Message<'a> {
     Ack {
         held: LogOffset,
         durable: LogOffset,
+        /// Whether something beyond `held` has arrived, so that what lies between was lost.
+        gap: bool,
     },
+    /// "May I send you a snapshot?"
+    Reserve(Purpose),
+    /// The answer.
+    Reserved(bool),
     /// "Every follower has the log up to here, so none will need that from you."
     LowWaterMark(LogOffset),
     /// Part of a snapshot.
@@ -48,6 +56,7 @@ pub(crate) enum Message<'a> {
     ChunkAck {
         transfer: u32,
         offset: u64,
+        gap: bool,
     },
 
     /// "Have you lost this epoch's leader too?" It binds nobody, and only a yes is answered.
@@ -61,12 +70,8 @@ pub(crate) enum Message<'a> {
     /// "My takeover is slow because a whole replica is on its way. Do not claim the shard."
     Copying,
 
-    /// "Take this shard over." Unless the leader must be rid of it, `donor_weight` is all that it
-    /// carries, so that the receiver can check that the move evens them out.
-    TransferLeadership {
-        weight: u32,
-        donor_weight: Option<u32>,
-    },
+    /// "Take this shard over."
+    TransferLeadership(Offer),
     TransferDeclined,
     /// "Do you still need my replica?"
     MayDropReplica,
@@ -74,6 +79,16 @@ pub(crate) enum Message<'a> {
     DropReplica(Lineage),
     /// "This player is asking me where you are."
     Unreachable(Slot),
+}
+
+/// A leader's request that a follower succeed it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Offer {
+    pub cause: MoveCause,
+    /// What the shard weighs, and all that the leader carries, so that the follower can check that
+    /// a move for balance evens them out.
+    pub weight: u32,
+    pub donor_weight: u64,
 }
 
 /// What a replica can show for a shard.
@@ -131,10 +146,18 @@ impl<'a> Message<'a> {
                 out.put_blob(bytes);
                 3
             }
-            Message::Ack { held, durable } => {
+            Message::Reserve(purpose) => {
+                out.put_u8(purpose as u8);
+                18
+            }
+            Message::Reserved(yes) => {
+                out.put_u8(yes.into());
+                19
+            }
+            Message::Ack { held, durable, gap } => {
                 assert!(durable <= held, "only what was received can be durable");
                 out.put_varint(held.0);
-                out.put_varint(held.0 - durable.0);
+                out.put_varint((held.0 - durable.0) << 1 | u64::from(gap));
                 4
             }
             Message::Chunk { transfer, offset, bytes } => {
@@ -143,9 +166,10 @@ impl<'a> Message<'a> {
                 out.put_blob(bytes);
                 5
             }
-            Message::ChunkAck { transfer, offset } => {
+            Message::ChunkAck { transfer, offset, gap } => {
                 out.put_varint(transfer);
                 out.put_varint(offset);
+                out.put_u8(gap.into());
                 6
             }
             Message::PreVote => 7,
@@ -160,9 +184,10 @@ impl<'a> Message<'a> {
             }
             Message::Pull => 11,
             Message::Copying => 24,
-            Message::TransferLeadership { weight, donor_weight } => {
+            Message::TransferLeadership(Offer { cause, weight, donor_weight }) => {
+                out.put_u8(cause as u8);
                 out.put_varint(weight);
-                out.put_option(donor_weight, Writer::put_varint);
+                out.put_varint(donor_weight);
                 12
             }
             Message::TransferDeclined => 13,
@@ -190,22 +215,28 @@ impl<'a> Message<'a> {
             3 => Message::Append { offset: LogOffset::read(r)?, bytes: r.blob()? },
             4 => {
                 let held = LogOffset::read(r)?;
-                Message::Ack { held, durable: LogOffset(held.0.saturating_sub(r.varint()?)) }
+                let rest: usize = r.varint()?;
+                Message::Ack { held, durable: held - (rest >> 1), gap: rest & 1 == 1 }
             }
             5 => {
                 Message::Chunk { transfer: r.varint()?, offset: read_offset(r)?, bytes: r.blob()? }
             }
-            6 => Message::ChunkAck { transfer: r.varint()?, offset: read_offset(r)? },
+            6 => {
+                Message::ChunkAck { transfer: r.varint()?, offset: read_offset(r)?, gap: r.bool()? }
+            }
+            18 => Message::Reserve(Purpose::from_repr(r.u8()?).ok_or(Rejected::Malformed)?),
+            19 => Message::Reserved(r.bool()?),
             7 => Message::PreVote,
             8 => Message::PreVoteGranted(FenceReply::read(r)?),
             9 => Message::Fence,
             10 => Message::Fenced(FenceReply::read(r)?),
             11 => Message::Pull,
             24 => Message::Copying,
-            12 => Message::TransferLeadership {
+            12 => Message::TransferLeadership(Offer {
+                cause: MoveCause::from_repr(r.u8()?).ok_or(Rejected::Malformed)?,
                 weight: r.varint()?,
-                donor_weight: r.option(Reader::varint)?,
-            },
+                donor_weight: r.varint()?,
+            }),
             13 => Message::TransferDeclined,
             14 => Message::MayDropReplica,
             15 => Message::DropReplica(Lineage(r.varint()?)),

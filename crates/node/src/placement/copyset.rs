@@ -78,7 +78,7 @@ impl Copyset {
             Condition::Fit | Condition::CutOffFromPlayers | Condition::DiskOnProbation => {
                 others.is_empty() || !self.is_backed_off(*peer)
             }
-            Condition::Draining | Condition::Limping => others.is_empty(),
+            Condition::Draining | Condition::Ejected => others.is_empty(),
             Condition::DiskTrouble | Condition::CutOffFromPeers | Condition::Down => false,
         };
         let candidates = view.alive().filter(usable).map(|(peer, _)| peer);
@@ -169,7 +169,10 @@ fn draw(view: &ClusterView, settings: &Settings) -> Vec<Peer> {
     for member in view.members() {
         let index = usize::from(me.index) % member.workers.len().max(1);
         let Some((peer, _)) = member.peers().nth(index) else { continue };
-        if member.id == me.server || view.condition(peer) == Condition::Fit {
+        // An ejection passes, so it must not redraw everybody else's copyset.
+        if member.id == me.server
+            || matches!(view.condition(peer), Condition::Fit | Condition::Ejected)
+        {
             let rank = ranks.entry(&member.zone).and_modify(|rank| *rank += 1).or_default();
             ring.push((*rank, &member.zone, peer));
         }

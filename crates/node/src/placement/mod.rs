@@ -8,7 +8,6 @@ pub mod copyset;
 pub mod moves;
 
 use surefoot_game::Time;
-use surefoot_wire::Entropy;
 
 use self::copyset::Copyset;
 use self::moves::{Move, ShardSummary};
@@ -23,16 +22,15 @@ pub(crate) struct Plan {
     pub moves: Vec<Move>,
 }
 
-/// Plans for a worker that carries `load` and leads `shards`. `entropy` breaks ties.
+/// Plans for a worker that carries `load` and leads `shards`.
 pub(crate) fn plan(
     now: Time,
     (view, settings): (&ClusterView, &Settings),
     (load, copyset): (&Load, &Copyset),
     shards: &[ShardSummary],
-    entropy: &mut Entropy,
 ) -> Plan {
     let mut copyset = copyset.redrawn(now, view, settings, shards);
     let mut moves = copyset.even_out(view, shards);
-    moves.extend(balance::handovers(view, load, &copyset, shards, entropy));
+    moves.extend(balance::handovers(view, load, &copyset, shards));
     Plan { copyset, moves }
 }

@@ -15,6 +15,7 @@ use super::progress::Progress;
 use super::quorum::RecoveryQuorum;
 use super::receiver::LogReceiver;
 use crate::context::Context;
+use crate::counters::MoveCause;
 use crate::disk::Lineage;
 use crate::interval::Interval;
 use crate::link::message::Message;
@@ -40,6 +41,8 @@ pub(crate) struct Candidate {
     repeat_timer: Interval,
     /// Whether the old leader took part.
     pub willing: bool,
+    /// Why the old leader offered the shard, if it did.
+    pub offered: Option<MoveCause>,
 }
 
 enum Stage {
@@ -55,9 +58,9 @@ enum Stage {
 }
 
 impl Candidate {
-    pub fn new() -> Candidate {
+    pub fn new(offered: Option<MoveCause>) -> Candidate {
         let stage = Stage::Fencing(RecoveryQuorum::default());
-        Candidate { stage, repeat_timer: Interval::default(), willing: false }
+        Candidate { stage, repeat_timer: Interval::default(), willing: false, offered }
     }
 
     pub fn pulls_from(&self, peer: Peer) -> bool {
@@ -193,8 +196,9 @@ fn recruit<G: Game>(core: &mut ShardCore<G>, cx: &mut Context<G>) {
     core.progress.retain(|progress| !failed.contains(&progress.to));
     let asked: Vec<Peer> = core.progress.iter().map(|progress| progress.to).collect();
     let end = core.fence_reply().position.unwrap_or_default().offset;
+    let slowest = asked.iter().map(|it| cx.io.links.rtt(*it).smoothed()).max().unwrap_or_default();
     let is_slow = asked.len() < MAX_SEEDED
-        && core.epoch_age(now) >= SEED_PATIENCE * asked.len() as u32
+        && core.epoch_age(now) >= (SEED_PATIENCE + 4 * slowest) * asked.len() as u32
         && !core.progress.iter().any(|it| it.durable == end || it.is_transferring());
     if is_slow && let Some(peer) = cx.copyset.recruit(cx.gossip.view(), &asked) {
         core.progress.push(Progress::new(now, peer));

@@ -5,30 +5,38 @@ use std::time::Duration;
 use surefoot_game::Time;
 
 use crate::state::log::LogOffset;
-
-/// If nothing has been committed for this long, inputs are left with the clients, who resend them.
-const MAX_UNCOMMITTED: Duration = Duration::from_millis(150);
+use crate::tuning::MAX_UNCOMMITTED;
 
 #[derive(Clone, Copy)]
 pub(crate) struct CommitPoint {
     /// The entries before this are durable on the leader and on a follower, so they survive any
     /// one crash. The promises call that *saved*.
     pub offset: LogOffset,
-    /// When the offset last rose, or had nowhere to rise to.
-    advanced_at: Time,
+    /// An offset that the log has reached, and by when it should be committed. Going by delay, and
+    /// not by progress, also notices a follower that advances but falls ever further behind.
+    awaited: LogOffset,
+    due_at: Time,
 }
 
 impl CommitPoint {
     pub(super) fn new(now: Time, offset: LogOffset) -> CommitPoint {
-        CommitPoint { offset, advanced_at: now }
+        CommitPoint { offset, awaited: offset, due_at: now }
     }
 
     /// The log ends at `end`, and is durable on enough replicas up to `durable`. That can be less
     /// than before while the followers change, but what was committed stays so.
     #[inline]
-    pub(super) fn advance(&mut self, now: Time, durable: LogOffset, end: LogOffset) {
-        if durable > self.offset || self.offset == end {
-            *self = CommitPoint::new(now, durable.max(self.offset));
+    pub(super) fn advance(
+        &mut self,
+        now: Time,
+        durable: LogOffset,
+        end: LogOffset,
+        round_trip: Duration,
+    ) {
+        self.offset = self.offset.max(durable);
+        if self.offset >= self.awaited {
+            self.awaited = end;
+            self.due_at = now + MAX_UNCOMMITTED + 2 * round_trip;
         }
         assert!(self.offset <= end, "nothing is committed beyond the end of the log");
     }
@@ -36,6 +44,6 @@ impl CommitPoint {
     /// Whether some follower keeps up, so that replies go out.
     #[inline]
     pub fn is_advancing(self, now: Time) -> bool {
-        now - self.advanced_at <= MAX_UNCOMMITTED
+        self.offset >= self.awaited || now <= self.due_at
     }
 }

@@ -9,7 +9,9 @@ use surefoot_wire::{Epoch, Rejected, ShardId};
 use super::local::Replica;
 use super::progress::Progress;
 use super::receiver::LogReceiver;
+use crate::budget::Purpose;
 use crate::context::Context;
+use crate::counters::Suspicion;
 use crate::disk::{Evicted, Lineage, ReadId};
 use crate::interval::Interval;
 use crate::link::message::{FenceReply, Message};
@@ -132,6 +134,13 @@ impl<G: Game> ShardCore<G> {
         receiver.handle_append(cx, replica, offset, bytes).inspect_err(|_| self.drop_replica())
     }
 
+    pub fn handle_reserve(&mut self, cx: &mut Context<G>, from: Peer, purpose: Purpose) {
+        if let Some(receiver) = self.receiver.as_mut().filter(|it| it.from == from) {
+            let answer = Message::Reserved(receiver.handle_reserve(cx, purpose));
+            self.say(cx, from, answer);
+        }
+    }
+
     pub fn handle_chunk(
         &mut self,
         cx: &mut Context<G>,
@@ -162,10 +171,10 @@ impl<G: Game> ShardCore<G> {
 
     /// Takes the word of a peer that we send to on how far it has got.
     #[inline]
-    pub fn handle_progress(&mut self, now: Time, from: Peer, message: Message) {
+    pub fn handle_progress(&mut self, cx: &mut Context<G>, from: Peer, message: Message) {
         let progress = self.progress.iter_mut().find(|progress| progress.to == from);
         if let (Some(progress), Some(replica)) = (progress, &self.replica) {
-            progress.handle(now, replica, message);
+            progress.handle(cx, replica, message);
         }
     }
 
@@ -193,16 +202,16 @@ impl<G: Game> ShardCore<G> {
         }
     }
 
-    /// Sends the new log to the peers, and to the disk if `write_log`. A snapshot `can_wait` if no
-    /// player is waiting for it.
+    /// Sends the new log to the peers, and to the disk if `write_log`. `purpose` is what a
+    /// snapshot would be for.
     #[inline]
-    pub fn flush_log(&mut self, cx: &mut Context<G>, write_log: bool, can_wait: bool) {
+    pub fn flush_log(&mut self, cx: &mut Context<G>, write_log: bool, purpose: Purpose) {
         let Some(replica) = &mut self.replica else { return };
         if write_log {
             replica.write_log(cx);
         }
         for progress in &mut self.progress {
-            progress.flush(cx, (self.id, self.promised), replica, can_wait);
+            progress.flush(cx, (self.id, self.promised), replica, purpose);
         }
     }
 
@@ -225,7 +234,14 @@ impl<G: Game> ShardCore<G> {
         let (now, mut failed) = (cx.env.now, Vec::new());
         for progress in &self.progress {
             cx.io.links.watch(now, progress.to);
-            if cx.io.links.is_down(now, progress.to) || progress.is_stuck(now) {
+            let is_down = cx.io.links.is_down(now, progress.to);
+            let is_stuck = !is_down && progress.is_stuck(now, cx.io.links.rtt(progress.to));
+            if is_stuck && !cx.copyset.is_backed_off(progress.to) {
+                let (peer, shard) = (progress.to.worker, self.id.0);
+                tracing::warn!(%peer, shard, "suspecting a follower that takes nothing in");
+                cx.io.counters.suspicions[Suspicion::Stuck] += 1;
+            }
+            if is_down || is_stuck {
                 cx.copyset.back_off(now, progress.to);
                 failed.push(progress.to);
             }

@@ -11,10 +11,13 @@ use super::core::{CLAIM_PATIENCE, ShardCore};
 use super::progress::Progress;
 use super::quorum::RecoveryQuorum;
 use crate::context::Context;
+use crate::counters::MoveCause;
 use crate::interval::Interval;
+use crate::link::message::Offer;
 use crate::link::message::{FenceReply, Message};
 use crate::map::{Claim, Peer};
 use crate::outbox::Outbox;
+use crate::placement::balance::Burden;
 use crate::status::Condition;
 
 /// Each replica waits this much longer than the one before it in the replica set.
@@ -46,10 +49,17 @@ pub(crate) struct Follower {
     pre_vote_timer: Interval,
     drop_timer: Interval,
     offer_accepted_at: Option<Time>,
+    /// Why the last offer that we accepted was made.
+    offered: Option<MoveCause>,
 }
 
 impl Follower {
     /// Whether it has just accepted an offer of the shard.
+    /// Why the leader has offered us the shard, unless we have since lost it.
+    pub fn offered(&self) -> Option<MoveCause> {
+        self.offered.filter(|_| self.lost_leader_at.is_none())
+    }
+
     pub fn expects_shard(&self, now: Time) -> bool {
         self.offer_accepted_at.is_some_and(|at| now - at < OFFER_LIFE)
     }
@@ -72,9 +82,7 @@ impl Follower {
             Message::Pull if core.progress.is_empty() => {
                 core.progress.push(Progress::new(cx.env.now, from));
             }
-            Message::TransferLeadership { weight, donor_weight } => {
-                self.handle_offer(core, cx, from, (weight, donor_weight), out);
-            }
+            Message::TransferLeadership(offer) => self.handle_offer(core, cx, from, offer, out),
             Message::DropReplica(lineage) => core.forget(cx, lineage),
             Message::Copying => core.renew_promise(cx.env.now),
             _ => {}
@@ -90,7 +98,7 @@ impl Follower {
         self.pre_vote_if_leader_is_lost(core, cx, out);
         let now = cx.env.now;
         // A candidate that no longer listens must not hold our log, or our patience.
-        core.progress.retain(|progress| !progress.is_stuck(now));
+        core.progress.retain(|progress| !progress.is_stuck(now, cx.io.links.rtt(progress.to)));
         core.receiver.take_if(|it| it.is_transferring() && now - it.heard_at > TRANSFER_PATIENCE);
     }
 
@@ -117,7 +125,7 @@ impl Follower {
             Condition::Fit => turn,
             Condition::Draining
             | Condition::CutOffFromPlayers
-            | Condition::Limping
+            | Condition::Ejected
             | Condition::DiskOnProbation => turn + 3,
             Condition::DiskTrouble | Condition::CutOffFromPeers | Condition::Down => return,
         };
@@ -184,21 +192,27 @@ impl Follower {
         core: &mut ShardCore<G>,
         cx: &mut Context<G>,
         from: Peer,
-        (weight, donor_weight): (u32, Option<u32>),
+        offer: Offer,
         out: &mut Outbox,
     ) {
         let now = cx.env.now;
         if !self.expects_shard(now) {
             // Many leaders may have picked us from the same stale gossip. Only we know our load.
-            let (after, condition) =
-                (cx.vitals.weight.saturating_add(weight), cx.vitals.load.condition);
-            let is_able = condition == Condition::Fit
-                || (condition == Condition::DiskOnProbation && donor_weight.is_none());
-            if !is_able || donor_weight.is_some_and(|it| after >= it || cx.vitals.has_slow_links) {
+            let (after, load) = (cx.vitals.weight.saturating_add(offer.weight), &cx.vitals.load);
+            let is_willing = match (offer.cause, load.condition) {
+                (MoveCause::Balance, Condition::Fit) => {
+                    load.calm
+                        && Burden::new(cx.view(), load, after.into()).weight() < offer.donor_weight
+                }
+                (MoveCause::Balance, _) => false,
+                (_, condition) => matches!(condition, Condition::Fit | Condition::DiskOnProbation),
+            };
+            if !is_willing {
                 return core.say(cx, from, Message::TransferDeclined);
             }
             cx.vitals.weight = after;
             self.offer_accepted_at = Some(now);
+            self.offered = Some(offer.cause);
         }
         // A leader that can serve does so until we claim, so our deferred steps are better made now.
         let is_overdue = self.offer_accepted_at.is_some_and(|at| now - at > PREPARE_FOR);

@@ -7,6 +7,7 @@ use surefoot_game::Game;
 use super::commit::CommitPoint;
 use super::core::ShardCore;
 use super::reconfiguration::{Reconfiguration, TargetPlacement};
+use crate::budget::Purpose;
 use crate::context::Context;
 use crate::link::message::Message;
 use crate::map::Peer;
@@ -20,6 +21,10 @@ const AWAIT_LAST_LEADER: Duration = Duration::from_secs(1);
 pub(crate) struct Leader {
     commit: CommitPoint,
     reconfiguration: Reconfiguration,
+    /// To the quickest follower, as of the last round of timers.
+    round_trip: Duration,
+    /// What a snapshot of the shard would be for, likewise.
+    purpose: Purpose,
 }
 
 impl Leader {
@@ -34,6 +39,8 @@ impl Leader {
         Leader {
             commit: CommitPoint::new(cx.env.now, end),
             reconfiguration: Reconfiguration::new(followers, end),
+            round_trip: round_trip(core, cx),
+            purpose: Purpose::Repair,
         }
     }
 
@@ -59,15 +66,28 @@ impl Leader {
         if let Some(next_followers) = self.reconfiguration.next_followers() {
             durable = durable.min(core.durable_on_one_of(next_followers));
         }
-        self.commit.advance(cx.env.now, durable, replica.log.end());
+        self.commit.advance(cx.env.now, durable, replica.log.end(), self.round_trip);
     }
 
-    /// Whether no player is waiting for a new follower, a new leader or room to join.
     #[inline]
-    pub fn is_at_ease<G: Game>(&self, cx: &Context<G>) -> bool {
-        self.commit.is_advancing(cx.env.now)
-            && cx.vitals.load.condition == Condition::Fit
-            && (self.target().handover.is_none() || cx.observations().has_room(&cx.vitals.load))
+    pub fn purpose(&self) -> Purpose {
+        self.purpose
+    }
+
+    fn judge_purpose<G: Game>(&self, core: &ShardCore<G>, cx: &Context<G>) -> Purpose {
+        let is_sound = |peer: &&Peer| {
+            cx.view().condition(**peer) == Condition::Fit
+                && !cx.copyset.is_backed_off(**peer)
+                && core.progress.iter().any(|it| it.to == **peer && !it.is_transferring())
+        };
+        let sound = core.named_followers().iter().filter(is_sound).count();
+        match cx.vitals.load.condition {
+            _ if !self.commit.is_advancing(cx.env.now) => Purpose::Takeover,
+            Condition::Fit if sound >= cx.env.settings.followers.into() => Purpose::Balance,
+            Condition::Fit | Condition::Draining | Condition::Ejected => Purpose::Repair,
+            // This worker cannot serve its players, so they are waiting for a successor.
+            _ => Purpose::Takeover,
+        }
     }
 
     /// The placement has a new version, and still names us.
@@ -103,7 +123,14 @@ impl Leader {
     ) {
         self.reconfiguration.advance(core, cx, self.commit.offset, weight, out);
         announce_low_water_mark(core, cx);
+        self.round_trip = round_trip(core, cx);
+        self.purpose = self.judge_purpose(core, cx);
     }
+}
+
+fn round_trip<G: Game>(core: &ShardCore<G>, cx: &Context<G>) -> Duration {
+    let each = core.named_followers().iter().map(|peer| cx.io.links.rtt(*peer).smoothed());
+    each.min().unwrap_or_default()
 }
 
 /// Whether any incarnation of this worker is a follower, or may become one.

@@ -29,7 +29,7 @@ use crate::state::snapshot::Snapshot;
 const OUTAGE_TICKS: u32 = 100;
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
 /// The log is kept this long for a follower that lags. Beyond that it gets a snapshot.
-const MOST_KEPT_TICKS: usize = 40;
+const MOST_KEPT_TICKS: usize = 250;
 /// What waits for the disk, or for word that every follower has it.
 const USUAL_KEPT_TICKS: usize = 8;
 /// In a quiet shard, this spares even a follower that has been away a snapshot.

@@ -6,6 +6,7 @@ use surefoot_wire::{Epoch, Rejected, ShardId};
 
 use super::local::Replica;
 use super::transfer::Incoming;
+use crate::budget::Purpose;
 use crate::context::Context;
 use crate::link::message::Message;
 use crate::map::Peer;
@@ -23,6 +24,10 @@ pub(crate) struct LogReceiver {
     /// The source repeated itself, so our last ack may have been lost; or it sent part of an entry.
     asked: bool,
     chunk_ack_due: bool,
+    /// Something has arrived that lies beyond what we hold.
+    gap: bool,
+    /// We have agreed to take a snapshot, and none of it has come yet.
+    is_reserved: bool,
 }
 
 impl LogReceiver {
@@ -35,11 +40,21 @@ impl LogReceiver {
             acked: None,
             asked: false,
             chunk_ack_due: false,
+            gap: false,
+            is_reserved: false,
         }
     }
 
     pub fn is_transferring(&self) -> bool {
-        self.incoming.as_ref().is_some_and(|incoming| !incoming.done)
+        self.is_reserved || self.incoming.as_ref().is_some_and(|incoming| !incoming.done)
+    }
+
+    /// Returns whether we will take a snapshot now.
+    pub fn handle_reserve<G: Game>(&mut self, cx: &mut Context<G>, purpose: Purpose) -> bool {
+        self.heard_at = cx.env.now;
+        self.is_reserved = self.is_reserved
+            || (!cx.io.disk.is_backlogged() && cx.budget.copies.begin_receiving(purpose));
+        self.is_reserved
     }
 
     /// Adds what is new in `bytes` to the log. After an error the replica must be dropped.
@@ -55,6 +70,7 @@ impl LogReceiver {
         self.acked.get_or_insert(LogOffset::START);
         let have = replica.log.end() + self.partial.len();
         let new = have.since(offset).and_then(|old| bytes.get(old..));
+        self.gap = offset > have;
         self.asked |= new.is_none_or(|new| new.is_empty() || new.len() < bytes.len());
         let new = new.unwrap_or_default();
         if self.partial.is_empty() {
@@ -82,6 +98,8 @@ impl LogReceiver {
         self.incoming.take_if(|incoming| incoming.id != transfer);
         let incoming = self.incoming.get_or_insert_with(|| Incoming::new(transfer));
         (self.heard_at, self.chunk_ack_due) = (cx.env.now, true);
+        self.is_reserved = false;
+        self.gap = offset > incoming.received;
         let new = incoming.received.checked_sub(offset).and_then(|old| bytes.get(old as usize..));
         let Some(new) = new.filter(|_| !incoming.done && !cx.io.disk.is_backlogged()) else {
             return Ok(None);
@@ -109,17 +127,22 @@ impl LogReceiver {
         (shard, epoch): (ShardId, Epoch),
         replica: Option<&Replica<G>>,
     ) {
+        let gap = std::mem::take(&mut self.gap);
+        if self.is_transferring() {
+            cx.budget.copies.note_receiving();
+        }
         if std::mem::take(&mut self.chunk_ack_due)
             && let Some(incoming) = &self.incoming
         {
-            let message = Message::ChunkAck { transfer: incoming.id, offset: incoming.received };
+            let message =
+                Message::ChunkAck { transfer: incoming.id, offset: incoming.received, gap };
             cx.io.send(self.from, shard, epoch, message);
         }
         if let (Some(acked), Some(replica)) = (&mut self.acked, replica) {
             let durable = replica.durable(cx);
             if std::mem::take(&mut self.asked) | (std::mem::replace(acked, durable) != durable) {
                 let held = replica.log.end() + self.partial.len();
-                cx.io.send(self.from, shard, epoch, Message::Ack { held, durable });
+                cx.io.send(self.from, shard, epoch, Message::Ack { held, durable, gap });
             }
         }
     }

@@ -10,8 +10,11 @@ use surefoot_game::{Game, Time};
 use super::core::{PROPOSE_EVERY, ShardCore};
 use super::progress::Progress;
 use crate::context::Context;
+use crate::counters::MoveCause;
 use crate::interval::Interval;
+use crate::link::message::Offer;
 use crate::outbox::Outbox;
+use crate::placement::balance::Burden;
 use crate::state::log::LogOffset;
 
 use crate::link::message::Message;
@@ -216,7 +219,8 @@ impl Reconfiguration {
         if let Some(successor) =
             core.named_followers().iter().find(|peer| self.is_caught_up(core, **peer))
         {
-            core.say(cx, *successor, Message::TransferLeadership { weight, donor_weight: None });
+            let offer = offer(cx, MoveCause::Coordinator, weight);
+            core.say(cx, *successor, offer);
         }
     }
 
@@ -230,9 +234,20 @@ impl Reconfiguration {
         if now - *handover.first_offered_at.get_or_insert(now) > OFFER_FOR {
             self.target.handover = None;
         } else if handover.offer_timer.fire(now, OFFER_EVERY) {
-            let donor_weight =
-                (cx.vitals.load.condition == Condition::Fit).then_some(cx.vitals.weight);
-            core.say(cx, peer, Message::TransferLeadership { weight, donor_weight });
+            let cause = match cx.vitals.load.condition {
+                Condition::Fit => MoveCause::Balance,
+                Condition::Draining => MoveCause::Drain,
+                Condition::Ejected => MoveCause::Ejection,
+                Condition::DiskTrouble | Condition::DiskOnProbation => MoveCause::Disk,
+                _ => MoveCause::CutOff,
+            };
+            let offer = offer(cx, cause, weight);
+            core.say(cx, peer, offer);
         }
     }
+}
+
+fn offer<G: Game>(cx: &Context<G>, cause: MoveCause, weight: u32) -> Message<'static> {
+    let donor_weight = Burden::new(cx.view(), &cx.vitals.load, cx.vitals.weight.into()).weight();
+    Message::TransferLeadership(Offer { cause, weight, donor_weight })
 }

@@ -15,8 +15,6 @@ use crate::disk::{Evicted, Lineage, ReadId};
 use crate::state::log::LogOffset;
 use crate::state::snapshot::lineage_in;
 
-/// More at once would crowd out the inputs.
-const MAX_TRANSFERS: u32 = 6;
 const PAGE_PLAYERS: usize = 128;
 /// The next page is read once fewer bytes than this are waiting.
 const READ_AHEAD_BYTES: u64 = 128 << 10;
@@ -52,32 +50,21 @@ pub(crate) struct Incoming {
 }
 
 impl Outgoing {
-    /// Takes the snapshot, unless too many transfers are running. A busy worker sends those that
-    /// can wait one at a time: each is paced by its acks, and so by the passes at both ends.
-    pub fn start<G: Game>(
-        cx: &mut Context<G>,
-        replica: &mut Replica<G>,
-        can_wait: bool,
-    ) -> Option<Box<Outgoing>> {
-        let most = if can_wait && cx.vitals.pressure.is_busy() { 1 } else { MAX_TRANSFERS };
-        if cx.budget.transfers.running >= most {
-            return None;
-        }
-        cx.budget.transfers.running += 1;
-        cx.budget.transfers.started = cx.budget.transfers.started.wrapping_add(1);
+    /// Takes the snapshot.
+    pub fn start<G: Game>(cx: &mut Context<G>, replica: &mut Replica<G>) -> Box<Outgoing> {
         let mut snapshot = vec![SNAPSHOT];
         replica.write_snapshot(&cx.env.game, false, &mut snapshot);
         let mut frames = Vec::new();
         frames.put_blob(&snapshot);
-        let (id, log_offset) = (cx.budget.transfers.started, replica.log.end());
-        Some(Box::new(Outgoing {
+        let (id, log_offset) = (u32::from_le_bytes(cx.io.entropy.bytes()), replica.log.end());
+        Box::new(Outgoing {
             id,
             log_offset,
             frames,
             start: 0,
             lineage: replica.lineage,
             cold_store: ColdStore::ReadUpTo(None),
-        }))
+        })
     }
 
     pub fn end(&self) -> u64 {
@@ -95,7 +82,6 @@ impl Outgoing {
 
     /// Called in each pass: reads on in the cold store once the peer has most of what was read.
     pub fn advance<G: Game>(&mut self, cx: &mut Context<G>, shard: ShardId, acked: u64) {
-        cx.budget.transfers.seen += 1;
         if let ColdStore::ReadUpTo(after) = self.cold_store
             && self.end() - acked < READ_AHEAD_BYTES
         {

@@ -11,7 +11,6 @@ use super::inputs;
 use super::reply::reply;
 use super::serving::Serving;
 use crate::counters::Count;
-use crate::health::pressure::Queue;
 use crate::health::vitals::{Census, FILLER_HOLD};
 use crate::settings::Follow;
 use crate::state::entry::{Change, Entry};
@@ -20,8 +19,6 @@ use crate::state::session::{HEAD_START, MAX_CREDIT, SNAPSHOT_EVERY};
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// Unspent credit beyond this many ticks is spent on fillers, so nobody can hang in mid-air.
 const GRACE: u64 = 50;
-/// The missing inputs may be in our own queue.
-const GRACE_WHEN_BEHIND: u64 = 100;
 /// A hold on fillers gives this much grace and no more, whatever its cause. Credit beyond the most
 /// that can be banked would be lost, and with it the player's time, so this leaves two sweeps' room.
 const GRACE_WHEN_HELD: u64 = MAX_CREDIT - 10;
@@ -90,8 +87,6 @@ fn grace<G: Game>(serving: &Serving<G>) -> u64 {
     if holds_fillers(serving) {
         let is_excused = serving.replica.outage_ended_at.is_some_and(after_outage);
         if is_excused { MAX_CREDIT } else { GRACE_WHEN_HELD }
-    } else if serving.cx.vitals.pressure.queue > Queue::Emptied {
-        GRACE_WHEN_BEHIND
     } else {
         GRACE
     }

@@ -10,8 +10,9 @@ use super::fillers;
 use super::login::Login;
 use super::reply::reply;
 use super::serving::Serving;
+use crate::context::Context;
 use crate::counters::Count;
-use crate::health::admission::Admission;
+use crate::health::admission::Verdict;
 use crate::state::entry::Change;
 use crate::state::session::Connection;
 
@@ -53,11 +54,13 @@ fn challenge<G: Game>(serving: &mut Serving<G>, login: &Login) {
 }
 
 fn has_room_for<G: Game>(serving: &mut Serving<G>, login: &Login) -> bool {
-    let admission = serving.cx.observations().admission();
-    if admission == Admission::Full {
+    let Context { env, vitals, gossip, io, .. } = &mut *serving.cx;
+    let verdict = vitals.admission.judge(env.now, &vitals.load, gossip.view(), &env.settings);
+    if let Verdict::Refuse(why) = verdict {
+        io.counters.refusals[why] += 1;
         login.refuse(serving.cx, Refusal::Full, serving.out);
     }
-    admission == Admission::Open
+    verdict == Verdict::Admit
 }
 
 pub(super) fn finish_login<G: Game>(serving: &mut Serving<G>, login: &Login, found: Found<G>) {

@@ -72,7 +72,9 @@ pub fn handle_inputs<G: Game>(
     if has_stepped {
         serving.local(slot).heard_at = now;
     }
-    if has_stepped || serving.local(slot).reply_timer.is_due(now, REPEAT_REPLY_EVERY) {
+    let gap =
+        if has_stepped { serving.cx.vitals.controller.reply_gap(slot) } else { REPEAT_REPLY_EVERY };
+    if serving.local(slot).reply_timer.is_due(now, gap) {
         let newest = newest.filter(|newest| !header.probe && newest.era() == tick.era());
         let spare = newest.map(|newest| horizon.0.wrapping_sub(newest.0).cast_signed());
         reply(serving, slot, spare);

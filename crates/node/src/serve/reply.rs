@@ -24,6 +24,7 @@ pub(super) fn reply<G: Game>(serving: &mut Serving<G>, slot: Slot, spare: Option
             fillers: session.fillers,
             credit: session.credit(serving.replica.sessions.clock) as u8,
             spare: spare.map(|spare| spare.clamp(i8::MIN.into(), i8::MAX.into()) as i8),
+            skipped_ticks: serving.cx.vitals.controller.send_every(slot) - 1,
         },
         marks: &session.marks,
         state: bytes_of(&session.state),

@@ -2,49 +2,63 @@
 
 use std::collections::VecDeque;
 
-use surefoot_node::counters::{Count, Dropped};
-use surefoot_node::pressure::{Pressure, Queue};
+use surefoot_node::counters::Count;
 
+use crate::cluster::SERVERS;
 use crate::cluster::{Cluster, Datagram};
-use crate::pressure::press;
+use crate::overload::press;
 
-fn with(queue: Queue) -> Pressure {
-    Pressure { queue, ..Pressure::default() }
+/// Every server has a queue that never empties, so none hands over.
+fn overload_all(cluster: &mut Cluster, backlogged: bool) {
+    (0..SERVERS).for_each(|server| press(cluster, server, 0, backlogged));
 }
 
 #[test]
 fn no_filler_is_made_while_a_players_packets_may_be_waiting_in_the_queue() {
     let mut cluster = Cluster::playing();
-    let leader = cluster.leader();
     cluster.run(200);
     cluster.players.clear();
-    press(&mut cluster, leader, with(Queue::Behind));
+    overload_all(&mut cluster, true);
     cluster.run(70);
     assert_eq!(cluster.count(Count::Fillers), 0);
-    press(&mut cluster, leader, with(Queue::Emptied));
-    cluster.run(6);
+    overload_all(&mut cluster, false);
+    // Clients get a second to resend.
+    cluster.run(130);
     assert!(cluster.count(Count::Fillers) > 0);
 }
 
 #[test]
-fn a_worker_that_sheds_packets_still_applies_every_input_within_a_tick() {
+fn a_worker_that_is_behind_answers_every_second_input_and_so_each_within_a_tick() {
     let mut cluster = Cluster::playing();
-    let (leader, start) = (cluster.leader(), cluster.confirmed(0).unwrap());
-    press(&mut cluster, leader, with(Queue::Shedding));
+    let (start, replies) = (cluster.confirmed(0).unwrap(), cluster.count(Count::Replies));
     for ticks in 1..=200 {
+        overload_all(&mut cluster, ticks % 8 != 0);
         cluster.run(1);
         assert!(cluster.confirmed(0).unwrap().since(start) + 1 >= ticks);
     }
-    let shed = cluster.servers[leader].worker.as_ref().unwrap().counters().dropped[Dropped::Shed];
-    assert_eq!((shed, cluster.count(Count::Fillers)), (100 * cluster.players.len() as u64, 0));
+    let replies = (cluster.count(Count::Replies) - replies) / cluster.players.len() as u64;
+    assert!((100..=130).contains(&replies), "{replies} replies");
+    assert_eq!(cluster.count(Count::Fillers), 0);
+}
+
+#[test]
+fn a_worker_with_a_standing_queue_still_applies_every_input_within_four_ticks() {
+    let mut cluster = Cluster::playing();
+    let start = cluster.confirmed(0).unwrap();
+    overload_all(&mut cluster, true);
+    for ticks in 1..=250 {
+        cluster.run(1);
+        assert!(
+            cluster.confirmed(0).unwrap().since(start) + 4 >= ticks);
+    }
+    assert_eq!(cluster.count(Count::Fillers), 0);
 }
 
 /// The first player plays once in `frame` passes, and its packets take `delay` passes to arrive.
 /// It moves to another port after `moves_at`. Returns its longest wait for a new state, in passes.
 fn longest_wait_while_shedding(frame: usize, delay: usize, moves_at: usize) -> usize {
     let mut cluster = Cluster::playing();
-    let leader = cluster.leader();
-    press(&mut cluster, leader, with(Queue::Shedding));
+    overload_all(&mut cluster, true);
     let mut player = cluster.players.remove(0);
     let mut path = VecDeque::from(vec![Vec::new(); delay]);
     let (mut confirmed, mut confirmed_at, mut longest) = (None, 0, 0);

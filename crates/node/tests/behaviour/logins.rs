@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use surefoot_game::SessionId;
 use surefoot_node::counters::Count;
-use surefoot_node::pressure::Pressure;
 use surefoot_wire::join::{Attempt, Refusal, Request, StatelessReject};
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
 use crate::cluster::player::Player;
 use crate::cluster::toy::TOY;
 use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, UNIX_MS, ports};
-use crate::pressure::press;
+use crate::overload::press;
 
 fn join(session: u64, attempt: u64, expires_unix_ms: u64) -> Vec<u8> {
     let (session, key, entropy) = (SessionId(session), Key([9; 16]), &mut Entropy::new([9; 32]));
@@ -81,11 +80,14 @@ fn join_when_crowded(everywhere: bool) -> (bool, u64) {
     (0..4).for_each(|_| cluster.run(200));
     let leader = cluster.leader();
     for server in (0..SERVERS).filter(|it| everywhere || *it == leader) {
-        press(&mut cluster, server, Pressure { crowded: true, ..Pressure::default() });
+        press(&mut cluster, server, 99, everywhere);
     }
+    // It takes two intervals for a queue to count as standing.
+    cluster.run(35);
     cluster.players.push(Player::new(cluster.now, 2));
     cluster.run(50);
-    assert_eq!((cluster.confirmed(0), cluster.count(Count::LoginsRefused)), (None, 0));
+    assert_eq!(cluster.count(Count::LoginsRefused), 0);
+    assert_eq!(cluster.confirmed(0).is_some(), !everywhere);
     cluster.run(100);
     (cluster.confirmed(0).is_some(), cluster.count(Count::LoginsRefused))
 }

@@ -6,12 +6,11 @@ use surefoot_client::{Refusal, Status};
 use surefoot_game::SessionId;
 use surefoot_node::admin::Request;
 use surefoot_node::counters::Count;
-use surefoot_node::pressure::{Pressure, Queue};
 use surefoot_wire::input::Report;
 use surefoot_wire::{Claims, Entropy, Keyring};
 
 use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, UNIX_MS, ports};
-use crate::pressure::press;
+use crate::overload::press;
 
 const YEAR_MS: u64 = 365 * 86_400_000;
 /// The grace, and what passes between two sweeps.
@@ -92,7 +91,7 @@ fn a_hold_on_fillers_that_never_ends_loses_no_time() {
     let mut cluster = alone();
     let (leader, before) = (cluster.leader(), steps(&cluster));
     for _ in 0..20 {
-        press(&mut cluster, leader, Pressure { queue: Queue::Strained, ..Pressure::default() });
+        (0..SERVERS).for_each(|server| press(&mut cluster, server, 0, true));
         run_in_silence(&mut cluster, 50);
     }
     assert_eq!(cluster.leader(), leader);

@@ -61,18 +61,34 @@ impl Scrape {
         for (cause, &total) in &counters.dropped {
             self.add("dropped_total", "Packets ignored.", &[("cause", cause.into())], total as f64);
         }
+        for (cause, &total) in &counters.moves {
+            self.add("moves_total", "Shards taken over.", &[("cause", cause.into())], total as f64);
+        }
+        for (cause, &total) in &counters.suspicions {
+            self.add(
+                "suspicions_total",
+                "Peers suspected.",
+                &[("cause", cause.into())],
+                total as f64,
+            );
+        }
+        for (cause, &total) in &counters.refusals {
+            let help = "Logins refused as full.";
+            self.add("refusals_total", help, &[("cause", cause.into())], total as f64);
+        }
         let help = "From reading an input until its reply was saved and could be sent.";
         self.series("reply_hold_seconds", help, MetricType::HISTOGRAM, &[], |metric| {
             metric.set_histogram(histogram(&counters.reply_holds));
         });
-        self.add("sessions", "Sessions that the worker steps.", &[], load.sessions.into());
-        self.add(
-            "session_limit",
-            "Sessions that the worker can carry.",
-            &[],
-            load.session_limit.into(),
-        );
-        self.add("led_shards", "Shards that the worker owns.", &[], load.shards.into());
+        for (name, help, value) in [
+            ("sessions", "Sessions that the worker steps.", load.sessions),
+            ("session_limit", "Sessions that it admits.", load.session_limit),
+            ("session_capacity", "Sessions that would take all its time.", load.capacity),
+            ("overload_level", "0 while it has no standing queue.", load.level.into()),
+            ("led_shards", "Shards that the worker leads.", load.shards.into()),
+        ] {
+            self.add(name, help, &[], value.into());
+        }
         for condition in (0..).map_while(Condition::from_repr) {
             let (name, is) = (condition_name(condition), f64::from(condition == load.condition));
             self.add("worker_condition", "1 for the present one.", &[("condition", &name)], is);
@@ -119,11 +135,10 @@ impl Scrape {
         }
     }
 
-    fn add_loop(&mut self, Report { passes, cpu_time, strained, .. }: &Report) {
+    fn add_loop(&mut self, Report { passes, cpu_time, .. }: &Report) {
         for (name, help, value) in [
             ("slowest_pass_seconds", "Since the start.", passes.slowest.as_secs_f64()),
             ("worker_cpu_seconds_total", "The thread's CPU time.", cpu_time.as_secs_f64()),
-            ("worker_strained", "Whether it cannot empty its queue.", (*strained).into()),
         ] {
             self.add(name, help, &[], value);
         }

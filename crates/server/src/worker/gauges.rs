@@ -15,7 +15,6 @@ pub struct Report {
     pub disk: surefoot_store::Counters,
     pub passes: Durations,
     pub cpu_time: Duration,
-    pub strained: bool,
     /// The date by which it judges tokens.
     pub unix_ms: u64,
     pub leads_nothing: bool,

@@ -10,19 +10,16 @@ use anyhow::Result;
 use surefoot_coordinator::{Coordinator, Record};
 use surefoot_game::{Game, Lookahead, Time};
 use surefoot_net::{BATCH, Endpoint, Inbox, MAX_DATAGRAM_BYTES, thread, wait_readable};
-use surefoot_node::Worker;
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::counters::Durations;
 use surefoot_node::disk::{BatchNumber, Event};
 use surefoot_node::outbox::Outbox;
 use surefoot_node::players_port::PlayersPort;
-use surefoot_node::pressure::Queue;
-use surefoot_node::status::Condition;
+use surefoot_node::{Pass, Worker};
 use surefoot_store::Store;
 use tokio::sync::oneshot;
 
 use super::{Control, Mailbox, Report};
-use surefoot_node::strain::Strain;
 
 /// Peers get the larger share: their acks finish work that has been started.
 const PEER_BATCHES: usize = 8;
@@ -54,7 +51,7 @@ pub struct Loop<G: Game> {
     next_request: RequestId,
     askers: HashMap<RequestId, oneshot::Sender<Response>>,
     unsynced: Option<BatchNumber>,
-    strain: Strain,
+    last_pass_took: Duration,
     passes: Durations,
     stop: Option<oneshot::Sender<Result<()>>>,
 }
@@ -86,7 +83,7 @@ impl<G: Game> Loop<G> {
             next_request: RequestId(0),
             askers: HashMap::new(),
             unsynced: None,
-            strain: Strain::default(),
+            last_pass_took: Duration::ZERO,
             passes: Durations::default(),
             stop: None,
         }
@@ -105,15 +102,12 @@ impl<G: Game> Loop<G> {
             }
             let took = started.elapsed();
             self.passes.record(took);
-            self.strain.note_pass(Time::from(started - origin), took, self.worker.has_slow_links());
+            self.last_pass_took = took;
             if let Some(stopped) = self.stop.take() {
                 break stopped;
             }
             match queue {
                 Found::Backlogged => {}
-                // A thread that mostly sleeps is run promptly even on a crowded core. Only by
-                // asking for all of it can this one tell whether it could have its players back.
-                _ if self.worker.load().condition == Condition::Limping => {}
                 Found::Idle if self.unsynced.is_none() && self.port.next_deadline().is_none() => {
                     wait_readable(&[&*self.devices.players, &*self.devices.peers], IDLE_WAIT);
                 }
@@ -141,12 +135,15 @@ impl<G: Game> Loop<G> {
             }
             packets
         });
-        self.strain.note_queue(now, players == Found::Backlogged);
-        self.worker.set_pressure(self.strain.pressure());
         self.take_disk_events(now);
         let requests = self.take_requests(now);
 
-        self.worker.end_pass(now, &mut self.out);
+        let backlogged = players == Found::Backlogged;
+        self.worker.end_pass(
+            now,
+            Pass { backlogged, previous_took: self.last_pass_took },
+            &mut self.out,
+        );
 
         self.devices.send(now, &mut self.port, &mut self.out);
         if let Some(batch) = self.worker.poll_disk(|| self.devices.store.spare_batch()) {
@@ -214,7 +211,6 @@ impl<G: Game> Loop<G> {
             disk: self.devices.store.counters(),
             passes: self.passes,
             cpu_time: thread::cpu_time(),
-            strained: self.strain.pressure().queue == Queue::Strained,
             unix_ms: self.worker.unix_ms(),
             leads_nothing: self.worker.leads_nothing(),
             drained: self.worker.is_drained(),

@@ -54,8 +54,6 @@ pub struct Blueprint {
     pub clock_library: Option<PathBuf>,
     /// The directions in which servers' links are to be throttled.
     pub shaped: Vec<Direction>,
-    /// The sessions that the scenario offers.
-    pub offered: u32,
     /// The file that the servers build their world from.
     pub world: Option<PathBuf>,
 }
@@ -211,7 +209,7 @@ impl Rig {
     }
 
     fn configure(&self, number: u8, disk: &Disk) -> Config {
-        let Blueprint { options, cores, offered, .. } = &self.blueprint;
+        let Blueprint { options, cores, .. } = &self.blueprint;
         let id = ServerId(number.into());
         let mut config = Config::new(id, disk.data());
         for listen in [&mut config.players, &mut config.peers, &mut config.admin] {
@@ -237,9 +235,8 @@ impl Rig {
         node.saved = options.saved.unwrap_or(node.saved);
         node.followers = options.followers.unwrap_or(node.followers);
         node.full_states = options.full_states;
-        // Twice, because those who leave silently hold their places for a while.
-        let roomy = node.max_sessions_per_worker.max(offered.saturating_mul(2));
-        node.max_sessions_per_worker = options.seats.unwrap_or(roomy);
+        node.admit = options.admit.unwrap_or(node.admit);
+        node.max_sessions_per_worker = options.seats;
         config
     }
 }

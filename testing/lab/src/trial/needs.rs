@@ -81,16 +81,8 @@ impl Needs {
             buggy.push("-buggy");
             options.server_program = Some(buggy.into());
         }
-        let blueprint = Blueprint {
-            options,
-            coordinator,
-            cores,
-            medium,
-            clock_library,
-            shaped,
-            offered,
-            world,
-        };
+        let blueprint =
+            Blueprint { options, coordinator, cores, medium, clock_library, shaped, world };
         Ok(Needs { blueprint, can_filter, notes })
     }
 }

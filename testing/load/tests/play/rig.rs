@@ -249,7 +249,10 @@ impl World {
             let setup = WorkerSetup {
                 me: Peer { worker: WorkerId { server: ServerId(server), index: 0 }, incarnation },
                 cluster: cluster.clone(),
-                settings: Settings { max_sessions_per_worker, ..Settings::default() },
+                settings: Settings {
+                    max_sessions_per_worker: Some(max_sessions_per_worker),
+                    ..Settings::default()
+                },
                 keys: Keys::new(cluster.id, &SECRETS, &SECRETS).unwrap(),
                 random_seed: [server as u8; 32],
                 unix_ms: UNIX_MS,
@@ -274,7 +277,7 @@ impl World {
     fn pass(&mut self) {
         let (now, mut datagrams, mut proposals) = (self.now, Vec::new(), Vec::new());
         for server in self.servers.values_mut() {
-            server.worker.end_pass(now, &mut server.out);
+            server.worker.end_pass(now, Default::default(), &mut server.out);
             if let Some(batch) = server.worker.poll_disk(Batch::default) {
                 for event in server.disk.submit(&batch) {
                     server.worker.handle_disk(now, event, &mut server.out);

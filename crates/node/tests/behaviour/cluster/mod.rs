@@ -25,11 +25,13 @@ pub const SERVERS: usize = 3;
 pub const CLUSTER_ID: u64 = 1;
 pub const SECRET: Secret = Secret([7; 32]);
 pub const UNIX_MS: u64 = 1_800_000_000_000;
-const PASS: Duration = Duration::from_millis(10);
+pub const PASS: Duration = Duration::from_millis(10);
 
 pub struct Server {
     pub worker: Option<Worker<Toy>>,
     pub disk: MemoryDisk,
+    /// What its loop reports of each pass.
+    pub pass: surefoot_node::Pass,
     port: PlayersPort,
     starts: u32,
     out: Outbox,
@@ -77,6 +79,7 @@ impl Cluster {
                 worker: None,
                 disk: MemoryDisk::default(),
                 port: PlayersPort::new(Some(relay_keys()), [server as u8; 32]),
+                pass: Default::default(),
                 starts: 0,
                 out: Outbox::default(),
             }),
@@ -174,7 +177,8 @@ impl Cluster {
     }
 
     fn pass<'a>(&mut self, server: usize, arrived: impl Iterator<Item = &'a mut Datagram>) {
-        let Server { worker: Some(worker), disk, port, out, .. } = &mut self.servers[server] else {
+        let Server { worker: Some(worker), disk, port, out, pass, .. } = &mut self.servers[server]
+        else {
             return;
         };
         let (now, (version, placement)) = (self.now, self.placement.clone());
@@ -186,7 +190,7 @@ impl Cluster {
                 port.receive(worker, now, *from, bytes, out);
             }
         }
-        worker.end_pass(now, out);
+        worker.end_pass(now, *pass, out);
         if let Some(batch) = worker.poll_disk(Default::default) {
             disk.submit(&batch).into_iter().for_each(|event| worker.handle_disk(now, event, out));
         }

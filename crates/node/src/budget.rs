@@ -1,0 +1,146 @@
+//! One budget for all the shards that a worker copies, in either direction.
+//!
+//! A copy begins only when no more urgent one is waiting and the receiver has agreed. Its bytes
+//! then leave at a rate that grows while the links stay quick and halves when they do not, so that
+//! acks and heartbeats never queue behind them.
+
+use std::time::Duration;
+
+use enum_map::{Enum, EnumMap};
+
+use crate::tuning::{COPY_CEILING_BYTES_PER_S, COPY_FLOOR_BYTES_PER_S, INTERVAL, MAX_COPIES};
+
+/// Even a worker that leads nobody copies as fast as one with so many sessions.
+const LEAST_SESSIONS: u64 = 1_000;
+
+/// Why a shard is copied, from the most urgent down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, strum::FromRepr)]
+#[repr(u8)]
+pub(crate) enum Purpose {
+    /// Players are waiting for it, so it is held back by nothing but its window.
+    Takeover,
+    /// A replica is missing, or is leaving.
+    Repair,
+    /// The shard is safe where it is.
+    Balance,
+}
+
+#[derive(Default)]
+pub(crate) struct CopyBudget {
+    bytes_per_s: u64,
+    /// What may be sent now. It goes below zero by at most one datagram.
+    credit_bytes: i64,
+    ran_out: bool,
+    is_calm: bool,
+    /// What the last pass found, and what this one has found so far.
+    known: Copies,
+    counting: Copies,
+}
+
+#[derive(Default)]
+struct Copies {
+    waiting: EnumMap<Purpose, u32>,
+    sending: u32,
+    unsent_bytes: u64,
+    receiving: u32,
+}
+
+impl CopyBudget {
+    /// Sets the rate. `is_quick` is whether the last interval showed no queue and no lateness.
+    pub fn end_interval(&mut self, sessions: u32, is_quick: bool, is_calm: bool) {
+        let floor = COPY_FLOOR_BYTES_PER_S * u64::from(sessions).max(LEAST_SESSIONS);
+        let grows = std::mem::take(&mut self.ran_out) && is_quick;
+        let rate = if grows { self.bytes_per_s / 4 * 5 } else { self.bytes_per_s / 2 };
+        self.bytes_per_s = rate.min(COPY_CEILING_BYTES_PER_S).max(floor);
+        self.is_calm = is_calm;
+    }
+
+    /// Ends a pass that came `gap` after the one before.
+    #[inline]
+    pub fn end_pass(&mut self, gap: Duration) {
+        let bytes_in =
+            |span: Duration| (self.bytes_per_s * span.as_micros() as u64 / 1_000_000) as i64;
+        let most = INTERVAL / 20;
+        self.credit_bytes = (self.credit_bytes + bytes_in(gap.min(most))).min(bytes_in(most));
+        self.known = std::mem::take(&mut self.counting);
+    }
+
+    /// Whether a copy may take its snapshot now. If not, it is counted as waiting.
+    pub fn begin_sending(&mut self, purpose: Purpose) -> bool {
+        let known = &mut self.known;
+        let is_next = known.waiting.iter().all(|(other, count)| other >= purpose || *count == 0);
+        let has_room = known.sending < MAX_COPIES && known.unsent_bytes <= self.bytes_per_s / 20;
+        let may = match purpose {
+            Purpose::Takeover => true,
+            Purpose::Repair => is_next && has_room,
+            Purpose::Balance => is_next && has_room && self.is_calm,
+        };
+        known.sending += u32::from(may);
+        self.counting.waiting[purpose] += u32::from(!may);
+        may
+    }
+
+    /// Whether this worker agrees to receive a copy.
+    pub fn begin_receiving(&mut self, purpose: Purpose) -> bool {
+        let may = match purpose {
+            Purpose::Takeover => true,
+            Purpose::Repair => self.known.receiving < MAX_COPIES,
+            Purpose::Balance => self.known.receiving < MAX_COPIES / 2 && self.is_calm,
+        };
+        self.known.receiving += u32::from(may);
+        may
+    }
+
+    /// Each copy that is under way says so in every pass, so that none can be left in the count.
+    pub fn note_sending(&mut self, unsent_bytes: u64) {
+        self.counting.sending += 1;
+        self.counting.unsent_bytes += unsent_bytes;
+    }
+
+    pub fn note_receiving(&mut self) {
+        self.counting.receiving += 1;
+    }
+
+    /// Whether a piece of this size may be sent now, which then counts as done.
+    pub fn spend(&mut self, purpose: Purpose, bytes: usize) -> bool {
+        let may = self.credit_bytes > 0;
+        self.credit_bytes -= if may { bytes as i64 } else { 0 };
+        self.ran_out |= !may;
+        may || purpose == Purpose::Takeover
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repair_goes_before_balance_and_balance_waits_for_calm() {
+        let mut budget = CopyBudget::default();
+        budget.end_interval(0, true, true);
+        (0..MAX_COPIES).for_each(|_| assert!(budget.begin_sending(Purpose::Balance)));
+        assert!(!budget.begin_sending(Purpose::Repair) && budget.begin_sending(Purpose::Takeover));
+        budget.end_pass(Duration::ZERO);
+        assert!(!budget.begin_sending(Purpose::Balance) && budget.begin_sending(Purpose::Repair));
+        budget.end_pass(Duration::ZERO);
+        budget.end_interval(0, false, false);
+        assert!(
+            !budget.begin_sending(Purpose::Balance) && !budget.begin_receiving(Purpose::Balance)
+        );
+    }
+
+    #[test]
+    fn a_slow_worker_copies_at_its_floor() {
+        let (mut budget, mut sent) = (CopyBudget::default(), 0);
+        for pass in 0..1_000 {
+            if pass % 100 == 0 {
+                budget.end_interval(5_000, false, false);
+            }
+            budget.end_pass(Duration::from_millis(1));
+            while budget.spend(Purpose::Repair, 1_400) {
+                sent += 1_400;
+            }
+        }
+        assert!((5_000 * COPY_FLOOR_BYTES_PER_S).abs_diff(sent) <= 1_400);
+    }
+}

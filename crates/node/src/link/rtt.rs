@@ -1,0 +1,89 @@
+//! The round trip to one peer, estimated as in QUIC (RFC 9002, section 5).
+
+use std::time::Duration;
+
+use surefoot_game::Time;
+
+use crate::tuning::FIRST_TIMEOUT;
+
+/// A path can change for good, so the least round trip is forgotten after one or two of these.
+const BASE_LIFE: Duration = Duration::from_secs(300);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RttEstimator {
+    smoothed: Duration,
+    variation: Duration,
+    /// The least sample of this period and of the one before. `None` until the first.
+    least: Option<[Duration; 2]>,
+    period_began: Time,
+}
+
+impl RttEstimator {
+    /// Takes a sample, and returns how much of it was spent in queues.
+    #[inline]
+    pub fn measure(&mut self, now: Time, sample: Duration) -> Duration {
+        let Some([newer, older]) = &mut self.least else {
+            let least = Some([sample; 2]);
+            *self = Self { smoothed: sample, variation: sample / 2, least, period_began: now };
+            return Duration::ZERO;
+        };
+        if now - self.period_began > BASE_LIFE {
+            (*older, *newer, self.period_began) = (*newer, sample, now);
+        }
+        *newer = sample.min(*newer);
+        self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
+        self.smoothed = (self.smoothed * 7 + sample) / 8;
+        sample - self.base()
+    }
+
+    fn base(&self) -> Duration {
+        self.least.map_or(Duration::ZERO, |[newer, older]| newer.min(older))
+    }
+
+    pub fn smoothed(&self) -> Duration {
+        self.smoothed
+    }
+
+    /// How long an answer may take before the question is worth repeating.
+    pub fn timeout(&self) -> Duration {
+        (self.smoothed + 4 * self.variation).max(FIRST_TIMEOUT)
+    }
+}
+
+/// The least time that recent round trips, to any peer, have spent in queues.
+#[derive(Default)]
+pub(crate) struct LeastDelay {
+    in_interval: Option<Duration>,
+    /// The least of a few samples is no proof against jitter, so a quiet worker looks further back.
+    latest: [Duration; 32],
+    samples: usize,
+}
+
+impl LeastDelay {
+    #[inline]
+    pub fn note(&mut self, delay: Duration) {
+        self.in_interval = Some(self.in_interval.map_or(delay, |least| least.min(delay)));
+        self.latest[self.samples % self.latest.len()] = delay;
+        self.samples += 1;
+    }
+
+    /// Zero if nobody has answered: silence is no evidence of a queue.
+    pub fn end_interval(&mut self) -> Duration {
+        let least = self.in_interval.take().unwrap_or_default();
+        self.latest.into_iter().fold(least, Duration::min)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_path_is_no_queue_but_a_growing_one_is() {
+        let (mut rtt, ms) = (RttEstimator::default(), Duration::from_millis);
+        (0..100).for_each(|_| assert_eq!(rtt.measure(Time(0), ms(40)), ms(0)));
+        assert!(rtt.timeout() < ms(45));
+        assert_eq!(rtt.measure(Time(0), ms(340)), ms(300));
+        assert!(rtt.timeout() > ms(340));
+    }
+}

@@ -1,0 +1,78 @@
+//! Every constant of overload control, failure detection and the budget for moving data.
+//! `docs/overload.md` explains how they work together, and a test keeps its table equal to this.
+
+use std::time::Duration;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// The controller looks at the queues, and workers gossip, once in each interval.
+pub const INTERVAL: Duration = ms(100);
+/// A queue that holds everything up for this long, for a whole interval, is a standing queue.
+pub const TARGET_DELAY: Duration = ms(10);
+/// Replies that wait this long in our own queues are late.
+pub const LATE: Duration = ms(20);
+/// With this much delay of our own, a player who seems silent may not be.
+pub const OUR_SILENCE: Duration = ms(100);
+/// From this level up, logins are refused. Each level above it slows more sessions down.
+pub const REFUSING_LEVEL: u8 = 2;
+/// So many levels slow every session by one more tick.
+pub const LEVELS_PER_TICK: u8 = 4;
+/// A worker is calm once it has gone this long without a standing queue.
+pub const CALM_AFTER: Duration = ms(2_000);
+/// It must also be less busy than this.
+pub const CALM_BELOW_PERCENT: u8 = 90;
+
+/// Lateness is remembered for this long.
+pub const LATENESS_MEMORY: Duration = ms(3_000);
+/// The part of that which counts as the present.
+pub const LATELY: Duration = ms(600);
+/// A worker is slow if it has been late for this long lately, and as long before that.
+pub const SLOW_IF_LATE_FOR: Duration = ms(100);
+/// One server in this many may be ejected at a time, and always one.
+pub const EJECTED_ONE_IN: usize = 10;
+/// A first ejection lasts this long, and each further one twice as long as the one before.
+pub const FIRST_EJECTION: Duration = ms(30_000);
+
+/// The busy time that admission goes by is averaged over about this long.
+pub const LOAD_MEMORY: Duration = ms(400);
+/// And the busy time that balance goes by, over this long.
+pub const SPEED_MEMORY: Duration = ms(30_000);
+/// How busy admission lets the survivors of a crash become.
+pub const FULL_PERCENT: u32 = 95;
+/// The sessions that a worker takes before it has measured what they cost.
+pub const INITIAL_CAPACITY: u32 = 200;
+/// A login that finds no room is left to ask again for this long, before it is refused.
+pub const REFUSE_AFTER: Duration = ms(900);
+/// A machine counts as slower only by how much busier than the typical one it is beyond this.
+pub const NOISE_PERCENT: u32 = 15;
+/// Differences in load within this are not worth a move.
+pub const BALANCE_SLACK_PERCENT: u64 = 7;
+/// How many of a worker's shards may be changing leaders at once, unless it cannot serve them.
+pub const MAX_MOVES: usize = 8;
+
+/// A link that is watched carries a datagram at least this often.
+pub const HEARTBEAT: Duration = ms(25);
+/// The most that a slow link adds to the silence after which its peer is suspected.
+pub const MOST_EXTRA_PATIENCE: Duration = ms(500);
+/// A follower that takes nothing in for this long, and eight timeouts more, is stuck.
+pub const STUCK_AFTER: Duration = ms(480);
+/// The least wait for an ack. Each further wait is twice as long.
+pub const FIRST_TIMEOUT: Duration = ms(15);
+/// The most that one stream may have in flight.
+pub const MAX_WINDOW_BYTES: u64 = 512 << 10;
+/// A leader takes no more inputs while entries have waited this long, beyond two round trips.
+pub const MAX_UNCOMMITTED: Duration = ms(150);
+
+/// The least rate for copying shards, for each session that the worker leads.
+pub const COPY_FLOOR_BYTES_PER_S: u64 = 600;
+/// The greatest rate for copying shards.
+pub const COPY_CEILING_BYTES_PER_S: u64 = 32 << 20;
+/// How many copies that can wait a worker sends, or receives, at once.
+pub const MAX_COPIES: u32 = 4;
+
+// A crash must be noticed in time to leave the coordinator and the takeover most of the 2 s.
+const _: () = assert!(250 + MOST_EXTRA_PATIENCE.as_millis() <= 750);
+// A slow server must hand over within the 3 s after which its players count as healthy again.
+const _: () = assert!(LATELY.as_millis() + SLOW_IF_LATE_FOR.as_millis() < 1_000);

@@ -1,0 +1,179 @@
+//! Workers that are short of time, in the ways that a fleet can be.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use surefoot_node::Pass;
+use surefoot_node::counters::Count;
+use surefoot_node::status::{Condition, Load};
+
+use crate::cluster::player::Player;
+use crate::cluster::{Cluster, PASS, SERVERS, ports};
+
+/// From now on the server's passes take this share of its time, and leave a backlog or not.
+pub fn press(cluster: &mut Cluster, server: usize, busy_percent: u32, backlogged: bool) {
+    cluster.servers[server].pass = Pass { backlogged, previous_took: PASS * busy_percent / 100 };
+}
+
+fn press_others(cluster: &mut Cluster, but: usize, busy_percent: u32, backlogged: bool) {
+    (0..SERVERS)
+        .filter(|it| *it != but)
+        .for_each(|it| press(cluster, it, busy_percent, backlogged));
+}
+
+fn load(cluster: &Cluster, server: usize) -> Load {
+    cluster.servers[server].worker.as_ref().unwrap().load()
+}
+
+fn run_s(cluster: &mut Cluster, seconds: u32) {
+    (0..seconds).for_each(|_| cluster.run(100));
+}
+
+/// Runs until the server leads again, and returns how long that took.
+fn await_return(cluster: &mut Cluster, server: usize) -> Duration {
+    let since = cluster.now;
+    while load(cluster, server).condition != Condition::Fit {
+        cluster.run(10);
+    }
+    cluster.now - since
+}
+
+/// Whether a newcomer got in, and how often it was refused, after this long.
+fn join(leader_is: (u32, bool), others_are: (u32, bool), seconds: u32) -> (bool, u64) {
+    let mut cluster = Cluster::playing();
+    let leader = cluster.leader();
+    press_others(&mut cluster, leader, others_are.0, others_are.1);
+    press(&mut cluster, leader, leader_is.0, leader_is.1);
+    run_s(&mut cluster, 2);
+    cluster.players.push(Player::new(cluster.now, 2));
+    run_s(&mut cluster, seconds);
+    (cluster.confirmed(2).is_some(), cluster.count(Count::LoginsRefused))
+}
+
+#[test]
+fn a_login_is_always_admitted_or_refused() {
+    for leader_is in [(95, false), (95, true)] {
+        for others_are in [(30, false), (70, false), (95, false), (99, true)] {
+            assert_ne!(join(leader_is, others_are, 2), (false, 0), "{leader_is:?} {others_are:?}");
+        }
+    }
+}
+
+#[test]
+fn a_fleet_with_no_time_lets_nobody_in() {
+    assert!(!join((99, true), (99, true), 2).0);
+    assert!(!join((99, true), (99, false), 2).0);
+    assert!(!join((99, false), (99, false), 2).0);
+}
+
+#[test]
+fn a_recovered_worker_comes_back_when_the_others_are_overloaded() {
+    let mut cluster = Cluster::playing();
+    let slow = cluster.leader();
+    for _ in 0..2 {
+        await_return(&mut cluster, slow);
+        press(&mut cluster, slow, 50, true);
+        run_s(&mut cluster, 1);
+        assert_eq!(load(&cluster, slow).condition, Condition::Ejected);
+        press(&mut cluster, slow, 0, false);
+    }
+    run_s(&mut cluster, 1);
+    press_others(&mut cluster, slow, 99, true);
+    let idle = await_return(&mut cluster, slow);
+    assert!(idle.as_secs() < 3, "it sat idle for {idle:?}");
+}
+
+#[test]
+fn two_of_three_that_are_slow_at_once_both_stay() {
+    let mut cluster = Cluster::playing();
+    let (leader, placement) = (cluster.leader(), cluster.placement.clone());
+    press_others(&mut cluster, (leader + 2) % SERVERS, 20, true);
+    for _ in 0..500 {
+        cluster.run(1);
+        assert!((0..SERVERS).all(|it| load(&cluster, it).condition == Condition::Fit));
+    }
+    assert_eq!(cluster.placement, placement);
+}
+
+#[test]
+fn a_queue_that_never_empties_does_not_hold_fillers_for_ever() {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    cluster.players.clear();
+    press_others(&mut cluster, SERVERS, 60, true);
+    run_s(&mut cluster, 3);
+    assert!(cluster.count(Count::Fillers) > 0);
+}
+
+#[test]
+fn a_slow_leader_hands_over_unless_that_would_overload_the_others() {
+    for (others_busy_percent, hands_over) in [(60, true), (92, false)] {
+        let mut cluster = Cluster::playing();
+        let leader = cluster.leader();
+        press_others(&mut cluster, leader, others_busy_percent, false);
+        run_s(&mut cluster, 2);
+        press(&mut cluster, leader, 50, true);
+        run_s(&mut cluster, 1);
+        assert_eq!(cluster.leader() != leader, hands_over);
+    }
+}
+
+#[test]
+fn only_the_server_whose_network_is_slow_blames_itself_and_nobody_takes_it_for_dead() {
+    let mut cluster = Cluster::playing();
+    let leader = cluster.leader();
+    cluster.run(100);
+    assert!((0..SERVERS).all(|it| load(&cluster, it).level == 0));
+    let mut queue = VecDeque::new();
+    for pass in 0..300 {
+        cluster.run(1);
+        let its_own =
+            cluster.to_peers.extract_if(.., |it| it.from.ip() == ports(leader).peers.ip());
+        queue.push_back(Vec::from_iter(its_own));
+        // The queue grows by half of each moment, to 400 ms.
+        if pass % 2 == 0 || queue.len() > 40 {
+            cluster.to_peers.extend(queue.pop_front().unwrap());
+        }
+        if pass >= 50 {
+            assert!((0..SERVERS).all(|it| (load(&cluster, it).level > 0) == (it == leader)));
+        }
+    }
+    assert_eq!(cluster.count(Count::Failovers) + cluster.count(Count::Retransmits), 0);
+}
+
+#[test]
+fn a_server_that_is_slow_whenever_it_leads_backs_off() {
+    let mut cluster = Cluster::playing();
+    let slow = cluster.leader();
+    let (mut ejections, mut was_fit) = (0, true);
+    for _ in 0..60 {
+        press(&mut cluster, slow, 10, was_fit);
+        run_s(&mut cluster, 1);
+        let is_fit = load(&cluster, slow).condition == Condition::Fit;
+        ejections += u32::from(std::mem::replace(&mut was_fit, is_fit) && !is_fit);
+    }
+    assert!((1..=2).contains(&ejections), "{ejections} ejections in a minute");
+}
+
+#[test]
+fn the_bytes_sent_never_rise_with_the_level() {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    let bytes_in_a_while = |cluster: &mut Cluster| {
+        let passes = (0..40).map(|_| {
+            cluster.run(1);
+            cluster
+                .from_players
+                .iter()
+                .chain(&cluster.to_peers)
+                .map(|it| it.bytes.len())
+                .sum::<usize>()
+        });
+        passes.sum::<usize>()
+    };
+    let usual = bytes_in_a_while(&mut cluster);
+    press_others(&mut cluster, SERVERS, 100, true);
+    let pressed: Vec<_> = (0..5).map(|_| bytes_in_a_while(&mut cluster)).collect();
+    assert!(pressed.iter().all(|bytes| *bytes <= usual * 21 / 20), "{usual}, then {pressed:?}");
+    assert!(pressed[4] < usual * 3 / 4, "{usual}, then {pressed:?}");
+}
