@@ -174,7 +174,7 @@ tests:
   - name: SurefootNearlyFull fires
     interval: 15s
     input_series:
-      - { series: 'surefoot_sessions', values: 1700x60 }
+      - { series: 'surefoot_sessions', values: 2500x60 }
       - { series: 'surefoot_session_limit{instance="a"}', values: 1000x60 }
       - { series: 'surefoot_session_limit{instance="b"}', values: 1000x60 }
       - { series: 'surefoot_session_limit{instance="c"}', values: 1000x60 }
@@ -185,7 +185,7 @@ tests:
   - name: SurefootNearlyFull is quiet
     interval: 15s
     input_series:
-      - { series: 'surefoot_sessions', values: 1500x60 }
+      - { series: 'surefoot_sessions', values: 2300x60 }
       - { series: 'surefoot_session_limit{instance="a"}', values: 1000x60 }
       - { series: 'surefoot_session_limit{instance="b"}', values: 1000x60 }
       - { series: 'surefoot_session_limit{instance="c"}', values: 1000x60 }
@@ -233,7 +233,7 @@ tests:
   - name: SurefootWorkerOverloaded fires
     interval: 15s
     input_series:
-      - { series: 'surefoot_worker_strained{worker="0"}', values: 1x60 }
+      - { series: 'surefoot_overload_level{worker="0"}', values: 1x60 }
       - { series: 'surefoot_worker_cpu_seconds_total{worker="0"}', values: 0+15x60 }
     promql_expr_test:
       - expr: count(ALERTS{alertname="SurefootWorkerOverloaded", alertstate="firing"}) or vector(0)
@@ -242,7 +242,7 @@ tests:
   - name: SurefootWorkerOverloaded is quiet
     interval: 15s
     input_series:
-      - { series: 'surefoot_worker_strained{worker="0"}', values: 0x60 }
+      - { series: 'surefoot_overload_level{worker="0"}', values: 0x60 }
       - { series: 'surefoot_worker_cpu_seconds_total{worker="0"}', values: 0+9x60 }
     promql_expr_test:
       - expr: count(ALERTS{alertname="SurefootWorkerOverloaded", alertstate="firing"}) or vector(0)

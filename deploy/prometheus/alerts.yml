@@ -78,7 +78,7 @@ groups:
           runbook: docs/runbook.md#surefootplayersquarantined
 
       - alert: SurefootNearlyFull
-        expr: sum(surefoot_sessions) > 0.8 * (sum(surefoot_session_limit) - max(sum by (instance) (surefoot_session_limit)))
+        expr: sum(surefoot_sessions) > 0.8 * sum(surefoot_session_limit)
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -102,7 +102,7 @@ groups:
           runbook: docs/runbook.md#surefootloginsrejected
 
       - alert: SurefootWorkerOverloaded
-        expr: avg_over_time(surefoot_worker_strained[2m]) > 0.25 or rate(surefoot_worker_cpu_seconds_total[2m]) > 0.9
+        expr: avg_over_time(surefoot_overload_level[2m]) > 0.5 or rate(surefoot_worker_cpu_seconds_total[2m]) > 0.9
         for: 3m
         labels: { severity: warning }
         annotations:

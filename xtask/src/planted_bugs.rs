@@ -28,7 +28,10 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     for patch in &patches {
         let apply = || cmd!(shell, "git apply --unidiff-zero --directory {tree} {patch}").quiet();
         apply().run().with_context(|| format!("{} no longer applies", patch.display()))?;
-        let catch = first_failure(shell, &tree, &args.seeds)?;
+        // A bug that needs a story which no seed draws names it on a line of its own.
+        let text = shell.read_file(patch)?;
+        let story = text.lines().find_map(|line| line.strip_prefix("Story: "));
+        let catch = first_failure(shell, &tree, &args.seeds, story)?;
         apply().arg("--reverse").run()?;
         missed += usize::from(catch.is_none());
         println!("{}: {}", name(patch), catch.as_deref().unwrap_or("NOT FOUND"));
@@ -49,7 +52,12 @@ fn copy_sources(shell: &Shell) -> Result<PathBuf> {
 }
 
 /// The simulator's verdict on the lowest seed that fails.
-fn first_failure(shell: &Shell, tree: &Path, seeds: &str) -> Result<Option<String>> {
+fn first_failure(
+    shell: &Shell,
+    tree: &Path,
+    seeds: &str,
+    story: Option<&str>,
+) -> Result<Option<String>> {
     let manifest = tree.join("Cargo.toml");
     let build = cmd!(shell, "cargo build --quiet --release -p surefoot-sim --example simulate")
         .args(["--target-dir", SCRATCH, "--manifest-path"])
@@ -57,6 +65,7 @@ fn first_failure(shell: &Shell, tree: &Path, seeds: &str) -> Result<Option<Strin
     build.env("RUSTFLAGS", "--allow warnings").quiet().run()?;
     let simulate = Path::new(SCRATCH).join("release/examples/simulate");
     let hunt = cmd!(shell, "{simulate} --seeds {seeds} --most-failures 1");
+    let hunt = hunt.args(story.into_iter().flat_map(|story| ["--story", story]));
     let printed = hunt.ignore_status().read()?;
     Ok(printed.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
 }

@@ -108,3 +108,15 @@ fn every_planted_bug_still_applies() {
         assert!(check.status().unwrap().success(), "{} no longer applies", patch.display());
     }
 }
+
+#[test]
+fn the_page_on_overload_lists_every_constant_as_it_is() {
+    let read = |path| fs::read_to_string(root().join(path)).unwrap();
+    let (code, page) = (read("crates/node/src/tuning.rs"), read("docs/overload.md"));
+    for line in code.lines().filter_map(|line| line.strip_prefix("pub const ")) {
+        let (name, value) = (line.split(':').next().unwrap(), line.rsplit("= ").next().unwrap());
+        let number = value.trim_start_matches("ms(").split([' ', ')', ';']).next().unwrap();
+        let row = format!("| `{name}` | {} ", number.replace('_', ","));
+        assert!(page.contains(&row), "docs/overload.md has no row that begins {row}");
+    }
+}

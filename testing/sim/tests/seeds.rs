@@ -74,3 +74,8 @@ fn no_lost_player_comes_back_with_a_server_that_was_absent() {
     let (story, faults) = (Some(Story::Beyond), Some(vec![Fault::Disaster, Fault::Restore]));
     check(Fixed { story, faults, ..Fixed::default() }, 0..100);
 }
+
+#[test]
+fn a_cluster_that_is_short_of_cpu_or_network_slows_down_and_does_not_stop() {
+    check(Fixed { story: Some(Story::Shortage), ..Fixed::default() }, 0..100);
+}

@@ -48,8 +48,7 @@ fn a_worker_with_a_standing_queue_still_applies_every_input_within_four_ticks() 
     overload_all(&mut cluster, true);
     for ticks in 1..=250 {
         cluster.run(1);
-        assert!(
-            cluster.confirmed(0).unwrap().since(start) + 4 >= ticks);
+        assert!(cluster.confirmed(0).unwrap().since(start) + 4 >= ticks);
     }
     assert_eq!(cluster.count(Count::Fillers), 0);
 }

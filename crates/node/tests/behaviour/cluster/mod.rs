@@ -92,7 +92,9 @@ impl Cluster {
             coordinator_is_down: false,
         };
         (0..SERVERS).for_each(|server| cluster.start(server));
-        cluster.run_until(|it| it.placement.1.active.is_some());
+        cluster.run_until(|it| {
+            it.placement.1.active.as_ref().is_some_and(|set| set.followers.len() == 2)
+        });
         cluster.players = [0, 1].map(|number| Player::new(cluster.now, number)).into();
         cluster.run_until(|it| it.players.iter().all(|it| it.client.round_trip().is_some()));
         cluster
