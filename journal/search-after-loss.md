@@ -25,6 +25,10 @@ clear it. The server now asks each leader for its era instead. The simulator's r
 That made seed 52 of its test of disasters and restores fail, with a state that the checker could not replay. Twelve commands fell on a player's first
 step in an era, a reply marks only the last four, and the checker threw such receipts away because an import may overturn them. It now tries them in
 a replay, and still holds nothing against them. Seeds 1506 and 4059, which had failed in that way before, pass too, though the new restore may have changed their course.
+The gap is narrower but not closed: at `8d37834`, seed 1978 of the first 2,000 still has one state that cannot be replayed for an unplaced command, after several restores.
+
+The lab's test of offline players was found failing for all 5,000 of them. It expected an imported player at an era's first tick, but since `e530d9e` an import
+that changes a state gives it the next. It now expects exactly that tick.
 
 For the wrong backup, a rule on numbers alone was considered. It would have reported as lost a command sent to a new cluster just before its
 restore, which is far more common than the mistake that it guards against.

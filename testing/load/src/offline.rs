@@ -24,9 +24,9 @@ impl OfflinePlayers {
         FIRST_ID..FIRST_ID + u64::from(self.0)
     }
 
-    /// The tick that an import gives a player in this era.
+    /// The tick that an import gives a player in this era. The first belongs to the state before it.
     pub fn tick(era: Era) -> Tick {
-        era.first_tick()
+        era.first_tick() + 1
     }
 
     /// The state that one of them was left in. It is not a new player's.
