@@ -1,8 +1,11 @@
 //! What a worker is told when it starts.
 
 use serde::{Deserialize, Serialize};
+use surefoot_wire::bundle::LARGEST_USEFUL_BYTES;
 use surefoot_wire::{Keyring, Secret};
 
+/// Room in a packet for the headers of IPv6 and UDP, and for those of an overlay network.
+const HEADER_ROOM_BYTES: u16 = 100;
 /// It goes into the peers' key, so builds that would misread each other hear nothing instead.
 const PEER_PROTOCOL: u8 = 3;
 
@@ -60,8 +63,8 @@ pub struct Settings {
     pub founding_servers: u16,
     /// A peer is suspected after this long without a round trip.
     pub suspect_after_ms: u32,
-    /// The largest datagram between workers: 512 to 65,000.
-    pub peer_datagram_bytes: u16,
+    /// The largest IP packet that the network between servers carries whole: at least 612.
+    pub mtu: u16,
     /// Reply with whole states, never deltas.
     pub full_states: bool,
 }
@@ -78,19 +81,24 @@ impl Default for Settings {
         Settings {
             saved: Saved::default(),
             followers: 2,
-            neighbours: 1_000,
+            neighbours: 4,
             follow: Follow::default(),
             admit: Admit::default(),
             max_sessions_per_worker: None,
             founding_servers: 3,
             suspect_after_ms: 250,
-            peer_datagram_bytes: 1_400,
+            mtu: 1_500,
             full_states: false,
         }
     }
 }
 
 impl Settings {
+    /// The largest datagram between workers.
+    pub fn peer_datagram_bytes(&self) -> u16 {
+        self.mtu.saturating_sub(HEADER_ROOM_BYTES).min(LARGEST_USEFUL_BYTES)
+    }
+
     /// Says what is wrong, if anything.
     pub fn check(&self) -> Result<(), &'static str> {
         let rules = [
@@ -102,10 +110,7 @@ impl Settings {
             (self.max_sessions_per_worker != Some(0), "max_sessions_per_worker must be at least 1"),
             (self.founding_servers >= 2, "founding_servers must be at least 2"),
             (self.suspect_after_ms >= 100, "suspect_after_ms must be at least 100"),
-            (
-                (512..=65_000).contains(&self.peer_datagram_bytes),
-                "peer_datagram_bytes must be from 512 to 65000",
-            ),
+            (self.peer_datagram_bytes() >= 512, "mtu must be at least 612"),
         ];
         rules.into_iter().try_for_each(|(holds, rule)| if holds { Ok(()) } else { Err(rule) })
     }

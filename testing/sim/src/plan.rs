@@ -202,7 +202,7 @@ fn draw_settings(servers: u16, rng: &mut Rng) -> Settings {
         saved: rng.one_of([Saved::Memory, Saved::Disk]),
         followers: rng.one_of([1, 2, 2, 2]),
         founding_servers: rng.one_of([3, servers]),
-        peer_datagram_bytes: rng.one_of([512, 1_400, 1_400, 9_000]),
+        mtu: rng.one_of([612, 1_500, 1_500, 9_100]),
         full_states: rng.chance(0.1),
         ..Settings::default()
     }

@@ -243,7 +243,7 @@ impl<G: Playtest> World<G> {
         let mut out = std::mem::take(&mut self.outbox);
         for (to, packet) in out.to_peers.iter() {
             self.outcome.peer_traffic.add(packet);
-            if packet.len() > self.plan.settings.peer_datagram_bytes.into() {
+            if packet.len() > self.plan.settings.peer_datagram_bytes().into() {
                 self.breach("datagram size", format!("{from} sent a peer {} bytes", packet.len()));
             }
             if self.nonces.is_fresh_for_peer(packet) != Ok(true) {

@@ -91,11 +91,26 @@ impl ClusterView {
         self.fit_servers
     }
 
-    /// Who should take a shard that has no follower, once at least `servers` are fit.
-    pub fn drawn_for(&self, shard: ShardId, servers: u16) -> Option<Peer> {
-        let enough = self.fit_servers >= usize::from(servers).max(1) && !self.fit.is_empty();
-        // If the first few to arrive took everything, each shard would then move several times.
-        (enough && !self.is_growing).then(|| self.fit[usize::from(shard.0) % self.fit.len()].0)
+    /// Who should salvage a shard that has no follower.
+    pub fn drawn_for(&self, shard: ShardId) -> Option<Peer> {
+        self.has_settled_at(2).then(|| self.fit[usize::from(shard.0) % self.fit.len()].0)
+    }
+
+    /// Who should be the first to lead one of so many `shards`, once at least `servers` are fit.
+    ///
+    /// Each server gets one stretch of the shards. So does each relay, which therefore talks to
+    /// few servers however many there are.
+    pub fn founder_of(&self, shard: ShardId, shards: u16, servers: u16) -> Option<Peer> {
+        self.has_settled_at(servers).then(|| {
+            let mut fit: Vec<_> = self.fit.iter().map(|(peer, _)| *peer).collect();
+            fit.sort_unstable_by_key(|peer| (peer.worker.server, peer.worker.index));
+            fit[usize::from(shard.0) * fit.len() / usize::from(shards)]
+        })
+    }
+
+    /// If the first few servers to arrive took everything, each shard would then move several times.
+    fn has_settled_at(&self, servers: u16) -> bool {
+        self.fit_servers >= usize::from(servers) && !self.fit.is_empty() && !self.is_growing
     }
 
     /// The fit workers of other servers.

@@ -118,7 +118,7 @@ impl Links {
             me,
             links: BTreeMap::new(),
             datagrams_sent: 0,
-            max_body_bytes: usize::from(settings.peer_datagram_bytes) - overhead,
+            max_body_bytes: usize::from(settings.peer_datagram_bytes()) - overhead,
             suspect_after: Duration::from_millis(settings.suspect_after_ms.into()),
             echoed: None,
             least_delay: LeastDelay::default(),

@@ -286,7 +286,7 @@ impl<G: Game> ShardCore<G> {
 
     /// Who claims the shard after an accepted loss, if nobody of its replica set does.
     pub(super) fn drawn_to_salvage(&self, cx: &Context<G>) -> Option<Peer> {
-        self.placement.loss_accepted.then(|| cx.view().drawn_for(self.id, 2))?
+        self.placement.loss_accepted.then(|| cx.view().drawn_for(self.id))?
     }
 
     /// Whether a snapshot is on its way to this worker or from it.

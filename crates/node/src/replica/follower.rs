@@ -240,8 +240,8 @@ impl Follower {
 /// This worker's place in the order of succession, if it has one.
 fn turn<G: Game>(core: &ShardCore<G>, cx: &Context<G>) -> Option<u32> {
     let Some(active) = &core.placement.active else {
-        let drawn = cx.view().drawn_for(core.id, cx.env.settings.founding_servers);
-        return (drawn == Some(cx.env.me)).then_some(2);
+        let (shards, servers) = (cx.env.cluster.shards, cx.env.settings.founding_servers);
+        return (cx.view().founder_of(core.id, shards, servers) == Some(cx.env.me)).then_some(2);
     };
     let successors = active.followers.iter().chain([&active.leader]);
     let turn = (0..).zip(successors).find(|(_, it)| it.worker == cx.env.me.worker);

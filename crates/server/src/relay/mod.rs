@@ -58,9 +58,12 @@ pub struct Relay {
     /// One core for each thread to be pinned to
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
     cores: Vec<usize>,
-    /// The largest bundle, each way. Keep it within the path's MTU
-    #[arg(long, value_name = "BYTES", default_value_t = Shape::default().bytes)]
-    bundle_bytes: u16,
+    /// The largest IP packet that the network to the servers carries whole
+    #[arg(long, value_name = "BYTES", default_value_t = 1_500)]
+    mtu: u16,
+    /// The largest bundle, each way [default: what fits --mtu, up to 16000]
+    #[arg(long, value_name = "BYTES")]
+    bundle_bytes: Option<u16>,
     /// How long a bundle may wait to fill, each way
     #[arg(long, value_name = "US", default_value_t = Shape::default().wait_us)]
     bundle_wait_us: u16,
@@ -127,7 +130,8 @@ impl Relay {
         for name in &self.servers {
             seeds.extend(name.to_socket_addrs().with_context(|| format!("cannot find {name}"))?);
         }
-        let shape = Shape { bytes: self.bundle_bytes, wait_us: self.bundle_wait_us };
+        let bytes = self.bundle_bytes.unwrap_or(Shape::for_mtu(self.mtu).bytes);
+        let shape = Shape { bytes, wait_us: self.bundle_wait_us };
         let limits = Limits {
             players: self.max_players,
             packets_per_s_each: self.max_rate,

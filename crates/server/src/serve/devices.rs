@@ -33,7 +33,7 @@ pub fn check_cores(cores: &[usize]) -> Result<()> {
 pub fn open(config: &Config, cluster: &Cluster) -> Result<Vec<(Devices, Vec<Recovered>)>> {
     check_no_disk_is_left_out(&config.data, config.workers)?;
     let players = player_endpoints(config)?;
-    let max_datagram_bytes = config.node.peer_datagram_bytes.into();
+    let max_datagram_bytes = config.node.peer_datagram_bytes().into();
     let options = SocketOptions { max_datagram_bytes, ..SocketOptions::default() };
     let peers = (0..config.workers).map(|index| bind(config.peers.nth(index).bind, options));
     let peers = peers.collect::<Result<Vec<_>>>()?;

@@ -17,6 +17,11 @@ use crate::{Keyring, Kind, MAX_PACKET_BYTES, Secret, TAG_BYTES};
 
 /// No bundle is larger.
 pub const MAX_BUNDLE_BYTES: usize = 65_000;
+/// The size that follows from an MTU stops here. A datagram's fixed cost is by then spread over
+/// hundreds of inputs, and a larger one would only lose more at once.
+pub const LARGEST_USEFUL_BYTES: u16 = 16_000;
+/// The headers of IPv4 and UDP.
+const IP_AND_UDP_BYTES: u16 = 28;
 /// Connection IDs are below this, so that a connection ID and a length share four bytes.
 pub const CONNECTION_ID_LIMIT: u32 = 1 << (u32::BITS - LENGTH_BITS);
 /// What each packet in a bundle costs: its connection ID and its length.
@@ -57,6 +62,12 @@ impl Default for Shape {
 }
 
 impl Shape {
+    /// The default, for a network that carries IP packets of `mtu` bytes whole.
+    pub fn for_mtu(mtu: u16) -> Shape {
+        let bytes = mtu.saturating_sub(IP_AND_UDP_BYTES).min(LARGEST_USEFUL_BYTES);
+        Shape { bytes, ..Shape::default() }
+    }
+
     /// Says what is wrong, if anything.
     pub fn check(self) -> Result<Shape, &'static str> {
         if !(512..=MAX_BUNDLE_BYTES).contains(&self.bytes.into()) {
