@@ -4,6 +4,7 @@
 
 mod commands;
 mod crashes;
+mod fleet;
 mod half_failures;
 mod harness;
 mod operations;

@@ -51,18 +51,3 @@ fn a_fault_in_a_relay_needs_a_real_one() {
     let scenario = "fault = [{ at_s = 3, target = 'relay', action = 'kill' }]";
     assert!(run(&mut Bench::new().trial_command("--bundled", scenario), 2).contains("--relays"));
 }
-
-#[test]
-fn an_echo_elsewhere_answers_in_bundles_of_the_size_asked_for() {
-    let bench = Bench::new();
-    let [.., high, low] = std::process::id().to_be_bytes();
-    let common = format!("127.119.{high}.{low}:27800 --workers 2 --no-pin");
-    let mut echo = bench.lab(&format!("floor --serve {common}")).spawn().unwrap();
-    let load = "--sessions 4000 --generators 1 --seconds 2 --bundled --bundle-bytes 9000";
-    let offered = bench.lab(&format!("floor --to {common} {load} --report echo.json")).status();
-    echo.kill().and_then(|()| echo.wait()).and(offered).unwrap();
-    let report = std::fs::read(bench.path("echo.json")).unwrap();
-    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
-    assert_eq!(report["reply_bytes"], 8_935);
-    assert!(report["on_time"].as_u64() > Some(0));
-}

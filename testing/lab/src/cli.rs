@@ -1,7 +1,6 @@
 //! The command line.
 
 use std::fs;
-use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -27,12 +26,13 @@ pub enum Command {
     Trial(Trial),
     /// Plays a scenario, or a part of it, against a running cluster.
     Load(Load),
+    /// Takes this machine's part in a plan of runs on many machines.
+    Fleet(crate::fleet::Options),
     /// Joins the reports of all the parts of a `load`.
     Merge(Merge),
     /// Searches for the most sessions per server core that are on time and survive a kill.
     Capacity(Capacity),
-    /// Searches for the most sessions per core that a bare echo answers on time, or times an
-    /// echo between machines.
+    /// Searches for the most sessions per core that a bare echo answers on time.
     Floor(Floor),
     /// Checks a record offline, and names the promise, session and tick of each violation.
     Check {
@@ -128,30 +128,6 @@ pub struct Capacity {
 
 #[derive(Args)]
 pub struct Floor {
-    /// Only echoes, on --workers ports from this one on, until interrupted.
-    #[arg(long, value_name = "IP:PORT", conflicts_with = "to")]
-    pub serve: Option<SocketAddr>,
-    /// Only offers one load, spread over the --workers ports of each of these echoes.
-    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
-    pub to: Vec<SocketAddr>,
-    /// The load from this machine: 100 requests a second for each.
-    #[arg(long, value_name = "N", default_value_t = 200, requires = "to", value_parser = value_parser!(u32).range(1..=10_000_000))]
-    pub sessions: u32,
-    /// The size of one request, before any bundling.
-    #[arg(long, value_name = "BYTES", default_value_t = 48, requires = "to")]
-    pub request_bytes: u16,
-    /// The size of one reply, before any bundling.
-    #[arg(long, value_name = "BYTES", default_value_t = 96, requires = "to")]
-    pub reply_bytes: u16,
-    /// How long to offer it for.
-    #[arg(long, value_name = "S", default_value_t = 10, requires = "to")]
-    pub seconds: u16,
-    /// When to begin, in seconds since 1970.
-    #[arg(long, value_name = "UNIX_S", requires = "to")]
-    pub start_at: Option<u64>,
-    /// Writes the result as JSON.
-    #[arg(long, value_name = "FILE", requires = "to")]
-    pub report: Option<PathBuf>,
     #[command(flatten)]
     pub fleet: Fleet,
 }
@@ -292,7 +268,10 @@ pub enum Coordinator {
     Etcd,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, serde::Serialize, serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum Io {
     /// Kernel sockets, batched.
     #[default]

@@ -1,36 +1,23 @@
-//! `floor`: what a bare echo holds on the same path and cores, on one machine or between many.
+//! `floor`: what a bare echo holds on the same path and cores.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use surefoot_net::{SocketOptions, thread};
-use surefoot_testbed::echo::{self, Outcome, Plan, Rig};
+use surefoot_testbed::echo::{Outcome, Plan, Rig};
 use surefoot_wire::bundle::{LABEL_BYTES, OVERHEAD_BYTES};
 
-use crate::cli::{Fleet, Floor, Io, Route};
-use crate::cores::{Cores, Demand};
+use crate::cli::{Fleet, Floor, Route};
+use crate::cores::Cores;
 use crate::rig::Sandbox;
 use crate::{search, wait};
 
 const FIRST_PER_CORE: u32 = 2_000;
 const ON_TIME_SHARE: f64 = 0.99;
 
-/// Takes the role that the options name.
+/// Searches, and prints the result last.
 pub fn run(options: &Floor) -> Result<bool> {
     ensure!(options.fleet.route.relays == 0, "an echo has no relays: try --bundled");
-    let is_local = options.serve.is_none() && options.to.is_empty();
-    ensure!(is_local || options.fleet.io == Io::Sockets, "--io xdp is for one machine");
-    if let Some(first) = options.serve {
-        wait::catch_signals()?;
-        let cores = if options.fleet.no_pin { Vec::new() } else { thread::allowed_cores()? };
-        let plan = Plan { worker_cores: cores, ..Plan::default() };
-        echo::serve_at(&ports(first, options.fleet.workers)?, &plan, &wait::interrupted)?;
-        return Ok(true);
-    }
-    if !options.to.is_empty() {
-        return offer(options);
-    }
     Sandbox::enter()?;
     let per_core = measure(&options.fleet)?;
     println!("{per_core} sessions per core");
@@ -63,43 +50,6 @@ pub fn measure(fleet: &Fleet) -> Result<u32> {
     Ok(most / fleet.cores())
 }
 
-/// One run against echoes on other machines.
-fn offer(options: &Floor) -> Result<bool> {
-    let Floor { ref fleet, sessions, request_bytes, reply_bytes, .. } = *options;
-    let targets = options.to.iter().map(|first| ports(*first, fleet.workers));
-    let targets = targets.collect::<Result<Vec<_>>>()?.concat();
-    let demand = Demand { servers: 0, ..fleet.demand(0, sessions) };
-    let cores = Cores::divide(&thread::allowed_cores()?, demand);
-    let plan = Plan {
-        sessions,
-        request_bytes: request_bytes.into(),
-        reply_bytes: reply_bytes.into(),
-        duration: Duration::from_secs(options.seconds.into()),
-        generator_cores: if cores.separate { cores.generators.concat() } else { Vec::new() },
-        ..Plan::default()
-    };
-    let plan = as_bundles(plan, &fleet.route, targets.len() * cores.generators.len())?;
-    let mut rig = Rig::towards(targets, cores.generators.len(), socket_options(&plan))?;
-    options.start_at.map(Duration::from_secs).map_or(Ok(()), wait::until_unix_time)?;
-    let outcome = rig.run(&plan)?;
-    if let Some(file) = &options.report {
-        let ms = |quantile| outcome.latency(quantile).map(|it| it.as_secs_f64() * 1e3);
-        let report = serde_json::json!({
-            "sessions": sessions,
-            "datagrams_per_s": u64::from(plan.sessions) * u64::from(plan.send_hz),
-            "request_bytes": plan.request_bytes,
-            "reply_bytes": plan.reply_bytes,
-            "scheduled": outcome.scheduled,
-            "on_time": outcome.on_time,
-            "on_time_share": outcome.on_time_share(),
-            "latency_ms": { "p50": ms(0.5), "p99": ms(0.99), "p999": ms(0.999) },
-        });
-        std::fs::write(file, format!("{report:#}\n"))
-            .with_context(|| format!("cannot write {}", file.display()))?;
-    }
-    Ok(judge(sessions, &plan, &outcome))
-}
-
 /// Unless the route is direct: the same packets, in datagrams as full as a relay would make them
 /// on each of `lanes` paths between a generator and a worker. Replies are the larger, and set the
 /// count, so requests go in somewhat more datagrams than a relay would use.
@@ -123,11 +73,6 @@ fn as_bundles(plan: Plan, route: &Route, lanes: usize) -> Result<Plan> {
 fn socket_options(plan: &Plan) -> SocketOptions {
     let max_datagram_bytes = plan.request_bytes.max(plan.reply_bytes);
     SocketOptions { max_datagram_bytes, ..SocketOptions::default() }
-}
-
-fn ports(first: SocketAddr, workers: u8) -> Result<Vec<SocketAddr>> {
-    let last = first.port().checked_add(u16::from(workers) - 1).context("too few ports")?;
-    Ok((first.port()..=last).map(|port| SocketAddr::new(first.ip(), port)).collect())
 }
 
 fn judge(sessions: u32, plan: &Plan, outcome: &Outcome) -> bool {

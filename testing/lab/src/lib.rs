@@ -9,6 +9,7 @@ mod capacity;
 mod cli;
 mod cores;
 mod findings;
+mod fleet;
 mod floor;
 mod generator;
 mod load;
@@ -61,6 +62,10 @@ fn run<G: Playtest>(command: Command) -> Result<bool> {
             wait::catch_signals()?;
             load.output.prepare()?;
             load::run::<G>(&load)?.publish(&load.output)
+        }
+        Command::Fleet(fleet) => {
+            wait::catch_signals()?;
+            fleet::run::<G>(&fleet)
         }
         Command::Merge(merge) => load::merge(&merge)?.publish(&merge.output),
         Command::Capacity(capacity) => {

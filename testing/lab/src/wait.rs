@@ -46,6 +46,15 @@ pub fn until<T>(
     }
 }
 
+/// Sleeps until `moment`, unless it has passed.
+pub fn until_instant(moment: Instant) -> Result<()> {
+    while let Some(left) = moment.checked_duration_since(Instant::now()) {
+        go_on()?;
+        std::thread::sleep(left.min(Duration::from_millis(50)));
+    }
+    Ok(())
+}
+
 /// The wall clock.
 pub fn unix_time() -> Duration {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default()

@@ -57,6 +57,8 @@ pub struct Plan<'a> {
 /// The running threads. Dropping this stops them.
 pub struct Generators {
     start: Instant,
+    /// The threads wait on this for the moment at which the run begins.
+    go: Option<Sender<Instant>>,
     threads: Vec<(Sender<News>, JoinHandle<Option<Tally>>)>,
     couriers: Couriers,
     status: Arc<Status>,
@@ -65,16 +67,24 @@ pub struct Generators {
 impl Generators {
     /// Returns at the moment that the run begins.
     pub fn start<G: Playtest>(plan: &Plan) -> Result<Generators> {
+        let mut all = Generators::prepare::<G>(plan)?;
+        plan.start_at.map_or(Ok(()), wait::until_unix_time)?;
+        all.begin()?;
+        Ok(all)
+    }
+
+    /// Returns once every thread is ready to [`begin`](Self::begin).
+    pub fn prepare<G: Playtest>(plan: &Plan) -> Result<Generators> {
         let (setup, status) = (plan.setup()?, Arc::new(node_status(plan.status)));
         let game = plan.load_game::<G>()?;
         let couriers = Couriers::start::<G>(plan.admin.clone());
-        let mut all = Generators { start: Instant::now(), threads: Vec::new(), couriers, status };
-        let count = plan.cores.len() as u32;
-        let (ready, readiness) = unbounded();
         let (go, signal) = bounded(plan.cores.len());
+        let (start, go) = (Instant::now(), Some(go));
+        let mut all = Generators { start, go, threads: Vec::new(), couriers, status };
+        let (ready, readiness) = unbounded();
+        let count = plan.cores.len() as u32;
         for (index, cores) in (0..).zip(plan.cores.iter().cloned()) {
-            // Interleaved, so that a machine's share does not depend on how many threads it has.
-            let setup = Setup { part: index * plan.part.of + setup.part, ..setup.clone() };
+            let setup = Setup { part: plan.part_of_thread(index), ..setup.clone() };
             let record = plan.play.record.as_deref().map(|dir| create_record(dir, setup.part));
             let record = record.transpose()?;
             let (own_news, news) = unbounded();
@@ -103,13 +113,14 @@ impl Generators {
             all.threads.push((inlet, std::thread::Builder::new().name(name).spawn(work)?));
         }
         drop(ready);
-        if let Ok(error) = readiness.recv() {
-            return Err(error);
-        }
-        plan.start_at.map_or(Ok(()), wait::until_unix_time)?;
-        all.start = Instant::now();
-        all.threads.iter().try_for_each(|_| go.send(all.start))?;
-        Ok(all)
+        readiness.recv().map_or(Ok(all), Err)
+    }
+
+    /// Begins the run now.
+    pub fn begin(&mut self) -> Result<()> {
+        let go = self.go.take().context("the run has begun already")?;
+        self.start = Instant::now();
+        Ok(self.threads.iter().try_for_each(|_| go.send(self.start))?)
     }
 
     /// The time since the run began.
@@ -126,7 +137,12 @@ impl Generators {
 
     /// Says that the scenario's fault number `index` strikes now.
     pub fn fault_hit(&self, index: usize, hit: Hit) {
-        self.tell(&News::Fault { at: self.elapsed().into(), index, hit });
+        self.fault_hit_at(self.elapsed(), index, hit);
+    }
+
+    /// Says that it struck a moment ago, at `at` from the start of the run.
+    pub fn fault_hit_at(&self, at: Duration, index: usize, hit: Hit) {
+        self.tell(&News::Fault { at: at.into(), index, hit });
     }
 
     /// Whether every session has been played and read back.
@@ -136,6 +152,7 @@ impl Generators {
 
     /// Stops any thread that still runs, and adds up what all of them counted.
     pub fn finish(&mut self) -> Result<Tally> {
+        self.go = None;
         self.tell(&News::Stop);
         let mut sum = Tally::default();
         for (_, thread) in self.threads.drain(..) {
@@ -169,18 +186,30 @@ impl Plan<'_> {
         Ok(game)
     }
 
+    /// Players who are dealt by shard go to a machine's threads from one stretch of the shards, so
+    /// that the machine talks to few servers. Others are interleaved, so that a machine's share does
+    /// not depend on how many threads it has.
+    fn part_of_thread(&self, index: u32) -> u32 {
+        match self.way.by_shard || !self.way.relays.is_empty() {
+            true => (self.part.number - 1) * self.cores.len() as u32 + index,
+            false => index * self.part.of + self.part.number - 1,
+        }
+    }
+
     /// The setup of this machine's first thread.
     fn setup(&self) -> Result<Setup> {
         let token_keys = Keyring::for_tokens(&self.secrets.tokens);
+        // Every machine has as many relays, and its own share out its stretch of the shards.
+        let machines = if self.way.relays.len() > 1 { self.part.of as usize } else { 1 };
         Ok(Setup {
             scenario: self.scenario.clone(),
             sessions: self.play.sessions,
-            part: self.part.number - 1,
+            part: self.part_of_thread(0),
             parts: self.part.of * self.cores.len() as u32,
             cluster: self.admin.cluster()?,
             token_keys: token_keys.map_err(anyhow::Error::msg).context("token secrets")?,
             unix_ms: self.start_at.unwrap_or_else(wait::unix_time).as_millis() as u64,
-            relays: self.way.relays.clone(),
+            relays: self.way.relays.repeat(machines),
             by_shard: self.way.by_shard,
         })
     }

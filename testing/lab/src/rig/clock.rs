@@ -23,7 +23,7 @@ impl WallClock {
             .context("a stepped clock needs libfaketime: `cargo xtask install` gets it")
     }
 
-    pub(super) fn new(file: PathBuf) -> WallClock {
+    pub fn new(file: PathBuf) -> WallClock {
         WallClock { file, offset_s: 0 }
     }
 

@@ -16,7 +16,8 @@ use crate::wait;
 const MEMBERS: [u8; 3] = [1, 2, 3];
 /// A follower waits one to two election timeouts before it stands, and a split vote repeats
 /// that. The default of 1,000 ms would leave no time for the takeover itself.
-const TUNING: [&str; 3] = ["--heartbeat-interval=50", "--election-timeout=300", "--pre-vote=true"];
+pub const TUNING: [&str; 3] =
+    ["--heartbeat-interval=50", "--election-timeout=300", "--pre-vote=true"];
 
 /// The members. Member `n` shares a machine with server `n`.
 pub struct Etcd {

@@ -26,20 +26,20 @@ use surefoot_server::{AdminClient, Config, Secrets};
 use surefoot_testbed::PLAYER_INTERFACE;
 
 pub use clock::WallClock;
-pub use disk::Medium;
+pub use disk::{Disk, Medium};
+pub use etcd::TUNING as ETCD_TUNING;
 pub use filter::{Cause, Cut, End, Filter};
 pub use links::PlayerLinks;
+pub use process::{Process, run_tool};
 pub use relays::{RelayPlan, Relays};
 pub use sandbox::Sandbox;
 pub use server::{Life, Server, Spent};
-pub use shaper::Direction;
+pub use shaper::{Direction, Shaper};
 
 use crate::cli::{self, Coordinator};
 use crate::cores::Cores;
-use disk::Disk;
 use etcd::Etcd;
 use sandbox::Role;
-use shaper::Shaper;
 pub use workspace::Workspace;
 
 const SHARDS_PER_WORKER: u32 = 32;
@@ -135,7 +135,7 @@ impl Rig {
         let config = Config::load(Some(&file), &self.blueprint.options.set)?;
         config.write(&file)?;
         let cores = &self.blueprint.cores.servers[self.servers.len()];
-        let mut command = process::Process::command(&self.program, cores);
+        let mut command = Process::command(&self.program, cores);
         command.args(["serve", "--config"]).arg(file);
         let mut clock = WallClock::new(self.workspace.root().join(format!("{name}.clock")));
         if let Some(library) = &self.blueprint.clock_library {
@@ -146,7 +146,7 @@ impl Rig {
             Server::new(config, command, self.workspace.log(&name), disk, clock, admin);
         for &direction in &self.blueprint.shaped {
             let address = self.address(server.config.id);
-            server.shapers.push((direction, Shaper::create(number, address, direction)?));
+            server.shapers.push((direction, Shaper::create("lo", number, address, direction)?));
         }
         self.sandbox.on_server(number, || server.start())?;
         self.servers.push(server);

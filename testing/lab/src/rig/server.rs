@@ -31,7 +31,7 @@ pub enum Life {
 }
 
 /// Running totals.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Spent {
     pub cpu_s: f64,
     pub replication_bytes: f64,
@@ -52,7 +52,7 @@ pub struct Server {
     pub faults_suffered: u32,
     /// Before `process`, so that it is thawed first when both are dropped.
     pub disk: Disk,
-    pub(super) shapers: Vec<(Direction, Shaper)>,
+    pub shapers: Vec<(Direction, Shaper)>,
     quota: Option<Quota>,
     process: Option<Process>,
     paused: bool,
@@ -66,7 +66,7 @@ pub struct Server {
 
 impl Server {
     /// A server that is down.
-    pub(super) fn new(
+    pub fn new(
         config: Config,
         command: Command,
         log: PathBuf,
@@ -96,7 +96,7 @@ impl Server {
     }
 
     /// Starts a new process. The last one must have been buried.
-    pub(super) fn start(&mut self) -> Result<()> {
+    pub fn start(&mut self) -> Result<()> {
         self.spent_before = self.spent();
         self.spent_now = Spent::default();
         self.process = Some(Process::start(&mut self.command, &self.log)?);
@@ -114,7 +114,7 @@ impl Server {
     }
 
     /// Stops it in its tracks, for good.
-    pub(super) fn die(&mut self) {
+    pub fn die(&mut self) {
         self.lift_cpu_limit();
         self.signal(Signal::STOP);
         self.life = Life::Down;
@@ -236,7 +236,7 @@ impl Server {
         self.incarnation = self.incarnation.max(incarnation);
     }
 
-    pub(super) fn signal(&mut self, signal: Signal) {
+    pub fn signal(&mut self, signal: Signal) {
         self.process.iter_mut().for_each(|process| process.signal(signal));
     }
 }

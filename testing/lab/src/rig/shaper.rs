@@ -1,6 +1,6 @@
-//! Narrow links: token bucket filters (`tc-tbf`) in the trial's own network namespace.
+//! Narrow links: token bucket filters (`tc-tbf`) on a server's network interface.
 //!
-//! All servers share one loopback device. So each server's datagrams take a detour, in each
+//! In a trial, all servers share one loopback device. So each server's datagrams take a detour, in each
 //! direction that is to be throttled, through an `ifb` device with a queue of its own. TCP does
 //! not, so the HTTP API and etcd stay reachable, as on a management network.
 
@@ -26,25 +26,32 @@ pub enum Direction {
 /// One direction of one server's link.
 pub struct Shaper {
     device: String,
-    /// The hook and the priority of the filter that makes the detour.
+    /// The interface, the hook and the priority of the filter that makes the detour.
     filter: String,
 }
 
 impl Shaper {
-    /// Begins to count the datagrams of server `number`, at `address`, and does not limit them.
-    pub fn create(number: u8, address: Ipv4Addr, direction: Direction) -> Result<Shaper> {
+    /// Begins to count the datagrams of server `number`, at `address` on `interface`, and does not
+    /// limit them.
+    pub fn create(
+        interface: &str,
+        number: u8,
+        address: Ipv4Addr,
+        direction: Direction,
+    ) -> Result<Shaper> {
         let (hook, field) = match direction {
             Direction::Out => ("egress", "src"),
             Direction::In => ("ingress", "dst"),
         };
-        let (device, filter) = (format!("{hook}{number}"), format!("{hook} prio {number}"));
+        let (device, filter) =
+            (format!("{hook}{number}"), format!("{interface} {hook} prio {number}"));
         batch("ip", &format!("link add {device} txqueuelen 10000 up type ifb"))?;
         let shaper = Shaper { device, filter };
         let Shaper { device, filter } = &shaper;
         let script = format!(
             "qdisc add dev {device} root {UNLIMITED}\n\
-             qdisc replace dev lo clsact\n\
-             filter add dev lo {filter} protocol ip u32 match ip protocol 17 0xff \
+             qdisc replace dev {interface} clsact\n\
+             filter add dev {filter} protocol ip u32 match ip protocol 17 0xff \
              match ip {field} {address} action mirred egress redirect dev {device}"
         );
         batch("tc", &script)?;
@@ -78,7 +85,7 @@ impl Shaper {
 impl Drop for Shaper {
     /// The next trial of a search uses the same namespace.
     fn drop(&mut self) {
-        let _ = batch("tc", &format!("filter del dev lo {}", self.filter));
+        let _ = batch("tc", &format!("filter del dev {}", self.filter));
         let _ = batch("ip", &format!("link del {}", self.device));
     }
 }

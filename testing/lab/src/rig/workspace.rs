@@ -23,7 +23,7 @@ else
     rm -rf "$1"
 fi"#;
 
-/// A fresh directory under `TMPDIR`, with `disks` and `logs` inside.
+/// A fresh directory, with `disks` and `logs` inside.
 pub struct Workspace {
     root: PathBuf,
     janitor: Child,
@@ -31,12 +31,17 @@ pub struct Workspace {
 }
 
 impl Workspace {
-    /// Makes it, readable by this user alone, since it will hold secrets.
+    /// Makes it under `TMPDIR`.
     pub fn create() -> Result<Workspace> {
+        Workspace::create_in(&std::env::temp_dir())
+    }
+
+    /// Makes it, readable by this user alone, since it will hold secrets.
+    pub fn create_in(parent: &Path) -> Result<Workspace> {
         use std::os::unix::fs::PermissionsExt;
         let mut builder = tempfile::Builder::new();
         builder.prefix("surefoot-trial-").permissions(fs::Permissions::from_mode(0o700));
-        let root = builder.tempdir().context("cannot make a temporary directory")?.keep();
+        let root = builder.tempdir_in(parent).context("cannot make a temporary directory")?.keep();
         let mut janitor = Command::new("sh");
         janitor.args(["-c", JANITOR, "janitor"]).arg(&root).process_group(0);
         let janitor =
@@ -68,7 +73,8 @@ impl Workspace {
         self.logs()
     }
 
-    fn logs(&self) -> PathBuf {
+    /// The directory of logs.
+    pub fn logs(&self) -> PathBuf {
         self.root.join("logs")
     }
 }

@@ -8,8 +8,8 @@ mod faults;
 mod needs;
 mod observers;
 mod offline;
-mod protection;
-mod throttle;
+pub mod protection;
+pub mod throttle;
 
 use std::time::Duration;
 

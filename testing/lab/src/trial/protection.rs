@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use surefoot_load::scenario::CRASH_SPACING;
+use surefoot_node::map::ServerId;
 use surefoot_node::status::{ShardHealth, ShardStatus};
 use surefoot_server::api::ClusterStatus;
 
@@ -15,26 +16,36 @@ const NOTICE: Duration = Duration::from_secs(1);
 /// Whether every shard is served and has all the followers that it can have, none of them on a
 /// server that the lab knows to be gone.
 pub fn is_protected(rig: &Rig, status: &ClusterStatus) -> bool {
-    let present = rig.servers.iter().filter(|server| server.is_present()).count();
-    let wanted = usize::from(rig.servers[0].config.node.followers).min(present.saturating_sub(1));
+    let present = rig.servers.iter().filter(|server| server.is_present());
+    let present: Vec<_> = present.map(|server| server.config.id).collect();
+    is_protected_by(&present, rig.servers[0].config.node.followers, status)
+}
+
+/// The same, for a cluster whose `present` servers want so many `followers` for each shard.
+pub fn is_protected_by(present: &[ServerId], followers: u8, status: &ClusterStatus) -> bool {
+    let wanted = usize::from(followers).min(present.len().saturating_sub(1));
     status.shards.iter().all(|shard: &ShardStatus| {
         let best_possible = wanted == 1 && shard.health == ShardHealth::Unprotected;
         (shard.health == ShardHealth::Protected || best_possible)
             && shard.followers.len() >= wanted
-            && replica_set(shard).all(|id| rig.servers[usize::from(id.0) - 1].is_present())
+            && replica_set(shard).all(|id| present.contains(&id))
     })
 }
 
 /// Whether every worker of the rig has about its share of the shards.
 pub fn is_spread(rig: &Rig, status: &ClusterStatus) -> bool {
-    let workers = rig.blueprint.options.fleet.cores();
+    rig.servers.iter().all(|server| server.is_present())
+        && is_spread_over(rig.blueprint.options.fleet.cores(), status)
+}
+
+/// Whether none of so many workers has much more than its share of the shards.
+pub fn is_spread_over(workers: u32, status: &ClusterStatus) -> bool {
     let share = status.shards.len().div_ceil(workers as usize);
     // A little more than the unevenness that workers put up with.
     let most = share + (share / 10).max(share.isqrt()) + 1;
     let mut leaders: Vec<_> = status.shards.iter().map(|shard| shard.leader).collect();
     leaders.sort();
-    rig.servers.iter().all(|server| server.is_present())
-        && leaders.chunk_by(PartialEq::eq).all(|owned| owned.len() <= most)
+    leaders.chunk_by(PartialEq::eq).all(|owned| owned.len() <= most)
 }
 
 /// A stopwatch for each of a scenario's faults.

@@ -39,13 +39,18 @@ impl Reading {
             let Some(((from, before), (to, after))) = self.0.get(id).zip(now.0.get(id)) else {
                 continue;
             };
-            let allowed = throttle.share * (after - before) / (*to - *from).as_secs_f64();
-            match direction(throttle.resource) {
-                Some(way) => rig.server(*id).shaper(way)?.limit(allowed, throttle.queue)?,
-                None => rig.server(*id).limit_cpu(allowed)?,
-            }
+            limit(throttle, (after - before) / (*to - *from).as_secs_f64(), rig.server(*id))?;
         }
         Ok(())
+    }
+}
+
+/// Limits a server to the throttle's share of what it needs in a second.
+pub fn limit(throttle: Throttle, need_per_s: f64, server: &mut Server) -> Result<()> {
+    let allowed = throttle.share * need_per_s;
+    match direction(throttle.resource) {
+        Some(way) => server.shaper(way)?.limit(allowed, throttle.queue),
+        None => server.limit_cpu(allowed),
     }
 }
 
@@ -59,6 +64,6 @@ pub fn lift(resource: Resource, server: &mut Server) -> Result<()> {
 }
 
 /// In bytes, or in CPU seconds.
-fn used(resource: Resource, server: &Server) -> Result<f64> {
+pub fn used(resource: Resource, server: &Server) -> Result<f64> {
     direction(resource).map_or(Ok(server.cpu_s()), |way| server.shaper(way)?.bytes())
 }

@@ -10,9 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
-use surefoot_net::{
-    Counters, Endpoint, Inbox, MAX_DATAGRAM_BYTES, SocketOptions, UdpEndpoint, XdpInterface, thread,
-};
+use surefoot_net::{Counters, Endpoint, Inbox, SocketOptions, UdpEndpoint, XdpInterface, thread};
 
 use crate::{PLAYER_INTERFACE, Shape, Testbed};
 
@@ -106,8 +104,6 @@ impl Outcome {
 /// Echo workers and load generators, connected and ready to run.
 pub struct Rig {
     workers: Vec<Box<dyn Endpoint>>,
-    /// Workers on other machines.
-    remote: Vec<SocketAddr>,
     generators: Vec<Box<dyn Endpoint>>,
     client_ip: fn(u32) -> Ipv4Addr,
     /// Requests are stamped from here, so that one run's stragglers are not taken for the next's.
@@ -127,7 +123,6 @@ impl Rig {
                 .collect()
         };
         Ok(Self {
-            remote: Vec::new(),
             workers: bind(workers, Ipv4Addr::LOCALHOST, options)?,
             generators: bind(
                 generators,
@@ -138,17 +133,6 @@ impl Rig {
             epoch: Instant::now(),
             _testbed: None,
         })
-    }
-
-    /// Generators only, for IPv4 workers that [`serve_at`] runs elsewhere. Another machine could
-    /// not answer a made-up address, so each generator's sessions share its one port.
-    pub fn towards(
-        remote: Vec<SocketAddr>,
-        generators: usize,
-        options: SocketOptions,
-    ) -> io::Result<Self> {
-        let rig = Self::sockets(1, generators, options)?;
-        Ok(Self { workers: Vec::new(), remote, client_ip: |_| Ipv4Addr::UNSPECIFIED, ..rig })
     }
 
     /// AF_XDP at both ends, on a [`Testbed`] of its own. Needs root.
@@ -173,7 +157,6 @@ impl Rig {
         let generators = generators.collect::<io::Result<_>>()?;
         Ok(Self {
             workers,
-            remote: Vec::new(),
             generators,
             client_ip: Testbed::client_ip,
             epoch: Instant::now(),
@@ -197,8 +180,7 @@ impl Rig {
                 "an echo needs at least 10 bytes",
             ));
         }
-        let local = self.workers.iter().map(|worker| worker.local_addr());
-        let targets: Vec<_> = local.chain(self.remote.iter().copied()).collect();
+        let targets: Vec<_> = self.workers.iter().map(|worker| worker.local_addr()).collect();
         let (generator_count, client_ip, epoch) =
             (self.generators.len(), self.client_ip, self.epoch);
         let sessions_of = |generator: usize| -> Vec<(IpAddr, SocketAddr)> {
@@ -236,29 +218,6 @@ impl Rig {
             Ok(total)
         })
     }
-}
-
-/// Echoes on a thread for each address, until `stop`. Of the plan, only the sleep and the workers'
-/// cores count. It answers anyone with as many bytes as they ask for: keep it on a private network.
-pub fn serve_at(
-    addresses: &[SocketAddr],
-    plan: &Plan,
-    stop: &(dyn Fn() -> bool + Sync),
-) -> io::Result<()> {
-    let plan = &Plan { request_bytes: MAX_DATAGRAM_BYTES, ..plan.clone() };
-    let options = SocketOptions { max_datagram_bytes: MAX_DATAGRAM_BYTES, ..Default::default() };
-    let ends = addresses.iter().map(|address| UdpEndpoint::bind(*address, options));
-    let ends = ends.collect::<io::Result<Vec<_>>>()?;
-    std::thread::scope(|scope| {
-        let spawn = |(index, mut end): (usize, UdpEndpoint)| {
-            scope
-                .spawn(move || pin(&plan.worker_cores, index).map(|()| serve(&mut end, plan, stop)))
-        };
-        let threads: Vec<_> = ends.into_iter().enumerate().map(spawn).collect();
-        threads.into_iter().try_for_each(|thread| {
-            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).map(drop)
-        })
-    })
 }
 
 fn pin(cores: &[usize], index: usize) -> io::Result<()> {

@@ -1,0 +1,215 @@
+//! `fleet`: runs on many machines, each of which is given the same plan and its own index.
+//!
+//! Every machine starts its own part, and makes the faults that are aimed at it. The machines meet
+//! at a [barrier] between steps, and the first writes the report.
+
+mod barrier;
+mod etcd;
+mod hub;
+mod machine;
+mod plan;
+mod players;
+mod report;
+mod roles;
+mod server;
+mod silence;
+mod skeleton;
+mod stage;
+mod strikes;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde::Serialize;
+use surefoot_game::Playtest;
+
+use crate::rig::{self, Workspace};
+use crate::wait;
+use barrier::{Barrier, Up};
+use hub::Hub;
+use machine::Probe;
+use plan::{Plan, Run};
+use report::RunReport;
+use roles::Roles;
+use stage::{SLACK, Stage};
+
+/// Of a longer log, the start and the end are kept.
+const MAX_LOG_BYTES: usize = 32 << 10;
+
+#[derive(Args)]
+pub struct Options {
+    /// The plan file.
+    plan: PathBuf,
+    /// Every machine's name or IPv4 address. The first writes the report.
+    #[arg(long, value_name = "HOST,...", required = true, value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// This machine's place among the hosts, from 0.
+    #[arg(long, value_name = "I")]
+    index: usize,
+    /// Where this machine's logs go, and the first's report.json.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Where servers and etcd keep their data. Each run's is removed after it.
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The etcd program.
+    #[arg(long, value_name = "FILE", default_value = "etcd")]
+    etcd: PathBuf,
+    /// Takes only these runs of the plan.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    only: Vec<String>,
+    /// Replaces a key of the plan, in every run.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Holds play back until then, in seconds since 1970, so that a fault from outside can be timed.
+    #[arg(long, value_name = "UNIX_S")]
+    start_at: Option<u64>,
+    /// The TCP port on which the first machine listens for the others.
+    #[arg(long, default_value_t = 7_500)]
+    port: u16,
+    /// How long to wait for every machine to start, before going on with those that have.
+    #[arg(long, value_name = "S", default_value_t = 60)]
+    wait: u16,
+    /// Lets generators and relays run on any core, for machines that are shared.
+    #[arg(long)]
+    no_pin: bool,
+}
+
+/// `report.json`.
+#[derive(Default, Serialize)]
+struct Report {
+    /// Whether every run of the plan has passed.
+    passed: bool,
+    /// A line for each run.
+    summary: Vec<String>,
+    /// Why some runs could not be played.
+    errors: Vec<String>,
+    runs: Vec<RunReport>,
+}
+
+/// Takes this machine's part in every run, and says whether all passed.
+pub fn run<G: Playtest>(options: &Options) -> Result<bool> {
+    let plan = Plan::read(options).with_context(|| options.plan.display().to_string())?;
+    ensure!(options.index < options.hosts.len(), "--index must be below the number of hosts");
+    rig::program(None)?;
+    for directory in [&options.out, &options.data] {
+        fs::create_dir_all(directory)
+            .with_context(|| format!("cannot make {}", directory.display()))?;
+    }
+    let mut report = Report::default();
+    report.write(options)?;
+    // The barrier is dropped first, which lets the hub end.
+    let (_hub, mut barrier) = connect(options, plan.digest)?;
+    let addresses = learn_addresses(options, &mut barrier)?;
+    for run in &plan.runs {
+        wait::go_on()?;
+        match perform::<G>(options, run, &addresses, &mut barrier) {
+            Ok(finished) => {
+                report.summary.extend(finished.as_ref().map(RunReport::summary));
+                report.runs.extend(finished);
+            }
+            Err(error) => {
+                let error = format!("{}: {error:#}", run.keys.name);
+                eprintln!("{error}");
+                report.summary.push(format!("{}: could not run", run.keys.name));
+                report.errors.push(error);
+            }
+        }
+        report.passed =
+            report.runs.iter().filter(|it| it.findings.report.passed).count() == plan.runs.len();
+        report.write(options)?;
+    }
+    report.summary.iter().for_each(|line| println!("{line}"));
+    let passed = barrier.exchange("ending", SLACK, Ok(report.passed));
+    ensure!(report.errors.is_empty(), "{}", report.errors.join("; "));
+    Ok(passed?.get(&0) == Some(&true))
+}
+
+fn connect(options: &Options, digest: u64) -> Result<(Option<Hub>, Barrier)> {
+    let hosts: Result<Vec<_>> = options.hosts.iter().map(|host| resolve(host)).collect();
+    let (mut hosts, is_first) = (hosts?, options.index == 0);
+    if is_first {
+        hosts[0] = vec![Ipv4Addr::LOCALHOST.into()];
+    }
+    let first = SocketAddr::new(hosts[0][0], options.port);
+    let hub = is_first.then(|| Hub::start(options.port, hosts, digest)).transpose()?;
+    let hello = Up::Hello { machine: options.index, digest };
+    match Barrier::connect(first, &hello, Duration::from_secs(options.wait.into())) {
+        Ok(barrier) => Ok((hub, barrier)),
+        Err(error) => {
+            // It would wait for good for the first machine to leave.
+            std::mem::forget(hub);
+            Err(error)
+        }
+    }
+}
+
+fn resolve(host: &str) -> Result<Vec<IpAddr>> {
+    let found = (host, 0).to_socket_addrs().with_context(|| format!("cannot find {host}"))?;
+    let found: Vec<_> = found.map(|it| it.ip()).filter(IpAddr::is_ipv4).collect();
+    ensure!(!found.is_empty(), "{host} has no IPv4 address");
+    Ok(found)
+}
+
+/// A machine often takes its own name to mean loopback, so addresses are read off the connections.
+fn learn_addresses(options: &Options, barrier: &mut Barrier) -> Result<BTreeMap<usize, IpAddr>> {
+    let (limit, ends) = (Duration::from_secs(options.wait.into()), barrier.ends);
+    let all = barrier.exchange("meeting", limit, Ok(ends))?;
+    let (_, (_, first)) = all.last_key_value().context("no machine came")?;
+    let address = |(&machine, (own, _)): (&usize, &(SocketAddr, SocketAddr))| {
+        (machine, if machine == 0 { first.ip() } else { own.ip() })
+    };
+    Ok(all.iter().map(address).collect())
+}
+
+fn perform<G: Playtest>(
+    options: &Options,
+    run: &Run,
+    addresses: &BTreeMap<usize, IpAddr>,
+    barrier: &mut Barrier,
+) -> Result<Option<RunReport>> {
+    let workspace = std::path::absolute(&options.data)
+        .map_err(Into::into)
+        .and_then(|it| Workspace::create_in(&it));
+    let probe = workspace
+        .as_ref()
+        .map_err(|error| anyhow::anyhow!("{error:#}"))
+        .and_then(|_| Probe::take());
+    let probes = barrier.exchange("probing the machines", 2 * SLACK, probe)?;
+    let (workspace, roles) = (&workspace?, Roles::assign(&run.keys, &probes)?);
+    eprintln!("{}: this machine is {}", run.keys.name, roles.describe(options.index));
+    let outcome = Stage { options, run, addresses, probes, roles, workspace }.perform::<G>(barrier);
+    if let Err(error) = keep_logs(&workspace.logs(), &options.out, &run.keys.name) {
+        eprintln!("cannot keep the logs: {error:#}");
+    }
+    outcome
+}
+
+fn keep_logs(logs: &Path, out: &Path, run: &str) -> Result<()> {
+    for log in fs::read_dir(logs)? {
+        let log = log?;
+        let mut text = fs::read(log.path())?;
+        if text.len() > MAX_LOG_BYTES {
+            text.splice(MAX_LOG_BYTES / 2..text.len() - MAX_LOG_BYTES / 2, *b"\n[...]\n");
+        }
+        fs::write(out.join(format!("{run}-{}", log.file_name().display())), text)?;
+    }
+    Ok(())
+}
+
+impl Report {
+    fn write(&self, options: &Options) -> Result<()> {
+        let file = options.out.join("report.json");
+        match options.index {
+            0 => fs::write(&file, serde_json::to_string_pretty(self)? + "\n")
+                .with_context(|| format!("cannot write {}", file.display())),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! A generator's machine: its share of the players, and their relays if they have any.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use surefoot_game::Playtest;
+use surefoot_load::{Hit, OfflinePlayers, Tally};
+use surefoot_net::thread::allowed_cores;
+use surefoot_server::{AdminClient, Secrets};
+
+use super::Stage;
+use super::strikes::{Strikes, Targets};
+use crate::cli::{Part, Play};
+use crate::cores::{Cores, Demand};
+use crate::generator::{Generators, Plan, Way};
+use crate::rig::{self, RelayPlan, Relays, Sandbox};
+use crate::wait;
+
+pub const READY_LIMIT: Duration = Duration::from_secs(60);
+/// Sessions that have not been read back by then count as lost.
+pub const READ_BACK_LIMIT: Duration = Duration::from_secs(90);
+const STATUS_EVERY: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+/// What one machine's players got.
+#[derive(Serialize, Deserialize)]
+pub struct Played {
+    pub tally: Tally,
+    pub relay_cpu_s: f64,
+    pub failures: Vec<String>,
+}
+
+pub struct PlayersPart<'a> {
+    generators: Generators,
+    relays: Relays,
+    admin: AdminClient,
+    stage: &'a Stage<'a>,
+}
+
+impl<'a> PlayersPart<'a> {
+    /// Returns once the players are ready to begin. `place` is the machine's among the generators.
+    pub fn prepare<G: Playtest>(
+        stage: &'a Stage,
+        place: usize,
+        secrets: &Secrets,
+        targets: &Targets,
+    ) -> Result<PlayersPart<'a>> {
+        let (keys, route) = (&stage.run.keys, stage.run.route());
+        let admin = stage.admin(secrets, targets)?;
+        let status =
+            wait::until("a server to say that every shard is served", READY_LIMIT / 4, || {
+                Ok(admin.status().ok().filter(|status| status.is_served()))
+            })?;
+        let demand = Demand {
+            servers: 0,
+            workers: 0,
+            relays: route.relays.into(),
+            sessions: keys.sessions,
+            generators: Some(stage.roles.generator_threads),
+            pin: !stage.options.no_pin,
+        };
+        let cores = Cores::divide(&allowed_cores()?, demand);
+        let relays = Relays::start(&RelayPlan {
+            program: &rig::program(None)?,
+            route: &route,
+            cores: &cores,
+            seeds: &status.endpoints(),
+            secrets,
+            sandbox: &Sandbox::Shared("the cluster is on other machines".into()),
+            workspace: stage.workspace,
+        })?;
+        let play = Play {
+            scenario: None,
+            sessions: keys.sessions,
+            world: keys.world.clone(),
+            seed: None,
+            record: None,
+            rigour: keys.rigour,
+            quiet: true,
+        };
+        let generators = Generators::prepare::<G>(&Plan {
+            scenario: &stage.run.scenario,
+            play: &play,
+            part: Part { number: place as u32 + 1, of: stage.roles.generators.len() as u32 },
+            start_at: None,
+            returning: false,
+            offline: OfflinePlayers(0),
+            cores: &cores.generators,
+            way: Way::of(&route, secrets, status.endpoints(), &relays)?,
+            admin: &admin,
+            secrets,
+            status: &status,
+        })?;
+        Ok(PlayersPart { generators, relays, admin, stage })
+    }
+
+    /// Plays from `start`, and reads every session back.
+    pub fn play(
+        mut self,
+        start: Instant,
+        targets: &Targets,
+        mut strikes: Strikes,
+    ) -> Result<Played> {
+        wait::until_instant(start)?;
+        self.generators.begin()?;
+        // A slow answer must not delay the news of a fault, so another thread asks.
+        let (admin, (sender, statuses)) = (self.admin.clone(), crossbeam_channel::unbounded());
+        std::thread::spawn(move || {
+            while sender.send(admin.status().ok()).is_ok() {
+                std::thread::sleep(STATUS_EVERY);
+            }
+        });
+        let limit = self.stage.run.scenario.duration() + READ_BACK_LIMIT;
+        let mut failures = Vec::new();
+        while !self.generators.is_finished() && start.elapsed() < limit {
+            wait::go_on()?;
+            while let Some((index, at)) = strikes.poll() {
+                let hit = Hit { servers: targets[index].clone(), ..Hit::default() };
+                self.generators.fault_hit_at(at, index, hit);
+            }
+            if let Some(status) = statuses.try_iter().flatten().last() {
+                self.generators.update(&self.admin, &status);
+            }
+            failures.extend(self.relays.tend(start.elapsed()).err().map(|it| format!("{it:#}")));
+            std::thread::sleep(LOOK_EVERY);
+        }
+        Ok(Played { tally: self.generators.finish()?, relay_cpu_s: self.relays.cpu_s(), failures })
+    }
+}
