@@ -34,6 +34,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Memory](memory.md) | Where a session's bytes go |
 | [Relays](relays.md) | Direct against relayed, by total cores |
 | [Many machines](fleet.md) | What a fleet showed, and what is untested |
+| [One command for a fleet](fleet-command.md) | How the machines wait for each other, make faults and measure their floor; the defaults at 20 servers |
 | [A fleet's 20 ms](fleet-profile.md) | Where the time goes on many machines, and why direct play did not scale |
 
 | Checking | |
