@@ -21,6 +21,10 @@ pub(crate) enum Purpose {
     Takeover,
     /// A replica is missing, or is leaving.
     Repair,
+    /// The shard's offline players are on one server only, or its leader lacks them.
+    LastCopy,
+    /// The shard's offline players are a copy short.
+    Backfill,
     /// The shard is safe where it is.
     Balance,
 }
@@ -43,6 +47,12 @@ struct Copies {
     sending: u32,
     unsent_bytes: u64,
     receiving: u32,
+}
+
+impl Copies {
+    fn is_next(&self, purpose: Purpose) -> bool {
+        self.waiting.iter().all(|(other, count)| other >= purpose || *count == 0)
+    }
 }
 
 impl CopyBudget {
@@ -68,16 +78,23 @@ impl CopyBudget {
     /// Whether a copy may take its snapshot now. If not, it is counted as waiting.
     pub fn begin_sending(&mut self, purpose: Purpose) -> bool {
         let known = &mut self.known;
-        let is_next = known.waiting.iter().all(|(other, count)| other >= purpose || *count == 0);
+        let is_next = known.is_next(purpose);
         let has_room = known.sending < MAX_COPIES && known.unsent_bytes <= self.bytes_per_s / 20;
         let may = match purpose {
             Purpose::Takeover => true,
             Purpose::Repair => is_next && has_room,
-            Purpose::Balance => is_next && has_room && self.is_calm,
+            _ => is_next && has_room && self.is_calm,
         };
         known.sending += u32::from(may);
         self.counting.waiting[purpose] += u32::from(!may);
         may
+    }
+
+    /// Whether offline players may be sent now. They give way to every snapshot that is on its way,
+    /// and take none of the places for those, because they would keep one for long.
+    pub fn may_backfill(&mut self, purpose: Purpose) -> bool {
+        self.counting.waiting[purpose] += u32::from(purpose < Purpose::Balance);
+        self.known.sending == 0 && self.known.is_next(purpose)
     }
 
     /// Whether this worker agrees to receive a copy.
@@ -85,7 +102,7 @@ impl CopyBudget {
         let may = match purpose {
             Purpose::Takeover => true,
             Purpose::Repair => self.known.receiving < MAX_COPIES,
-            Purpose::Balance => self.known.receiving < MAX_COPIES / 2 && self.is_calm,
+            _ => self.known.receiving < MAX_COPIES / 2 && self.is_calm,
         };
         self.known.receiving += u32::from(may);
         may
@@ -127,6 +144,16 @@ mod tests {
         assert!(
             !budget.begin_sending(Purpose::Balance) && !budget.begin_receiving(Purpose::Balance)
         );
+    }
+
+    #[test]
+    fn offline_players_go_after_repair_and_before_balance_with_the_fewest_copies_first() {
+        let mut budget = CopyBudget::default();
+        budget.end_interval(0, true, true);
+        assert!(budget.may_backfill(Purpose::LastCopy));
+        budget.end_pass(Duration::ZERO);
+        assert!(!budget.may_backfill(Purpose::Backfill) && !budget.begin_sending(Purpose::Balance));
+        assert!(budget.begin_sending(Purpose::Repair) && !budget.may_backfill(Purpose::LastCopy));
     }
 
     #[test]

@@ -102,6 +102,7 @@ impl<G: Game> Shard<G> {
             id: self.core.id,
             weight: self.weight(),
             followers: self.core.named_followers(),
+            incomplete: &self.core.placement.active.as_ref()?.incomplete,
             target_followers: &target.followers,
             handover: target.handover.as_ref().map(|handover| handover.peer),
         })
@@ -265,6 +266,12 @@ impl<G: Game> Shard<G> {
             ) => {
                 core.handle_progress(cx, from, message);
             }
+            (Message::AskForPage { key, window }, _) => {
+                core.handle_page_request(cx, from, (key, window))?;
+            }
+            (Message::PagePart { page, offset, bytes }, _) => {
+                core.handle_page_part(cx, from, (page, offset), bytes)?;
+            }
             (Message::Unreachable(slot), Role::Leader(leading)) => {
                 leading.players.handle_unreachable(cx.env.now, slot);
             }
@@ -386,7 +393,7 @@ impl<G: Game> Shard<G> {
         found: &[Evicted],
         out: &mut Outbox,
     ) {
-        self.core.handle_page(read, found);
+        self.core.handle_page(cx, read, found);
         if let Some(mut serving) = self.serving(cx, out) {
             resume::handle_read(&mut serving, read, found);
         }
@@ -413,6 +420,10 @@ impl<G: Game> Shard<G> {
                 leading.leader.advance_commit(core, cx);
             }
         }
+        if !matches!(self.role, Role::Candidate(_)) {
+            core.ask_for_offline_players(cx);
+        }
+        core.flush_offline_players(cx);
         if let Some(mut serving) = self.serving(cx, out) {
             serving.release();
         }

@@ -46,8 +46,8 @@ pub struct ClusterStatus {
     /// `busy_percent`).
     #[schema(value_type = Vec<Object>)]
     pub servers: Vec<ServerStatus>,
-    /// Each has `id`, `epoch`, `era`, `leader`, `followers` and `health`, whose `is` says
-    /// `protected`, `unprotected`, `moving` or `stalled` (with `because`).
+    /// Each has `id`, `epoch`, `era`, `leader`, `followers`, `offline_copies` and `health`, whose
+    /// `is` says `protected`, `copying`, `unprotected`, `moving` or `stalled` (with `because`).
     #[schema(value_type = Vec<Object>)]
     pub shards: Vec<ShardStatus>,
     /// The latest that this server has seen since it started, oldest first.
@@ -103,14 +103,16 @@ impl ClusterStatus {
 }
 
 fn is_served(shard: &ShardStatus) -> bool {
-    matches!(shard.health, ShardHealth::Protected | ShardHealth::Unprotected)
+    matches!(shard.health, ShardHealth::Protected | ShardHealth::Copying | ShardHealth::Unprotected)
 }
 
-pub(crate) const HEALTH_NAMES: [&str; 4] = ["protected", "unprotected", "moving", "stalled"];
+pub(crate) const HEALTH_NAMES: [&str; 5] =
+    ["protected", "copying", "unprotected", "moving", "stalled"];
 
 pub(crate) fn health_name(health: &ShardHealth) -> &'static str {
     match health {
         ShardHealth::Protected => "protected",
+        ShardHealth::Copying => "copying",
         ShardHealth::Unprotected => "unprotected",
         ShardHealth::Moving => "moving",
         ShardHealth::Stalled(_) => "stalled",

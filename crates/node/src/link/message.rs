@@ -40,6 +40,8 @@ pub(crate) enum Message<'a> {
         durable: LogOffset,
         /// Whether something beyond `held` has arrived, so that what lies between was lost.
         gap: bool,
+        /// Whether the sender's disk holds all of the shard's offline players.
+        is_complete: bool,
     },
     /// "May I send you a snapshot?"
     Reserve(Purpose),
@@ -57,6 +59,18 @@ pub(crate) enum Message<'a> {
         transfer: u32,
         offset: u64,
         gap: bool,
+    },
+    /// "Send me this much of this page of offline players, if you have them all."
+    AskForPage {
+        key: &'a [u8],
+        window: PageWindow,
+    },
+    /// Part of such a page. `page` tells it from any other that the sender has read. An empty
+    /// part says that the page is waiting for its turn.
+    PagePart {
+        page: u64,
+        offset: u64,
+        bytes: &'a [u8],
     },
 
     /// "Have you lost this epoch's leader too?" It binds nobody, and only a yes is answered.
@@ -89,6 +103,14 @@ pub(crate) struct Offer {
     /// a move for balance evens them out.
     pub weight: u32,
     pub donor_weight: u64,
+}
+
+/// So many `bytes` of a page: from `offset` if the source still has that `page`, or else from its start.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PageWindow {
+    pub page: u64,
+    pub offset: u64,
+    pub bytes: u64,
 }
 
 /// What a replica can show for a shard.
@@ -154,11 +176,11 @@ impl<'a> Message<'a> {
                 out.put_u8(yes.into());
                 19
             }
-            Message::Ack { held, durable, gap } => {
+            Message::Ack { held, durable, gap, is_complete } => {
                 assert!(durable <= held, "only what was received can be durable");
                 out.put_varint(held.0);
                 out.put_varint((held.0 - durable.0) << 1 | u64::from(gap));
-                4
+                if is_complete { 4 } else { 40 }
             }
             Message::Chunk { transfer, offset, bytes } => {
                 out.put_varint(transfer);
@@ -171,6 +193,19 @@ impl<'a> Message<'a> {
                 out.put_varint(offset);
                 out.put_u8(gap.into());
                 6
+            }
+            Message::AskForPage { key, window } => {
+                out.put_blob(key);
+                [window.page, window.offset, window.bytes]
+                    .into_iter()
+                    .for_each(|it| out.put_varint(it));
+                41
+            }
+            Message::PagePart { page, offset, bytes } => {
+                out.put_varint(page);
+                out.put_varint(offset);
+                out.put_blob(bytes);
+                42
             }
             Message::PreVote => 7,
             Message::PreVoteGranted(fence_reply) => {
@@ -213,10 +248,15 @@ impl<'a> Message<'a> {
             1 => Message::LogProbe,
             2 => Message::LogProbeReply(r.option(Position::read)?),
             3 => Message::Append { offset: LogOffset::read(r)?, bytes: r.blob()? },
-            4 => {
+            4 | 40 => {
                 let held = LogOffset::read(r)?;
                 let rest: usize = r.varint()?;
-                Message::Ack { held, durable: held - (rest >> 1), gap: rest & 1 == 1 }
+                Message::Ack {
+                    is_complete: code == 4,
+                    held,
+                    durable: held - (rest >> 1),
+                    gap: rest & 1 == 1,
+                }
             }
             5 => {
                 Message::Chunk { transfer: r.varint()?, offset: read_offset(r)?, bytes: r.blob()? }
@@ -226,6 +266,11 @@ impl<'a> Message<'a> {
             }
             18 => Message::Reserve(Purpose::from_repr(r.u8()?).ok_or(Rejected::Malformed)?),
             19 => Message::Reserved(r.bool()?),
+            41 => Message::AskForPage {
+                key: r.blob()?,
+                window: PageWindow { page: r.varint()?, offset: r.varint()?, bytes: r.varint()? },
+            },
+            42 => Message::PagePart { page: r.varint()?, offset: r.varint()?, bytes: r.blob()? },
             7 => Message::PreVote,
             8 => Message::PreVoteGranted(FenceReply::read(r)?),
             9 => Message::Fence,

@@ -3,12 +3,14 @@
 //! a clock.
 //!
 //! Once an operator has accepted a loss, the candidate needs no proof. It asks every worker that it
-//! can reach instead, and the best replica among them begins a new lineage.
+//! can reach instead, and the best replica among them begins a new lineage. If that replica lacks
+//! offline players, it first gathers those that the others have.
 
 use std::time::Duration;
 
 use surefoot_game::{Game, Time};
 
+use super::backfill::Download;
 use super::core::{CLAIM_PATIENCE, ShardCore};
 use super::local::Replica;
 use super::progress::Progress;
@@ -19,7 +21,7 @@ use crate::counters::MoveCause;
 use crate::disk::Lineage;
 use crate::interval::Interval;
 use crate::link::message::Message;
-use crate::map::{Member, Peer, Placement, ReplicaSet};
+use crate::map::{Member, Peer, Placement};
 use crate::outbox::Outbox;
 use crate::state::entry::Entry;
 use crate::state::log::Position;
@@ -39,6 +41,8 @@ const MAX_SEEDED: usize = 3;
 pub(crate) struct Candidate {
     stage: Stage,
     repeat_timer: Interval,
+    /// Under an accepted loss, the peers whose offline players it has yet to gather.
+    holders: Vec<Peer>,
     /// Whether the old leader took part.
     pub willing: bool,
     /// Why the old leader offered the shard, if it did.
@@ -51,6 +55,7 @@ enum Stage {
         from: Peer,
         until: Position,
     },
+    Gathering,
     /// The log ends with our epoch's first entries.
     Seeding {
         first_ready_at: Option<Time>,
@@ -60,7 +65,13 @@ enum Stage {
 impl Candidate {
     pub fn new(offered: Option<MoveCause>) -> Candidate {
         let stage = Stage::Fencing(RecoveryQuorum::default());
-        Candidate { stage, repeat_timer: Interval::default(), willing: false, offered }
+        Candidate {
+            stage,
+            repeat_timer: Interval::default(),
+            holders: Vec::new(),
+            willing: false,
+            offered,
+        }
     }
 
     pub fn pulls_from(&self, peer: Peer) -> bool {
@@ -107,21 +118,22 @@ impl Candidate {
     ) {
         let (now, mine) = (cx.env.now, core.fence_reply());
         let (loss_accepted, is_transferring) =
-            (core.placement.loss_accepted, core.is_transferring());
+            (core.placement.loss_accepted, core.is_transferring() || core.is_being_backfilled());
         let repeat = self.repeat_timer.fire(now, REPEAT_EVERY);
         match &mut self.stage {
             Stage::Fencing(quorum) => {
                 quorum.add(cx.env.me, mine);
                 let awaited = if loss_accepted { await_everyone(cx, quorum) } else { Vec::new() };
                 let salvage = loss_accepted && awaited.is_empty();
-                if salvage || quorum.covers(core.placement.active.as_ref()) {
+                if salvage || (!loss_accepted && quorum.covers(core.placement.active.as_ref())) {
+                    self.holders = quorum.holders().filter(|it| *it != cx.env.me).collect();
                     match quorum.best().filter(|(best, _)| Some(*best) > mine.position) {
                         Some((until, from)) => {
                             self.stage = Stage::Pulling { from, until };
                             core.receiver = Some(LogReceiver::new(now, from));
                             core.say(cx, from, Message::Pull);
                         }
-                        None => self.begin_epoch(core, cx),
+                        None => self.gather(core, cx),
                     }
                 } else if repeat && loss_accepted {
                     awaited.into_iter().for_each(|peer| core.say(cx, peer, Message::Fence));
@@ -129,9 +141,8 @@ impl Candidate {
                     core.ask_replica_set(cx, core.promised(), Message::Fence);
                 }
             }
-            Stage::Pulling { until, .. } if mine.position >= Some(*until) => {
-                self.begin_epoch(core, cx)
-            }
+            Stage::Pulling { until, .. } if mine.position >= Some(*until) => self.gather(core, cx),
+            Stage::Gathering => self.gather(core, cx),
             &mut Stage::Pulling { from, .. } => {
                 // A second source in one epoch could mix two histories, so start another epoch.
                 if core.receiver.as_ref().is_none_or(|it| now - it.heard_at > PULL_PATIENCE) {
@@ -147,13 +158,36 @@ impl Candidate {
                 propose_once_seeded(core, cx, first_ready_at, out);
             }
         }
-        // With no proof to gather, any follower could displace us, and would have to copy it all again.
-        if repeat && loss_accepted && is_transferring {
+        // A follower that displaced us now would have to copy it all again, and be displaced in turn.
+        if repeat && is_transferring {
             core.ask_replica_set(cx, core.promised(), Message::Copying);
             if let Some(drawn) = core.drawn_to_salvage(cx) {
                 core.say(cx, drawn, Message::Copying);
             }
         }
+    }
+
+    /// Begins the epoch, unless an accepted loss is about to cost offline players that some peer
+    /// may have. Then it copies each peer's in turn, and passes over one that falls silent.
+    fn gather<G: Game>(&mut self, core: &mut ShardCore<G>, cx: &mut Context<G>) {
+        let (now, at) = (cx.env.now, (core.id, core.promised()));
+        let replica = core.replica.as_mut().filter(|it| !it.coverage.is_complete());
+        let Some(replica) = replica.filter(|_| core.placement.loss_accepted) else {
+            return self.begin_epoch(core, cx);
+        };
+        let is_first =
+            !matches!(std::mem::replace(&mut self.stage, Stage::Gathering), Stage::Gathering);
+        let download = replica.download.as_mut().filter(|it| now - it.heard_at < CLAIM_PATIENCE);
+        if let Some(download) = download.filter(|_| !is_first) {
+            return download.advance(cx, at, self.holders.last().copied().into_iter());
+        }
+        if !is_first {
+            self.holders.pop();
+        }
+        if self.holders.is_empty() {
+            return self.begin_epoch(core, cx);
+        }
+        replica.download = Some(Download::new(now, replica.lineage, Position::default()));
     }
 
     fn begin_epoch<G: Game>(&mut self, core: &mut ShardCore<G>, cx: &mut Context<G>) {
@@ -216,8 +250,10 @@ fn propose_once_seeded<G: Game>(
 ) {
     let replica = core.replica.as_mut().expect("seeding begins by making sure of a replica");
     let ready = core.progress.iter().filter(|progress| progress.durable == replica.log.end());
+    let mut ready: Vec<&Progress> = ready.collect();
+    ready.sort_by_key(|progress| !progress.is_complete);
     let followers: Vec<Peer> =
-        ready.map(|progress| progress.to).take(cx.env.settings.followers.into()).collect();
+        ready.iter().map(|progress| progress.to).take(cx.env.settings.followers.into()).collect();
     let is_current = replica.apply_deferred(cx);
     if !is_current || followers.is_empty() || replica.durable(cx) < replica.log.end() {
         return;
@@ -225,7 +261,7 @@ fn propose_once_seeded<G: Game>(
     let now = cx.env.now;
     let waited = now - *first_ready_at.get_or_insert(now);
     if followers.len() == core.progress.len() || waited >= STRAGGLER {
-        let active = Some(ReplicaSet { epoch: core.promised(), leader: cx.env.me, followers });
+        let active = Some(core.replica_set(cx, followers));
         let era = core.placement.era;
         core.propose(now, Placement { active, claim: None, era, loss_accepted: false }, out);
     }

@@ -12,6 +12,7 @@ use surefoot_game::{Blocks, Game, Time};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Rejected, ShardId, Slot};
 
+use super::backfill::{Download, Upload};
 use crate::context::Context;
 use crate::disk::{BatchNumber, Lineage, Recovered};
 use crate::incident::{Call, Incident};
@@ -19,6 +20,7 @@ use crate::map::Incarnation;
 use crate::settings::{Follow, Saved};
 use crate::state::backlog::Backlog;
 use crate::state::clock::ShardClock;
+use crate::state::coverage::Coverage;
 use crate::state::entry::Entry;
 use crate::state::log::{Log, LogOffset, Position};
 use crate::state::session::SNAPSHOT_EVERY;
@@ -39,6 +41,12 @@ pub(crate) struct Replica<G: Game> {
     shard: ShardId,
     /// The history that it is part of, and so the cold store that has its offline players.
     pub lineage: Lineage,
+    /// How much that cold store holds, and the batch that must be synced for that to last.
+    pub coverage: Coverage,
+    filled_by: BatchNumber,
+    /// Copies to and from that cold store. They end with the replica, which alone vouches for it.
+    pub(super) download: Option<Box<Download>>,
+    pub(super) uploads: Vec<Upload>,
     pub sessions: SessionTable<G>,
     pub log: Log,
     backlog: Backlog,
@@ -63,7 +71,7 @@ impl<G: Game> Replica<G> {
         let since = cx.env.me.incarnation;
         let mut replica = Self::assemble(
             cx.env.now,
-            (shard, lineage),
+            (shard, lineage, Coverage::default()),
             SessionTable::new(),
             Position::default(),
             since,
@@ -78,9 +86,10 @@ impl<G: Game> Replica<G> {
         shard: ShardId,
         bytes: &[u8],
     ) -> Result<Box<Self>, Rejected> {
-        let Snapshot { lineage, unbroken_since, position, sessions } = Snapshot::read(bytes)?;
+        let Snapshot { lineage, unbroken_since, position, coverage, sessions } =
+            Snapshot::read(bytes)?;
         let since = unbroken_since.unwrap_or(cx.env.me.incarnation);
-        Ok(Self::assemble(cx.env.now, (shard, lineage), sessions, position, since))
+        Ok(Self::assemble(cx.env.now, (shard, lineage, coverage), sessions, position, since))
     }
 
     pub fn recover(cx: &mut Context<G>, recovered: &Recovered) -> Result<Box<Self>, Rejected> {
@@ -93,7 +102,7 @@ impl<G: Game> Replica<G> {
 
     fn assemble(
         now: Time,
-        (shard, lineage): (ShardId, Lineage),
+        (shard, lineage, coverage): (ShardId, Lineage, Coverage),
         sessions: SessionTable<G>,
         position: Position,
         unbroken_since: Incarnation,
@@ -101,6 +110,10 @@ impl<G: Game> Replica<G> {
         Box::new(Replica {
             shard,
             lineage,
+            coverage,
+            filled_by: BatchNumber(0),
+            download: None,
+            uploads: Vec::new(),
             clock: ShardClock::new(now, sessions.clock),
             outage_ended_at: None,
             sessions,
@@ -116,10 +129,17 @@ impl<G: Game> Replica<G> {
     }
 
     /// `vouch` only if the reader is this worker after a restart, and will find all it confirmed.
-    pub fn write_snapshot(&mut self, game: &G, vouch: bool, out: &mut Vec<u8>) {
+    /// `coverage` is that of the cold store which goes with the snapshot.
+    pub fn write_snapshot(&mut self, game: &G, vouch: bool, coverage: Coverage, out: &mut Vec<u8>) {
         self.backlog.apply(&self.log.tail, &mut self.sessions, game, Follow::Snapshots);
         let unbroken_since = vouch.then_some(self.unbroken_since);
-        Snapshot::write(out, self.lineage, unbroken_since, self.log.position(), &self.sessions);
+        Snapshot::write(
+            out,
+            (self.lineage, coverage),
+            unbroken_since,
+            self.log.position(),
+            &self.sessions,
+        );
     }
 
     /// As a leader that has just logged its epoch: makes this replica the root of a new lineage.
@@ -130,7 +150,21 @@ impl<G: Game> Replica<G> {
         let lineage = Lineage(position.epoch.0);
         cx.io.disk.copy_cold_store(self.shard, self.lineage, lineage);
         (self.lineage, self.log) = (lineage, Log::starting_at(position));
+        // Any offline player that it still lacks is part of the loss.
+        self.fill_cold_store(cx, position);
+    }
+
+    /// The cold store has been given every eviction up to `until`.
+    pub fn fill_cold_store(&mut self, cx: &mut Context<G>, until: Position) {
+        self.coverage.fill(until);
+        (self.download, self.filled_by) = (None, cx.io.disk.open_batch());
         self.checkpoint(cx, false);
+    }
+
+    /// Whether it counts as a copy of the shard's offline players.
+    #[inline]
+    pub fn is_complete(&self, cx: &Context<G>) -> bool {
+        self.coverage.is_complete() && cx.io.disk.is_synced(self.filled_by)
     }
 
     /// Gives way to a replica of another lineage, which may lack what this one has. The players in
@@ -151,7 +185,7 @@ impl<G: Game> Replica<G> {
     pub fn quarantine(&mut self, cx: &mut Context<G>, log: &[u8]) {
         tracing::error!(shard = self.shard.0, "the log does not apply; setting this replica aside");
         let mut snapshot = Vec::new();
-        self.write_snapshot(&cx.env.game, false, &mut snapshot);
+        self.write_snapshot(&cx.env.game, false, self.coverage, &mut snapshot);
         cx.io.disk.quarantine(self.shard, &snapshot, log);
     }
 
@@ -271,6 +305,7 @@ impl<G: Game> Replica<G> {
         }
         if let Some(evicted) = self.sessions.apply(&cx.env.game, entry)? {
             cx.io.disk.evict(self.shard, self.lineage, &evicted);
+            self.coverage.note_eviction(Position { offset: at + 1, ..self.log.position() });
         }
         Ok(())
     }
@@ -311,7 +346,9 @@ impl<G: Game> Replica<G> {
     /// Must come before any [`Replica::write_log`] of a new replica.
     pub fn checkpoint(&mut self, cx: &mut Context<G>, stopping: bool) {
         let vouch = stopping || cx.env.settings.saved == Saved::Disk;
-        cx.io.disk.checkpoint(self.shard, |out| self.write_snapshot(&cx.env.game, vouch, out));
+        cx.io.disk.checkpoint(self.shard, |out| {
+            self.write_snapshot(&cx.env.game, vouch, self.coverage, out)
+        });
         self.note_written(cx);
         // At random, so that replicas which were made together do not fall due together.
         let early = cx.io.entropy.below(CHECKPOINT_EVERY.as_millis() as u64 / 2);

@@ -38,6 +38,8 @@ pub(crate) struct Progress {
     window: u64,
     /// The offset in the log up to which the peer counts as holding it.
     pub durable: LogOffset,
+    /// Whether it has said that it holds all the offline players.
+    pub is_complete: bool,
     /// When the peer last got further, or had nothing left to get.
     progressed_at: Time,
     /// When it was last asked for an answer, and how often since it last got further.
@@ -70,6 +72,7 @@ impl Progress {
             acked: 0,
             window: MAX_WINDOW_BYTES / 4,
             durable: LogOffset::START,
+            is_complete: false,
             progressed_at: now,
             asked_at: now,
             timeouts: 0,
@@ -131,13 +134,15 @@ impl Progress {
     pub fn handle<G: Game>(&mut self, cx: &mut Context<G>, replica: &Replica<G>, message: Message) {
         let now = cx.env.now;
         match (message, &self.phase) {
-            (Message::Ack { held, durable, gap }, Phase::Log) if held <= replica.log.end() => {
+            (Message::Ack { held, durable, gap, is_complete }, Phase::Log)
+                if held <= replica.log.end() =>
+            {
                 if durable > self.durable {
                     self.progressed(now);
                 } else if held.0 > self.acked {
                     self.asked_at = now;
                 }
-                self.durable = self.durable.max(durable);
+                (self.durable, self.is_complete) = (self.durable.max(durable), is_complete);
                 self.note_acked(cx, held.0, gap);
             }
             (Message::LogProbeReply(Some(position)), Phase::Probing)
@@ -179,6 +184,14 @@ impl Progress {
         }
     }
 
+    /// Draws an ack from a peer that lacked offline players, which in a quiet shard would send none.
+    pub fn ask_if_complete<G: Game>(&self, cx: &mut Context<G>, (shard, epoch): (ShardId, Epoch)) {
+        if !self.is_complete && matches!(self.phase, Phase::Log) {
+            let nothing = Message::Append { offset: LogOffset(self.acked), bytes: &[] };
+            cx.io.send(self.to, shard, epoch, nothing);
+        }
+    }
+
     /// Whether an answer is overdue. The next is then awaited for longer.
     fn times_out<G: Game>(&mut self, cx: &Context<G>) -> bool {
         let (now, rtt) = (cx.env.now, cx.io.links.rtt(self.to));
@@ -193,19 +206,20 @@ impl Progress {
         is_overdue
     }
 
-    /// Sends whatever is new or overdue. `purpose` is what a snapshot would be for.
+    /// Sends whatever is new or overdue. `purpose` is what a snapshot would be for, and
+    /// `with_cold_store` whether the offline players would go with it.
     #[inline]
     pub fn flush<G: Game>(
         &mut self,
         cx: &mut Context<G>,
         (shard, epoch): (ShardId, Epoch),
         replica: &mut Replica<G>,
-        purpose: Purpose,
+        (purpose, with_cold_store): (Purpose, bool),
     ) {
         assert!(self.acked <= self.sent, "a peer cannot ack what it was not sent");
         let (now, to) = (cx.env.now, self.to);
         if !matches!(self.phase, Phase::Log) {
-            return self.flush_before_log(cx, (shard, epoch), replica, purpose);
+            return self.flush_before_log(cx, (shard, epoch), replica, (purpose, with_cold_store));
         }
         if self.durable.0 >= self.sent {
             // Nothing awaits an ack, so the time since the last one was only idleness.
@@ -236,7 +250,7 @@ impl Progress {
         cx: &mut Context<G>,
         (shard, epoch): (ShardId, Epoch),
         replica: &mut Replica<G>,
-        purpose: Purpose,
+        (purpose, with_cold_store): (Purpose, bool),
     ) {
         let (now, to, rtt) = (cx.env.now, self.to, cx.io.links.rtt(self.to));
         let (timed_out, is_stuck) = (self.times_out(cx), self.is_stuck(now, rtt));
@@ -267,11 +281,12 @@ impl Progress {
             }
             Phase::Reserved => {
                 cx.io.count(Count::SnapshotsSent);
-                self.enter(now, Phase::Snapshot(Outgoing::start(cx, replica)), 0);
-                self.flush_before_log(cx, (shard, epoch), replica, purpose);
+                self.is_complete &= replica.coverage.without_cold_store().is_complete();
+                self.enter(now, Phase::Snapshot(Outgoing::start(cx, replica, with_cold_store)), 0);
+                self.flush_before_log(cx, (shard, epoch), replica, (purpose, with_cold_store));
             }
             Phase::Snapshot(transfer) => {
-                transfer.advance(cx, shard, self.acked);
+                transfer.advance(cx, (shard, replica.durable(cx)), self.acked);
                 cx.budget.copies.note_sending(transfer.end() - self.sent);
                 let chunk = |offset, bytes| Message::Chunk { transfer: transfer.id, offset, bytes };
                 if timed_out && self.sent > self.acked {

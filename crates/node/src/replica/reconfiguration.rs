@@ -18,7 +18,7 @@ use crate::placement::balance::Burden;
 use crate::state::log::LogOffset;
 
 use crate::link::message::Message;
-use crate::map::{Peer, Placement, Proposal, ReplicaSet};
+use crate::map::{Peer, Placement, Proposal};
 
 use crate::status::Condition;
 
@@ -156,25 +156,44 @@ impl Reconfiguration {
 
     fn plan_change<G: Game>(&mut self, core: &ShardCore<G>, cx: &Context<G>, failed: &[Peer]) {
         let named = core.named_followers();
-        if named == self.target.followers && !core.placement.loss_accepted {
+        let lacked =
+            |peer: Peer| core.placement.active.iter().any(|it| it.incomplete.contains(&peer));
+        let mut members = named.iter().copied().chain([cx.env.me]);
+        let is_outdated = core.placement.loss_accepted
+            || core
+                .placement
+                .active
+                .iter()
+                .any(|it| it.is_stranded != core.is_stranded(cx.env.now))
+            || members.any(|peer| lacked(peer) == core.is_complete(cx, peer));
+        if named == self.target.followers && !is_outdated {
             return;
         }
         let is_ready = |peer: &&Peer| named.contains(peer) || self.is_caught_up(core, **peer);
-        let ready = self.target.followers.iter().filter(is_ready);
-        let all_ready = ready.clone().count() == self.target.followers.len();
+        // Without the offline players a follower may fill an empty place, but takes nobody's.
+        let (ready, stopgaps): (Vec<&Peer>, Vec<&Peer>) = self
+            .target
+            .followers
+            .iter()
+            .filter(is_ready)
+            .partition(|it| can_relieve(core, cx, **it));
+        let all_ready = ready.len() == self.target.followers.len();
         let stays = |peer: &&Peer| !all_ready || cx.view().condition(**peer) != Condition::Draining;
         let mut followers: Vec<Peer> = Vec::new();
-        for peer in ready.chain(named.iter().filter(stays)).filter(|peer| !failed.contains(peer)) {
+        let in_order = ready.into_iter().chain(named.iter().filter(stays)).chain(stopgaps);
+        for peer in in_order.filter(|peer| !failed.contains(peer)) {
             if followers.iter().all(|other| other.worker.server != peer.worker.server) {
                 followers.push(*peer);
             }
         }
         followers.truncate(cx.env.settings.followers.into());
+        // A successor that lacked the offline players would keep their logins waiting.
+        followers.sort_by_key(|peer| !core.is_complete(cx, *peer));
         // A new order alone can wait for the newcomer that it makes way for.
         let same_set =
             followers.len() == named.len() && named.iter().all(|it| followers.contains(it));
         let is_news = !same_set || followers == self.target.followers;
-        if !followers.is_empty() && (is_news || core.placement.loss_accepted) {
+        if !followers.is_empty() && (is_news || is_outdated) {
             self.change = Some(ReplicaSetChange {
                 followers,
                 planned_at: cx.env.now,
@@ -198,8 +217,7 @@ impl Reconfiguration {
         let is_safe = core.durable_on_one_of(&change.followers) >= committed;
         if is_safe && change.proposal_timer.fire(cx.env.now, PROPOSE_EVERY) {
             change.was_proposed = true;
-            let followers = change.followers.clone();
-            let active = Some(ReplicaSet { epoch: core.promised(), leader: cx.env.me, followers });
+            let active = Some(core.replica_set(cx, change.followers.clone()));
             let era = core.placement.era;
             let placement = Placement { active, claim: None, era, loss_accepted: false };
             out.proposals.push(Proposal { shard: core.id, expected: core.version, placement });
@@ -226,7 +244,8 @@ impl Reconfiguration {
 
     fn offer<G: Game>(&mut self, core: &ShardCore<G>, cx: &mut Context<G>, weight: u32) {
         let Some(peer) = self.target.handover.as_ref().map(|it| it.peer) else { return };
-        if !core.named_followers().contains(&peer) || !self.is_caught_up(core, peer) {
+        let is_ready = self.is_caught_up(core, peer) && can_relieve(core, cx, peer);
+        if !core.named_followers().contains(&peer) || !is_ready {
             return;
         }
         let now = cx.env.now;
@@ -250,4 +269,15 @@ impl Reconfiguration {
 fn offer<G: Game>(cx: &Context<G>, cause: MoveCause, weight: u32) -> Message<'static> {
     let donor_weight = Burden::new(cx.view(), &cx.vitals.load, cx.vitals.weight.into()).weight();
     Message::TransferLeadership(Offer { cause, weight, donor_weight })
+}
+
+/// Whether `peer` may take the place of a follower that works, or of this leader. It needs the
+/// offline players first, unless we have none to give it or cannot serve our own players.
+fn can_relieve<G: Game>(core: &ShardCore<G>, cx: &Context<G>, peer: Peer) -> bool {
+    core.is_complete(cx, peer)
+        || !core.is_complete(cx, cx.env.me)
+        || !matches!(
+            cx.vitals.load.condition,
+            Condition::Fit | Condition::Draining | Condition::Ejected
+        )
 }

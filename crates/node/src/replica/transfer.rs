@@ -1,21 +1,21 @@
-//! Sending a whole shard to a peer while play goes on: a snapshot of memory, then the cold store.
+//! Sending a snapshot of a shard's memory to a peer while play goes on. The offline players follow
+//! later, in the background.
 //!
-//! The cold store is read after the snapshot is taken, so it may hold players that left later. That
-//! is harmless: only committed versions are ever evicted, and the newest wins. The players go into
-//! the receiver's cold store for the snapshot's lineage, so a replica of another lineage stays
-//! whole until it is replaced, and none of its players gets into the new one.
+//! Under an accepted loss, the cold store goes with the snapshot instead. Its players go into the
+//! receiver's cold store for the snapshot's lineage, so a replica of another lineage stays whole
+//! until a whole one replaces it, and none of its players gets into the new one.
 
 use surefoot_game::{Game, SessionId};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Rejected, ShardId};
 
+use super::backfill::{PAGE_PLAYERS, keep_player, player_bytes};
 use super::local::Replica;
 use crate::context::Context;
 use crate::disk::{Evicted, Lineage, ReadId};
 use crate::state::log::LogOffset;
 use crate::state::snapshot::lineage_in;
 
-const PAGE_PLAYERS: usize = 128;
 /// The next page is read once fewer bytes than this are waiting.
 const READ_AHEAD_BYTES: u64 = 128 << 10;
 
@@ -38,6 +38,9 @@ pub(crate) struct Outgoing {
 enum ColdStore {
     ReadUpTo(Option<SessionId>),
     Reading(ReadId),
+    /// It is left out. The snapshot is finished once our log is durable up to this eviction: until
+    /// then, a loss of power could leave the evicted player on no disk at all.
+    LeftOut(LogOffset),
     Done,
 }
 
@@ -51,9 +54,17 @@ pub(crate) struct Incoming {
 
 impl Outgoing {
     /// Takes the snapshot.
-    pub fn start<G: Game>(cx: &mut Context<G>, replica: &mut Replica<G>) -> Box<Outgoing> {
+    pub fn start<G: Game>(
+        cx: &mut Context<G>,
+        replica: &mut Replica<G>,
+        with_cold_store: bool,
+    ) -> Box<Outgoing> {
+        let (coverage, cold_store) = match replica.coverage {
+            ours if with_cold_store => (ours, ColdStore::ReadUpTo(None)),
+            ours => (ours.without_cold_store(), ColdStore::LeftOut(ours.last_eviction.offset)),
+        };
         let mut snapshot = vec![SNAPSHOT];
-        replica.write_snapshot(&cx.env.game, false, &mut snapshot);
+        replica.write_snapshot(&cx.env.game, false, coverage, &mut snapshot);
         let mut frames = Vec::new();
         frames.put_blob(&snapshot);
         let (id, log_offset) = (u32::from_le_bytes(cx.io.entropy.bytes()), replica.log.end());
@@ -63,7 +74,7 @@ impl Outgoing {
             frames,
             start: 0,
             lineage: replica.lineage,
-            cold_store: ColdStore::ReadUpTo(None),
+            cold_store,
         })
     }
 
@@ -81,8 +92,16 @@ impl Outgoing {
     }
 
     /// Called in each pass: reads on in the cold store once the peer has most of what was read.
-    pub fn advance<G: Game>(&mut self, cx: &mut Context<G>, shard: ShardId, acked: u64) {
-        if let ColdStore::ReadUpTo(after) = self.cold_store
+    pub fn advance<G: Game>(
+        &mut self,
+        cx: &mut Context<G>,
+        (shard, durable): (ShardId, LogOffset),
+        acked: u64,
+    ) {
+        if matches!(self.cold_store, ColdStore::LeftOut(evicted) if evicted <= durable) {
+            self.frames.put_blob(&[END]);
+            self.cold_store = ColdStore::Done;
+        } else if let ColdStore::ReadUpTo(after) = self.cold_store
             && self.end() - acked < READ_AHEAD_BYTES
         {
             self.frames.drain(..(acked - self.start) as usize);
@@ -96,9 +115,8 @@ impl Outgoing {
         if !matches!(self.cold_store, ColdStore::Reading(awaited) if awaited == read) {
             return;
         }
-        for Evicted { session, version, bytes } in page {
-            let (session, version) = (session.0.to_le_bytes(), version.to_le_bytes());
-            self.frames.put_blob(&[&[EVICTED][..], &session, &version, bytes].concat());
+        for player in page {
+            self.frames.put_blob(&[&[EVICTED], &player_bytes(player)[..]].concat());
         }
         self.cold_store = match page.get(PAGE_PLAYERS - 1) {
             Some(last) => ColdStore::ReadUpTo(Some(last.session)),
@@ -130,13 +148,8 @@ impl Incoming {
             used = self.unread.len() - reader.rest().len();
             match frame {
                 [SNAPSHOT, snapshot @ ..] => self.snapshot = snapshot.to_vec(),
-                // Its bytes are not parsed: one bad player must not cost a shard its new follower.
                 [EVICTED, player @ ..] => {
-                    let mut player = Reader::new(player);
-                    let session = SessionId(player.u64()?);
-                    let version = u128::from_le_bytes(player.array()?);
-                    let lineage = lineage_in(&self.snapshot)?;
-                    cx.io.disk.keep(shard, lineage, (session, version, player.rest()));
+                    keep_player(&mut cx.io.disk, (shard, lineage_in(&self.snapshot)?), player)?;
                 }
                 [END] => {
                     let snapshot = std::mem::take(&mut self.snapshot);

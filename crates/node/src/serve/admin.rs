@@ -32,6 +32,9 @@ pub fn handle_request<G: Game>(serving: &mut Serving<G>, id: RequestId, request:
             return with_player(serving, *session, id, request);
         }
         Request::LogPosition { .. } => unreachable!("the shard answers this in any role"),
+        Request::Export { .. } if !serving.has_offline_players() => {
+            return serving.fail(id, Failure::Busy);
+        }
         Request::Export { after, .. } => return export(serving, id, *after),
         Request::Era { .. } => {
             let era = serving.replica.sessions.era;
@@ -73,12 +76,14 @@ fn with_player<G: Game>(
         return finish_request(serving, id, &request, Found::InMemory(slot));
     }
     let operation = PendingOperation::Request(id, request);
-    if !serving.players.reads.fetch(
-        &mut serving.cx.io.disk,
-        (serving.shard, serving.replica.lineage),
-        session,
-        operation,
-    ) {
+    if !serving.has_offline_players()
+        || !serving.players.reads.fetch(
+            &mut serving.cx.io.disk,
+            (serving.shard, serving.replica.lineage),
+            session,
+            operation,
+        )
+    {
         serving.fail(id, Failure::Busy);
     }
 }

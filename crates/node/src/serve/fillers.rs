@@ -52,8 +52,11 @@ pub fn sweep<G: Game>(serving: &mut Serving<G>) {
         let connected = session.connection.is_some();
         if !session.playing {
             // Only committed versions may reach a cold store, because a cold store is never
-            // rolled back.
-            if silence > EVICT_AFTER && local.changed_until <= serving.commit.offset {
+            // rolled back. And only a complete one takes more, so one server always has them all.
+            if silence > EVICT_AFTER
+                && local.changed_until <= serving.commit.offset
+                && serving.has_offline_players()
+            {
                 serving.replica.record(serving.cx, &Entry::Evict(slot));
             }
             continue;

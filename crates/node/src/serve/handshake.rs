@@ -34,7 +34,7 @@ pub fn handle_login<G: Game>(serving: &mut Serving<G>, login: Login) {
     let id = login.claims.session;
     if let Some(slot) = serving.replica.sessions.find(id) {
         finish_login(serving, &login, Found::InMemory(slot));
-    } else if has_room_for(serving, &login) {
+    } else if serving.has_offline_players() && has_room_for(serving, &login) {
         // Asking for room first spares the disk when the cluster is full.
         // If too much is waiting, the client repeats its login by itself.
         let operation = PendingOperation::Login(login);

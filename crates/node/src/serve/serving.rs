@@ -130,6 +130,12 @@ impl<G: Game> Serving<'_, G> {
         !self.commit.is_advancing(self.cx.env.now) && self.commit.offset < self.replica.log.end()
     }
 
+    /// Until the cold store is complete, a player who is not in it may not be new, and one who is
+    /// may be out of date. So whatever needs a player from there has to wait.
+    pub(super) fn has_offline_players(&self) -> bool {
+        self.replica.coverage.is_complete()
+    }
+
     #[inline]
     pub(super) fn session(&self, slot: Slot) -> &Session<G> {
         self.replica.sessions.get(slot).expect("the slot was looked up just before")

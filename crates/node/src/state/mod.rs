@@ -4,6 +4,7 @@
 
 pub mod backlog;
 pub mod clock;
+pub mod coverage;
 mod deferred;
 pub mod entry;
 pub mod log;

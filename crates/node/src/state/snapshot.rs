@@ -4,6 +4,7 @@ use surefoot_game::Game;
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
+use super::coverage::Coverage;
 use super::log::Position;
 use super::session_table::SessionTable;
 use crate::disk::Lineage;
@@ -14,13 +15,15 @@ pub(crate) struct Snapshot<G: Game> {
     /// If the writer vouches for it, it has all that the writer acked from this incarnation on.
     pub unbroken_since: Option<Incarnation>,
     pub position: Position,
+    /// What the cold store that goes with it holds.
+    pub coverage: Coverage,
     pub sessions: SessionTable<G>,
 }
 
 impl<G: Game> Snapshot<G> {
     pub fn write(
         out: &mut Vec<u8>,
-        lineage: Lineage,
+        (lineage, coverage): (Lineage, Coverage),
         unbroken_since: Option<Incarnation>,
         position: Position,
         sessions: &SessionTable<G>,
@@ -28,6 +31,7 @@ impl<G: Game> Snapshot<G> {
         out.put_varint(lineage.0);
         out.put_option(unbroken_since.map(|it| it.0), Writer::put_varint);
         Position::write(out, position);
+        coverage.write(out);
         sessions.write(out);
     }
 
@@ -37,6 +41,7 @@ impl<G: Game> Snapshot<G> {
             lineage: Lineage(reader.varint()?),
             unbroken_since: reader.option(Reader::varint)?.map(Incarnation),
             position: Position::read(reader)?,
+            coverage: Coverage::read(reader)?,
             sessions: SessionTable::read(reader)?,
         })
     }

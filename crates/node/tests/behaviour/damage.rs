@@ -68,7 +68,7 @@ fn an_unreadable_offline_player_does_not_keep_its_shard_from_being_copied() {
     let server = (cluster.leader() + 1) % SERVERS;
     cluster.servers[server].disk = Default::default();
     cluster.start(server);
-    cluster.run_until(|it| !it.servers[server].disk.recovered().is_empty());
+    cluster.run_until(|it| it.servers[server].disk.clone().contents().len() > 3);
     assert_eq!(*cluster.servers[server].disk.contents()[3], UNREADABLE);
 }
 

@@ -93,6 +93,7 @@ function verdict(status, { fit, servers }) {
   const count = (health) => status.shards.filter((shard) => shard.health.is === health).length;
   if (count('stalled')) return [`${plural(count('stalled'), 'shard')} stalled: players there cannot move`, 'bad'];
   if (!status.coordinator_reachable) return ['The coordinator is out of reach: no shard can fail over', 'bad'];
+  if (count('copying') && !count('unprotected')) return [`${plural(count('copying'), 'shard')} copying offline players`, 'warn'];
   if (count('unprotected')) return [`${plural(count('unprotected'), 'shard')} unprotected: another crash could stall play`, 'warn'];
   if (count('moving')) return [`${plural(count('moving'), 'shard')} changing leader`, 'info'];
   if (fit < servers.length) return [`Every shard is protected, with ${plural(servers.length - fit, 'server')} out`, 'warn'];
