@@ -6,6 +6,8 @@ use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
 const PATCHES: &str = "testing/sim/planted-bugs";
+/// Begins the line of a patch that gives the simulator the options which that bug needs.
+const OPTIONS: &str = "Options: ";
 const SCRATCH: &str = "target/planted-bugs";
 
 #[derive(clap::Args)]
@@ -28,10 +30,9 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     for patch in &patches {
         let apply = || cmd!(shell, "git apply --unidiff-zero --directory {tree} {patch}").quiet();
         apply().run().with_context(|| format!("{} no longer applies", patch.display()))?;
-        // A bug that needs a story which no seed draws names it on a line of its own.
         let text = shell.read_file(patch)?;
-        let story = text.lines().find_map(|line| line.strip_prefix("Story: "));
-        let catch = first_failure(shell, &tree, &args.seeds, story)?;
+        let options = text.lines().find_map(|line| line.strip_prefix(OPTIONS)).unwrap_or_default();
+        let catch = first_failure(shell, &tree, &args.seeds, options)?;
         apply().arg("--reverse").run()?;
         missed += usize::from(catch.is_none());
         println!("{}: {}", name(patch), catch.as_deref().unwrap_or("NOT FOUND"));
@@ -52,20 +53,15 @@ fn copy_sources(shell: &Shell) -> Result<PathBuf> {
 }
 
 /// The simulator's verdict on the lowest seed that fails.
-fn first_failure(
-    shell: &Shell,
-    tree: &Path,
-    seeds: &str,
-    story: Option<&str>,
-) -> Result<Option<String>> {
+fn first_failure(shell: &Shell, tree: &Path, seeds: &str, options: &str) -> Result<Option<String>> {
     let manifest = tree.join("Cargo.toml");
     let build = cmd!(shell, "cargo build --quiet --release -p surefoot-sim --example simulate")
         .args(["--target-dir", SCRATCH, "--manifest-path"])
         .arg(manifest);
     build.env("RUSTFLAGS", "--allow warnings").quiet().run()?;
     let simulate = Path::new(SCRATCH).join("release/examples/simulate");
-    let hunt = cmd!(shell, "{simulate} --seeds {seeds} --most-failures 1");
-    let hunt = hunt.args(story.into_iter().flat_map(|story| ["--story", story]));
+    let hunt = cmd!(shell, "{simulate} --seeds {seeds} --most-failures 1")
+        .args(options.split_whitespace());
     let printed = hunt.ignore_status().read()?;
     Ok(printed.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
 }

@@ -10,6 +10,7 @@ mod cast;
 mod command;
 mod coordinator;
 mod disk;
+mod dormant;
 mod event_queue;
 mod fault;
 mod losses;

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use surefoot_game::{Era, Playtest, SessionId, Time};
+use surefoot_game::{Era, MAX_COMMAND_BYTES, Playtest, SessionId, Time};
 use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
 use surefoot_node::map::{Placement, Proposal};
 use surefoot_wire::ShardId;
@@ -18,7 +18,7 @@ pub(crate) const OFFLINE_IDS: Range<u64> = 0x0ff1 << 48..(0x0ff1 << 48) + 100;
 #[derive(Default)]
 pub(crate) struct Losses {
     created: u64,
-    /// The exports, creations and imports that are under way, and when each was sent.
+    /// The reads, exports, creations and imports that are under way, and when each was sent.
     asked: BTreeMap<RequestId, (Time, Request)>,
     /// The offline players whose creation has been confirmed, and when.
     offline: BTreeMap<SessionId, Time>,
@@ -30,10 +30,15 @@ pub(crate) struct Losses {
     restored: bool,
 }
 
+/// A command is the cheapest way to make a player that has never played. It is never applied.
+pub(crate) fn creation_of(session: SessionId) -> Request {
+    Request::Command { session, key: session.0.into(), bytes: [0; MAX_COMMAND_BYTES] }
+}
+
 impl Losses {
     pub fn note_request(&mut self, id: RequestId, now: Time, request: &Request) {
-        if matches!(request, Request::Export { .. } | Request::Kick { .. } | Request::Import { .. })
-        {
+        use Request::*;
+        if matches!(request, Read { .. } | Export { .. } | Command { .. } | Import { .. }) {
             self.asked.insert(id, (now, request.clone()));
         }
     }
@@ -73,7 +78,7 @@ impl<G: Playtest> World<G> {
         }
     }
 
-    /// Called at each inspection. A kick is the cheapest way to make a player that has never played.
+    /// Called at each inspection.
     pub fn tend_offline_players(&mut self) {
         if !self.plan.faults.iter().any(|it| matches!(it, Fault::Disaster | Fault::Restore)) {
             return;
@@ -81,7 +86,7 @@ impl<G: Playtest> World<G> {
         let session = SessionId(OFFLINE_IDS.start + self.losses.created);
         if self.now < self.nemesis.ends_at && OFFLINE_IDS.contains(&session.0) {
             self.losses.created += 1;
-            self.ask(self.cluster.shard_of(session), Request::Kick { session }, None);
+            self.ask(self.cluster.shard_of(session), creation_of(session), None);
         }
         let shard = ShardId(self.rng.within(0..self.plan.shards));
         self.ask(shard, Request::Export { shard, after: None }, None);
@@ -89,8 +94,11 @@ impl<G: Playtest> World<G> {
 
     pub fn judge_offline_players(&mut self, id: RequestId, response: &Response) {
         let Some((asked_at, request)) = self.losses.asked.remove(&id) else { return };
+        self.judge_dormant_players(&request, response);
         match (request, response) {
-            (Request::Kick { session }, Response::Done) if OFFLINE_IDS.contains(&session.0) => {
+            (Request::Command { session, .. }, Response::Commanded(_))
+                if OFFLINE_IDS.contains(&session.0) =>
+            {
                 self.losses.offline.entry(session).or_insert(self.now);
             }
             (

@@ -26,6 +26,8 @@ pub struct Outcome {
     pub(crate) faults: EnumMap<Fault, u64>,
     pub(crate) restarts: EnumMap<Found, u64>,
     pub(crate) ambushes: u64,
+    /// Faults that struck while some shard's offline players were being copied.
+    pub(crate) faults_mid_copy: u64,
     pub(crate) failovers: u64,
     pub(crate) handovers: u64,
     pub(crate) losses_accepted: u64,
@@ -78,6 +80,7 @@ impl Outcome {
             faults: EnumMap::default(),
             restarts: EnumMap::default(),
             ambushes: 0,
+            faults_mid_copy: 0,
             failovers: 0,
             handovers: 0,
             losses_accepted: 0,

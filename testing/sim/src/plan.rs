@@ -49,6 +49,9 @@ pub struct Fixed {
     /// Let faults strike for this many simulated seconds, not 5 to 12.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=7_200))]
     pub seconds: Option<u64>,
+    /// Begin with this many offline players, and let faults strike while they are being copied.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=20_000))]
+    pub offline_players: u64,
 }
 
 /// One run's knobs.
@@ -60,6 +63,7 @@ pub(crate) struct Plan {
     pub zones: u16,
     pub shards: u16,
     pub players: u32,
+    pub offline_players: u64,
     pub settings: Settings,
     pub link_profile: LinkProfile,
     pub clock_error_ppm: i64,
@@ -115,6 +119,7 @@ impl Plan {
             zones: rng.one_of([1, 1, 2, 3]),
             shards,
             players,
+            offline_players: fixed.offline_players,
             settings,
             link_profile: draw_link_profile(harsh, rng),
             clock_error_ppm: if story == Drift { 1_000 } else { rng.one_of([0, 100, 1_000]) },

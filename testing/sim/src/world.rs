@@ -15,6 +15,7 @@ use surefoot_wire::{Secret, ShardId, TAG_BYTES};
 
 use crate::backend::Backend;
 use crate::coordinator::{Coordinator, News};
+use crate::dormant::Dormant;
 use crate::event_queue::EventQueue;
 use crate::fault::Act;
 use crate::losses::Losses;
@@ -72,6 +73,7 @@ pub(crate) struct World<G: Playtest> {
     pub players: Option<Players<G>>,
     pub backend: Backend,
     pub losses: Losses,
+    pub dormant: Dormant,
     pub nemesis: Nemesis,
     pub referee: Referee,
     pub nonces: Nonces,
@@ -102,6 +104,7 @@ impl<G: Playtest> World<G> {
             players: None,
             backend: Backend::default(),
             losses: Losses::default(),
+            dormant: Dormant::default(),
             nemesis: Nemesis::new(rng.split()),
             referee: Referee::new(plan.shards),
             nonces: Nonces::default(),

@@ -35,7 +35,7 @@ fn clocks_off_by_a_thousandth_drop_no_input_in_half_an_hour() {
 #[test]
 fn fifty_servers_ride_out_crashes() {
     let (story, faults) = (Some(Story::Within), Some(vec![Fault::Crash]));
-    check(Fixed { story, faults, servers: Some(50), seconds: Some(5) }, 0..1);
+    check(Fixed { story, faults, servers: Some(50), seconds: Some(5), ..Fixed::default() }, 0..1);
 }
 
 #[test]
@@ -78,4 +78,9 @@ fn no_lost_player_comes_back_with_a_server_that_was_absent() {
 #[test]
 fn a_cluster_that_is_short_of_cpu_or_network_slows_down_and_does_not_stop() {
     check(Fixed { story: Some(Story::Shortage), ..Fixed::default() }, 0..100);
+}
+
+#[test]
+fn no_offline_player_is_lost_to_a_fault_in_the_middle_of_its_copy() {
+    check(Fixed { offline_players: 1_000, ..Fixed::default() }, 0..60);
 }
