@@ -23,7 +23,7 @@ const TRADE_OFFS: [(&str, &str, &str); 9] = [
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Suite {
-    /// Every fault, with 3,000 sessions.
+    /// Every fault, with 3,000 sessions unless it is about large shards.
     Faults,
     /// Cheats, storms and bad networks at 75% of --capacity, and overload.
     Abuse,
@@ -56,6 +56,8 @@ impl Suite {
             Suite::Faults => vec![
                 each(FAULTS, "", "--sessions 3000"),
                 each(FAULTS_ON_DISK, "+disk", "--sessions 3000 --saved disk"),
+                each("two-kills", "+large-shards", "--sessions 24000 --shards 6"),
+                each("two-kills", "+offline", "--sessions 3000 --offline-players 2000000"),
                 each("kill-relay", "", "--sessions 3000 --relays 4"),
             ],
             Suite::Abuse => vec![

@@ -27,6 +27,9 @@ pub struct Findings {
     pub logs: Option<PathBuf>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub observers: Option<Observed>,
+    /// How long after the last fault every follower had all the offline players again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offline_copied_after_s: Option<f64>,
     pub cluster_seconds: Vec<Second>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub share: Option<Share>,
@@ -40,6 +43,8 @@ pub struct Second {
     pub sessions: u64,
     pub shards_unprotected: usize,
     pub shards_unserved: usize,
+    #[serde(default)]
+    pub shards_copying: usize,
     /// Of all servers together.
     pub server_rss_mb: Option<f64>,
     /// Of all servers together, since the run began.
@@ -48,7 +53,14 @@ pub struct Second {
 
 impl Findings {
     pub fn new(report: Report, cluster_seconds: Vec<Second>) -> Findings {
-        Findings { report, logs: None, observers: None, cluster_seconds, share: None }
+        Findings {
+            report,
+            logs: None,
+            observers: None,
+            offline_copied_after_s: None,
+            cluster_seconds,
+            share: None,
+        }
     }
 
     /// Prints the table, writes the files that were asked for, and says whether the run passed.
@@ -92,6 +104,9 @@ impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.report.to_string().trim_end())?;
         self.observers.iter().try_for_each(|observed| writeln!(f, "observers: {observed}"))?;
+        if let Some(seconds) = self.offline_copied_after_s {
+            writeln!(f, "offline players: all copied {seconds:.1} s after the last fault")?;
+        }
         self.logs.iter().try_for_each(|logs| writeln!(f, "logs: {}", logs.display()))
     }
 }
@@ -102,13 +117,17 @@ impl Second {
         let is_up =
             |it: &&ServerStatus| it.loads.iter().any(|load| load.condition != Condition::Down);
         let count = |health| status.shards.iter().filter(|shard| shard.health == health).count();
-        let unprotected = count(ShardHealth::Unprotected);
+        let (unprotected, copying) = (count(ShardHealth::Unprotected), count(ShardHealth::Copying));
         Second {
             second: now.as_secs(),
             servers_up: status.servers.iter().filter(is_up).count(),
             sessions: status.sessions(),
             shards_unprotected: unprotected,
-            shards_unserved: status.shards.len() - unprotected - count(ShardHealth::Protected),
+            shards_unserved: status.shards.len()
+                - unprotected
+                - copying
+                - count(ShardHealth::Protected),
+            shards_copying: copying,
             server_rss_mb: None,
             server_cpu_s: None,
         }
@@ -119,8 +138,11 @@ impl fmt::Display for Second {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Second { second, servers_up, sessions, .. } = self;
         write!(f, "{second:>4} s    {sessions} sessions on {servers_up} servers")?;
-        let trouble =
-            [(self.shards_unprotected, "unprotected"), (self.shards_unserved, "unserved")];
+        let trouble = [
+            (self.shards_unprotected, "unprotected"),
+            (self.shards_unserved, "unserved"),
+            (self.shards_copying, "copying"),
+        ];
         let mut trouble = trouble.into_iter().filter(|(shards, _)| *shards > 0);
         trouble.try_for_each(|(shards, how)| write!(f, ", {shards} shards {how}"))
     }

@@ -17,7 +17,8 @@ use surefoot_server::config::read_world;
 use crate::wait;
 
 const PLAYERS_PER_REQUEST: u64 = 1_024;
-const THREADS: usize = 8;
+/// More would overload the followers, and leave them in need of whole copies.
+const THREADS: usize = 4;
 
 /// The offline players of one trial.
 pub struct Offline<G> {

@@ -14,7 +14,7 @@ use crate::rig::Rig;
 const NOTICE: Duration = Duration::from_secs(1);
 
 /// Whether every shard is served and has all the followers that it can have, none of them on a
-/// server that the lab knows to be gone.
+/// server that the lab knows to be gone. Offline players may still be on their way to a follower.
 pub fn is_protected(rig: &Rig, status: &ClusterStatus) -> bool {
     let present = rig.servers.iter().filter(|server| server.is_present());
     let present: Vec<_> = present.map(|server| server.config.id).collect();
@@ -26,10 +26,15 @@ pub fn is_protected_by(present: &[ServerId], followers: u8, status: &ClusterStat
     let wanted = usize::from(followers).min(present.len().saturating_sub(1));
     status.shards.iter().all(|shard: &ShardStatus| {
         let best_possible = wanted == 1 && shard.health == ShardHealth::Unprotected;
-        (shard.health == ShardHealth::Protected || best_possible)
+        (matches!(shard.health, ShardHealth::Protected | ShardHealth::Copying) || best_possible)
             && shard.followers.len() >= wanted
             && replica_set(shard).all(|id| present.contains(&id))
     })
+}
+
+/// Whether some shard has followers that are still being sent its offline players.
+pub fn is_copying(status: &ClusterStatus) -> bool {
+    status.shards.iter().any(|shard| shard.health == ShardHealth::Copying)
 }
 
 /// Whether every worker of the rig has about its share of the shards.
