@@ -156,6 +156,7 @@ impl<'a> Frame<'a> {
 impl<'a> Message<'a> {
     /// Writes the fields and returns the code.
     #[inline]
+    #[expect(clippy::too_many_lines, reason = "a flat table, with one arm for each message")]
     fn write(&self, out: &mut Vec<u8>) -> u8 {
         match *self {
             Message::LogProbe => 1,
