@@ -42,14 +42,20 @@ fn fifty_servers_ride_out_crashes() {
 fn the_last_fit_server_has_somewhere_to_send_its_players() {
     for servers in [3, 4] {
         let (story, faults) = (Some(Story::Within), Some(vec![Fault::CutFromPlayers]));
-        check(Fixed { story, faults, servers: Some(servers), seconds: Some(16) }, 0..300);
+        check(
+            Fixed { story, faults, servers: Some(servers), seconds: Some(16), ..Fixed::default() },
+            0..300,
+        );
     }
 }
 
 #[test]
 fn a_cut_soon_after_another_servers_exile_is_not_blamed_on_the_players() {
     let (story, faults) = (Some(Story::Within), Some(vec![Fault::CutFromPlayers]));
-    check(Fixed { story, faults, servers: Some(3), seconds: Some(16) }, 5_508..5_509);
+    check(
+        Fixed { story, faults, servers: Some(3), seconds: Some(16), ..Fixed::default() },
+        5_508..5_509,
+    );
 }
 
 #[test]
