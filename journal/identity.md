@@ -44,9 +44,18 @@ run of bytes, not a directory, because that crosses the C ABI and reaches a brow
 At 1.3 ms each, 100,000 clients would spend two minutes on fingerprints. A cache in a static would have to be keyed by type, seed and file. Instead
 `Client::new` takes a `Loaded` game, which carries its identity and is cheap to share. The C ABI keeps the last one in its `SurefootGame`.
 
-A panic in the run is caught and hashed as an outcome, so one bad input does not stop a server from starting. Where a panic cannot be caught (wasm, or
-a crash in C) or a step loops, the program fails at its first start if one of the run's 128 inputs is bad. A game in Rust can steer round that with
-`Game::sample_input`.
+A panic in the run is caught and hashed as an outcome, so one bad input does not stop a server from starting. At first a loop in the run hung the program
+without a word, and a game that looped on one value of the stick in 256 could not start at all. Now the run has a thread of its own, and ends at a call that
+has crashed or has not returned for 3 s. The fingerprint is the hash up to that call, which is the same on every machine. A server makes the thread jump out,
+as its watchdog does for a worker. A client is portable code and cannot, so it leaves the one thread spinning; that is why the run ends and does not skip the input.
+
+| Instead | Why not |
+| --- | --- |
+| Feed the rules only inputs that the game supplies | A game that supplies none, such as any in C, would have a fingerprint that is blind to its inputs |
+| Let only servers make the run | A client with other rules would play on with corrections, where it is now told why |
+| Stop with a message | A bug that costs one player under S12 would keep the whole fleet from starting |
+
+A client still ends on a crash in the run, and a browser, which has no threads, on any failure. A game in Rust can steer round that with `Game::sample_input`.
 
 A backup from `087c4b6` has no identity. `restore` checks its name, version, seed and size of state, and says what it could not check. A sample is in the tests.
 

@@ -1,19 +1,10 @@
 //! What must be the same in every server, client, disk and backup of one cluster.
 
 use std::fmt;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use bytemuck::bytes_of;
 use serde::{Deserialize, Serialize};
 
-use crate::fixed::Rng;
-use crate::{Game, SessionId};
-
-// The fingerprint's run. Every saved identity depends on these numbers, and on `Rng`.
-const PLAYERS: u64 = 8;
-const INPUTS_PER_PLAYER: u32 = 16;
-/// Each input is held for long enough that a player gathers speed and meets obstacles.
-const STEPS_PER_INPUT: u32 = 32;
+use crate::Game;
 
 /// One version of a game in one world. Two programs with the same identity read each other's
 /// states, and step them alike.
@@ -60,13 +51,18 @@ pub enum Mismatch {
 }
 
 impl Identity {
-    pub(crate) fn of<G: Game>(game: &G, world_seed: u64, world_file: &[u8]) -> Identity {
+    pub(crate) fn of<G: Game>(
+        game: &G,
+        rules: Digest,
+        world_seed: u64,
+        world_file: &[u8],
+    ) -> Identity {
         Identity {
             name: Digest::of(&[game.name().as_bytes()]),
             version: game.version(),
             layout: game.layout(),
             world: Digest::of(&[&world_seed.to_le_bytes(), world_file]),
-            rules: fingerprint(game),
+            rules,
         }
     }
 
@@ -96,41 +92,10 @@ impl Digest {
         Digest::finish(&hasher)
     }
 
-    fn finish(hasher: &blake3::Hasher) -> Digest {
+    pub(crate) fn finish(hasher: &blake3::Hasher) -> Digest {
         let hash = hasher.finalize();
         Digest(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
-}
-
-/// Plays a few players, and hashes their states. If the game panics, the run notes that and goes
-/// on from the state before: one bad input must not keep a server or a client from starting.
-fn fingerprint<G: Game>(game: &G) -> Digest {
-    let mut hasher = blake3::Hasher::new();
-    for player in 0..PLAYERS {
-        let mut rng = Rng::new(player);
-        let Some(mut state) = attempt(|| game.spawn(SessionId(player))) else { continue };
-        hasher.update(bytes_of(&state));
-        for turn in 1..=INPUTS_PER_PLAYER {
-            // Random commands may leave a player far from the level, so only half get any.
-            let command = (player % 2 == 1 && turn % 4 == 0).then(|| rng.any());
-            let input = game.sample_input(&mut rng);
-            let played = attempt(|| {
-                let mut next = state;
-                command.iter().for_each(|command| game.command(&mut next, command));
-                (0..STEPS_PER_INPUT).for_each(|_| game.step(&mut next, &input));
-                let filler = game.filler(&next);
-                game.step(&mut next, &filler);
-                next
-            });
-            state = played.unwrap_or(state);
-            hasher.update(&[played.is_some().into()]).update(bytes_of(&state));
-        }
-    }
-    Digest::finish(&hasher)
-}
-
-fn attempt<T>(work: impl FnOnce() -> T) -> Option<T> {
-    catch_unwind(AssertUnwindSafe(work)).ok()
 }
 
 impl fmt::Display for Digest {
@@ -180,7 +145,7 @@ impl std::error::Error for Mismatch {}
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Loaded;
+    use crate::{Loaded, SessionId};
 
     /// Adds `GAIN` times each input to field `FIELD` of `FIELDS`, and panics on inputs below `SAFE`.
     struct Sum<const FIELDS: usize, const FIELD: usize, const GAIN: u32, const SAFE: u8>;

@@ -3,7 +3,8 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use crate::{Game, Identity};
+use crate::fingerprint::{Portable, fingerprint};
+use crate::{Game, Identity, Supervisor};
 
 /// A [`Game`] that is ready to play, and its [`Identity`].
 ///
@@ -24,16 +25,37 @@ impl<G: Game> Loaded<G> {
     /// Builds the world from the bytes of the studio's file, with [`Game::load`]. No bytes mean
     /// that there is no file.
     pub fn load(world_seed: u64, world_file: &[u8]) -> Result<Self, String> {
-        if world_file.is_empty() {
-            return Ok(Loaded::new(world_seed));
-        }
-        Ok(Loaded::from_built(G::load(world_seed, world_file)?, world_seed, world_file))
+        Loaded::load_under(Arc::new(Portable), world_seed, world_file)
+    }
+
+    /// Like [`Loaded::load`], for a program that can end a call of the game's that has failed.
+    pub fn load_under(
+        supervisor: Arc<dyn Supervisor>,
+        world_seed: u64,
+        world_file: &[u8],
+    ) -> Result<Self, String> {
+        let game = if world_file.is_empty() {
+            G::new(world_seed)
+        } else {
+            G::load(world_seed, world_file)?
+        };
+        Ok(Loaded::identify(game, supervisor, world_seed, world_file))
     }
 
     /// Takes a game that the caller has built from this seed and this file.
     pub fn from_built(game: G, world_seed: u64, world_file: &[u8]) -> Self {
-        let identity = Identity::of(&game, world_seed, world_file);
-        Loaded { game: Arc::new(game), world_seed, identity }
+        Loaded::identify(game, Arc::new(Portable), world_seed, world_file)
+    }
+
+    fn identify(
+        game: G,
+        supervisor: Arc<dyn Supervisor>,
+        world_seed: u64,
+        world_file: &[u8],
+    ) -> Self {
+        let game = Arc::new(game);
+        let identity = Identity::of(&*game, fingerprint(&game, supervisor), world_seed, world_file);
+        Loaded { game, world_seed, identity }
     }
 
     /// The game alone.

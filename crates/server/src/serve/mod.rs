@@ -3,6 +3,7 @@
 pub mod devices;
 pub mod process;
 mod shutdown;
+mod supervisor;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
 
 pub use self::shutdown::StopSignals;
+use self::supervisor::FingerprintSupervisor;
 use crate::config::read_world;
 use crate::hub::Hub;
 use crate::worker::{self, Control, Devices, Loop, Mailbox, watchdog};
@@ -32,7 +34,9 @@ const REREAD_SECRETS_EVERY: Duration = Duration::from_secs(1);
 pub fn run<G: Served>(config: Config) -> Result<()> {
     let _logging = process::start_logging(&config.log)?;
     // This comes first because the fingerprint's run must be able to catch a panic of the game's.
-    let game = Loaded::<G>::load(config.cluster.world_seed, &read_world(config.world.as_deref())?)
+    let (supervisor, world) =
+        (Arc::new(FingerprintSupervisor::default()), read_world(config.world.as_deref())?);
+    let game = Loaded::<G>::load_under(supervisor, config.cluster.world_seed, &world)
         .map_err(|why| anyhow!("cannot load the world file: {why}"))?;
     process::abort_on_panic();
     heap::return_large_buffers();

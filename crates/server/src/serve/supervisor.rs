@@ -1,0 +1,102 @@
+//! Ends the fingerprint's run if the game's code loops or crashes in it, so that the server starts.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use surefoot_game::Supervisor;
+use surefoot_net::thread::{Watched, run_abandonable};
+
+/// The whole run is one call that can be abandoned.
+const CALL: u64 = 1;
+/// A thread that is inside the C library has to be asked again, and one that sleeps there stays.
+const ATTEMPTS_TO_ABANDON: u32 = 100;
+
+#[derive(Default)]
+pub struct FingerprintSupervisor {
+    thread: OnceLock<Watched>,
+}
+
+impl Supervisor for FingerprintSupervisor {
+    fn supervise(&self, run: &mut dyn FnMut()) {
+        // If threads cannot be watched, the first worker fails to start and says so.
+        if let Ok(thread) = Watched::this_thread() {
+            self.thread.get_or_init(|| thread);
+        }
+        run_abandonable(CALL, run);
+    }
+
+    fn has_crashed(&self) -> bool {
+        self.thread.get().is_some_and(|thread| thread.crash().is_some())
+    }
+
+    fn give_up(&self, why: &str) {
+        tracing::error!("{why} A player who sends the same will be quarantined.");
+        let Some(thread) = self.thread.get() else { return };
+        for _ in 0..ATTEMPTS_TO_ABANDON {
+            if thread.user_time().is_err() || !thread.abandon(CALL) {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+    use std::sync::Arc;
+
+    use surefoot_game::{Game, Loaded, SessionId};
+
+    use super::*;
+
+    /// Adds up its inputs. On one in eight it crashes if its seed is 1, and loops if that is 2.
+    struct Fragile(u64);
+
+    fn overflow_stack(depth: u64) -> u64 {
+        if black_box(true) { black_box(overflow_stack(depth + 1)) + 1 } else { depth }
+    }
+
+    impl Game for Fragile {
+        const NAME: &'static str = "fragile";
+        const VERSION: u32 = 1;
+        type State = u32;
+        type Input = u8;
+        type Command = ();
+
+        fn new(seed: u64) -> Self {
+            Fragile(seed)
+        }
+        fn spawn(&self, _: SessionId) -> u32 {
+            0
+        }
+        fn step(&self, sum: &mut u32, input: &u8) {
+            match (self.0, input % 8) {
+                (1, 7) => _ = overflow_stack(0),
+                (2, 7) => while black_box(true) {},
+                _ => *sum += u32::from(*input),
+            }
+        }
+        fn filler(&self, _: &u32) -> u8 {
+            0
+        }
+        fn command(&self, _: &mut u32, (): &()) {}
+        fn position(&self, _: &u32) -> [i64; 3] {
+            [0; 3]
+        }
+    }
+
+    #[test]
+    fn a_game_that_crashes_or_loops_on_common_inputs_has_a_fingerprint_of_the_steps_before() {
+        let [sound, crashing, looping] = [0, 1, 2].map(|seed| {
+            let supervisor = Arc::new(FingerprintSupervisor::default());
+            let game = Loaded::<Fragile>::load_under(supervisor.clone(), seed, &[]).unwrap();
+            while supervisor.thread.get().unwrap().user_time().is_ok() {
+                std::thread::yield_now();
+            }
+            game.identity().rules
+        });
+        assert_eq!(crashing, looping);
+        assert_ne!(sound, looping);
+    }
+}
