@@ -22,6 +22,8 @@ pub(crate) struct DiskQueue {
     /// When each unsynced batch left, and its size.
     unsynced: VecDeque<(BatchNumber, Time, usize)>,
     reads: u64,
+    /// The unanswered reads of single players, and when each left.
+    fetches: VecDeque<(ReadId, Time)>,
     failed: bool,
 }
 
@@ -38,6 +40,7 @@ impl DiskQueue {
             synced: BatchNumber(0),
             unsynced: VecDeque::new(),
             reads: 0,
+            fetches: VecDeque::new(),
             failed: false,
         }
     }
@@ -60,6 +63,19 @@ impl DiskQueue {
         self.unsynced.front().map_or(Duration::ZERO, |(_, left_at, _)| now - *left_at)
     }
 
+    /// How long a login or a command has been waiting for its player behind a batch that has not
+    /// synced. A disk that syncs is not stuck, however long its queue of reads.
+    pub fn fetch_delay(&self, now: Time) -> Duration {
+        let waited = self.fetches.front().map_or(Duration::ZERO, |(_, left_at)| now - *left_at);
+        waited.min(self.delay(now))
+    }
+
+    pub fn handle_read(&mut self, read: ReadId) {
+        if let Some(at) = self.fetches.iter().position(|(it, _)| *it == read) {
+            self.fetches.remove(at);
+        }
+    }
+
     /// This worker did not run for `gap`, and nor did its disk's threads.
     pub fn excuse(&mut self, now: Time, gap: Duration) {
         self.unsynced.iter_mut().for_each(|(_, left_at, _)| *left_at = now.min(*left_at + gap));
@@ -77,6 +93,7 @@ impl DiskQueue {
     pub fn fail(&mut self) {
         self.failed = true;
         self.unsynced.clear();
+        self.fetches.clear();
     }
 
     /// Lets the open batch go at the end of this pass, if there is anything in it.
@@ -94,6 +111,10 @@ impl DiskQueue {
         next.bytes.clear();
         let batch = Some(std::mem::replace(&mut self.open, next)).filter(|_| !self.failed)?;
         self.unsynced.push_back((batch.number, now, batch.bytes.len()));
+        self.fetches.extend(batch.ops.iter().filter_map(|op| match op {
+            Op::Fetch { read, .. } => Some((*read, now)),
+            _ => None,
+        }));
         Some(batch)
     }
 

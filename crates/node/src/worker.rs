@@ -257,6 +257,7 @@ impl<G: Game> Worker<G> {
         match event {
             disk::Event::Synced(batch) => self.cx.io.disk.handle_synced(batch),
             disk::Event::Read(read, found) => {
+                self.cx.io.disk.handle_read(read);
                 if let Some(shard) = self.shards.get_mut(usize::from(disk_queue::shard_of(read).0))
                 {
                     shard.handle_read(&mut self.cx, read, &found, out);

@@ -11,7 +11,7 @@ use crate::settings::Saved;
 use crate::status::Condition;
 
 const ISOLATED_AFTER: Duration = Duration::from_millis(600);
-/// Replies wait for the disk, so it must be given up well within the two seconds.
+/// A disk for which replies, logins or commands wait must be given up well within the two seconds.
 const DISK_PATIENCE_WHEN_AWAITED: Duration = Duration::from_millis(500);
 const DISK_PATIENCE: Duration = Duration::from_secs(5);
 /// A disk that stalled must behave for this long before it is trusted again.
@@ -58,7 +58,9 @@ impl Fitness {
             Saved::Disk => DISK_PATIENCE_WHEN_AWAITED,
             Saved::Memory => DISK_PATIENCE,
         };
-        let disk_is_stuck = seen.disk.has_failed() || seen.disk.delay(seen.now) > patience;
+        let disk_is_stuck = seen.disk.has_failed()
+            || seen.disk.delay(seen.now) > patience
+            || seen.disk.fetch_delay(seen.now) > DISK_PATIENCE_WHEN_AWAITED;
         if disk_is_stuck {
             // If other servers' disks stalled too, the cause is shared and moving would not help.
             let is_shared = seen.view.elsewhere(Condition::DiskTrouble).next().is_some();

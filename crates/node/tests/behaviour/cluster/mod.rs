@@ -30,6 +30,8 @@ pub const PASS: Duration = Duration::from_millis(10);
 pub struct Server {
     pub worker: Option<Worker<Toy>>,
     pub disk: MemoryDisk,
+    /// Whether its disk has stopped answering, for good.
+    pub is_disk_stalled: bool,
     /// What its loop reports of each pass.
     pub pass: surefoot_node::Pass,
     port: PlayersPort,
@@ -78,6 +80,7 @@ impl Cluster {
             servers: std::array::from_fn(|server| Server {
                 worker: None,
                 disk: MemoryDisk::default(),
+                is_disk_stalled: false,
                 port: PlayersPort::new(Some(relay_keys()), [server as u8; 32]),
                 pass: Default::default(),
                 starts: 0,
@@ -179,7 +182,8 @@ impl Cluster {
     }
 
     fn pass<'a>(&mut self, server: usize, arrived: impl Iterator<Item = &'a mut Datagram>) {
-        let Server { worker: Some(worker), disk, port, out, pass, .. } = &mut self.servers[server]
+        let Server { worker: Some(worker), disk, is_disk_stalled, port, out, pass, .. } =
+            &mut self.servers[server]
         else {
             return;
         };
@@ -193,7 +197,7 @@ impl Cluster {
             }
         }
         worker.end_pass(now, *pass, out);
-        if let Some(batch) = worker.poll_disk(Default::default) {
+        if let Some(batch) = worker.poll_disk(Default::default).filter(|_| !*is_disk_stalled) {
             disk.submit(&batch).into_iter().for_each(|event| worker.handle_disk(now, event, out));
         }
     }
