@@ -1,7 +1,6 @@
 //! The one line of states that a session may have, and the replay that extends it.
 
 use std::collections::BTreeMap;
-use std::iter::repeat;
 
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Playtest, Tick};
@@ -32,6 +31,8 @@ pub(crate) struct Claim<'a, G: Playtest> {
     /// marks which it never received.
     pub marks_complete: bool,
     pub new_owner: bool,
+    /// Whether a command that has neither a mark nor a receipt may lie on the way.
+    pub lacks_receipt: bool,
 }
 
 #[repr(C)] // What every reply touches stays together, ahead of the state.
@@ -70,9 +71,6 @@ impl<G: Playtest> Chain<G> {
         keep_all: bool,
         on_shown: &mut impl FnMut(Shown),
     ) -> Result<(), Objection> {
-        if !claim.marks_complete {
-            self.excuse_hidden_commands(game, claim);
-        }
         let verdict = match self.extend_plainly(game, claim, on_shown) {
             Some(verdict) => verdict,
             None => match self.explain(game, claim) {
@@ -90,28 +88,6 @@ impl<G: Playtest> Chain<G> {
             self.history.turn_page(self.tick, self.fillers, &self.state, keep_all);
         }
         verdict.and(self.commands.as_mut().map_or(Ok(()), |commands| commands.check_due(self.tick)))
-    }
-
-    /// One teleport can hide another, and a cheat that confirms marks unseen leaves no way to tell.
-    /// So a command whose answer is still missing is excused wherever it would have left no trace.
-    #[cold]
-    fn excuse_hidden_commands(&mut self, game: &G, claim: &Claim<G>) {
-        let unanswered = Vec::from_iter(self.commands.iter().flat_map(|it| it.unplaced()));
-        if unanswered.is_empty() {
-            return;
-        }
-        let Ok((mut ticks, unplaced)) = self.options(claim) else { return };
-        for (at, &bytes) in (0..ticks.len()).flat_map(|at| repeat(at).zip(&unanswered)) {
-            let leaves_no_trace = (0..=ticks[at].commands.len()).any(|place| {
-                ticks[at].commands.insert(place, bytes);
-                let path = find_path(game, &self.state, &ticks, unplaced, claim.state);
-                ticks[at].commands.remove(place);
-                !matches!(path, Path::None)
-            });
-            if leaves_no_trace {
-                self.commands.get_or_insert_default().excuse(self.tick + 1 + at as u64, bytes);
-            }
-        }
     }
 
     /// The common case, which allocates nothing: every step applied the only payload sent.
@@ -250,8 +226,9 @@ impl<G: Playtest> Chain<G> {
         if let Path::Found(steps) = outcome {
             return Ok(ticks.into_iter().zip(steps).collect());
         }
-        let hidden_command = (!claim.marks_complete || listed_from(claim.marks).is_some())
-            && self.commands.as_ref().is_some_and(|it| it.in_doubt(self.tick));
+        let hidden_command = claim.lacks_receipt
+            || (!claim.marks_complete || listed_from(claim.marks).is_some())
+                && self.commands.as_ref().is_some_and(|it| it.in_doubt(self.tick));
         if hidden_command || matches!(outcome, Path::TooMany) {
             if !hidden_command && ticks.iter().all(|options| options.commands.is_empty()) {
                 check_limits(game, &self.state, claim.state, ticks.len() as u64)?;

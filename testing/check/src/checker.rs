@@ -3,16 +3,17 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use surefoot_client::Event;
+use surefoot_client::{Ending, Event, Refusal};
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, try_pod_read_unaligned};
 use surefoot_game::{Lead, MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch};
 use surefoot_node::admin::Player;
 use surefoot_node::commands::Receipt;
 use surefoot_wire::Epoch;
-use surefoot_wire::state::{Account, Reply};
+use surefoot_wire::state::{Account, Mark, Reply};
 
 use crate::allowance::Allowance;
 use crate::chain::{Chain, Claim};
+use crate::commands::listed_from;
 use crate::lag::Lag;
 use crate::presence::Presence;
 use crate::reads::{Read, Reads};
@@ -20,6 +21,7 @@ use crate::record::{Entry, Saved, State};
 use crate::search::same;
 use crate::view::Views;
 use crate::violation::{Objection, broken};
+use crate::waiting::{Call, Patience, Waiting};
 use crate::{Audit, ClientId, Promise, Sent, Shown, Undecided};
 
 /// What the harness knows of a session before it plays.
@@ -36,6 +38,7 @@ pub struct Profile {
 pub struct Checker<G: Playtest> {
     session: SessionId,
     profile: Profile,
+    pub(crate) waiting: Waiting<G::Input>,
     /// The newest owner that has been heard, and when the head last moved.
     heard: Option<(Epoch, Time)>,
     views: Views,
@@ -56,6 +59,7 @@ impl<G: Playtest> Checker<G> {
         Checker {
             session,
             profile,
+            waiting: Waiting::new(),
             heard: None,
             views: Views::default(),
             lag: Lag::default(),
@@ -103,6 +107,9 @@ impl<G: Playtest> Checker<G> {
 
     /// A new client, which knows only its token, is about to send its first packet.
     pub fn client_started(&mut self, audit: &mut Audit<G>, now: Time, client: ClientId) {
+        if self.waiting.has_begun() {
+            return self.waiting.push(audit, Call::Started(now, client));
+        }
         audit.note(Some(self.session), || Entry::Start { client, at_us: now.micros() });
         self.views.start(now, client, self.chain.tick.max(self.reads.highest_tick()));
         if !self.profile.may_exist && self.chain.tick.era().0 == 0 {
@@ -112,6 +119,9 @@ impl<G: Playtest> Checker<G> {
 
     /// Notes in the record that a client said goodbye, fell silent for good or forgot everything.
     pub fn client_left(&mut self, audit: &mut Audit<G>, now: Time, client: ClientId, how: &str) {
+        if self.waiting.has_begun() {
+            return self.waiting.push(audit, Call::Left(now, client, how.into()));
+        }
         let at_us = now.micros();
         audit.note(Some(self.session), || Entry::Leave { client, how: how.into(), at_us });
     }
@@ -120,6 +130,10 @@ impl<G: Playtest> Checker<G> {
     /// come for it, which it is not for a repeat, or if its tick has been taken already.
     #[inline]
     pub fn input_sent(&mut self, audit: &mut Audit<G>, sent: Sent, input: &G::Input) -> bool {
+        if self.waiting.has_begun() {
+            self.waiting.push(audit, Call::Input(sent, *input));
+            return false;
+        }
         audit.note(Some(self.session), || Entry::Input {
             client: sent.client,
             tick: sent.tick,
@@ -135,7 +149,7 @@ impl<G: Playtest> Checker<G> {
     }
 
     /// Takes any event of a client, caused by a datagram from `server`. What a reply is the first
-    /// to show goes to `on_shown`.
+    /// to show goes to `on_shown`, unless the reply has to wait for the receipt of a command.
     #[inline]
     pub fn client_event(
         &mut self,
@@ -146,6 +160,18 @@ impl<G: Playtest> Checker<G> {
         event: &Event,
         mut on_shown: impl FnMut(Shown),
     ) {
+        let must_wait = |reply: &Reply| {
+            self.waiting.patience == Patience::Wait && self.reply_lacks_receipt(now, reply)
+        };
+        if self.waiting.has_begun() || matches!(event, Event::Heard(reply) if must_wait(reply)) {
+            return self.waiting.push(audit, Call::of_event(now, client, server, event));
+        }
+        // A quarantine stops the player's time.
+        if let Event::Ended(Ending::Quarantined)
+        | Event::Refused { why: Refusal::Quarantined, .. } = event
+        {
+            self.lag = Lag::default();
+        }
         let (session, at_us) = (Some(self.session), now.micros());
         match *event {
             Event::Heard(reply) => {
@@ -172,7 +198,7 @@ impl<G: Playtest> Checker<G> {
                     audit.judge(
                         self.session,
                         tick,
-                        self.lag.check((asked, now), reply.epoch, tick),
+                        self.lag.check((asked, now), reply.epoch, &reply.account),
                     );
                 }
             }
@@ -197,6 +223,9 @@ impl<G: Playtest> Checker<G> {
     /// The tick that a client predicts, after it has handled a datagram.
     #[inline]
     pub fn predicted(&mut self, audit: &mut Audit<G>, client: ClientId, tick: Tick) {
+        if self.waiting.has_begun() {
+            return self.waiting.push(audit, Call::Predicted(client, tick));
+        }
         audit.note(Some(self.session), || Entry::Predict { client, tick });
         audit.judge(self.session, tick, self.views.of(client).predict(tick));
     }
@@ -211,11 +240,19 @@ impl<G: Playtest> Checker<G> {
     ) {
         let entry = || Entry::Command { key: key.to_be_bytes(), command, at_us: now.micros() };
         audit.note(Some(self.session), entry);
-        self.chain.commands.get_or_insert_default().issue(key, command, audit.losses_accepted);
+        self.chain.commands.get_or_insert_default().issue(now, key, command, audit.losses_accepted);
     }
 
     /// The admin API said that the command is saved, and where it will show.
     pub fn command_promised(&mut self, audit: &mut Audit<G>, key: u128, receipt: Receipt) {
+        if self.waiting.began_before(audit.losses_accepted) {
+            self.resume(audit, Patience::Wait);
+        }
+        self.judge_receipt(audit, key, receipt);
+        self.resume(audit, Patience::Wait);
+    }
+
+    fn judge_receipt(&mut self, audit: &mut Audit<G>, key: u128, receipt: Receipt) {
         let Receipt { tick, number } = receipt;
         audit.note(Some(self.session), || Entry::CommandSaved {
             key: key.to_be_bytes(),
@@ -232,8 +269,9 @@ impl<G: Playtest> Checker<G> {
         if tick <= self.chain.tick {
             commands.excuse_if_before_loss(key, tick, audit.losses_accepted);
         }
-        let verdict =
-            commands.promise(key, receipt).and_then(|()| commands.check_due(self.chain.tick));
+        let verdict = commands
+            .promise(key, receipt, self.chain.tick.era())
+            .and_then(|()| commands.check_due(self.chain.tick));
         audit.judge(self.session, tick, verdict);
     }
 
@@ -258,6 +296,12 @@ impl<G: Playtest> Checker<G> {
         now: Time,
         player: Option<&Player>,
     ) {
+        let must_wait = |player: &Player| {
+            self.waiting.patience == Patience::Wait && self.lacks_receipt(now, player.tick, &[])
+        };
+        if self.waiting.has_begun() || player.is_some_and(must_wait) {
+            return self.waiting.push(audit, Call::Read(asked, now, player.cloned()));
+        }
         audit.note(Some(self.session), || Entry::ReadBack {
             saved: player.map(|it| Saved {
                 tick: it.tick,
@@ -281,7 +325,25 @@ impl<G: Playtest> Checker<G> {
     }
 
     #[inline]
+    fn reply_lacks_receipt(&self, now: Time, reply: &Reply) -> bool {
+        (!self.profile.honest || listed_from(&reply.marks).is_some())
+            && self.lacks_receipt(now, reply.account.tick, &reply.marks)
+    }
+
+    /// Whether a command that has neither a receipt nor one of `marks` may lie on the way to `tick`.
+    fn lacks_receipt(&self, now: Time, tick: Tick, marks: &[Mark]) -> bool {
+        let head = self.chain.tick;
+        let is_replayed = tick > head && tick.era() == head.era() && !self.is_unknown();
+        is_replayed && self.chain.commands.as_ref().is_some_and(|it| it.awaits_receipt(now, marks))
+    }
+
+    #[inline]
     fn conclude(&self, audit: &mut Audit<G>, tick: Tick, mut verdict: Result<(), Objection>) {
+        if let Err(Objection::Undecided(why @ Undecided::UnplacedCommand)) = &mut verdict
+            && self.waiting.patience == Patience::EndedByLoss
+        {
+            *why = Undecided::CommandAfterLoss;
+        }
         if let Err(Objection::Undecided(why @ Undecided::TooOld)) = &mut verdict
             && tick < self.trusted
         {
@@ -349,7 +411,22 @@ impl<G: Playtest> Checker<G> {
         if account.tick > head {
             self.heard = Some((epoch.max(reply.epoch), now));
             let marks_complete = self.profile.honest;
-            let claim = Claim { account, state, marks: &reply.marks, marks_complete, new_owner };
+            let lacks_receipt = self.reply_lacks_receipt(now, reply);
+            let claim = Claim {
+                account,
+                state,
+                marks: &reply.marks,
+                marks_complete,
+                new_owner,
+                lacks_receipt,
+            };
+            if lacks_receipt {
+                // One teleport can hide another, so even a replay that fits may not be the way there.
+                let verdict = self.chain.explain(&audit.game, &claim).map(drop);
+                self.chain.jump(account, state, audit.forgets_nothing, on_shown);
+                self.trusted = account.tick;
+                return verdict;
+            }
             return self.chain.extend(&audit.game, &claim, audit.forgets_nothing, on_shown);
         }
         // The network can delay a reply, but not from before its owner or its client existed.
@@ -481,8 +558,14 @@ impl<G: Playtest> Checker<G> {
         }
         if player.tick > head {
             self.chain.allowance.check(now, account)?;
-            let claim =
-                Claim { account, state, marks: &[], marks_complete: false, new_owner: false };
+            let claim = Claim {
+                account,
+                state,
+                marks: &[],
+                marks_complete: false,
+                new_owner: false,
+                lacks_receipt: self.lacks_receipt(now, player.tick, &[]),
+            };
             let may_repeat_commands =
                 era.0 > 0 && self.chain.commands.as_ref().is_some_and(|it| it.any_issued());
             return match self.chain.explain_read(&audit.game, &claim) {

@@ -1,6 +1,6 @@
 //! A session's commands: each shows once, only if issued, and where it was promised.
 
-use surefoot_game::{MAX_COMMAND_BYTES, Tick};
+use surefoot_game::{Era, MAX_COMMAND_BYTES, Tick, Time};
 use surefoot_node::commands::{MAX_PENDING_COMMANDS, Receipt};
 use surefoot_wire::state::{MAX_COMMAND_MARKS, Mark};
 
@@ -13,6 +13,8 @@ struct Issued {
     key: u128,
     bytes: CommandBytes,
     promised: Option<Tick>,
+    /// When it was first issued, until it has any receipt.
+    awaited_since: Option<Time>,
     /// Whether it was issued again once its era was known to have ended without it.
     repeated_after_its_era: bool,
     /// How many losses had been accepted when it was first issued.
@@ -46,7 +48,7 @@ pub(crate) fn listed_from(marks: &[Mark]) -> Option<u64> {
 }
 
 impl Commands {
-    pub fn issue(&mut self, key: u128, bytes: CommandBytes, losses_before: u32) {
+    pub fn issue(&mut self, now: Time, key: u128, bytes: CommandBytes, losses_before: u32) {
         match self.issued.iter_mut().find(|issued| issued.key == key) {
             Some(issued) => {
                 issued.repeated_after_its_era =
@@ -56,17 +58,21 @@ impl Commands {
                 key,
                 bytes,
                 promised: None,
+                awaited_since: Some(now),
                 repeated_after_its_era: false,
                 losses_before,
             }),
         }
     }
 
-    pub fn promise(&mut self, key: u128, receipt: Receipt) -> Result<(), Objection> {
+    /// Takes a receipt, while the session is known to have reached `era`.
+    pub fn promise(&mut self, key: u128, receipt: Receipt, era: Era) -> Result<(), Objection> {
         let Some(issued) = self.issued.iter_mut().find(|issued| issued.key == key) else {
             return broken(Promise::S6, "a command was promised that nobody issued");
         };
         let tick = receipt.tick;
+        let is_excused = self.excused.contains(&(tick, issued.bytes));
+        issued.awaited_since = None;
         match issued.promised.replace(tick) {
             Some(earlier) if earlier == tick && issued.repeated_after_its_era => {
                 return broken(
@@ -75,13 +81,15 @@ impl Commands {
                 );
             }
             Some(earlier) if earlier == tick => {}
+            // The copy that a loss kept may have ended its era in a way that was never committed.
+            Some(_) if is_excused && tick.era() < era => {}
             Some(earlier) if earlier.era() == tick.era() => {
                 return broken(
                     Promise::S10,
                     format!("the command was also promised for tick {earlier}"),
                 );
             }
-            _ if self.excused.contains(&(tick, issued.bytes)) => {}
+            _ if is_excused => {}
             _ => self.due.push((receipt, issued.bytes)),
         }
         Ok(())
@@ -90,7 +98,9 @@ impl Commands {
     /// Notes a receipt that an import may overturn. Nothing is held against it, but if the marks
     /// have no room for the command, a replay tries it there.
     pub fn carry(&mut self, key: u128, receipt: Receipt) {
-        if let Some(&Issued { bytes, .. }) = self.issued.iter().find(|issued| issued.key == key) {
+        if let Some(issued) = self.issued.iter_mut().find(|issued| issued.key == key) {
+            issued.awaited_since = None;
+            let bytes = issued.bytes;
             self.carried.retain(|(_, carried)| *carried != bytes);
             self.carried.insert(0, (receipt, bytes));
         }
@@ -136,7 +146,18 @@ impl Commands {
         Ok(())
     }
 
-    pub fn unanswered(&self) -> impl Iterator<Item = CommandBytes> {
+    /// Whether one that was issued by `now` has no receipt, has not shown, and is not among `marks`.
+    pub fn awaits_receipt(&self, now: Time, marks: &[Mark]) -> bool {
+        self.issued.iter().any(|issued| {
+            let is_it =
+                |mark: &Mark| matches!(mark, Mark::Command { bytes, .. } if *bytes == issued.bytes);
+            issued.awaited_since.is_some_and(|since| since.micros() <= now.micros())
+                && !marks.iter().any(is_it)
+                && !self.has_shown(issued.bytes)
+        })
+    }
+
+    fn unanswered(&self) -> impl Iterator<Item = CommandBytes> {
         self.issued.iter().filter(|issued| issued.promised.is_none()).map(|issued| issued.bytes)
     }
 
@@ -163,10 +184,6 @@ impl Commands {
     pub fn excuse_if_before_loss(&mut self, key: u128, tick: Tick, losses: u32) {
         let issued = self.issued.iter().filter(|it| it.key == key && it.losses_before < losses);
         self.excused.extend(issued.map(|issued| (tick, issued.bytes)));
-    }
-
-    pub fn excuse(&mut self, tick: Tick, bytes: CommandBytes) {
-        self.excused.push((tick, bytes));
     }
 
     pub fn trust_until(&mut self, tick: Tick) {
@@ -201,9 +218,10 @@ impl Commands {
         all.filter(move |(it, _)| it.tick == tick).map(|(it, bytes)| (it.number, *bytes))
     }
 
-    /// Whether a command may lie beyond `head` at a place that only marks could tell.
+    /// Whether a command whose receipt binds nobody may lie beyond `head`, where only marks could tell.
     pub fn in_doubt(&self, head: Tick) -> bool {
+        let is_unbound = |it: &Issued| it.promised.is_none() && it.awaited_since.is_none();
         self.carried.iter().any(|(receipt, _)| receipt.tick > head)
-            || self.unplaced().next().is_some()
+            || self.issued.iter().any(|it| is_unbound(it) && !self.has_shown(it.bytes))
     }
 }

@@ -3,13 +3,14 @@
 //! A late reply makes any session look behind, so only states that answer something are judged: a
 //! login, or an input. Such a state was the newest at some moment after its question was sent, and
 //! shows that the session's time ran on for a second more, since even a goodbye or a kick leaves it
-//! running for that long. While each answer arrives within that second of the question before, the
-//! session was never at rest, and the cluster had no long outage.
+//! running for that long. So each answer proves one second. The time from the end of that second
+//! to the next answer is forgiven, because the session may have rested. What it owed before is not.
 
 use std::time::Duration;
 
 use surefoot_game::{TICK, Tick, Time};
 use surefoot_wire::Epoch;
+use surefoot_wire::state::Account;
 
 use crate::Promise;
 use crate::violation::{Objection, broken};
@@ -17,35 +18,41 @@ use crate::violation::{Objection, broken};
 const RUNS_ON_FOR: Duration = Duration::from_secs(1);
 /// The grace is half a second, but a record does not show when an owner had cause to stretch it.
 const LONGEST_GRACE_US: i64 = 2_500_000;
+/// A bank this full may have overflowed in an outage of the cluster's own, which loses time.
+const NEARLY_FULL_CREDIT: u8 = 230;
 
 #[derive(Default)]
 pub(crate) struct Lag {
     /// The owner that answered last. A change of owner is an outage of the cluster's own.
     epoch: Epoch,
     /// Until then, the session's time is known to have run.
-    running_until: Time,
-    /// The most that the time played has led real time, since it has run without a break.
+    running_until: Option<Time>,
+    /// The most that the time played has led real time, less the time forgiven since.
     best_lead_us: i64,
 }
 
 impl Lag {
-    /// The state at `tick`, received at `now`, was sent after the time `asked`.
+    /// The state of `account`, received at `now`, was sent after the time `asked`.
     #[inline]
     pub fn check(
         &mut self,
         (asked, now): (Time, Time),
         epoch: Epoch,
-        tick: Tick,
+        account: &Account,
     ) -> Result<(), Objection> {
-        let is_unbroken = epoch == self.epoch && now < self.running_until;
-        let lag_us = if is_unbroken { self.best_lead_us - lead_us(tick, asked) } else { 0 };
+        let tick = account.tick;
+        let had_outage = |until: &Time| now >= *until && account.credit >= NEARLY_FULL_CREDIT;
+        let ran_until = self.running_until.filter(|it| epoch == self.epoch && !had_outage(it));
+        let lag_us = ran_until.map_or(0, |it| self.best_lead_us - lead_us(tick, asked.min(it)));
         let is_too_far = lag_us > LONGEST_GRACE_US;
-        if is_unbroken && !is_too_far {
-            self.best_lead_us = self.best_lead_us.max(lead_us(tick, now));
-            self.running_until = self.running_until.max(asked + RUNS_ON_FOR);
+        if let Some(until) = ran_until.filter(|_| !is_too_far) {
+            let forgiven_us = (now - until).as_micros() as i64;
+            self.best_lead_us = (self.best_lead_us - forgiven_us).max(lead_us(tick, now));
+            self.running_until = Some(until.max(asked + RUNS_ON_FOR));
             return Ok(());
         }
-        *self = Lag { epoch, running_until: asked + RUNS_ON_FOR, best_lead_us: lead_us(tick, now) };
+        let running_until = Some(asked + RUNS_ON_FOR);
+        *self = Lag { epoch, running_until, best_lead_us: lead_us(tick, now) };
         if is_too_far {
             return broken(Promise::S11, format!("it fell {lag_us} us behind while it was online"));
         }

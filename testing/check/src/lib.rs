@@ -9,7 +9,8 @@
 //! 2. [`Checker::input_sent`], for each new payload;
 //! 3. [`Checker::client_event`], for each of its events, and then [`Checker::predicted`].
 //!
-//! Whatever the API reads goes to [`Checker::read_back`], at any time.
+//! Whatever the API reads goes to [`Checker::read_back`], at any time. A run ends with
+//! [`Checker::finish`], because a state may be waiting for the receipt of a command.
 
 mod allowance;
 mod audit;
@@ -27,6 +28,7 @@ mod search;
 mod sent;
 mod view;
 mod violation;
+mod waiting;
 
 pub use audit::{Audit, Findings};
 pub use checker::{Checker, Profile};

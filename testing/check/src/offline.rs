@@ -1,6 +1,6 @@
 //! Checking a record after the run, by telling fresh checkers what the first ones were told.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
@@ -49,11 +49,12 @@ fn check_file<G: Playtest>(
     identity.check(&ours.identity()).map_err(|why| Unreadable::at(name, why.to_string()))?;
     let mut audit = Audit::new(ours.shared());
     audit.forget_nothing();
-    let mut checkers = HashMap::new();
+    let mut checkers = BTreeMap::new();
     for (line, number) in lines.zip(2u64..) {
         tell(&mut audit, &mut checkers, line?)
             .map_err(|problem| Unreadable::at(format!("{name}:{number}"), problem))?;
     }
+    checkers.values_mut().for_each(|checker| checker.finish(&mut audit));
     Ok(audit.findings().clone())
 }
 
@@ -63,7 +64,7 @@ fn time(us: u64) -> Time {
 
 fn tell<G: Playtest>(
     audit: &mut Audit<G>,
-    checkers: &mut HashMap<SessionId, Checker<G>>,
+    checkers: &mut BTreeMap<SessionId, Checker<G>>,
     line: Line,
 ) -> Result<(), &'static str> {
     match (line.entry, line.session) {

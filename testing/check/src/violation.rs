@@ -81,7 +81,7 @@ pub enum Undecided {
     /// It came late, and lies before a state that had to be taken on trust: the first after an
     /// accepted loss, or the first of a session that played before this run.
     BeforeTrustedState,
-    /// It was read after an accepted loss, which may have left commands due that no answer told of.
+    /// An accepted loss may have left commands on the way to it that no receipt tells of.
     CommandAfterLoss,
 }
 

@@ -31,6 +31,8 @@ const USERS_PER_ADVANCE: usize = 256;
 /// During play, one player is read through the admin API this often.
 const READ_EVERY: Duration = Duration::from_millis(50);
 const RETRY_REQUEST_AFTER: Duration = Duration::from_millis(100);
+/// A command is repeated for this long after the play has ended, since the checker needs its receipt.
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What a crowd is told when it starts.
 #[derive(Clone, Debug)]
@@ -363,9 +365,12 @@ impl<G: Playtest> Crowd<G> {
         let user = &mut self.users[admin_call.user];
         let is_settled = match admin_call.request {
             Request::Release { .. } => *response == Response::Done,
-            _ => user.command_answered(now, &admin_call, response, &mut self.stage),
+            _ => user.command_answered(&admin_call, response, &mut self.stage),
         };
-        if !is_settled && now < self.stage.scenario.duration().into() {
+        let is_awaited =
+            matches!(admin_call.request, Request::Command { .. }) && !admin_call.is_repeat;
+        let overtime = if is_awaited { RECEIPT_PATIENCE } else { Duration::ZERO };
+        if !is_settled && now < (self.stage.scenario.duration() + overtime).into() {
             self.stage
                 .admin_calls
                 .push_back(AdminCall { not_before: now + RETRY_REQUEST_AFTER, ..admin_call });
@@ -428,7 +433,7 @@ impl<G: Playtest> Crowd<G> {
     pub fn is_finished(&self) -> bool {
         let mut admin_calls = self.stage.admin_calls.iter().chain(self.requests.values());
         self.users_done == self.users.len()
-            && !admin_calls.any(|admin_call| admin_call.is_repeat)
+            && !admin_calls.any(|it| matches!(it.request, Request::Command { .. }))
             && self.stage.reads_awaited == 0
     }
 

@@ -4,6 +4,7 @@ use skyreach::Skyreach;
 use surefoot_check::{Promise, check_lines, mutation};
 use surefoot_client::Event;
 use surefoot_game::{Era, TICK, Tick};
+use surefoot_node::commands::Receipt;
 
 use crate::rig::{CHEATER, HONEST, Rig, SESSION, rough_run};
 
@@ -100,6 +101,65 @@ fn s10_a_loss_excuses_no_command_that_was_issued_after_it() {
     rig.play(1);
     rig.checker.command_promised(&mut rig.audit, 1, receipt);
     rig.breaks(Promise::S10);
+}
+
+#[test]
+fn a_burst_that_outruns_the_marks_is_judged_once_its_receipts_have_come() {
+    for is_first_dropped in [false, true] {
+        let mut rig = played(10);
+        let (mut receipts, mut late) = (Vec::new(), Vec::new());
+        for key in 1..=6 {
+            receipts.push((key, rig.issue(key)));
+            if key > 1 || !is_first_dropped {
+                rig.apply_command(key);
+            }
+            rig.step_next();
+            late.push(rig.reply());
+        }
+        rig.answer();
+        rig.deliver(late.remove(0));
+        rig.play(5);
+        for (key, receipt) in receipts {
+            rig.checker.command_promised(&mut rig.audit, key.into(), receipt);
+        }
+        if is_first_dropped { rig.breaks(Promise::S5) } else { drop(rig.passes()) }
+    }
+}
+
+#[test]
+fn s10_two_receipts_for_one_era_are_excused_only_once_a_loss_has_ended_it() {
+    for has_ended in [false, true] {
+        let mut rig = played(10);
+        let first = rig.issue(1);
+        rig.checker.command_promised(&mut rig.audit, 1, first);
+        rig.audit.accept_loss(rig.now);
+        if has_ended {
+            rig.apply_command(1);
+            rig.owner.account.tick = Era(1).first_tick();
+            rig.rejoin();
+            rig.answer();
+        }
+        let second = Receipt { tick: first.tick + 1, ..first };
+        rig.checker.command_promised(&mut rig.audit, 1, second);
+        if has_ended { drop(rig.passes()) } else { rig.breaks(Promise::S10) }
+    }
+}
+
+#[test]
+fn s11_logins_far_apart_must_find_a_second_played_for_each() {
+    for fillers in [0, 100] {
+        let mut rig = played(10);
+        for _ in 0..6 {
+            let next_login = rig.now + TICK * 180;
+            if fillers > 0 {
+                rig.fill(fillers);
+            }
+            rig.now = next_login;
+            rig.rejoin();
+            rig.answer();
+        }
+        if fillers == 0 { rig.breaks(Promise::S11) } else { drop(rig.passes()) }
+    }
 }
 
 #[test]

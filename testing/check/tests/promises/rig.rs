@@ -14,7 +14,7 @@ use surefoot_game::{
 use surefoot_node::admin::Player;
 use surefoot_node::commands::Receipt;
 use surefoot_wire::delta::Changes;
-use surefoot_wire::state::{Account, Downlink, Mark, Outgoing, Reply};
+use surefoot_wire::state::{Account, Downlink, MAX_COMMAND_MARKS, Mark, Outgoing, Reply};
 use surefoot_wire::{Epoch, Key};
 
 pub const HONEST: Profile = Profile { honest: true, may_exist: false };
@@ -130,7 +130,12 @@ impl Rig {
     pub fn apply_command(&mut self, key: u64) {
         self.change(|game, state| game.command(state, &game.sample_command(key)));
         let (bytes, tick) = (self.command_bytes(key), self.owner.account.tick + 1);
-        self.owner.marks.push(Mark::Command { tick, number: key, bytes });
+        let marks = &mut self.owner.marks;
+        marks.push(Mark::Command { tick, number: key, bytes });
+        let is_command = |mark: &Mark| matches!(mark, Mark::Command { .. });
+        if marks.iter().filter(|it| is_command(it)).count() > MAX_COMMAND_MARKS {
+            marks.remove(marks.iter().position(is_command).unwrap());
+        }
     }
 
     fn command_bytes(&self, key: u64) -> [u8; MAX_COMMAND_BYTES] {
@@ -197,6 +202,7 @@ impl Rig {
 
     /// Asserts that the record, checked offline, gives what was found online.
     pub fn finish(mut self) -> (Findings, Vec<Line>) {
+        self.checker.finish(&mut self.audit);
         let (online, lines) = (self.audit.findings().clone(), self.audit.take_record());
         assert_eq!(surefoot_check::check_lines::<Skyreach>(&lines).unwrap(), online);
         (online, lines)

@@ -111,6 +111,7 @@ impl<G: Playtest> VirtualUser<G> {
 
     /// The run is over, ready or not.
     pub fn finish(&mut self, now: Time, stage: &mut Stage<G>) {
+        self.sessions.iter_mut().for_each(|session| session.checker.finish(&mut stage.audit));
         let first_unread = match self.phase {
             Phase::Done => return,
             Phase::Reading { .. } => self.current + usize::from(!self.device.is_joining()),

@@ -4,31 +4,16 @@
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{MAX_COMMAND_BYTES, Playtest, SessionId, Time};
 use surefoot_node::admin::{Failure, Request, Response};
-use surefoot_wire::state::MAX_COMMAND_MARKS;
 
 use super::VirtualUser;
 use crate::stage::{AdminCall, Stage};
-
-/// Commands go out in batches, each once the last has been answered. A batch is no larger than a
-/// reply lists, so the checker always has either a command's mark or its receipt.
-#[derive(Default)]
-pub(super) struct Backend {
-    unsent: u32,
-    in_batch: u8,
-    unanswered: u8,
-}
 
 impl<G: Playtest> VirtualUser<G> {
     pub(super) fn command(&mut self, now: Time, count: u32, stage: &mut Stage<G>) {
         let Some(session) = self.sessions.get_mut(self.current).filter(|it| it.has_joined) else {
             return;
         };
-        let backend = &mut self.backend;
-        backend.unsent += count;
-        while backend.unsent > 0 && usize::from(backend.in_batch) < MAX_COMMAND_MARKS {
-            backend.unsent -= 1;
-            backend.in_batch += 1;
-            backend.unanswered += 1;
+        for _ in 0..count {
             let (command, mut bytes) =
                 (stage.game.sample_command(self.rng.roll()), [0; MAX_COMMAND_BYTES]);
             bytes[..size_of_val(&command)].copy_from_slice(bytes_of(&command));
@@ -55,7 +40,6 @@ impl<G: Playtest> VirtualUser<G> {
     /// Returns whether the response settles the admin call.
     pub fn command_answered(
         &mut self,
-        now: Time,
         admin_call: &AdminCall,
         response: &Response,
         stage: &mut Stage<G>,
@@ -74,14 +58,7 @@ impl<G: Playtest> VirtualUser<G> {
             }
             _ => return false,
         }
-        if !admin_call.is_repeat {
-            stage.books.tally.commands_saved += 1;
-            self.backend.unanswered -= 1;
-            if self.backend.unanswered == 0 && now < stage.scenario.duration().into() {
-                self.backend.in_batch = 0;
-                self.command(now, 0, stage);
-            }
-        }
+        stage.books.tally.commands_saved += u64::from(!admin_call.is_repeat);
         true
     }
 }

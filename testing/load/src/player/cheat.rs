@@ -27,6 +27,8 @@ pub(crate) struct Cheat {
     /// The tick to go back to, and until when to insist.
     rollback: Option<(Tick, Time)>,
     bug: Bug,
+    /// Whether it hovers with nothing but logins.
+    only_logs_in: bool,
     pub poisoning: Poisoning,
 }
 
@@ -61,6 +63,7 @@ impl Cheat {
             begins: first_act.map_or(Time(0), |at| at.seconds(rng).into()),
             rollback: None,
             bug: population.bug,
+            only_logs_in: behaviour == Behaviour::Hover && rng.one_in(2),
             poisoning: Poisoning::NotBegun,
         }
     }
@@ -135,6 +138,11 @@ impl Cheat {
     /// Whether it is trying to stop its time. It plays as others do until its first act.
     pub fn hovers(&self, now: Time) -> bool {
         self.behaviour == Behaviour::Hover && now >= self.begins
+    }
+
+    /// Whether it withholds even the packets of inputs that hold no input.
+    pub fn is_mute(&self, now: Time) -> bool {
+        self.only_logs_in && self.hovers(now)
     }
 
     /// Whether extra datagrams are sealed afresh, so that the server must open each one.

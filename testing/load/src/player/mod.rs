@@ -45,7 +45,6 @@ enum Phase {
 pub(crate) struct VirtualUser<G: Playtest> {
     phase: Phase,
     timetable: Timetable,
-    backend: backend::Backend,
     /// Everyone who has sat here.
     sessions: Vec<Session<G>>,
     current: usize,
@@ -78,7 +77,6 @@ impl<G: Playtest> VirtualUser<G> {
         VirtualUser {
             phase: Phase::Away,
             timetable: Timetable::new(scenario, kind, &mut rng),
-            backend: Default::default(),
             sessions: Vec::new(),
             current: 0,
             twin: has_twin.then(|| Box::new(Device::new(twin_user(), population, &mut rng, stage))),

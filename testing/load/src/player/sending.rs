@@ -123,6 +123,9 @@ impl<G: Playtest> Device<G> {
         stage: &mut Stage<G>,
         socket: &mut Socket,
     ) {
+        if self.cheat.as_ref().is_some_and(|cheat| cheat.is_mute(now)) {
+            return;
+        }
         let uplink = self.client.as_mut().and_then(Client::uplink);
         let cheat = self.cheat.as_ref().zip(uplink);
         if let Some(lie) = cheat.and_then(|(it, link)| it.substitute(now, own, link)) {

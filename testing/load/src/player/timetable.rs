@@ -140,7 +140,8 @@ impl Timetable {
                 self.insert(Item { at, act: Act::Cheat, every });
             }
             Some(Behaviour::Hover) => {
-                self.repeat(joins, Some(Span::between(0.1, 0.8)), Act::Cheat, rng);
+                let (low, high) = if rng.one_in(2) { (0.1, 0.8) } else { (1.6, 1.9) };
+                self.repeat(joins, Some(Span::between(low, high)), Act::Cheat, rng);
             }
             Some(
                 Behaviour::HoldThenDump
