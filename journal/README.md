@@ -49,6 +49,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [The witness](witness.md), [an attack](attack.md), [a newcomer's reading](reading.md) | Three independent checks |
 | [Why the checkers missed ten bugs](why-the-checkers-missed-ten.md) | Their common blind spots, and a check of the cures and of the changed tests |
 | [A search around eras and backups](search-after-loss.md) | What a restore and an accepted loss could still lose |
+| [Five findings left open](open-findings.md) | A stalled disk, many commands in flight, and the slow hover: which were the system's fault, and which the checker's |
 
 | For studios | |
 | --- | --- |

@@ -76,6 +76,6 @@ fillers would void inputs that are already on their way.
 Three of the simulator's first 6,000 seeds fail, and are not mended. Two of them fail in the same way without these changes.
 
 - In seed 5868 a leader's disk stalls with `node.saved = "memory"`, and an honest player pauses for 2.8 s. The worker waits 5 s before it gives such a disk up,
-  although a returning player's login waits for a read from it. The wait should be short whenever a read is outstanding.
+  although a returning player's login waits for a read from it. The wait should be short whenever a read is outstanding. ([Since mended](open-findings.md).)
 - In seeds 1506 and 4059, after restores, the checker cannot place a command, and so cannot replay two or three states. It finds no wrong state.
   [A later search](search-after-loss.md) mended one cause of this.

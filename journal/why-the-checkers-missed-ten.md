@@ -85,6 +85,8 @@ No existing scenario file or limit was changed.
 
 ## What is still not seen
 
+This is the list as it stood. [A later entry](open-findings.md) traces and mends the first four, and lifts the limit of four commands.
+
 - **The checker would not catch the original hover.** It judges S11 only across answers less than a second apart, and allows 2.5 s. The attack
   logged in every 1.8 s; the simulated hoverer and the forgery are quicker. Only the copied tests hold the half second of grace.
   The planted `hover-by-logging-in` is another bug than the old one, and the first of those tests passes with it.
