@@ -188,6 +188,7 @@ impl Commands {
 
     pub fn trust_until(&mut self, tick: Tick) {
         self.unknown_until = tick;
+        self.due.retain(|(receipt, _)| receipt.tick > tick);
     }
 
     /// The next promise, of those for ticks before `end`.
