@@ -37,7 +37,9 @@ Both seeds are those of `3e2eb6a`; later commits draw other runs from them.
 - **Seed 1910** had receipts for ticks 71 and 72 for one command. The first came from a leader whose every copy was then lost. The operator kept the disk of the
   leader before it, which had applied the command at tick 72 and never committed that. A repeat rightly found the key in the surviving history, and
   applied nothing. The checker now allows a second receipt within an era only if a loss was accepted after the command was issued, and that era has ended.
-- **Seed 591** had one state that could not be replayed, at the seventh tick after a restore, and five late replies behind it. Its commands had outrun the marks, as above.
+- **Seed 591** had one state that could not be replayed, at the seventh tick after a restore, and five late replies behind it. Six commands fell in those ticks,
+  so the first two had no marks, and the checker threw away receipts for the first two ticks of a restored era. [Another search](search-after-loss.md) has since mended that.
+  We read this from the record, and did not replay that run with the new checker.
 
 ## The slow hover (the checker)
 
@@ -45,7 +47,3 @@ Each answer to a login proves that the player's time runs for one more second. T
 the gap, and keeps what was owed before, so logins 1.8 s apart that find the same tick break S11 at the fourth. It still starts afresh for a new leader, for
 a quarantine, and for a gap after which the bank of credit is nearly full, which is the sign of an outage. Half of the crowd's hoverers now log in this slowly,
 and `hover-by-slow-logins` is planted.
-
-## Found on the way
-
-The simulator made its offline players by kicking them. Once a kick no longer made a player, it had none, and its check of exports passed on nothing. It now makes them by a command.
