@@ -55,6 +55,24 @@ through the budget for all copying, and only while no snapshot is on its way.
 - Links drop a datagram that was overtaken, so with only 0.2 ms of jitter the simulator copies about 50 KB a second. A takeover under an accepted loss then
   outlasted the time allowed for reading sessions back, in 6 of 3,000 seeds. That slowness was not mended: runs with jitter were given fewer offline players.
 
+## Results
+
+In the simulator, seeds 0 to 1,999 pass with `--offline-players 1000`; 7,555 of their 21,813 faults struck during a copy. The four planted bugs
+(`offline-player-taken-for-new`, `last-complete-copy-dropped`, `incomplete-copy-passed-on` and `cold-store-left-out-of-a-snapshot`) are each found by seed 4.
+With `--story beyond --faults isolate,pause,mute` as well, 1 of 1,500 seeds fails: in 568, on links with 20 ms of jitter, a shard lacks its second follower after 10 s.
+Whether the copy is to blame was not found out.
+
+`two-kills` was run once on real processes, with six servers, 6,000 sessions offered and 2,000,000 offline players. The machine had 32 cores and a load
+average of about 150, so **the run shows safety and says nothing good about time**.
+
+| | |
+| --- | --- |
+| Offline players | All there: 1,998,597 read back, and the other 1,403 picked to log in. No violation |
+| Online players protected again | 2.9 s and 2.3 s after the kills |
+| Worst pauses | 1,342 and 1,001 ms. The aim is 500 |
+| On time | 4.6%, so T1 and T4 failed. Only 2,102 sessions were admitted, and 42% of inputs left the generator late |
+| All copies restored | 245 s after the second kill. No shard's copy ended while the overloaded servers had players |
+
 ## What is left
 
 - A follower that missed one eviction copies the whole cold store again. Keeping each player's position of eviction would let the source send only the rest.
