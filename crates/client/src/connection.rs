@@ -10,10 +10,10 @@ use surefoot_wire::{Entropy, Epoch};
 
 /// With no new input, repeat the last packet this often.
 const RESEND: Duration = Duration::from_millis(40);
-/// After this much silence, ask every replica who the owner is. A slow owner answers sooner.
-const PROBE_AFTER: Duration = Duration::from_millis(200);
-/// The wait between rounds of probes, before its jitter.
-const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// After this much silence, beyond the gap between our packets, ask every replica who the owner is.
+const PROBE_AFTER: Duration = Duration::from_millis(120);
+/// The wait between rounds of probes, before its jitter, is a quarter of the silence within these.
+const PROBE_EVERY: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(100)];
 /// After this much silence with no word from any replica, the session has probably been closed.
 const LOGIN_AFTER: Duration = Duration::from_secs(1);
 /// A replica that still answers may be out of date, so it is not believed for ever.
@@ -105,7 +105,7 @@ impl Connection {
     #[inline]
     pub fn state_heard(&mut self, now: Time, gap: Duration) {
         (self.state_heard, self.is_reset) = (now, false);
-        self.probe_at = now + PROBE_AFTER;
+        self.probe_at = now + PROBE_AFTER + gap;
         if self.has_news {
             self.send_at = self.send_at.min(now.max(self.sent_at + gap + TICK / 2));
         }
@@ -174,7 +174,8 @@ impl Connection {
             return Some(endpoint);
         }
         if self.probe_at <= now {
-            self.probe_at = now + PROBE_EVERY + crate::login::jitter(PROBE_EVERY, entropy);
+            let wait = ((now - self.state_heard) / 4).clamp(PROBE_EVERY[0], PROBE_EVERY[1]);
+            self.probe_at = now + wait + crate::login::jitter(wait, entropy);
             self.probes_left = self.endpoints.len();
         }
         self.probes_left = self.probes_left.checked_sub(1)?;

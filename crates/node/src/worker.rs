@@ -393,7 +393,9 @@ impl<G: Game> Worker<G> {
         let cx = &mut self.cx;
         let shards: Vec<_> = self.shards.iter().filter_map(Shard::summary).collect();
         let cluster = (cx.gossip.view(), &cx.env.settings);
-        let mine = (&cx.vitals.load, &cx.copyset);
+        // While players join everywhere, each worker would otherwise take itself for the fullest.
+        let sessions = cx.vitals.load.sessions.min(cx.vitals.admission.recent_sessions());
+        let mine = (&Load { sessions, ..cx.vitals.load }, &cx.copyset);
         let plan = placement::plan(cx.env.now, cluster, mine, &shards);
         cx.copyset = plan.copyset;
         for planned in plan.moves {

@@ -109,6 +109,10 @@ impl Plan {
         let trouble = fixed.seconds.map_or(rng.millis(5_000..=12_000), Duration::from_secs);
         let harsh = story == Beyond;
         let mut settings = draw_settings(servers, rng);
+        // Its queue is not the players' doing, and must not keep them from being read back.
+        if faults.contains(&Fault::Rush) || faults.contains(&Fault::Limp) {
+            settings.admit = Admit::Everyone;
+        }
         if story == Blackout && faults.contains(&Fault::CrashAll) {
             settings.saved = Saved::Disk;
         }

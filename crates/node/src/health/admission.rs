@@ -72,6 +72,11 @@ impl Admission {
         self.steady.capacity()
     }
 
+    /// The sessions of a moment ago, which is how old the others' gossip is.
+    pub fn recent_sessions(&self) -> u32 {
+        self.quick.sessions.ceil() as u32
+    }
+
     pub fn mean_sessions(&self) -> u32 {
         self.steady.sessions as u32
     }

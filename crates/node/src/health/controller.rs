@@ -130,6 +130,11 @@ impl Controller {
         self.late_for().iter().all(|late| *late >= SLOW_IF_LATE_FOR)
     }
 
+    /// Whether it is late nearly all the time, although its clients have backed off.
+    pub fn is_failing(&self) -> bool {
+        self.late_for()[1] >= LATELY * 9 / 10 && self.delay > 2 * OUR_SILENCE
+    }
+
     /// For how long replies were late before the present, and in it.
     fn late_for(&self) -> [Duration; 2] {
         let mut sums = [Duration::ZERO; 2];

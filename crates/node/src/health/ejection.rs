@@ -13,7 +13,7 @@ use super::controller::Controller;
 use crate::gossip::ClusterView;
 use crate::map::ServerId;
 use crate::status::{Condition, Load};
-use crate::tuning::{EJECTED_ONE_IN, FIRST_EJECTION};
+use crate::tuning::{EJECTED_ONE_IN, FIRST_EJECTION, FULL_PERCENT, REFUSING_LEVEL};
 
 /// Only players can show whether a worker is well again, and trying may cost them a pause. So each
 /// wait is twice as long as the one before, up to about an hour.
@@ -50,7 +50,10 @@ impl Ejection {
     pub fn review(&mut self, now: Time, controller: &Controller, view: &ClusterView) -> bool {
         let (backoff, me) = (&mut self.0, view.me().worker.server);
         if !backoff.is_on(now) {
-            if controller.is_slow() && has_permit(me, view, |_| true) && others_can_cope(me, view) {
+            if controller.is_slow()
+                && has_permit(me, view, |_| true)
+                && is_outlier(controller, view)
+            {
                 backoff.begin(now);
             }
         } else if !has_permit(me, view, |other| other < me) {
@@ -58,7 +61,7 @@ impl Ejection {
             *backoff = Backoff::default();
         } else if !controller.is_calm() {
             backoff.until = backoff.until.max(now + FIRST_EJECTION / 4);
-        } else if others(me, view, Condition::Fit).all(|(_, load)| load.level > 1) {
+        } else if others(me, view, Condition::Fit).all(|(_, load)| load.level >= REFUSING_LEVEL) {
             backoff.end(now);
         }
         backoff.is_on(now)
@@ -85,9 +88,16 @@ fn has_permit(me: ServerId, view: &ClusterView, stays: impl Fn(ServerId) -> bool
     ejected.len() < (all / EJECTED_ONE_IN).max(1) && leading.len() >= 2
 }
 
-/// Whether the rest of the fleet is calm, and has time for this whole server's sessions.
-fn others_can_cope(me: ServerId, view: &ClusterView) -> bool {
+/// Whether this worker's players would be better off elsewhere, and do the others little harm.
+fn is_outlier(controller: &Controller, view: &ClusterView) -> bool {
+    let others = || view.fit_elsewhere().map(|(_, load)| load);
+    if controller.is_failing() {
+        // Its players are about to lose inputs. The others need only be able to slow down further.
+        let is_short =
+            |load: &&Load| load.level > 0 || u32::from(load.busy_percent) >= FULL_PERCENT;
+        let overloaded = others().filter(is_short).count();
+        return 3 * overloaded < others().count();
+    }
     let sessions: u64 = view.alive().map(|(_, load)| u64::from(load.sessions)).sum();
-    let capacity: u64 = others(me, view, Condition::Fit).map(|it| u64::from(it.1.capacity)).sum();
-    view.is_calm() && sessions <= capacity
+    view.is_calm() && sessions <= others().map(|load| u64::from(load.capacity)).sum()
 }

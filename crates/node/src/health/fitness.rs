@@ -101,7 +101,7 @@ impl Fitness {
         let none_is = |condition| seen.view.elsewhere(condition).next().is_none();
         let is_last = || none_is(Condition::Fit) && none_is(Condition::CutOffFromPlayers);
         // A worker that is merely slow would only pass its overload on.
-        let is_slow = seen.vitals.controller.level() > 0;
+        let is_slow = seen.vitals.controller.level() > 0 || seen.vitals.controller.is_slow();
         if !most || is_slow || seen.now < self.exiled_until || is_last() {
             if self.complaints_since.take().is_some() {
                 self.disbelieved_until = seen.now + DISBELIEVE_FOR;

@@ -78,7 +78,6 @@ impl Vitals {
             busy_percent,
             level: self.controller.level(),
             calm: self.controller.is_calm() && busy_percent < CALM_BELOW_PERCENT,
-            ..self.load
         };
         self.admission.review(now, &self.load, settings);
     }

@@ -112,10 +112,23 @@ fn a_slow_leader_hands_over_unless_that_would_overload_the_others() {
         let leader = cluster.leader();
         press_others(&mut cluster, leader, others_busy_percent, false);
         run_s(&mut cluster, 2);
-        press(&mut cluster, leader, 50, true);
-        run_s(&mut cluster, 1);
+        for pass in 0..100 {
+            press(&mut cluster, leader, 50, pass % 8 != 0);
+            cluster.run(1);
+        }
         assert_eq!(cluster.leader() != leader, hands_over);
     }
+}
+
+#[test]
+fn a_leader_whose_queue_only_grows_hands_over_even_to_busy_servers() {
+    let mut cluster = Cluster::playing();
+    let leader = cluster.leader();
+    press_others(&mut cluster, leader, 92, false);
+    run_s(&mut cluster, 2);
+    press(&mut cluster, leader, 50, true);
+    run_s(&mut cluster, 1);
+    assert_ne!(cluster.leader(), leader);
 }
 
 #[test]
