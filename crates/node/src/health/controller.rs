@@ -130,9 +130,9 @@ impl Controller {
         self.late_for().iter().all(|late| *late >= SLOW_IF_LATE_FOR)
     }
 
-    /// Whether it is late nearly all the time, although its clients have backed off.
+    /// Whether it has slowed its sessions down as far as it can, and its queue is still long.
     pub fn is_failing(&self) -> bool {
-        self.late_for()[1] >= LATELY * 9 / 10 && self.delay > 2 * OUR_SILENCE
+        self.level == TOP_LEVEL && self.silence_is_ours()
     }
 
     /// For how long replies were late before the present, and in it.

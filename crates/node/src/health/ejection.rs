@@ -13,7 +13,7 @@ use super::controller::Controller;
 use crate::gossip::ClusterView;
 use crate::map::ServerId;
 use crate::status::{Condition, Load};
-use crate::tuning::{EJECTED_ONE_IN, FIRST_EJECTION, FULL_PERCENT, REFUSING_LEVEL};
+use crate::tuning::{EJECTED_ONE_IN, FIRST_EJECTION, REFUSING_LEVEL};
 
 /// Only players can show whether a worker is well again, and trying may cost them a pause. So each
 /// wait is twice as long as the one before, up to about an hour.
@@ -93,10 +93,8 @@ fn is_outlier(controller: &Controller, view: &ClusterView) -> bool {
     let others = || view.fit_elsewhere().map(|(_, load)| load);
     if controller.is_failing() {
         // Its players are about to lose inputs. The others need only be able to slow down further.
-        let is_short =
-            |load: &&Load| load.level > 0 || u32::from(load.busy_percent) >= FULL_PERCENT;
-        let overloaded = others().filter(is_short).count();
-        return 3 * overloaded < others().count();
+        let overloaded = others().filter(|load| load.level > 0).count();
+        return 3 * overloaded <= others().count();
     }
     let sessions: u64 = view.alive().map(|(_, load)| u64::from(load.sessions)).sum();
     view.is_calm() && sessions <= others().map(|load| u64::from(load.capacity)).sum()

@@ -10,7 +10,7 @@ use super::moves::{Move, ShardSummary};
 use crate::gossip::ClusterView;
 use crate::map::Peer;
 use crate::status::{Condition, Load};
-use crate::tuning::{BALANCE_SLACK_PERCENT, FULL_PERCENT, MAX_MOVES, NOISE_PERCENT};
+use crate::tuning::{BALANCE_SLACK_PERCENT, MAX_MOVES, NOISE_PERCENT};
 
 /// It is not worth a move to even out this many sessions.
 const FEW_SESSIONS: u64 = 3;
@@ -81,9 +81,7 @@ pub(super) fn handovers(
     let can_take = |peer: Peer, theirs: &Load| match (load.condition, theirs.condition) {
         _ if peer.worker.server == view.me().worker.server => false,
         (Condition::Fit, Condition::Fit) => theirs.calm && !copyset.is_backed_off(peer),
-        (Condition::Ejected, Condition::Fit) => {
-            theirs.level == 0 && u32::from(theirs.busy_percent) < FULL_PERCENT
-        }
+        (Condition::Ejected, Condition::Fit) => theirs.level == 0,
         (_, Condition::Fit) | (Condition::DiskTrouble, Condition::DiskOnProbation) => true,
         _ => false,
     };

@@ -127,7 +127,7 @@ fn a_leader_whose_queue_only_grows_hands_over_even_to_busy_servers() {
     press_others(&mut cluster, leader, 92, false);
     run_s(&mut cluster, 2);
     press(&mut cluster, leader, 50, true);
-    run_s(&mut cluster, 1);
+    cluster.run(170);
     assert_ne!(cluster.leader(), leader);
 }
 
