@@ -1,4 +1,5 @@
-//! The cluster's records as JSON under `cluster`, `member/ID`, `shard/N` and `crash/N`.
+//! The cluster's records as JSON under `cluster`, `member/ID`, `shard/N` and `crash/N`. The keys
+//! `barrier/WORKER` hold no record.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use surefoot_node::incident::Incident;
 use surefoot_node::map::{
-    Cluster, Incarnation, Member, Peer, Placement, Proposal, ServerId, Version,
+    Cluster, Incarnation, Member, Peer, Placement, Proposal, ServerId, Version, WorkerId,
 };
 use surefoot_wire::ShardId;
 
@@ -130,6 +131,18 @@ impl Coordinator {
                 .is_ok_and(|it: CrashReport| it.incident.session == incident.session)
             {
                 return Ok(found == write.value);
+            }
+        }
+    }
+
+    /// Waits until the listeners have been given all that was written before this call. It writes a
+    /// random number, and waits to see that: changes come in order.
+    pub fn catch_up(&self, caller: WorkerId) -> Result<()> {
+        let (key, ours) = (format!("barrier/{caller}"), getrandom::u64()?);
+        loop {
+            let write = write(key.clone(), self.kv.get(&key).map_or(0, |it| it.version), &ours);
+            if self.kv.settle(&write)?.value == write.value {
+                return Ok(());
             }
         }
     }

@@ -7,6 +7,7 @@ use siphasher::sip::SipHasher24;
 use surefoot_game::{Game, Time};
 use surefoot_wire::{Entropy, Epoch, ShardId};
 
+use crate::absence::Absence;
 use crate::budget::CopyBudget;
 use crate::counters::{Count, Counters};
 use crate::disk_queue::DiskQueue;
@@ -24,6 +25,7 @@ pub(crate) struct Context<G: Game> {
     pub env: Env<G>,
     pub io: Io,
     pub gossip: Gossip,
+    pub absence: Absence,
     pub vitals: Vitals,
     pub copyset: Copyset,
     pub budget: Budget,

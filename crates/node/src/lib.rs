@@ -11,6 +11,7 @@
 //! | `state` | what is replicated: sessions, log entries and snapshots |
 //! | `link` | sealed links between workers, their messages, and the failure detector |
 //! | `gossip` | what each worker last said of itself, and the read-only view of that |
+//! | `absence` | whether a worker that was frozen or cut off may answer again |
 //! | `health` | the overload controller, admission, and whether this worker is fit to lead |
 //! | `placement` | where shards should be, as a pure function of the view |
 //! | `context` | what all of a worker's shards share |
@@ -19,6 +20,7 @@
 //! | `shard` | one shard's role, and the changes from one role to the next |
 //! | `worker` | where each event goes, and what runs by the clock |
 
+mod absence;
 pub mod admin;
 mod budget;
 pub mod commands;

@@ -8,6 +8,7 @@ use surefoot_wire::input::Header;
 use surefoot_wire::notice::Route;
 use surefoot_wire::{Entropy, Kind, ShardId};
 
+use crate::absence::Absence;
 use crate::admin::{Failure, Request, RequestId, Response};
 use crate::context::{Context, Env, Io};
 use crate::counters::Suspicion;
@@ -24,7 +25,7 @@ use crate::incident::Incident;
 use crate::interval::Interval;
 use crate::link::links::Links;
 use crate::link::message::Frame;
-use crate::map::{Cluster, Member, Peer, Placement, Version};
+use crate::map::{Cluster, Member, Peer, Placement, Version, WorkerId};
 use crate::outbox::{Outbox, PlayerAddress};
 use crate::replica::local::Replica;
 use crate::serve::gate::HandshakeGate;
@@ -89,6 +90,7 @@ impl<G: Game> Worker<G> {
         let (links, mac_key) = (Links::new(me, &settings), entropy.bytes());
         let (wall_clock, guard) = (WallClock::new(now, unix_ms), Guard::new(size_of::<G::Input>()));
         let mut cx = Context {
+            absence: Absence::new(now),
             vitals: Vitals::new(now),
             env: Env {
                 now,
@@ -198,6 +200,12 @@ impl<G: Game> Worker<G> {
         while !frames.is_empty() {
             match Frame::read(&mut frames)? {
                 Frame::Gossip(gossip) => cx.gossip.hear(cx.env.now, gossip)?,
+                Frame::AskEras { asked_at } => {
+                    cx.io.links.send(from, &Frame::Eras { asked_at, sum: era_sum(&self.shards) });
+                }
+                Frame::Eras { asked_at, sum } => {
+                    cx.absence.handle_eras(from.worker, asked_at, sum > era_sum(&self.shards));
+                }
                 Frame::Shard { shard, epoch, message } => {
                     let shard = self.shards.get_mut(usize::from(shard.0));
                     let shard = shard.ok_or(Dropped::Malformed)?;
@@ -233,6 +241,16 @@ impl<G: Game> Worker<G> {
             self.dirty.add(shard.core.id);
             shard.handle_placement(&mut self.cx, version, placement, out);
         }
+    }
+
+    /// Whether it has been frozen or cut off, and answers nobody until [`Worker::handle_current_map`].
+    pub fn needs_current_map(&self) -> bool {
+        self.cx.absence.needs_map(self.cx.env.now)
+    }
+
+    /// Says that it has been given every placement that the coordinator held at `as_of`.
+    pub fn handle_current_map(&mut self, as_of: Time) {
+        self.cx.absence.handle_current_map(as_of);
     }
 
     /// Takes a crash report from the coordinator: every one, in order of version.
@@ -294,6 +312,10 @@ impl<G: Game> Worker<G> {
         if gap > PAUSE {
             self.excuse(gap);
         }
+        self.cx.absence.note_pass(now, &self.cx.io.links, self.cx.gossip.view());
+        if self.cx.absence.is_in_doubt() {
+            self.resolve_doubt();
+        }
         if self.tick_timer.fire(now, TICK) {
             self.run_timers(out);
         }
@@ -310,6 +332,18 @@ impl<G: Game> Worker<G> {
         }
         cx.budget.copies.end_pass(gap);
         cx.io.links.flush(now, &cx.env.keys.peers, &mut out.to_peers);
+    }
+
+    #[cold]
+    fn resolve_doubt(&mut self) {
+        let now = self.cx.env.now;
+        // The peers speak only of eras, so they cannot tell how a loss that we know of has ended.
+        let is_given_up = |it: &Shard<G>| it.is_mine(now) && it.core.placement.loss_accepted;
+        if self.leads_nothing() {
+            self.cx.absence.dismiss();
+        } else if !self.shards.iter().any(is_given_up) {
+            self.cx.absence.ask_peers(now, &mut self.cx.io.links, self.cx.gossip.view());
+        }
     }
 
     /// What went unanswered while this worker was not running is nobody else's fault.
@@ -471,6 +505,11 @@ impl<G: Game> Worker<G> {
         status_report::status(self.cx.view(), &self.cx.env.settings, &self.shards)
     }
 
+    /// Which worker it is.
+    pub fn id(&self) -> WorkerId {
+        self.cx.env.me.worker
+    }
+
     /// What this worker says of itself.
     pub fn load(&self) -> Load {
         self.cx.vitals.load
@@ -503,6 +542,10 @@ impl<G: Game> Worker<G> {
         let is_known = members.all(|peer| self.cx.view().latest(peer.worker) >= Some(peer));
         is_known.then(|| (core.id, self.cx.view().route(core.version, &core.placement)))
     }
+}
+
+fn era_sum<G: Game>(shards: &[Shard<G>]) -> u64 {
+    shards.iter().map(|shard| u64::from(shard.core.placement.era.0)).sum()
 }
 
 /// Turns what the last interval measured into a level, a capacity and a rate for copying.

@@ -12,7 +12,7 @@ const LAYERS: &[&str] = &[
     "state",
     "link disk_queue",
     "gossip",
-    "health",
+    "absence health",
     "placement",
     "context",
     "replica",

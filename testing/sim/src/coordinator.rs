@@ -13,6 +13,8 @@ use crate::rng::Rng;
 pub(crate) enum News {
     Member(Member),
     Placement(ShardId, Version, Placement),
+    /// All that was written by this time, on the worker's clock, has come before this.
+    Barrier(Time),
 }
 
 pub(crate) struct Coordinator {
@@ -73,6 +75,10 @@ impl Coordinator {
 impl Watch {
     pub fn push(&mut self, at: Time, news: News) {
         self.0.push_back((at, news));
+    }
+
+    pub fn awaits_barrier(&self) -> bool {
+        self.0.iter().any(|(_, news)| matches!(news, News::Barrier(_)))
     }
 
     pub fn next_news_at(&self) -> Option<Time> {

@@ -143,6 +143,7 @@ impl<G: Game> Thread<G> {
 
     pub fn hear(&mut self, clock: Time, news: News, out: &mut Outbox) {
         match news {
+            News::Barrier(as_of) => self.worker.handle_current_map(as_of),
             News::Member(member) => self.worker.handle_member(clock, member),
             News::Placement(shard, version, placement) => {
                 self.worker.handle_placement(clock, shard, version, placement, out);

@@ -225,6 +225,9 @@ impl<G: Playtest> World<G> {
         if let Some(batch) = thread.worker.poll_disk(Default::default) {
             disk.submit(now, batch, self.plan.slowest_sync, &mut self.rng);
         }
+        if thread.worker.needs_current_map() && !thread.watch.awaits_barrier() {
+            thread.watch.push(now + self.plan.slowest_coordinator, News::Barrier(clock));
+        }
         let news_at = thread.watch.next_news_at().filter(|_| watching);
         let due = [disk.next_event_at(), news_at, backlogged.then_some(ends_at)];
         thread.pass_at =

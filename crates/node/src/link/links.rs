@@ -189,6 +189,12 @@ impl Links {
         }
     }
 
+    /// When a datagram of ours last made the round trip to any other server.
+    #[inline]
+    pub fn echoed_at(&self) -> Option<Time> {
+        self.echoed
+    }
+
     /// How long ago a datagram of ours last made the round trip to any other server.
     pub fn isolation(&self, now: Time) -> Duration {
         self.echoed.map_or(Duration::MAX, |echoed| now - echoed)

@@ -2,6 +2,7 @@
 //!
 //! Any message may be lost, and its sender repeats it. None is duplicated or overtaken.
 
+use surefoot_game::Time;
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Epoch, Rejected, ShardId, Slot};
 
@@ -18,6 +19,10 @@ pub(crate) const MAX_OVERHEAD_BYTES: usize = 32;
 pub(crate) enum Frame<'a> {
     /// A slice of the sender's view of the fleet.
     Gossip(&'a [u8]),
+    /// "Which eras does your map have?" The time is the asker's own.
+    AskEras { asked_at: Time },
+    /// The answer: the sum of all shards' eras, which rises with each of them.
+    Eras { asked_at: Time, sum: u64 },
     /// `epoch` is the one in which the sender acts, or to which it answers.
     Shard { shard: ShardId, epoch: Epoch, message: Message<'a> },
 }
@@ -122,6 +127,10 @@ pub(crate) struct FenceReply {
     pub unbroken_since: Incarnation,
 }
 
+/// Above the code of every [`Message`].
+const ASK_ERAS: u8 = 254;
+const ERAS: u8 = 255;
+
 impl<'a> Frame<'a> {
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -129,6 +138,15 @@ impl<'a> Frame<'a> {
             Frame::Gossip(bytes) => {
                 out.put_u8(0);
                 out.put_blob(bytes);
+            }
+            Frame::AskEras { asked_at } => {
+                out.put_u8(ASK_ERAS);
+                out.put_varint(asked_at.0);
+            }
+            Frame::Eras { asked_at, sum } => {
+                out.put_u8(ERAS);
+                out.put_varint(asked_at.0);
+                out.put_varint(*sum);
             }
             Frame::Shard { shard, epoch, message } => {
                 let code_at = out.len();
@@ -144,6 +162,8 @@ impl<'a> Frame<'a> {
     pub fn read(reader: &mut Reader<'a>) -> Result<Frame<'a>, Rejected> {
         Ok(match reader.u8()? {
             0 => Frame::Gossip(reader.blob()?),
+            ASK_ERAS => Frame::AskEras { asked_at: Time(reader.varint()?) },
+            ERAS => Frame::Eras { asked_at: Time(reader.varint()?), sum: reader.varint()? },
             code => Frame::Shard {
                 shard: ShardId(reader.varint()?),
                 epoch: Epoch(reader.varint()?),

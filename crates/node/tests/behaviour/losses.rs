@@ -1,6 +1,7 @@
 //! Accepted losses at the worst moments.
 
-use surefoot_game::Era;
+use surefoot_game::{Era, SessionId};
+use surefoot_node::admin::{Failure, Request, Response};
 use surefoot_node::map::Version;
 
 use crate::cluster::{Cluster, SERVERS};
@@ -27,4 +28,57 @@ fn a_second_accepted_loss_does_not_reopen_the_era_that_was_rolled_back() {
 
     cluster.coordinator_is_down = false;
     cluster.run_until(|it| it.confirmed(0).unwrap().era() == Era(2));
+}
+
+/// Freezes the leader and one follower for two seconds. They wake without the coordinator.
+fn freeze_two_servers(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+    let frozen = [cluster.leader(), (cluster.leader() + 1) % SERVERS];
+    let workers = frozen.map(|server| cluster.servers[server].worker.take());
+    cluster.run(200);
+    meanwhile(cluster);
+    cluster.coordinator_is_down = true;
+    cluster.run(1);
+    for (server, worker) in frozen.into_iter().zip(workers) {
+        cluster.servers[server].worker = worker;
+        cluster.lacks_coordinator[server] = true;
+    }
+}
+
+#[test]
+fn a_leader_and_a_follower_that_slept_through_an_accepted_loss_confirm_nothing() {
+    let mut cluster = Cluster::playing();
+    cluster.run(55);
+    freeze_two_servers(&mut cluster, |cluster| {
+        cluster.coordinator_is_down = true;
+        accept_loss(cluster);
+    });
+    let confirmed = cluster.confirmed(0);
+    for key in 0..30 {
+        cluster.ask(Request::Command { session: SessionId(0), key, bytes: [0; _] });
+        cluster.ask(Request::Read { session: SessionId(0) });
+        cluster.run(10);
+    }
+    assert!(cluster.responses.iter().all(|it| matches!(it, Response::Failed(_))));
+    assert_eq!(cluster.confirmed(0), confirmed);
+}
+
+#[test]
+fn servers_that_wake_play_on_without_the_coordinator_if_no_peer_knows_of_a_loss() {
+    let mut cluster = Cluster::playing();
+    cluster.run(55);
+    freeze_two_servers(&mut cluster, |_| {});
+    let confirmed = cluster.confirmed(0);
+    cluster.run(130);
+    assert!(cluster.confirmed(0) > confirmed);
+}
+
+#[test]
+fn a_refused_import_does_not_make_a_player() {
+    let (mut cluster, session) = (Cluster::playing(), SessionId(77));
+    cluster.ask(Request::Import { session, state: vec![0], commands: Default::default() });
+    cluster.run_until(|it| it.responses.len() == 1);
+    cluster.ask(Request::Read { session });
+    cluster.run_until(|it| it.responses.len() == 2);
+    let refused = Response::Failed(Failure::NotImportable);
+    assert_eq!(cluster.responses, [refused, Response::Players(Vec::new())]);
 }

@@ -85,7 +85,7 @@ pub fn accept_loss(client: &AdminClient, yes: bool) -> Result<()> {
         say(&format!("Shards {}: {outcome}", shards.join(" ")))?;
     }
     say(
-        "Absent servers must stay stopped or cut off from your backend: any that only seem down may go on answering from the old era.",
+        "If absent servers still run and reach each other, but not the coordinator, stop them: they go on answering from the old era.",
     )?;
     if !yes {
         bail!("nothing was done: bring the missing servers back, or add --yes to go on without");

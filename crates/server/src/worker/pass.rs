@@ -4,6 +4,7 @@
 //! thread.
 
 use std::collections::HashMap;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -46,6 +47,8 @@ pub struct Loop<G: Game> {
     devices: Devices,
     mailbox: Mailbox,
     coordinator: Coordinator,
+    /// A thread that is catching up with the coordinator, and when it was started.
+    catching_up: Option<(Time, JoinHandle<Result<()>>)>,
     inbox: Inbox,
     out: Outbox,
     next_request: RequestId,
@@ -78,6 +81,7 @@ impl<G: Game> Loop<G> {
             devices,
             mailbox,
             coordinator,
+            catching_up: None,
             inbox: Inbox::new(MAX_DATAGRAM_BYTES),
             out: Outbox::default(),
             next_request: RequestId(0),
@@ -123,7 +127,7 @@ impl<G: Game> Loop<G> {
     }
 
     fn pass(&mut self, now: Time) -> Found {
-        self.obey_controls(now);
+        self.follow_coordinator(now);
         let Loop { worker, port, devices, out, .. } = self;
         let peers = receive(&mut *devices.peers, &mut self.inbox, PEER_BATCHES, |inbox| {
             inbox.iter_mut().map(|it| worker.handle_peer(now, it.bytes, out)).count()
@@ -177,6 +181,23 @@ impl<G: Game> Loop<G> {
             queue = Found::Emptied;
         }
         queue
+    }
+
+    /// Obeys the controls, and tells the worker that its map is current if it needs to know that.
+    fn follow_coordinator(&mut self, now: Time) {
+        // Looked at first, so that the records which the thread waited for are among the controls.
+        let finished = self.catching_up.take_if(|(_, thread)| thread.is_finished());
+        self.obey_controls(now);
+        if let Some((started_at, thread)) = finished
+            && matches!(thread.join(), Ok(Ok(())))
+        {
+            self.worker.handle_current_map(started_at);
+        }
+        if self.catching_up.is_none() && self.worker.needs_current_map() {
+            let (coordinator, me) = (self.coordinator.clone(), self.worker.id());
+            let thread = std::thread::Builder::new().name("catch_up".into());
+            self.catching_up = thread.spawn(move || coordinator.catch_up(me)).ok().map(|it| (now, it));
+        }
     }
 
     fn obey_controls(&mut self, now: Time) {

@@ -61,6 +61,8 @@ pub struct Cluster {
     pub placement: (Version, Placement),
     /// While it is, every proposal is lost.
     pub coordinator_is_down: bool,
+    /// Which servers hear nothing from the coordinator.
+    pub lacks_coordinator: [bool; SERVERS],
 }
 
 pub fn ports(server: usize) -> Ports {
@@ -93,6 +95,7 @@ impl Cluster {
             responses: Vec::new(),
             placement: Default::default(),
             coordinator_is_down: false,
+            lacks_coordinator: [false; SERVERS],
         };
         (0..SERVERS).for_each(|server| cluster.start(server));
         cluster.run_until(|it| {
@@ -188,7 +191,12 @@ impl Cluster {
             return;
         };
         let (now, (version, placement)) = (self.now, self.placement.clone());
-        worker.handle_placement(now, ShardId(0), version, placement, out);
+        if !self.lacks_coordinator[server] {
+            worker.handle_placement(now, ShardId(0), version, placement, out);
+            if !self.coordinator_is_down {
+                worker.handle_current_map(now);
+            }
+        }
         for Datagram { from, to, bytes } in arrived {
             if *to == ports(server).peers {
                 worker.handle_peer(now, bytes, out);

@@ -1,0 +1,113 @@
+//! What a leader must learn before it answers again, after it has been frozen or cut off.
+//!
+//! An ordinary takeover fences the old replica set, so an absent leader can commit nothing. A
+//! takeover under an accepted loss fences nobody: the leader and a follower may come back together,
+//! and commit in an era that has ended. So a worker that has been absent for long enough to count as
+//! down first makes sure of its map. It asks the coordinator. Play must go on without that, so if no
+//! answer comes, it is enough that none of the workers that were up knows of a later era.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use surefoot_game::Time;
+
+use crate::gossip::ClusterView;
+use crate::interval::Interval;
+use crate::link::links::Links;
+use crate::link::message::Frame;
+use crate::map::{Member, WorkerId};
+use crate::tuning::INTERVAL;
+
+/// A loss can be accepted only once gossip shows a worker as down or cut off, which takes no less.
+const ABSENT_AFTER: Duration = Duration::from_millis(600);
+/// The peers' word is the weaker, since servers that started during the absence are not among them.
+const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Absence {
+    /// When a datagram last made the round trip to another server, as of the last pass.
+    in_touch_at: Time,
+    doubt: Option<Doubt>,
+}
+
+/// It lasts from an absence until the map is known to be current.
+struct Doubt {
+    /// When the absence ended. Whatever was asked for earlier may have waited in a queue.
+    back_at: Time,
+    /// The workers that were up before the absence.
+    witnesses: BTreeSet<WorkerId>,
+    /// The workers that have since said that they know of no later era.
+    agreed: BTreeSet<WorkerId>,
+    knows_of_later_era: bool,
+    ask_timer: Interval,
+}
+
+impl Absence {
+    pub fn new(now: Time) -> Absence {
+        Absence { in_touch_at: now, doubt: None }
+    }
+
+    /// Whether the worker must confirm nothing.
+    #[inline]
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    /// Called in every pass, before anything is committed.
+    #[inline]
+    pub fn note_pass(&mut self, now: Time, links: &Links, view: &ClusterView) {
+        if now - self.in_touch_at >= ABSENT_AFTER {
+            let others = || view.alive().map(|(peer, _)| peer.worker);
+            let mut witnesses =
+                self.doubt.take().map_or_else(|| others().collect(), |doubt| doubt.witnesses);
+            witnesses.remove(&view.me().worker);
+            self.doubt = Some(Doubt {
+                back_at: now,
+                witnesses,
+                agreed: BTreeSet::new(),
+                knows_of_later_era: false,
+                ask_timer: Interval::default(),
+            });
+        }
+        self.in_touch_at = links.echoed_at().unwrap_or(self.in_touch_at);
+    }
+
+    /// Whether the absence is over, so that asking is of use.
+    pub fn needs_map(&self, now: Time) -> bool {
+        self.is_in_doubt() && now - self.in_touch_at < ABSENT_AFTER
+    }
+
+    /// The worker has been given all that the coordinator held at `as_of`.
+    pub fn handle_current_map(&mut self, as_of: Time) {
+        self.doubt.take_if(|doubt| as_of >= doubt.back_at);
+    }
+
+    /// For a worker that leads nothing: to lead again, it must write to the coordinator anyway.
+    pub fn dismiss(&mut self) {
+        self.doubt = None;
+    }
+
+    /// Asks the peers which eras they know, if the coordinator has not answered, and ends the doubt
+    /// once they all agree.
+    pub fn ask_peers(&mut self, now: Time, links: &mut Links, view: &ClusterView) {
+        let Some(doubt) = &mut self.doubt else { return };
+        if now - doubt.back_at < COORDINATOR_PATIENCE || doubt.knows_of_later_era {
+            return;
+        }
+        if doubt.witnesses.is_subset(&doubt.agreed) {
+            self.doubt = None;
+        } else if doubt.ask_timer.fire(now, INTERVAL) {
+            let peers = view.members().flat_map(Member::peers).map(|(peer, _)| peer);
+            for peer in peers.filter(|peer| !doubt.agreed.contains(&peer.worker)) {
+                links.send(peer, &Frame::AskEras { asked_at: now });
+            }
+        }
+    }
+
+    /// Takes a peer's answer. `is_ahead` says that its map has an era that ours lacks.
+    pub fn handle_eras(&mut self, from: WorkerId, asked_at: Time, is_ahead: bool) {
+        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| asked_at >= doubt.back_at) {
+            doubt.knows_of_later_era |= is_ahead;
+            doubt.agreed.insert(from);
+        }
+    }
+}
