@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Era, Game, MAX_COMMAND_BYTES, SessionId};
+use surefoot_game::{Game, MAX_COMMAND_BYTES, SessionId};
 use surefoot_wire::Slot;
 use surefoot_wire::notice::Notice;
 
@@ -135,11 +135,30 @@ pub(super) fn finish_request<G: Game>(
         })),
         // Neither has anything to act on, and neither may make a player who has never played.
         (Request::Kick { .. } | Request::Release { .. }, Found::New(_)) => Ok(Response::Done),
-        (_, found) => {
-            serving.enter(found).ok_or(Failure::Busy).and_then(|slot| alter(serving, slot, request))
-        }
+        (_, found) => check_import(serving, request, &found)
+            .and_then(|()| serving.enter(found).ok_or(Failure::Busy))
+            .and_then(|slot| alter(serving, slot, request)),
     };
     respond(serving, id, outcome.unwrap_or_else(Response::Failed));
+}
+
+/// Judged before the player is brought into memory, which would make one who has never played.
+fn check_import<G: Game>(
+    serving: &Serving<G>,
+    request: &Request,
+    found: &Found<G>,
+) -> Result<(), Failure> {
+    let Request::Import { state, commands, .. } = request else { return Ok(()) };
+    let era = serving.replica.sessions.era;
+    if era < serving.placement.era {
+        return Err(Failure::Busy);
+    }
+    let last_login_era = match *found {
+        Found::InMemory(slot) => serving.session(slot).last_login_era,
+        Found::Evicted(session) | Found::New(session) => session.last_login_era,
+    };
+    let is_sound = state.len() == size_of::<G::State>() && commands.is_plausible();
+    (last_login_era < era && is_sound).then_some(()).ok_or(Failure::NotImportable)
 }
 
 fn alter<G: Game>(
@@ -147,17 +166,12 @@ fn alter<G: Game>(
     slot: Slot,
     request: &Request,
 ) -> Result<Response, Failure> {
-    let (session, era) = (serving.session(slot), serving.replica.sessions.era);
+    let session = serving.session(slot);
     match *request {
         Request::Command { key, bytes, .. } => {
             return command(serving, slot, key, bytes).map(Response::Commanded);
         }
-        Request::Import { .. } if era < serving.placement.era => return Err(Failure::Busy),
         Request::Import { ref state, ref commands, .. } => {
-            let unseen = era > Era(0) && session.last_login_era < era;
-            if !unseen || state.len() != size_of::<G::State>() || !commands.is_plausible() {
-                return Err(Failure::NotImportable);
-            }
             // The API may have shown the present state. A repeated import changes nothing.
             if bytes_of(&session.state) != state {
                 serving.change(slot, Change::SkipTick);

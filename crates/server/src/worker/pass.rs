@@ -196,7 +196,8 @@ impl<G: Game> Loop<G> {
         if self.catching_up.is_none() && self.worker.needs_current_map() {
             let (coordinator, me) = (self.coordinator.clone(), self.worker.id());
             let thread = std::thread::Builder::new().name("catch_up".into());
-            self.catching_up = thread.spawn(move || coordinator.catch_up(me)).ok().map(|it| (now, it));
+            self.catching_up =
+                thread.spawn(move || coordinator.catch_up(me)).ok().map(|it| (now, it));
         }
     }
 
