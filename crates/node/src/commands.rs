@@ -5,6 +5,8 @@
 //! It knows nothing of clients. A pending command has no tick of its own: it is due at the next
 //! step, whichever tick and era that has.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use surefoot_game::{MAX_COMMAND_BYTES, Tick};
 use surefoot_wire::Rejected;
@@ -39,13 +41,31 @@ pub struct CommandLog {
     pub lost: Vec<(u128, Receipt)>,
     /// How many of `pending`, from the first, came out of a backup.
     pub pending_from_backup: usize,
+    /// For each era in which the state reflects commands whose keys are forgotten, the last of them.
+    pub forgotten: Vec<Receipt>,
+    /// Those that were pending at a new era or a restore. Their first receipts no longer say where
+    /// they are, so their keys are kept for good.
+    pub carried: Vec<u128>,
+}
+
+/// What has become of a confirmed command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The player's state reflects it.
+    Applied,
+    /// It waits for the player's next step.
+    Pending,
+    /// The state does not reflect it, and will not unless it is sent again.
+    Lost,
 }
 
 impl CommandLog {
     /// Whether a server could have made it. A backup is checked by this.
     pub(crate) fn is_plausible(&self) -> bool {
         let numbers = self.applied.iter().map(|(_, receipt)| receipt.number);
-        self.applied.len().max(self.lost.len()) <= MAX_PENDING_COMMANDS
+        let lengths =
+            [self.applied.len(), self.lost.len(), self.forgotten.len(), self.carried.len()];
+        lengths.iter().all(|length| *length <= MAX_PENDING_COMMANDS)
             && numbers.clone().is_sorted()
             && numbers.max() < Some(u64::MAX / 2)
     }
@@ -57,6 +77,36 @@ impl CommandLog {
             return Some(Receipt { tick: tick + 1, number });
         }
         self.applied.iter().find(|(known, _)| *known == key).map(|(_, receipt)| *receipt)
+    }
+
+    /// What has become of the command that was confirmed with this key and receipt, however long ago.
+    pub fn outcome(&self, key: u128, receipt: Receipt) -> Outcome {
+        // A loss cuts off only the end of an era's history, so all before a survivor has survived.
+        let precedes = |last: &Receipt| {
+            last.tick.era() == receipt.tick.era()
+                && receipt.tick <= last.tick
+                && receipt.number <= last.number
+        };
+        if self.pending.iter().any(|(known, _)| *known == key) {
+            Outcome::Pending
+        } else if self.lost.iter().any(|(known, _)| *known == key) {
+            Outcome::Lost
+        } else if self.knows(key)
+            || self.carried.contains(&key)
+            || self.forgotten.iter().any(precedes)
+        {
+            Outcome::Applied
+        } else {
+            Outcome::Lost
+        }
+    }
+
+    /// Notes that the pending commands will not be applied where their receipts say.
+    pub(crate) fn carry_pending(&mut self) {
+        let known: BTreeSet<u128> = self.carried.iter().copied().collect();
+        self.carried
+            .extend(self.pending.iter().map(|(key, _)| *key).filter(|key| !known.contains(key)));
+        keep_last(&mut self.carried, MAX_PENDING_COMMANDS);
     }
 
     fn knows(&self, key: u128) -> bool {
@@ -79,7 +129,11 @@ impl CommandLog {
         }
         self.pending_from_backup = 0;
         let count = self.count_recent(tick).clamp(REMEMBERED_COMMANDS, MAX_PENDING_COMMANDS);
-        keep_last(&mut self.applied, count);
+        for (_, receipt) in self.applied.drain(..self.applied.len().saturating_sub(count)) {
+            self.forgotten.pop_if(|last| last.tick.era() == receipt.tick.era());
+            self.forgotten.push(receipt);
+        }
+        keep_last(&mut self.forgotten, MAX_PENDING_COMMANDS);
     }
 
     /// How many commands were applied in the last minute of play before `tick`. The jump to a new
@@ -129,6 +183,7 @@ impl CommandLog {
             }
         }
         keep_last(&mut log.lost, MAX_PENDING_COMMANDS);
+        log.carry_pending();
         log
     }
 
@@ -147,6 +202,13 @@ impl CommandLog {
             out.put(bytes);
         }
         out.put_varint(log.pending_from_backup as u64);
+        out.put_varint(log.forgotten.len() as u64);
+        for Receipt { tick, number } in &log.forgotten {
+            out.put_varint(tick.0);
+            out.put_varint(*number);
+        }
+        out.put_varint(log.carried.len() as u64);
+        log.carried.iter().for_each(|key| out.put(&key.to_le_bytes()));
     }
 
     pub(crate) fn read(reader: &mut Reader) -> Result<CommandLog, Rejected> {
@@ -157,6 +219,10 @@ impl CommandLog {
             lost: read_keyed(reader, receipt)?,
             pending: read_keyed(reader, |it| it.array())?,
             pending_from_backup: reader.varint()?,
+            forgotten: (0..reader.varint::<u64>()?)
+                .map(|_| receipt(reader))
+                .collect::<Result<_, _>>()?,
+            carried: read_keyed(reader, |_| Ok(()))?.into_iter().map(|(key, ())| key).collect(),
         })
     }
 }
@@ -217,6 +283,29 @@ mod tests {
         let restored = mistaken.restored(&newer);
         assert_eq!((keys(&restored.pending), keys(&restored.lost)), (vec![100], vec![]));
         assert_eq!(restored.restored(&newer), restored);
+    }
+
+    #[test]
+    fn a_receipt_tells_a_lost_command_from_a_forgotten_one() {
+        let mut saved = log([1], &[2]);
+        let mut ahead = saved.clone();
+        ahead.push(3, [0; _]);
+        let receipts = [1, 2, 3].map(|key| (key, ahead.receipt(key, Tick(10)).unwrap()));
+        let outcomes = |log: &CommandLog| receipts.map(|(key, receipt)| log.outcome(key, receipt));
+        saved.carry_pending();
+        assert_eq!(outcomes(&saved), [Outcome::Applied, Outcome::Pending, Outcome::Lost]);
+
+        // Others take the lost command's number, and push out every key.
+        for (minute, keys) in [(1, 10..100), (2, 100..200), (4, 200..300)] {
+            keys.for_each(|key| saved.push(key, [0; _]));
+            saved.note_applied(Era(5).first_tick() + minute * RECENT_TICKS);
+        }
+        assert!(!saved.knows(1) && !saved.knows(2));
+        assert_eq!(outcomes(&saved), [Outcome::Applied, Outcome::Applied, Outcome::Lost]);
+
+        let mut bytes = Vec::new();
+        CommandLog::write(&mut bytes, &saved);
+        assert_eq!(CommandLog::read(&mut Reader::new(&bytes)), Ok(saved));
     }
 
     #[test]

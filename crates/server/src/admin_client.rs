@@ -168,6 +168,14 @@ impl AdminClient {
         self.send(Method::POST, &format!("/v1/players/{session}/kick"), |it| it).map(drop)
     }
 
+    /// What has become of up to [`MAX_BULK`] confirmed commands.
+    pub fn command_outcomes(
+        &self,
+        commands: &[ConfirmedCommand],
+    ) -> Result<Vec<CommandOutcome>, AdminError> {
+        self.post("/v1/command-outcomes", &commands)
+    }
+
     /// The online players that have sent something that an honest client does not.
     pub fn suspects(&self) -> Result<Vec<Player>, AdminError> {
         self.get("/v1/suspects")

@@ -16,7 +16,9 @@ use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus};
 use surefoot_wire::ShardId;
 use utoipa::{IntoParams, ToSchema};
 
-pub use self::commands::{Commands, LostCommand, PastCommand, PendingCommand};
+pub use self::commands::{
+    CommandOutcome, Commands, ConfirmedCommand, KeyHash, LostCommand, PastCommand, PendingCommand,
+};
 
 /// The most sessions or players that one request may name.
 pub const MAX_BULK: usize = 4_096;

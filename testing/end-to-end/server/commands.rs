@@ -4,7 +4,7 @@ use std::{fs, thread};
 
 use surefoot_game::SessionId;
 use surefoot_node::commands::MAX_PENDING_COMMANDS;
-use surefoot_server::api::Commands;
+use surefoot_server::api::{CommandOutcome, Commands, ConfirmedCommand};
 
 use crate::api::teleport;
 use crate::lifecycle::play_and_leave;
@@ -106,4 +106,28 @@ fn a_backup_holds_commands_and_keys_and_a_restore_reports_what_it_undoes() {
     rig.cli(&["restore", "saved"]).unwrap();
     assert_eq!(send(&rig, "applied", 1_000.0), applied);
     logs_in_near(&rig, ALICE, 2_000.0);
+}
+
+#[test]
+fn a_backend_learns_which_commands_a_new_cluster_lacks() {
+    use CommandOutcome::{Applied, Lost, Pending};
+    let mut rig = Rig::started(2);
+    let send = |rig: &Rig, session, key: &str| {
+        let receipt = rig.admin(0).send_command(session, &teleport(key, 0.0)).unwrap();
+        ConfirmedCommand { session, key: key.into(), receipt }
+    };
+    let mut sent = vec![send(&rig, ALICE, "applied")];
+    play_and_leave(&rig, &[ALICE]);
+    sent.push(send(&rig, ALICE, "pending"));
+    rig.cli(&["backup", "saved"]).unwrap();
+    sent.extend([send(&rig, ALICE, "lost"), send(&rig, BOB, "lost with its player")]);
+
+    rig.stop_all();
+    for name in ["coordinator", "data-0", "data-1"] {
+        fs::remove_dir_all(rig.file(name)).unwrap();
+    }
+    rig.start_all();
+    rig.cli(&["restore", "saved"]).unwrap();
+    assert_eq!(send(&rig, ALICE, "later").receipt.number, sent[2].receipt.number);
+    assert_eq!(rig.admin(0).command_outcomes(&sent).unwrap(), [Applied, Pending, Lost, Lost]);
 }

@@ -255,6 +255,7 @@ impl<G: Game> Session<G> {
             (self.tick, self.fillers, self.paid_until) = (era.first_tick(), 0, 0);
             (self.connection, self.playing) = (None, false);
             self.marks.clear();
+            self.commands.iter_mut().for_each(|log| log.carry_pending());
         }
     }
 

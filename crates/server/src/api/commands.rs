@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::{MAX_COMMAND_BYTES, SessionId, Tick};
-use surefoot_node::commands::{CommandLog, Receipt};
+use surefoot_node::commands::{CommandLog, Outcome, Receipt};
 use utoipa::ToSchema;
 
-use super::decimal;
+use super::{Commanded, decimal};
 
 /// All that is kept of one player's commands. Each list is oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -16,6 +16,52 @@ pub struct Commands {
     pub pending: Vec<PendingCommand>,
     /// Those whose effect a restore has undone, and that have not been sent again.
     pub lost: Vec<PastCommand>,
+    /// For each era, the last applied command that is no longer listed.
+    #[serde(default)]
+    pub forgotten: Vec<Commanded>,
+    /// The hashes of the keys of those that were pending at a new era or a restore.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub carried: Vec<KeyHash>,
+}
+
+/// The first 16 bytes of the BLAKE3 hash of a command's key, in hex.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyHash(#[serde(with = "hex")] pub [u8; 16]);
+
+/// A command as the backend recorded it, when it was last confirmed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ConfirmedCommand {
+    /// Whose it was.
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub session: SessionId,
+    /// Its idempotency key.
+    pub key: String,
+    /// The answer that confirmed it.
+    pub receipt: Commanded,
+}
+
+/// What has become of a confirmed command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CommandOutcome {
+    /// The player's state reflects it.
+    Applied,
+    /// It waits for the player's next step.
+    Pending,
+    /// The state does not reflect it, and will not unless it is sent again.
+    Lost,
+}
+
+impl From<Outcome> for CommandOutcome {
+    fn from(outcome: Outcome) -> CommandOutcome {
+        match outcome {
+            Outcome::Applied => CommandOutcome::Applied,
+            Outcome::Pending => CommandOutcome::Pending,
+            Outcome::Lost => CommandOutcome::Lost,
+        }
+    }
 }
 
 /// A command that was applied.
@@ -60,7 +106,11 @@ pub struct LostCommand {
 impl Commands {
     /// How many commands it lists in all.
     pub fn count(&self) -> usize {
-        self.applied.len() + self.pending.len() + self.lost.len()
+        self.applied.len()
+            + self.pending.len()
+            + self.lost.len()
+            + self.forgotten.len()
+            + self.carried.len()
     }
 }
 
@@ -77,6 +127,12 @@ impl From<CommandLog> for Commands {
             applied: log.applied.into_iter().map(PastCommand::from).collect(),
             pending: log.pending.into_iter().map(pending).collect(),
             lost: log.lost.into_iter().map(PastCommand::from).collect(),
+            forgotten: log
+                .forgotten
+                .iter()
+                .map(|&Receipt { tick, number }| Commanded { tick, number })
+                .collect(),
+            carried: log.carried.iter().map(|key| KeyHash(key.to_le_bytes())).collect(),
         }
     }
 }
@@ -92,6 +148,12 @@ impl From<&Commands> for CommandLog {
             pending: commands.pending.iter().map(pending).collect(),
             lost: commands.lost.iter().map(past).collect(),
             pending_from_backup: 0,
+            forgotten: commands
+                .forgotten
+                .iter()
+                .map(|&Commanded { tick, number }| Receipt { tick, number })
+                .collect(),
+            carried: commands.carried.iter().map(|key| u128::from_le_bytes(key.0)).collect(),
         }
     }
 }

@@ -141,7 +141,7 @@ pub fn restore(client: &AdminClient, file: &Path, while_online: bool) -> Result<
     })?;
     say(&format!("Restored {} of {total} players.", done.saved))?;
     say(
-        "If your backend has sent commands since the backup, have it repeat them with their keys.",
+        "If your backend has sent commands since the backup, it can ask which were lost, at /v1/command-outcomes.",
     )?;
     let refused: Vec<_> = done.refused.iter().map(ToString::to_string).collect();
     let refused = refused.join(" ");

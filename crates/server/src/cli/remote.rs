@@ -96,7 +96,7 @@ pub fn accept_loss(client: &AdminClient, yes: bool) -> Result<()> {
         shards.len()
     ))?;
     say(
-        "Commands that were confirmed lately may be lost. Have your backend repeat them with their keys.",
+        "Commands that were confirmed lately may be lost. Your backend can ask which, at /v1/command-outcomes.",
     )
 }
 

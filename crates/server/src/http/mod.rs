@@ -81,6 +81,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(players::read_one))
         .routes(routes!(players::read_many))
         .routes(routes!(players::command))
+        .routes(routes!(players::command_outcomes))
         .routes(routes!(players::kick))
         .routes(routes!(players::suspects))
         .routes(routes!(quarantine::list))

@@ -1,5 +1,6 @@
 //! The routes about players, for the studio's backend and for backups.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use axum::Json;
@@ -7,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use surefoot_game::{MAX_COMMAND_BYTES, SessionId};
 use surefoot_node::admin::{self, Failure, Request, Response};
-use surefoot_node::commands::Receipt;
+use surefoot_node::commands::{CommandLog, Receipt};
 use surefoot_node::status::Condition;
 use surefoot_wire::{Claims, Entropy, Key, Keyring, ShardId};
 
@@ -127,9 +128,7 @@ pub async fn command(
         return Err(Refusal::bad_request("`key` must not be empty"));
     }
     bytes[..size].copy_from_slice(&given[..size]);
-    let mut key = [0; 16];
-    key.copy_from_slice(&blake3::hash(asked.key.as_bytes()).as_bytes()[..16]);
-    let request = Request::Command { session, key: u128::from_le_bytes(key), bytes };
+    let request = Request::Command { session, key: hash_key(&asked.key), bytes };
     match ask(&hub, &[request]).await?.pop() {
         Some(Response::Commanded(Receipt { tick, number })) => Ok(Json(Commanded { tick, number })),
         Some(Response::Failed(why @ (Failure::TooManyCommands | Failure::Quarantined))) => {
@@ -137,6 +136,36 @@ pub async fn command(
         }
         other => Err(Refusal::unavailable(format!("the leader answered {other:?}"))),
     }
+}
+
+fn hash_key(key: &str) -> u128 {
+    let mut hash = [0; 16];
+    hash.copy_from_slice(&blake3::hash(key.as_bytes()).as_bytes()[..16]);
+    u128::from_le_bytes(hash)
+}
+
+/// What has become of confirmed commands, in the order given. It changes nothing.
+///
+/// Ask after an accepted loss or a restore, to learn which were lost.
+#[utoipa::path(post, path = "/v1/command-outcomes", tag = "play",
+    request_body = Vec<ConfirmedCommand>, responses((status = 200, body = Vec<CommandOutcome>)))]
+pub async fn command_outcomes(
+    State(hub): Shared,
+    Json(asked): Json<Vec<ConfirmedCommand>>,
+) -> Answer<Json<Vec<CommandOutcome>>> {
+    check_bulk(asked.len())?;
+    let sessions: BTreeSet<_> = asked.iter().map(|command| command.session).collect();
+    let requests: Vec<_> = sessions.into_iter().map(|session| Request::Read { session }).collect();
+    let players = read(&hub, &requests).await?;
+    let logs: BTreeMap<_, CommandLog> =
+        players.iter().filter_map(|it| Some((it.session, it.commands.as_ref()?.into()))).collect();
+    let outcome = |command: &ConfirmedCommand| {
+        let Commanded { tick, number } = command.receipt;
+        logs.get(&command.session).map_or(CommandOutcome::Lost, |log| {
+            log.outcome(hash_key(&command.key), Receipt { tick, number }).into()
+        })
+    };
+    Ok(Json(asked.iter().map(outcome).collect()))
 }
 
 /// End a player's connection, and bar the tokens that it has used and all older ones.
