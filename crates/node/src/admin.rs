@@ -49,6 +49,8 @@ pub enum Request {
     LogPosition { shard: ShardId },
     /// Asks which era the shard's players are in. Gives [`Response::Era`].
     Era { shard: ShardId },
+    /// Counts the shard's players whose clients are connected. Gives [`Response::Online`].
+    Online { shard: ShardId },
 }
 
 /// The answer to a [`Request`].
@@ -72,6 +74,8 @@ pub enum Response {
     LogPosition(Option<(Epoch, u64)>),
     /// The shard's entry into this era is committed.
     Era(Era),
+    /// How many players are online.
+    Online(u64),
 }
 
 /// Why a request failed.
@@ -132,6 +136,7 @@ impl Request {
             | Request::Suspects { shard }
             | Request::Quarantined { shard }
             | Request::Era { shard }
+            | Request::Online { shard }
             | Request::LogPosition { shard }
             | Request::Export { shard, .. } => *shard,
         }

@@ -181,6 +181,11 @@ impl AdminClient {
         self.get("/v1/suspects")
     }
 
+    /// How many players are online, by every leader's own count.
+    pub fn online(&self) -> Result<u64, AdminError> {
+        self.get("/v1/online")
+    }
+
     /// Every quarantined player, and why it is so.
     pub fn quarantine(&self) -> Result<Vec<Incident>, AdminError> {
         self.get("/v1/quarantine")

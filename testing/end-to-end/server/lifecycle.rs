@@ -26,7 +26,6 @@ pub fn play_and_leave(rig: &Rig, sessions: &[SessionId]) -> Vec<api::Player> {
     players.iter().for_each(Player::plays_on);
     players.into_iter().for_each(Player::leave);
     wait_until("they are offline", || admin.players(sessions).unwrap().iter().all(|it| !it.online));
-    wait_until("the gossip agrees", || admin.status().unwrap().sessions_reported() == 0);
     admin.players(sessions).unwrap()
 }
 

@@ -40,6 +40,10 @@ pub fn handle_request<G: Game>(serving: &mut Serving<G>, id: RequestId, request:
             let era = serving.replica.sessions.era;
             return respond(serving, id, Response::Era(era));
         }
+        Request::Online { .. } => {
+            let count = online(serving).count() as u64;
+            return respond(serving, id, Response::Online(count));
+        }
         Request::Quarantined { .. } => {
             let incidents =
                 serving.replica.sessions.quarantine.incidents.values().cloned().collect();

@@ -116,7 +116,10 @@ pub fn restore(client: &AdminClient, file: &Path, while_online: bool) -> Result<
     let world = world.with_context(cannot_restore)?;
     let status = client.status()?;
     world.check(&state_sizes, &status).context("the backup does not match the cluster")?;
-    let online = status.sessions_reported();
+    if let Some(stall) = crate::stalls::headline(&status.shards) {
+        bail!(stall);
+    }
+    let online = client.online()?;
     ensure!(
         online == 0 || while_online,
         "{online} players are online, and would not be restored: wait, or add --while-online"

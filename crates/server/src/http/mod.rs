@@ -84,6 +84,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(players::command_outcomes))
         .routes(routes!(players::kick))
         .routes(routes!(players::suspects))
+        .routes(routes!(players::online))
         .routes(routes!(quarantine::list))
         .routes(routes!(quarantine::release))
         .routes(routes!(players::export))

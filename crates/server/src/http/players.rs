@@ -183,6 +183,18 @@ pub async fn suspects(State(hub): Shared) -> Answer<Json<Vec<Player>>> {
     read(&hub, &requests.collect::<Vec<_>>()).await.map(Json)
 }
 
+/// How many players are online, by every leader's own count. The status has only gossip, which lags.
+#[utoipa::path(get, path = "/v1/online", tag = "backup", responses((status = 200, body = u64)))]
+pub async fn online(State(hub): Shared) -> Answer<Json<u64>> {
+    let requests = (0..hub.cluster.shards).map(|it| Request::Online { shard: ShardId(it) });
+    let responses = ask(&hub, &requests.collect::<Vec<_>>()).await?;
+    let counts = responses.into_iter().map(|response| match response {
+        Response::Online(count) => Ok(count),
+        other => Err(Refusal::unavailable(format!("the leader answered {other:?}"))),
+    });
+    counts.sum::<Answer<u64>>().map(Json)
+}
+
 /// The next page of all of a shard's players, in order of ID. An empty page is the end.
 #[utoipa::path(get, path = "/v1/shards/{shard}/players", tag = "backup",
     params(("shard" = u16, Path), Page), responses((status = 200, body = Vec<Player>)))]
