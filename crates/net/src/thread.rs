@@ -69,6 +69,9 @@ impl Watched {
 /// Runs `code` so that [`Watched::abandon`] can end it, and returns whether it ended by itself.
 /// Each call needs a number of its own, above 0. An abandoned call runs no destructors, and a panic
 /// that leaves `code` aborts the process.
+///
+/// The compiler cannot check that `code` may be abandoned: it must hold no lock, pin nothing, and
+/// start no scoped thread. Memory that it owns is leaked.
 pub fn run_abandonable(call: u64, code: &mut dyn FnMut()) -> bool {
     watched::run_abandonable(call, code)
 }

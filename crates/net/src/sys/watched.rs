@@ -1,5 +1,15 @@
 //! Reading another thread's time in user space, holding a thread that would end the process, and
 //! making a thread jump out of a call that will never return.
+//!
+//! The jump is outside what Rust defines. It works in practice for code that, as the `Game` trait
+//! demands, holds no lock and lends its stack to no other thread. These hazards remain:
+//!
+//! - Only the C library's allocator is avoided. A program that links another, such as jemalloc,
+//!   may be taken out of it with the heap half changed, if its game's calls allocate.
+//! - A thread that has crashed jumps from wherever it is. If its stack overflowed inside `malloc`,
+//!   it keeps that lock and soon hangs, and its shards fail over.
+//! - A thread that is taken out of a panic still counts as panicking, and its next panic may abort.
+//! - With a static C library all code counts as the library's, so a loop is never left.
 
 use std::cell::Cell;
 use std::io;
@@ -117,7 +127,11 @@ extern "C" fn on_interrupt(_: libc::c_int, _: *mut libc::siginfo_t, context: *mu
     #[cfg(target_arch = "aarch64")]
     let instruction = registers.pc as usize;
     // A jump from the middle of `malloc` would leave the heap locked, or half changed.
-    if let Some(shared) = SHARED.get().filter(|it| !it.c_library.contains(&instruction)) {
+    // A thread that is being held decides for itself, since it must not jump out of `exit`.
+    if let Some(shared) = SHARED.get()
+        && !shared.c_library.contains(&instruction)
+        && shared.crash.load(Acquire) == 0
+    {
         abandon_if_told(shared);
     }
 }
