@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use surefoot_game::fixed::Rng;
 use surefoot_game::{Era, SessionId, Time};
 use surefoot_node::map::{Cluster, ServerId};
-use surefoot_node::status::{Condition, Load, Status};
+use surefoot_node::status::{Condition, Status};
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
 
 use crate::Setup;
@@ -35,7 +35,8 @@ pub(crate) struct Fleet {
     first_eras: Vec<Era>,
     /// The servers that owned shards at the start, in order of ID.
     founders: Vec<ServerId>,
-    /// The virtual users that would be left after the loss of the largest server.
+    seats: Option<u32>,
+    /// The sessions that the cluster must admit. The servers' own estimates must not decide that.
     room: u64,
 }
 
@@ -54,14 +55,21 @@ impl Fleet {
             owners: Vec::new(),
             first_eras: status.shards.iter().map(|shard| shard.era).collect(),
             founders: Vec::new(),
-            room: 0,
+            seats: setup.scenario.seats,
+            // A scenario that offers twice the run's sessions takes those for the capacity.
+            room: match setup.scenario.sizes(setup.sessions).iter().sum::<u32>() / 2
+                >= setup.sessions
+            {
+                true => setup.sessions.into(),
+                false => u64::MAX,
+            },
         };
         fleet.update(status);
         fleet
     }
 
     pub fn update(&mut self, status: &Status) {
-        let (mut up, mut down, mut users) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut up, mut down, mut workers) = (Vec::new(), Vec::new(), 0);
         self.fit.clear();
         for server in &status.servers {
             let endpoints: Vec<_> =
@@ -69,13 +77,13 @@ impl Fleet {
             self.servers_by_endpoint
                 .extend(endpoints.iter().map(|endpoint| (*endpoint, server.member.id)));
             let fit = || server.loads.iter().filter(|load| load.condition == Condition::Fit);
-            users.push(fit().map(|load: &Load| u64::from(load.session_limit)).sum::<u64>());
+            workers += fit().count() as u64;
             self.fit.extend(fit().next().map(|_| server.member.id));
             if !endpoints.is_empty() {
                 if fit().count() > 0 { &mut up } else { &mut down }.push(endpoints);
             }
         }
-        self.room = users.iter().sum();
+        self.room = self.seats.map_or(self.room, |seats| workers * u64::from(seats));
         // A server that is cut off thinks that all the others are down.
         if up.len() < 2 {
             up.append(&mut down);

@@ -51,6 +51,7 @@ impl<G: Playtest> World<G> {
             Act::FailDisks(id) if self.server(id).process.is_none() => {}
             Act::FailDisks(id) => self.server(id).disks.iter_mut().for_each(|disk| disk.fail(now)),
             Act::AcceptLoss => self.accept_losses(),
+            Act::AcceptEveryLoss => self.accept_every_loss(),
             Act::Restore => self.restore(),
             Act::Throttle(id, resource, share) => self.throttle(id, resource, share),
             Act::LinkProfile(link_profile) => self.network.link_profile = link_profile,

@@ -67,6 +67,8 @@ pub enum Fault {
     Disaster,
     /// An operator restores a backup while play goes on.
     Restore,
+    /// A loss is accepted for every shard, though its servers are well. Drawn only if asked for.
+    NeedlessLoss,
 }
 
 /// What a server finds on its disks when it starts.
@@ -100,6 +102,7 @@ pub(crate) enum Act {
     /// Leaves the server this share of what it has been using, or lifts the limit.
     Throttle(ServerId, Resource, Option<f64>),
     AcceptLoss,
+    AcceptEveryLoss,
     Restore,
 }
 
@@ -125,7 +128,7 @@ impl Fault {
     pub(crate) fn belongs_in(self, story: Story) -> bool {
         use Fault::*;
         match story {
-            _ if matches!(self, Limp | Rush) => false,
+            _ if matches!(self, Limp | Rush | NeedlessLoss) => false,
             Story::Within => {
                 !matches!(self, Split | Clog | Gale | CrashAll | StopAll | Disaster | Restore)
             }
@@ -182,6 +185,7 @@ impl Fault {
                 ]
             }
             Fault::Disaster => disaster(aim, rng),
+            Fault::NeedlessLoss => vec![(AT_ONCE, Act::AcceptEveryLoss)],
             Fault::Restore => vec![(AT_ONCE, Act::Restore)],
             Fault::CrashAll | Fault::StopAll => self.on_all(aim, rng),
             _ => cut_for(lasts, self.links(aim, rng)),

@@ -57,6 +57,10 @@ impl<G: Playtest> World<G> {
         self.begin_eras(shards, Placement::with_loss_accepted);
     }
 
+    pub fn accept_every_loss(&mut self) {
+        self.begin_eras(self.coordinator.shards().collect(), Placement::with_loss_accepted);
+    }
+
     pub fn restore(&mut self) {
         let shards = self.coordinator.shards().collect();
         self.begin_eras(shards, |placement, unix_s| placement.in_era(placement.era.next(unix_s)));

@@ -133,7 +133,9 @@ impl<G: Playtest> World<G> {
         let over_after = match fault {
             Fault::Add => return self.rest(),
             // Otherwise one new era would follow another before any could be judged.
-            Fault::Disaster | Fault::Restore if self.nemesis.rng.chance(0.7) => {
+            Fault::Disaster | Fault::Restore | Fault::NeedlessLoss
+                if self.nemesis.rng.chance(0.7) =>
+            {
                 self.nemesis.mood = Mood::Resting(self.now + lasts);
                 return;
             }

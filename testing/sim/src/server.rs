@@ -59,6 +59,7 @@ pub(crate) struct Thread<G: Game> {
     from_players: VecDeque<Arrival>,
     pub core: Core,
     pub last_pass_took: Duration,
+    pub passed_at: Time,
     pub pass_at: Time,
 }
 
@@ -129,6 +130,7 @@ impl<G: Game> Thread<G> {
             from_players: VecDeque::new(),
             core: Core::default(),
             last_pass_took: Duration::ZERO,
+            passed_at: Time(u64::MAX),
             pass_at: Time(u64::MAX),
         }
     }

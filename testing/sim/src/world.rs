@@ -37,6 +37,8 @@ const PEER_SECRET: Secret = Secret([2; 32]);
 const START_UNIX_MS: u64 = 1_800_000_000_000;
 /// The longest that a worker may go without a pass.
 const IDLE_PASS: Duration = Duration::from_millis(5);
+/// How busy a worker is while a fault gives it a backlog.
+const RUSHED_PERCENT: u32 = 90;
 
 pub(crate) enum Event {
     /// A datagram has crossed the network, and has the server's inward queue before it.
@@ -215,9 +217,12 @@ impl<G: Playtest> World<G> {
         }
         let cost = thread.take_arrivals(clock, &self.plan.costs, out);
         let backlogged = thread.is_backlogged();
+        let is_rushed = now < process.backlogged_until;
+        let since_last = now - std::mem::replace(&mut thread.passed_at, now);
+        let busy = if is_rushed { since_last * RUSHED_PERCENT / 100 } else { Duration::ZERO };
         let pass = Pass {
-            backlogged: backlogged || now < process.backlogged_until,
-            previous_took: thread.last_pass_took,
+            backlogged: backlogged || is_rushed,
+            previous_took: thread.last_pass_took.max(busy),
         };
         thread.worker.end_pass(clock, pass, out);
         let ends_at = thread.core.work(now, cost + self.plan.costs.of_sending(out));

@@ -82,6 +82,12 @@ fn no_lost_player_comes_back_with_a_server_that_was_absent() {
 }
 
 #[test]
+fn a_loss_that_is_accepted_for_live_leaders_forks_nothing() {
+    let faults = Some(vec![Fault::Disaster, Fault::NeedlessLoss]);
+    check(Fixed { story: Some(Story::Beyond), faults, ..Fixed::default() }, 0..100);
+}
+
+#[test]
 fn a_cluster_that_is_short_of_cpu_or_network_slows_down_and_does_not_stop() {
     check(Fixed { story: Some(Story::Shortage), ..Fixed::default() }, 0..100);
 }

@@ -107,7 +107,7 @@ fn a_queue_that_never_empties_does_not_hold_fillers_for_ever() {
 
 #[test]
 fn a_slow_leader_hands_over_unless_that_would_overload_the_others() {
-    for (others_busy_percent, hands_over) in [(60, true), (92, false)] {
+    for (others_busy_percent, hands_over) in [(60, true), (90, false)] {
         let mut cluster = Cluster::playing();
         let leader = cluster.leader();
         press_others(&mut cluster, leader, others_busy_percent, false);
@@ -152,6 +152,22 @@ fn only_the_server_whose_network_is_slow_blames_itself_and_nobody_takes_it_for_d
         }
     }
     assert_eq!(cluster.count(Count::Failovers) + cluster.count(Count::Retransmits), 0);
+}
+
+#[test]
+fn a_network_that_is_only_100_ms_slow_is_blamed_within_half_a_second() {
+    let mut cluster = Cluster::playing();
+    let leader = cluster.leader();
+    cluster.run(100);
+    let mut queue = VecDeque::from(vec![Vec::new(); 10]);
+    for _ in 0..50 {
+        cluster.run(1);
+        let its_own =
+            cluster.to_peers.extract_if(.., |it| it.from.ip() == ports(leader).peers.ip());
+        queue.push_back(its_own.collect());
+        cluster.to_peers.extend(queue.pop_front().unwrap());
+    }
+    assert!((0..SERVERS).all(|it| (load(&cluster, it).level > 0) == (it == leader)));
 }
 
 #[test]

@@ -135,9 +135,20 @@ fn one_wrong_clock_locks_nobody_out_and_admits_no_token_of_its_own_date() {
     for (wrong, refusal) in [(ahead, Refusal::NotYetValid), (behind, Refusal::Expired)] {
         set_wall_clocks(&mut cluster, [leader], wrong);
         assert_eq!(log_in_dated(&mut cluster, wrong), Status::Refused(refusal));
+        let right = UNIX_MS + cluster.now.millis() - 1_000;
+        assert_eq!(log_in_dated(&mut cluster, right), Status::Playing);
         let own_token = cluster.servers[leader].worker.as_ref().unwrap().unix_ms();
         assert_eq!(log_in_dated(&mut cluster, own_token), Status::Playing);
     }
+}
+
+#[test]
+fn a_follower_whose_clock_is_behind_still_passes_a_login_on() {
+    let mut cluster = alone();
+    let (leader, today) = (cluster.leader(), UNIX_MS + YEAR_MS);
+    set_wall_clocks(&mut cluster, [leader, (leader + 1) % SERVERS], today);
+    cluster.players[0].token.endpoints = vec![ports((leader + 2) % SERVERS).players];
+    assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
 }
 
 #[test]

@@ -45,6 +45,7 @@ pub fn run<G: Playtest>(
     play: &Play,
     mut scenario: Scenario,
 ) -> Result<Findings> {
+    scenario.seats = options.seats;
     OfflinePlayers(options.offline_players).add_logins_to(&mut scenario, play.sessions);
     let Needs { blueprint, can_filter, notes } = Needs::of(&scenario, play, options, sandbox)?;
     play.record.as_deref().map_or(Ok(()), generator::clear_record)?;

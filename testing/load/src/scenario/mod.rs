@@ -60,6 +60,9 @@ pub struct Scenario {
     /// What happens to the cluster, in order of time.
     #[serde(rename = "fault", deserialize_with = "value::tables")]
     pub faults: Vec<Fault>,
+    /// The most sessions that a worker has been set to admit. Whoever starts the servers fills it in.
+    #[serde(skip)]
+    pub seats: Option<u32>,
 }
 
 impl Default for Scenario {
@@ -77,6 +80,7 @@ impl Default for Scenario {
             outsiders: Vec::new(),
             events: Vec::new(),
             faults: Vec::new(),
+            seats: None,
         }
     }
 }

@@ -171,7 +171,10 @@ impl Rig {
 
     fn crowd(&self, part: u32, game: &Loaded<Skyreach>, world: &World) -> Crowd<Skyreach> {
         let setup = Setup {
-            scenario: self.scenario.clone(),
+            scenario: Scenario {
+                seats: Some(self.max_sessions_per_worker),
+                ..self.scenario.clone()
+            },
             sessions: self.sessions,
             part,
             parts: self.parts,
