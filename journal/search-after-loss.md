@@ -37,6 +37,8 @@ The simulator missed these because most lie in the command line and the HTTP ser
 
 ## Found and not mended
 
+The first two of these, and the refused import, [were mended later](waking-after-a-loss.md).
+
 - **A leader and a follower that were only frozen or cut off answer from the old era after a loss is accepted,** until they see the coordinator.
   In the random runs below, a read 0.09 s after three frozen servers woke gave five players lower ticks than an earlier read had. (Another run saw one lower tick, and did not log when.) A command confirmed
   then would be lost. Requests that were queued before the servers woke never showed it, in 180 tries, so the first guess at a reproduction was wrong.
