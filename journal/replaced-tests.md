@@ -8,9 +8,9 @@ Someone who had written none of these changes compared each replaced test with t
 | --- | --- |
 | Three tests of logins under pressure became two | Stricter: more cases, and 2 s for an answer in place of 20 s |
 | Returning from a rest, flapping, backing off, and fillers behind an endless queue | As strict or stricter |
-| A slow leader stays if the others are 92% busy, where it was 90% | Weaker. It is 90% again |
+| A slow leader stays if the others are 92% busy, where it was 90% | **Weaker, and still so.** At 90% the test fails: the leader hands over. The likely cause is that the others' average stays just under the 90% that ends calm, and that with no sessions they claim their initial capacity. The cure belongs in ejection, not in the test |
 | A slow network grows to 400 ms, where it was a step of 100 ms | Stricter on failovers, but it no longer tried a small delay. Both are now tested |
-| Fillers resume within 130 passes of a queue's end, where it was 6 | The design now holds fillers for 1 s, but 24 more passes were slack. It is now 100 + 6 |
+| Fillers resume within 130 passes of a queue's end, where it was 6 | Looser by design, which now holds fillers for 1 s. We took the rest for slack, and 106 failed: the controller remembers the delay for up to two intervals more |
 | Every input is applied within a tick while shedding | Still so for a worker that is a tick behind. Under a standing queue it is four ticks: a looser limit, which is the new design, and within T6 |
 | A crowded leader's newcomer is in by 0.5 s, and the endless hold on fillers presses all servers | As strict |
 | The simulator's `limp` and `rush` | They had also made a worker 90% busy, and had lost that. It is back while the backlog lasts. Lateness is now measured, where it was declared |

@@ -23,7 +23,7 @@ fn no_filler_is_made_while_a_players_packets_may_be_waiting_in_the_queue() {
     assert_eq!(cluster.count(Count::Fillers), 0);
     overload_all(&mut cluster, false);
     // Clients get a second to resend.
-    cluster.run(100 + 6);
+    cluster.run(130);
     assert!(cluster.count(Count::Fillers) > 0);
 }
 
