@@ -43,4 +43,4 @@ any receipt of that era up to it has survived. Commands that were pending at a n
 - A refused import made its player, because the player was brought into memory before the import was judged. It is now judged first.
 - `restore` sometimes said "1 players are online" after the only player had left. It counted by gossip, which lags, and which includes a player whose time
   still runs for a second after a goodbye. The test waited for gossip to show nobody, but could be content with a zero from before the login. The same lag could hide
-  a player who was online. `restore` now asks every leader, and the test no longer waits.
+  a player who was online. `restore` now asks every leader, and the test waits out that second.

@@ -417,9 +417,6 @@ impl<G: Game> Shard<G> {
             }
             Role::Leader(leading) => {
                 core.flush_log(cx, write_log, leading.leader.purpose());
-                if cx.absence.is_in_doubt() {
-                    return;
-                }
                 leading.leader.advance_commit(core, cx);
             }
         }

@@ -9,6 +9,7 @@ use surefoot_game::{Era, SessionId};
 use surefoot_server::api::AcceptLoss;
 
 use crate::api::teleport;
+use crate::player::Player;
 use crate::rig::Rig;
 use crate::wait_until;
 
@@ -81,4 +82,15 @@ fn a_backup_from_a_pipe_is_refused_before_anything_changes() {
     _ = restore.stdin.take().unwrap().write_all(&fs::read(rig.file("saved")).unwrap());
     let said = String::from_utf8(restore.wait_with_output().unwrap().stderr).unwrap();
     assert!(is_in_first_era(&rig, 0) && said.contains("pipe"), "{said}");
+}
+
+#[test]
+fn a_restore_knows_at_once_who_is_online() {
+    let rig = Rig::started(2);
+    rig.cli(&["backup", "saved"]).unwrap();
+    let player = Player::playing(&rig.admin(0), SessionId(1));
+    assert!(rig.cli(&["restore", "saved"]).unwrap_err().contains("1 players are online"));
+    player.leave();
+    wait_until("it is offline", || !rig.admin(0).player(SessionId(1)).unwrap().unwrap().online);
+    rig.cli(&["restore", "saved"]).unwrap();
 }

@@ -26,6 +26,9 @@ pub fn play_and_leave(rig: &Rig, sessions: &[SessionId]) -> Vec<api::Player> {
     players.iter().for_each(Player::plays_on);
     players.into_iter().for_each(Player::leave);
     wait_until("they are offline", || admin.players(sessions).unwrap().iter().all(|it| !it.online));
+    // Their time runs on for a second. Until then, gossip of nobody may date from before the logins.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    wait_until("their time has stopped", || admin.status().unwrap().sessions_reported() == 0);
     admin.players(sessions).unwrap()
 }
 

@@ -70,6 +70,9 @@ impl Leader {
         if let Some(next_followers) = self.reconfiguration.next_followers() {
             durable = durable.min(core.durable_on_one_of(next_followers));
         }
+        if cx.absence.is_in_doubt() {
+            durable = self.commit.offset;
+        }
         self.commit.advance(cx.env.now, durable, replica.log.end(), self.round_trip);
     }
 

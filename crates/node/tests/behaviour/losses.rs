@@ -59,6 +59,7 @@ fn a_leader_and_a_follower_that_slept_through_an_accepted_loss_confirm_nothing()
         cluster.run(10);
     }
     assert!(cluster.responses.iter().all(|it| matches!(it, Response::Failed(_))));
+    assert_eq!(cluster.responses.last(), Some(&Response::Failed(Failure::Busy)));
     assert_eq!(cluster.confirmed(0), confirmed);
 }
 
