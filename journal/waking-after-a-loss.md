@@ -44,3 +44,9 @@ any receipt of that era up to it has survived. Commands that were pending at a n
 - `restore` sometimes said "1 players are online" after the only player had left. It counted by gossip, which lags, and which includes a player whose time
   still runs for a second after a goodbye. The test waited for gossip to show nobody, but could be content with a zero from before the login. The same lag could hide
   a player who was online. `restore` now asks every leader, and the test waits out that second.
+
+## Seeds that still fail
+
+With `--story beyond --faults disaster,restore`, 6 of the first 1,400 seeds leave a shard unprotected for over 10 s, and seed 57 is among those of a test. A build without these changes
+failed 3 in the same way. Each that we looked at has 20 ms of jitter, on which a link drops most of a burst as overtaken, so a copy crawls. The kept keys make
+some copies larger, and we did not find out whether that explains the difference. None gave a wrong answer.
