@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytemuck::bytes_of;
 use surefoot_game::{Game, Identity, Lead, Loaded, Tick, Time, prefetch};
 use surefoot_wire::input::Uplink;
 use surefoot_wire::join::{Answer, Refusal, StatelessReject};
@@ -17,7 +18,7 @@ use crate::pace::Pace;
 use crate::prediction::Prediction;
 use crate::round_trip::RoundTrip;
 use crate::smoothing::Smoothing;
-use crate::{Ending, Event, Status};
+use crate::{AsPredicted, Ending, Event, Status};
 
 /// One player's connection, prediction and clock.
 ///
@@ -261,16 +262,24 @@ impl<G: Game> Client<G> {
         reply: &Reply,
         on_event: &mut impl FnMut(Event),
     ) -> Result<(), Rejected> {
-        on_event(Event::Heard(reply));
+        let can_adopt = self.prediction.as_ref().is_some_and(|it| it.can_adopt(reply));
+        if !can_adopt {
+            on_event(Event::Heard(reply, None));
+        }
         let tick = reply.account.tick;
         let is_newest =
             self.connection.as_mut().is_some_and(|link| link.is_newest(reply.epoch, reply.number));
         match &mut self.prediction {
             // An old or replayed state says nothing of how the owner is now.
             Some(prediction) if tick < prediction.confirmed_tick => return Ok(()),
-            Some(prediction) if prediction.can_adopt(reply) => {
+            Some(prediction) if can_adopt => {
                 let (confirmed, was_full) = (prediction.confirmed_tick, prediction.is_full());
-                let Ok(reconciled) = prediction.reconcile(&self.game, reply) else {
+                let reconciled = prediction.reconcile(&self.game, reply);
+                let (from, state) = (confirmed, bytes_of(prediction.confirmed.state()));
+                let changed = reconciled.as_ref().ok().and_then(|it| it.as_predicted);
+                let as_predicted = changed.map(|changed| AsPredicted { from, state, changed });
+                on_event(Event::Heard(reply, as_predicted));
+                let Ok(reconciled) = reconciled else {
                     // Only a broken server sends such a delta. Start again from a whole state.
                     self.prediction = None;
                     return Err(Rejected::Malformed);

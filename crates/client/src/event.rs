@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::Tick;
+use surefoot_game::{Blocks, Tick};
 use surefoot_wire::join::Refusal;
 use surefoot_wire::state::Reply;
 
@@ -10,9 +10,9 @@ use surefoot_wire::state::Reply;
 #[derive(Debug)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Event<'a> {
-    /// An authentic state, before the client has judged it: it may be old, or a duplicate.
+    /// An authentic state, whatever the client makes of it: it may be old, or a duplicate.
     /// Games can ignore this; the lab checks every one.
-    Heard(&'a Reply<'a>),
+    Heard(&'a Reply<'a>, Option<AsPredicted<'a>>),
     /// A login succeeded. This can recur: the client logs in again after a long outage.
     Joined,
     /// The client adopted a newer saved state, and replayed its later inputs on top.
@@ -26,6 +26,18 @@ pub enum Event<'a> {
     Refused { why: Refusal, retry_after: Option<Duration> },
     /// The connection is over, and the client will not log in again.
     Ended(Ending),
+}
+
+/// A reply's state has turned out to be the client's own prediction, in every byte: the result of
+/// stepping the state that it had confirmed with its inputs, and with nothing else.
+#[derive(Clone, Copy, Debug)]
+pub struct AsPredicted<'a> {
+    /// The tick that the client had confirmed before.
+    pub from: Tick,
+    /// The reply's state. It is aligned as the game's type needs.
+    pub state: &'a [u8],
+    /// Outside these blocks, it is the same as the state at `from`.
+    pub changed: Blocks,
 }
 
 /// Why a client stopped.

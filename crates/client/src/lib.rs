@@ -6,12 +6,13 @@ mod connection;
 mod event;
 mod login;
 mod pace;
+mod padded;
 mod prediction;
 mod round_trip;
 mod smoothing;
 
 pub use client::Client;
-pub use event::{Ending, Event, Status};
+pub use event::{AsPredicted, Ending, Event, Status};
 pub use prediction::MAX_UNCONFIRMED;
 pub use surefoot_wire::Token;
 pub use surefoot_wire::join::Refusal;

@@ -23,6 +23,15 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// Starts to load the first `bytes` of a value that begins on a cache line.
+#[inline]
+pub fn prefetch_start<T>(value: &T, bytes: usize) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    for offset in (0..bytes).step_by(64) {
+        branches::prefetch_read_data::<_, 1>(start.wrapping_add(offset));
+    }
+}
+
 /// Starts to load what the next step touches. The state's first block should tell what that is.
 #[inline]
 pub fn prefetch_step<G: Game>(state: &G::State, lead: Lead) {

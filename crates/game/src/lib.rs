@@ -19,7 +19,9 @@ mod time;
 pub use blocks::{BLOCK_BYTES, Blocks, ones};
 pub use buggy::{Bug, Buggy, PLANTED_PANIC};
 pub use bytemuck::{self, Pod, Zeroable};
-pub use cache::{Lead, Lookahead, prefetch, prefetch_blocks, prefetch_step, push_warm};
+pub use cache::{
+    Lead, Lookahead, prefetch, prefetch_blocks, prefetch_start, prefetch_step, push_warm,
+};
 pub use determinism::assert_deterministic;
 pub use fingerprint::Supervisor;
 pub use identity::{Digest, Identity, Layout, Mismatch};

@@ -139,7 +139,7 @@ impl<G: Game> AnyClient for Client<G> {
             Event::Confirmed { corrected, .. } => log.corrections += u64::from(corrected),
             Event::ProgressLost { .. } => log.progress_losses += 1,
             Event::Refused { retry_after, .. } => log.needs_token = retry_after.is_none(),
-            Event::Heard(_) | Event::Joined | Event::Ended(_) => {}
+            Event::Heard(_, _) | Event::Joined | Event::Ended(_) => {}
         };
         self.handle_datagram(now, from, packet, note).is_ok()
     }

@@ -45,7 +45,7 @@ fn main() {
             let (account, since) = (Account { tick, ..Account::default() }, Some(Tick(tick.0 - 1)));
             let reply =
                 Reply { epoch: Epoch(1), number: step, account, marks: Vec::new(), since, payload };
-            for event in [Event::Heard(&reply), Event::Confirmed { tick, corrected: false }] {
+            for event in [Event::Heard(&reply, None), Event::Confirmed { tick, corrected: false }] {
                 checker.client_event(&mut audit, now, 0, server, &event, drop);
             }
             checker.predicted(&mut audit, 0, tick);

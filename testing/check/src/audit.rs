@@ -66,6 +66,8 @@ pub struct Audit<G> {
     pub(crate) is_restoring: bool,
     /// Whether histories are kept whole, which a long run cannot afford.
     pub(crate) forgets_nothing: bool,
+    /// Whether an honest client's prediction may stand for the replay.
+    pub(crate) reuses_predictions: bool,
     findings: Findings,
     record: Option<Vec<Line>>,
 }
@@ -79,6 +81,7 @@ impl<G: Playtest> Audit<G> {
             losses_accepted: 0,
             is_restoring: false,
             forgets_nothing: false,
+            reuses_predictions: false,
             findings,
             record: None,
         }
@@ -94,6 +97,12 @@ impl<G: Playtest> Audit<G> {
     /// Keeps every session's whole history, so that no state is too old. Only for short runs.
     pub fn forget_nothing(&mut self) {
         self.forgets_nothing = true;
+    }
+
+    /// Spares the second step of each input: where an honest client has found a state to be what
+    /// it predicted, in every byte, that is the replay. Every other check is made all the same.
+    pub fn reuse_predictions(&mut self) {
+        self.reuses_predictions = true;
     }
 
     /// What has been found so far.

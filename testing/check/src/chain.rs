@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, Playtest, Tick};
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::{Blocks, Game, Playtest, Tick, prefetch_blocks};
 use surefoot_wire::state::{Account, Mark};
 
 use crate::allowance::Allowance;
@@ -33,7 +33,13 @@ pub(crate) struct Claim<'a, G: Playtest> {
     pub new_owner: bool,
     /// Whether a command that has neither a mark nor a receipt may lie on the way.
     pub lacks_receipt: bool,
+    /// The client that has stepped from the head to this very state, and the blocks that changed.
+    pub predicted: Option<(ClientId, Blocks)>,
 }
+
+/// Makes the field after it begin on a cache line.
+#[repr(align(64))]
+struct LineStart;
 
 #[repr(C)] // What every reply touches stays together, ahead of the state.
 pub(crate) struct Chain<G: Playtest> {
@@ -44,7 +50,10 @@ pub(crate) struct Chain<G: Playtest> {
     pub allowance: Allowance,
     pub pending: Pending<G::Input>,
     pub commands: Option<Box<Commands>>,
+    /// The blocks that the last reply changed. The next will probably change the same.
+    changed: Blocks,
     pub history: History<G>,
+    line_start: LineStart,
     pub state: G::State,
 }
 
@@ -57,9 +66,19 @@ impl<G: Playtest> Chain<G> {
             allowance: Allowance::UNKNOWN,
             pending: Pending::new(),
             commands: None,
+            changed: Blocks::ALL,
             history: History::new(Tick(0), &state),
+            line_start: LineStart,
             state,
         }
+    }
+
+    /// Starts to load what a reply touches. Limits tend to read just beyond what changes.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.pending.prefetch();
+        self.history.prefetch();
+        prefetch_blocks(bytes_of(&self.state), self.changed | Blocks(0b11));
     }
 
     /// Moves the head to the claim, whatever the verdict, so that one fault is reported once.
@@ -104,18 +123,25 @@ impl<G: Playtest> Chain<G> {
         }
         let steps = tick.since(self.tick);
         let inputs = self.pending.unrivalled(self.tick, steps)?;
-        let before = self.state;
-        inputs.for_each(|input| game.step(&mut self.state, input));
-        if !same::<G>(&self.state, claim.state) {
-            self.state = before;
-            return None;
+        self.changed = match claim.predicted {
+            Some((client, changed)) if inputs.clone().all(|it| it.0.client == client) => changed,
+            _ => {
+                let mut replayed = self.state;
+                inputs.for_each(|(_, input)| game.step(&mut replayed, input));
+                same::<G>(&replayed, claim.state).then_some(Blocks::ALL)?
+            }
+        };
+        let verdict = check_limits(game, &self.state, claim.state, steps);
+        let (old, new) = (bytes_of_mut(&mut self.state), bytes_of(claim.state));
+        for (_, window) in self.changed.windows(new.len()) {
+            old[window.clone()].copy_from_slice(&new[window]);
         }
         while let Some((sent, input)) = self.pending.settle(tick) {
             self.history.push(Step { input, filler: false, seen: sent.tick == tick });
             self.applied(sent, on_shown);
         }
         self.tick = tick;
-        Some(check_limits(game, &before, &self.state, steps))
+        Some(verdict)
     }
 
     #[inline]

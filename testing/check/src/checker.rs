@@ -3,9 +3,11 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use surefoot_client::{Ending, Event, Refusal};
-use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, try_pod_read_unaligned};
-use surefoot_game::{Lead, MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch};
+use surefoot_client::{AsPredicted, Ending, Event, Refusal};
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, from_bytes, try_pod_read_unaligned};
+use surefoot_game::{
+    Blocks, Lead, MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch_start,
+};
 use surefoot_node::admin::Player;
 use surefoot_node::commands::Receipt;
 use surefoot_wire::Epoch;
@@ -87,15 +89,8 @@ impl<G: Playtest> Checker<G> {
     #[inline]
     pub fn prefetch(&self, lead: Lead, reply: bool) {
         match (lead, reply) {
-            (Lead::Far, true) => prefetch(self),
-            (Lead::Far, false) => {
-                prefetch(&self.chain.tick);
-                prefetch(&self.chain.pending);
-            }
-            (Lead::Near, true) => {
-                self.chain.pending.prefetch();
-                self.chain.history.prefetch();
-            }
+            (Lead::Far, _) => prefetch_start(self, std::mem::offset_of!(Self, chain.state)),
+            (Lead::Near, true) => self.chain.prefetch(),
             (Lead::Near, false) => self.chain.pending.prefetch(),
         }
     }
@@ -163,7 +158,7 @@ impl<G: Playtest> Checker<G> {
         let must_wait = |reply: &Reply| {
             self.waiting.patience == Patience::Wait && self.reply_lacks_receipt(now, reply)
         };
-        if self.waiting.has_begun() || matches!(event, Event::Heard(reply) if must_wait(reply)) {
+        if self.waiting.has_begun() || matches!(event, Event::Heard(reply, _) if must_wait(reply)) {
             return self.waiting.push(audit, Call::of_event(now, client, server, event));
         }
         // A quarantine stops the player's time.
@@ -174,8 +169,8 @@ impl<G: Playtest> Checker<G> {
         }
         let (session, at_us) = (Some(self.session), now.micros());
         match *event {
-            Event::Heard(reply) => {
-                let (mut state, head) = (self.chain.state, self.chain.tick);
+            Event::Heard(reply, as_predicted) => {
+                let head = self.chain.tick;
                 let mut asked = self.views.of(client).started_at.take();
                 let mut on_shown = |shown| {
                     if let Shown::Applied(Sent { sent, .. }) = shown {
@@ -183,11 +178,19 @@ impl<G: Playtest> Checker<G> {
                     }
                     on_shown(shown);
                 };
-                let verdict = self.rebuild(&audit.game, reply, &mut state).and_then(|()| {
+                let mut rebuilt;
+                let (state, predicted) = match as_predicted.filter(|it| self.may_reuse(audit, it)) {
+                    Some(it) => (Ok(from_bytes(it.state)), Some((client, it.changed))),
+                    None => {
+                        rebuilt = self.chain.state;
+                        (self.rebuild(&audit.game, reply, &mut rebuilt).map(|()| &rebuilt), None)
+                    }
+                };
+                let verdict = state.and_then(|state| {
                     audit.note(session, || {
-                        Entry::State(State::new(now, client, server, reply, bytes_of(&state)))
+                        Entry::State(State::new(now, client, server, reply, bytes_of(state)))
                     });
-                    self.judge_reply(audit, now, client, reply, &state, &mut on_shown)
+                    self.judge_reply(audit, now, client, reply, (state, predicted), &mut on_shown)
                 });
                 self.conclude(audit, reply.account.tick, verdict);
                 if !self.reads.is_empty() && self.chain.tick > head {
@@ -352,6 +355,12 @@ impl<G: Playtest> Checker<G> {
         audit.judge_state(self.session, self.profile.honest, tick, verdict);
     }
 
+    /// A client's prediction is a replay from the head only if it started there.
+    #[inline]
+    fn may_reuse(&self, audit: &Audit<G>, predicted: &AsPredicted) -> bool {
+        audit.reuses_predictions && self.profile.honest && predicted.from == self.chain.tick
+    }
+
     /// Undoes the delta. `state` comes in as the head's.
     #[inline]
     fn rebuild(&mut self, game: &G, reply: &Reply, state: &mut G::State) -> Result<(), Objection> {
@@ -386,7 +395,7 @@ impl<G: Playtest> Checker<G> {
         now: Time,
         client: ClientId,
         reply: &Reply,
-        state: &G::State,
+        (state, predicted): (&G::State, Option<(ClientId, Blocks)>),
         on_shown: &mut impl FnMut(Shown),
     ) -> Result<(), Objection> {
         let (account, head) = (&reply.account, self.chain.tick);
@@ -419,6 +428,7 @@ impl<G: Playtest> Checker<G> {
                 marks_complete,
                 new_owner,
                 lacks_receipt,
+                predicted,
             };
             if lacks_receipt {
                 // One teleport can hide another, so even a replay that fits may not be the way there.
@@ -565,6 +575,7 @@ impl<G: Playtest> Checker<G> {
                 marks_complete: false,
                 new_owner: false,
                 lacks_receipt: self.lacks_receipt(now, player.tick, &[]),
+                predicted: None,
             };
             let may_repeat_commands =
                 era.0 > 0 && self.chain.commands.as_ref().is_some_and(|it| it.any_issued());

@@ -100,7 +100,9 @@ fn tell_checker<G: Playtest>(
         checker.client_event(audit, time(at_us), client, server, &event, drop);
     };
     match entry {
-        Entry::State(state) => hear(state.received_us, state.client, Event::Heard(&state.reply())),
+        Entry::State(state) => {
+            hear(state.received_us, state.client, Event::Heard(&state.reply(), None))
+        }
         Entry::Adopt { client, tick, corrected } => {
             hear(0, client, Event::Confirmed { tick, corrected })
         }

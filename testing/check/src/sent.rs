@@ -1,6 +1,7 @@
 //! The payloads that were sent and that no state has settled yet.
 
 use std::collections::VecDeque;
+use std::collections::vec_deque::Iter;
 
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Pod, Tick, Time, push_warm};
@@ -44,7 +45,7 @@ impl<I: Pod> Pending<I> {
 
     #[inline]
     pub fn prefetch(&self) {
-        surefoot_game::prefetch(self.0.as_slices().0);
+        self.0.front().into_iter().chain(self.0.back()).for_each(surefoot_game::prefetch);
     }
 
     /// Returns false for a repeat.
@@ -70,11 +71,11 @@ impl<I: Pod> Pending<I> {
 
     /// The payloads for the `count` ticks that follow `after`, if each has exactly one.
     #[inline]
-    pub fn unrivalled(&self, after: Tick, count: u64) -> Option<impl Iterator<Item = &I>> {
+    pub fn unrivalled(&self, after: Tick, count: u64) -> Option<Iter<'_, (Sent, I)>> {
         let len = usize::try_from(count).ok().filter(|len| *len <= self.0.len())?;
         let in_step = self.0.range(..len).zip(1..).all(|((sent, _), nth)| sent.tick == after + nth);
         (in_step && self.0.get(len).is_none_or(|(next, _)| next.tick > after + count))
-            .then(|| self.0.range(..len).map(|(_, input)| input))
+            .then(|| self.0.range(..len))
     }
 
     /// Removes the oldest payload, if it is for `tick` or earlier.

@@ -66,7 +66,7 @@ impl<I> Call<I> {
     #[cold]
     pub fn of_event(now: Time, client: ClientId, server: SocketAddr, event: &Event) -> Self {
         let event = match *event {
-            Event::Heard(reply) => {
+            Event::Heard(reply, _) => {
                 let Reply { epoch, number, account, marks, since, payload } = reply.clone();
                 let reply = Reply { epoch, number, account, marks, since, payload: &[] };
                 return Call::Reply(now, client, server, reply, payload.to_vec());
@@ -100,7 +100,14 @@ impl<G: Playtest> Checker<G> {
                 Call::Input(sent, input) => _ = self.input_sent(audit, sent, &input),
                 Call::Reply(now, client, server, reply, payload) => {
                     let reply = Reply { payload: &payload, ..reply };
-                    self.client_event(audit, now, client, server, &Event::Heard(&reply), drop);
+                    self.client_event(
+                        audit,
+                        now,
+                        client,
+                        server,
+                        &Event::Heard(&reply, None),
+                        drop,
+                    );
                 }
                 Call::Event(now, client, server, event) => {
                     self.client_event(audit, now, client, server, &event, drop);

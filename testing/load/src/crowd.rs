@@ -199,6 +199,11 @@ impl<G: Playtest> Crowd<G> {
         self.stage.audit.forget_nothing();
     }
 
+    /// See [`Audit::reuse_predictions`]. Call it after [`Crowd::record_to`].
+    pub fn reuse_predictions(&mut self) {
+        self.stage.audit.reuse_predictions();
+    }
+
     /// The world holds these players already. Call it before the first `advance`.
     pub fn expect_offline_players(&mut self, players: OfflinePlayers) {
         self.stage.offline = players;

@@ -127,7 +127,7 @@ impl Player {
         let before = self.predicted_mm();
         let (tally, needs_token) = (&mut self.tally, &mut self.needs_token);
         let on_event = |event: Event| match event {
-            Event::Heard(reply) => {
+            Event::Heard(reply, _) => {
                 tally.epoch = tally.epoch.max(reply.epoch.0.into());
                 tally.fillers = tally.fillers.max(reply.account.fillers);
             }

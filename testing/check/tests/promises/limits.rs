@@ -65,7 +65,14 @@ fn s5_an_input_or_a_filler_that_breaks_the_limits() {
         let account = Account { tick, fillers: marks.len() as u64, ..Account::default() };
         let reply =
             Reply { epoch: Epoch(1), number: 1, account, marks, since: None, payload: &[11] };
-        checker.client_event(&mut audit, now, 0, ([0; 4], 0).into(), &Event::Heard(&reply), drop);
+        checker.client_event(
+            &mut audit,
+            now,
+            0,
+            ([0; 4], 0).into(),
+            &Event::Heard(&reply, None),
+            drop,
+        );
         let first = &audit.findings().violations[0];
         assert_eq!((first.promise, first.detail.as_str()), (Promise::S5, "too fast"));
     }

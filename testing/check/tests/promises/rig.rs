@@ -160,7 +160,7 @@ impl Rig {
     pub fn deliver(&mut self, mut packet: Vec<u8>) {
         let reply = Reply::open(&mut packet, &KEY).unwrap();
         let tick = reply.account.tick;
-        self.tell(Event::Heard(&reply));
+        self.tell(Event::Heard(&reply, None));
         if self.adopted < Some(tick) {
             let is_news = |mark: &Mark| Some(mark.last()) > self.adopted;
             let corrected = self.adopted.is_some() && reply.marks.iter().any(is_news);

@@ -99,6 +99,7 @@ impl Generators {
                     record.into_iter().for_each(|sink| crowd.record_to(Box::new(sink)));
                     crowd.expect_offline_players(offline);
                     crowd.read_through_api();
+                    crowd.reuse_predictions();
                     if returning {
                         crowd.allow_returning_sessions();
                     }

@@ -63,7 +63,7 @@ impl<G: Playtest> Device<G> {
         _ = client.handle_datagram(self.rhythm.local(now), from, packet, |event| {
             session.checker.client_event(&mut stage.audit, now, id, from, &event, |_| {});
             match event {
-                Event::Heard(reply) => meter.heard(now, reply, &mut stage.books),
+                Event::Heard(reply, _) => meter.heard(now, reply, &mut stage.books),
                 Event::Confirmed { corrected, .. } => {
                     adopted = true;
                     // Once play has ended no input is made, so fillers are bound to come.

@@ -141,6 +141,7 @@ impl Rig {
         if self.records {
             crowds[0].record_to(Box::new(sink.clone()));
         }
+        crowds.iter_mut().for_each(Crowd::reuse_predictions);
         let (mut struck, mut now) = (0, Time(0));
         while !crowds.iter().all(Crowd::is_finished) {
             now = (world.now - WARM_UP.into()).into();

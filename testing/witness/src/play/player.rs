@@ -79,7 +79,7 @@ impl<'a, G: Playtest> Player<'a, G> {
         let confirmed = self.client.confirmed().map(|(tick, _)| tick);
         let before = self.client.predicted().map(|(tick, state)| (tick, *state));
         let _ = self.client.handle_datagram(time(at_us), from, packet, |event| match event {
-            surefoot_client::Event::Heard(reply) => {
+            surefoot_client::Event::Heard(reply, _) => {
                 self.events.push(Event::State(written_down(reply, client, asked_us, at_us)));
             }
             surefoot_client::Event::ProgressLost { resumed, .. } => {

@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                     corrections += u32::from(corrected);
                     confirmed_at = now;
                 }
-                Event::Heard(_) | Event::Joined => {}
+                Event::Heard(_, _) | Event::Joined => {}
                 news => eprintln!("{news:?}"),
             });
         }
