@@ -15,9 +15,9 @@ use surefoot_wire::{Entropy, Kind};
 use crate::Limits;
 use crate::counters::{Count, Counters, Dropped};
 
-/// A connection ID lasts this long after its last state. A server closes a silent session sooner.
 type RateLimiter = surefoot_game::RateLimiter<250>;
 
+/// A connection ID lasts this long after its last state. A server closes a silent session sooner.
 const CONNECTION_ID_LIFE: Duration = Duration::from_secs(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// A sealed answer shows that a stranger has a credential. This many of its packets then pass
@@ -26,7 +26,7 @@ const PASSES_PER_ANSWER: u8 = 32;
 
 pub(crate) struct ConnectionTable<P> {
     /// An attacker picks these keys, so they get the standard library's stronger hash.
-    by_address: HashMap<P, ConnectionId>,
+    by_address: HashMap<P, Sender>,
     holders: foldhash::HashMap<ConnectionId, Holder<P>>,
     /// The latest connection IDs issued, oldest first. One that drops off as a stranger's is
     /// withdrawn.
@@ -40,10 +40,16 @@ pub(crate) struct ConnectionTable<P> {
     entropy: Entropy,
 }
 
+/// All that a player's packet needs on its way up, so that it costs one look-up.
+struct Sender {
+    connection_id: ConnectionId,
+    is_player: bool,
+    rate_limiter: RateLimiter,
+}
+
 struct Holder<P> {
     address: P,
     standing: Standing,
-    rate_limiter: RateLimiter,
     renewed_at: Time,
 }
 
@@ -78,17 +84,19 @@ impl<P: Copy + Eq + Hash> ConnectionTable<P> {
         len: usize,
         counters: &mut Counters,
     ) -> Result<(ConnectionId, bool), Dropped> {
-        let known =
-            self.by_address.get(&from).and_then(|it| Some((*it, self.holders.get_mut(it)?)));
-        let Some((connection_id, holder)) = known else {
+        let Some(sender) = self.by_address.get_mut(&from) else {
             self.charge_strangers(now)?;
             counters.counts[Count::ConnectionIdsIssued] += 1;
             return Ok((self.issue(now, from, len), false));
         };
-        if !holder.rate_limiter.take(now, self.packet_cost) {
+        if !sender.rate_limiter.take(now, self.packet_cost) {
             return Err(Dropped::TooFast);
         }
-        let Standing::Stranger { unanswered_bytes, passes, .. } = &mut holder.standing else {
+        let connection_id = sender.connection_id;
+        let holder = if sender.is_player { None } else { self.holders.get_mut(&connection_id) };
+        let Some(Standing::Stranger { unanswered_bytes, passes, .. }) =
+            holder.map(|it| &mut it.standing)
+        else {
             return Ok((connection_id, true));
         };
         *unanswered_bytes = unanswered_bytes.saturating_add(len as u32);
@@ -126,10 +134,9 @@ impl<P: Copy + Eq + Hash> ConnectionTable<P> {
         };
         let standing =
             Standing::Stranger { unanswered_bytes: len as u32, was_answered: false, passes: 0 };
-        let holder =
-            Holder { address, standing, rate_limiter: RateLimiter::default(), renewed_at: now };
-        self.holders.insert(connection_id, holder);
-        self.by_address.insert(address, connection_id);
+        self.holders.insert(connection_id, Holder { address, standing, renewed_at: now });
+        let rate_limiter = RateLimiter::default();
+        self.by_address.insert(address, Sender { connection_id, is_player: false, rate_limiter });
         self.latest.push_back(connection_id);
         connection_id
     }
@@ -156,6 +163,7 @@ impl<P: Copy + Eq + Hash> ConnectionTable<P> {
             }
             (_, Kind::State) => {
                 (holder.standing, holder.renewed_at) = (Standing::Player, now);
+                self.by_address.entry(holder.address).and_modify(|it| it.is_player = true);
                 self.players += 1;
                 counters.counts[Count::Admissions] += 1;
             }

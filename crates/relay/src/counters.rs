@@ -13,7 +13,7 @@ pub enum Count {
     PacketsUp,
     /// Servers' packets passed on to players.
     PacketsDown,
-    /// ConnectionTable given to new addresses.
+    /// Connection IDs given to new addresses.
     ConnectionIdsIssued,
     /// Strangers whom a server has accepted as players.
     Admissions,
@@ -41,6 +41,8 @@ pub enum Dropped {
     Unsolicited,
     /// It would admit one player too many.
     Full,
+    /// The relay is overloaded, and it had waited too long.
+    Overloaded,
 }
 
 /// Totals since the relay started, and how it stands.

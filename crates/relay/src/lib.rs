@@ -14,7 +14,9 @@ pub mod counters;
 mod relay;
 mod relay_io;
 mod routes;
+mod standing_queue;
 
 pub use relay::{Limits, Relay, Setup};
 pub use relay_io::RelayIo;
+pub use standing_queue::StandingQueue;
 pub use surefoot_wire::bundle::Shape;

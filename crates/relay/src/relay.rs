@@ -117,20 +117,26 @@ impl<P: Copy + Eq + Hash> Relay<P> {
             Kind::Join => Request::read(packet)?.shard.unwrap_or_else(|| self.routes.any_shard()),
             _ => return Err(Dropped::Malformed),
         };
-        let endpoints = self.routes.endpoints(shard);
-        if endpoints.is_empty() {
-            return Err(Dropped::NoRoute);
-        }
+        let leader = *self.routes.endpoints(shard).first().ok_or(Dropped::NoRoute)?;
         let (connection_id, is_player) =
             self.connection_ids.charge(now, from, packet.len(), &mut self.counters)?;
-        // Followers take a probe as a complaint against the leader. A stranger's probe more likely
-        // means that another relay has died, and must not be tripled in any case.
-        let copies = if kind == Kind::Probe && is_player { endpoints.len() } else { 1 };
-        for endpoint in &endpoints[..copies] {
-            self.bundler.open_lane(now, *endpoint, self.shape);
-            self.bundler.push(*endpoint, Some(connection_id), packet, to_server);
+        let mut send = |endpoint| {
+            self.bundler.open_lane(now, endpoint, self.shape);
+            self.bundler.push(endpoint, Some(connection_id), packet, to_server);
+        };
+        send(leader);
+        // A follower takes a probe as a complaint against the leader, and one is enough to pass it
+        // on. A stranger's probe more likely means that another relay has died.
+        if kind == Kind::Probe && is_player {
+            self.routes.any_follower(shard).into_iter().for_each(send);
         }
         Ok(())
+    }
+
+    /// Counts players' packets that were dropped unread, on the word of a
+    /// [`StandingQueue`](crate::StandingQueue).
+    pub fn count_overload(&mut self, packets: usize) {
+        self.counters.dropped[Dropped::Overloaded] += packets as u64;
     }
 
     /// Takes a datagram from the servers' side, and hands each packet in it to `to_player`.

@@ -8,9 +8,12 @@ use surefoot_wire::bundle::map::{Answer, ClusterInfo, Query, digest};
 use surefoot_wire::notice::Route;
 use surefoot_wire::{Entropy, ShardId};
 
-/// This is about what a relay adds to a failover. Each query goes to another worker, so a dead
-/// one costs a single turn.
+/// On average. This is about what a relay adds to a failover. Each query goes to another worker,
+/// so a dead one costs a single turn.
 const ASK_EVERY: Duration = Duration::from_millis(10);
+/// While no worker answers, queries are spaced by this share of the silence, up to a limit.
+const BACK_OFF_ONE_IN: u32 = 4;
+const LONGEST_WAIT: Duration = Duration::from_millis(200);
 /// One query in this many goes to a seed, in case all that the map names have gone.
 const SEED_TURN: u64 = 8;
 const STALE_AFTER: Duration = Duration::from_secs(1);
@@ -46,6 +49,13 @@ impl Routes {
         self.by_shard.get(usize::from(shard.0)).map_or(&[], |route| &route.endpoints)
     }
 
+    /// One of the shard's followers, drawn at random.
+    pub fn any_follower(&mut self, shard: ShardId) -> Option<SocketAddr> {
+        let followers = self.endpoints(shard).len().saturating_sub(1);
+        let nth = self.entropy.below(followers as u64) as usize;
+        self.endpoints(shard).get(1 + nth).copied()
+    }
+
     /// A shard drawn at random. Its leader is as likely to be alive as any worker we know of.
     pub fn any_shard(&mut self) -> ShardId {
         ShardId(self.entropy.below(self.by_shard.len() as u64) as u16)
@@ -56,7 +66,10 @@ impl Routes {
         if now < self.ask_at {
             return None;
         }
-        self.ask_at = now + ASK_EVERY;
+        let silence = self.answered_at.map_or(Duration::ZERO, |at| now - at);
+        let wait = (silence / BACK_OFF_ONE_IN).clamp(ASK_EVERY, LONGEST_WAIT);
+        let jitter = Duration::from_micros(self.entropy.below(wait.as_micros() as u64));
+        self.ask_at = now + wait / 2 + jitter;
         let shard = self.any_shard();
         let leader = self.endpoints(shard).first().copied();
         let leader = leader.filter(|_| self.entropy.below(SEED_TURN) > 0);
@@ -85,6 +98,7 @@ impl Routes {
             }
         }
         self.answered_at = Some(now);
+        self.ask_at = self.ask_at.min(now + ASK_EVERY * 3 / 2);
     }
 
     pub fn is_current(&self, now: Time) -> bool {

@@ -27,7 +27,8 @@ fn only_a_players_probe_goes_to_more_than_the_leader() {
     assert_eq!(destinations(&mut rig, 7, Kind::Probe, 4), [endpoint(1)]);
     rig.admit(7);
     assert_eq!(destinations(&mut rig, 7, Kind::Input, 4), [endpoint(1)]);
-    assert_eq!(destinations(&mut rig, 7, Kind::Probe, 4), [endpoint(0), endpoint(1), endpoint(2)]);
+    let probed = BTreeSet::from_iter((0..20).map(|_| destinations(&mut rig, 7, Kind::Probe, 4)));
+    assert_eq!(probed, [vec![endpoint(0), endpoint(1)], vec![endpoint(1), endpoint(2)]].into());
     assert_eq!(destinations(&mut rig, 7, Kind::Input, SHARDS), []);
 }
 
@@ -54,6 +55,22 @@ fn it_routes_on_when_nobody_answers_but_says_that_it_is_not_ready() {
     rig.run(Duration::from_secs(30));
     assert!(!rig.relay.is_ready(rig.now));
     assert!(every_leader_is(&mut rig, |shard| shard % 3));
+}
+
+#[test]
+fn queries_back_off_while_nobody_answers_and_resume_with_the_first_answer() {
+    let mut rig = Rig::new(Limits::default());
+    let alive = std::mem::take(&mut rig.alive);
+    rig.run(Duration::from_secs(1));
+    let waits = BTreeSet::from_iter((0..10).map(|_| {
+        rig.now = rig.relay.next_deadline();
+        rig.flush();
+        rig.relay.next_deadline() - rig.now
+    }));
+    assert!(waits.len() > 5 && waits.iter().all(|wait| (100..300).contains(&wait.as_millis())));
+    rig.alive = alive;
+    rig.run(Duration::from_millis(300));
+    assert!(rig.relay.next_deadline() - rig.now <= Duration::from_millis(15));
 }
 
 #[test]

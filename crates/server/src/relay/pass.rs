@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use surefoot_game::Time;
 use surefoot_net::{BATCH, Endpoint, Inbox, thread, wait_readable};
-use surefoot_relay::RelayIo;
 use surefoot_relay::counters::Counters;
+use surefoot_relay::{RelayIo, StandingQueue};
 use surefoot_wire::Keyring;
 
 /// Batches of players' packets that are taken before the replies get a turn.
@@ -35,6 +35,7 @@ pub struct Report {
 pub struct Loop {
     players: Box<dyn Endpoint>,
     inbox: Inbox,
+    queue: StandingQueue,
     relay_io: RelayIo<SocketAddr>,
     board: Arc<Board>,
 }
@@ -45,7 +46,8 @@ impl Loop {
         relay_io: RelayIo<SocketAddr>,
         board: Arc<Board>,
     ) -> Loop {
-        Loop { players, inbox: Inbox::default(), relay_io, board }
+        let queue = StandingQueue::new(u64::from_le_bytes(crate::random()));
+        Loop { players, inbox: Inbox::default(), queue, relay_io, board }
     }
 
     /// Sleeps for up to `gather` whenever it has caught up, so that packets come in batches.
@@ -73,7 +75,12 @@ impl Loop {
     fn pass(&mut self, now: Time) -> (usize, bool) {
         let mut packets = 0;
         for _ in 0..PLAYER_BATCHES {
-            packets += self.players.receive(&mut self.inbox);
+            let received = self.players.receive(&mut self.inbox);
+            packets += received;
+            if self.queue.should_drop(now, self.inbox.is_full()) {
+                self.relay_io.relay.count_overload(received);
+                continue;
+            }
             for packet in self.inbox.iter_mut() {
                 self.relay_io.handle_player(now, packet.from, packet.bytes);
             }
