@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use surefoot_check::{Audit, Checker, Promise, Sent};
-use surefoot_client::Event;
-use surefoot_game::{Game, Movement, Playtest, SessionId, Tick, Time};
+use surefoot_client::{AsPredicted, Event};
+use surefoot_game::{Blocks, Game, Movement, Playtest, SessionId, Tick, Time};
 use surefoot_wire::Epoch;
 use surefoot_wire::state::{Account, Mark, Reply};
 
@@ -54,8 +54,11 @@ impl Playtest for Careless {
 #[test]
 fn s5_an_input_or_a_filler_that_breaks_the_limits() {
     let (tick, now) = (Tick(1), Time(0));
-    for marks in [vec![], vec![Mark::Fillers { first: tick, last: tick }]] {
+    let filler = vec![Mark::Fillers { first: tick, last: tick }];
+    let predicted = AsPredicted { from: Tick(0), state: &[11], changed: Blocks::ALL };
+    for (marks, predicted) in [(vec![], None), (vec![], Some(predicted)), (filler, None)] {
         let mut audit = Audit::new(Arc::new(Careless));
+        audit.reuse_predictions();
         let mut checker = Checker::new(&mut audit, SESSION, HONEST);
         checker.input_sent(
             &mut audit,
@@ -70,7 +73,7 @@ fn s5_an_input_or_a_filler_that_breaks_the_limits() {
             now,
             0,
             ([0; 4], 0).into(),
-            &Event::Heard(&reply, None),
+            &Event::Heard(&reply, predicted),
             drop,
         );
         let first = &audit.findings().violations[0];

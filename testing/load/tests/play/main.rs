@@ -4,4 +4,5 @@ mod cheats;
 mod files;
 mod judging;
 mod lives;
+mod replay;
 mod rig;

@@ -20,6 +20,8 @@ use surefoot_node::status::Status;
 use surefoot_node::{MemoryDisk, Setup as WorkerSetup, Worker};
 use surefoot_wire::{Keyring, Secret, ShardId};
 
+use crate::replay::{Planted, Rules};
+
 const SERVERS: u16 = 4;
 const STEP: Duration = Duration::from_micros(500);
 /// The cluster's head start, in which it evens out.
@@ -47,6 +49,8 @@ pub struct Rig {
     /// From and until which second the generator does nothing.
     pub generator_freezes_s: (f64, f64),
     pub records: bool,
+    pub reuses_predictions: bool,
+    pub planted: Planted,
     scenario: Scenario,
 }
 
@@ -57,7 +61,7 @@ pub struct Outcome {
 }
 
 struct Server {
-    worker: Worker<Skyreach>,
+    worker: Worker<Rules>,
     out: Outbox,
     disk: MemoryDisk,
 }
@@ -116,6 +120,8 @@ impl Rig {
             meddle: Box::new(|_| Some(0)),
             generator_freezes_s: (0.0, 0.0),
             records: false,
+            reuses_predictions: true,
+            planted: Planted::Nothing,
             scenario: scenario.parse().unwrap(),
         }
     }
@@ -131,7 +137,7 @@ impl Rig {
 
     pub fn play(mut self) -> Outcome {
         let game = Loaded::<Skyreach>::new(1);
-        let mut world = World::new(&game, self.max_sessions_per_worker);
+        let mut world = World::new(&game, self.planted, self.max_sessions_per_worker);
         while world.now < WARM_UP.into() {
             world.pass();
         }
@@ -141,7 +147,9 @@ impl Rig {
         if self.records {
             crowds[0].record_to(Box::new(sink.clone()));
         }
-        crowds.iter_mut().for_each(Crowd::reuse_predictions);
+        if self.reuses_predictions {
+            crowds.iter_mut().for_each(Crowd::reuse_predictions);
+        }
         let (mut struck, mut now) = (0, Time(0));
         while !crowds.iter().all(Crowd::is_finished) {
             now = (world.now - WARM_UP.into()).into();
@@ -245,7 +253,7 @@ impl Rig {
 }
 
 impl World {
-    fn new(game: &Loaded<Skyreach>, max_sessions_per_worker: u32) -> World {
+    fn new(game: &Loaded<Skyreach>, planted: Planted, max_sessions_per_worker: u32) -> World {
         let id = game.identity();
         let cluster = Cluster { id: 1, shards: 32, shard_key: [3; 16], game: id, world_seed: 1 };
         let incarnation = Incarnation(1);
@@ -261,7 +269,8 @@ impl World {
                 random_seed: [server as u8; 32],
                 unix_ms: UNIX_MS,
             };
-            let mut worker = Worker::new(Time(0), game.shared(), setup, Vec::new());
+            let mut worker =
+                Worker::new(Time(0), Arc::new(Rules(**game, planted)), setup, Vec::new());
             for id in 0..SERVERS {
                 let workers = vec![Ports { players: endpoint(id), peers: endpoint(id) }];
                 let (admin, id, zone) = (endpoint(id), ServerId(id), String::new());
