@@ -121,6 +121,9 @@ impl<G: Game> Client<G> {
         {
             return login.poll_transmit(now, *self.identity, &self.token, &mut self.entropy, out);
         }
+        if !self.connection.as_ref()?.has_packet_due(now) {
+            return None;
+        }
         let inputs = self.prediction.iter().flat_map(Prediction::unconfirmed);
         let waited = self.prediction.as_ref().map_or(Duration::ZERO, |it| it.waited(now));
         let (connection, gap) = (self.connection.as_mut()?, self.round_trip.gap(waited));

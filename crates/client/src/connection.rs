@@ -63,20 +63,24 @@ impl Connection {
         }
     }
 
+    #[inline]
     pub fn endpoints(&self) -> &[SocketAddr] {
         &self.endpoints
     }
 
+    #[inline]
     pub fn is_silent(&self, now: Time) -> bool {
         now - self.state_heard >= PROBE_AFTER
     }
 
+    #[inline]
     pub fn seems_closed(&self, now: Time) -> bool {
         let silence = now - self.state_heard;
         silence.min(now - self.route_heard) >= LOGIN_AFTER || silence >= LOGIN_ANYWAY_AFTER
     }
 
     /// Whether the packet numbers, and so the nonces, are running out.
+    #[inline]
     pub fn is_worn_out(&self) -> bool {
         self.uplink.sent > u32::MAX / 2
     }
@@ -86,6 +90,7 @@ impl Connection {
     }
 
     /// Notes a reply's number, and says whether it was sent after every other that has arrived.
+    #[inline]
     pub fn is_newest(&mut self, epoch: Epoch, number: u32) -> bool {
         let before = self.newest_reply;
         self.newest_reply = before.max(Some((epoch, number)));
@@ -150,8 +155,14 @@ impl Connection {
         self.send_now(now);
     }
 
+    #[inline]
     pub fn next_deadline(&self) -> Time {
         self.send_at.min(self.probe_at)
+    }
+
+    #[inline]
+    pub fn has_packet_due(&self, now: Time) -> bool {
+        self.next_deadline() <= now || self.probes_left > 0
     }
 
     pub fn poll_transmit<'a>(

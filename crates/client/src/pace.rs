@@ -39,10 +39,12 @@ impl Pace {
         Pace { next: now, period: TICK, owed: 0, lowest: i32::MAX, samples: 0, settled: Tick(0) }
     }
 
+    #[inline]
     pub fn next(&self, now: Time) -> Time {
         if self.owed > 0 || now - self.next > MAX_CATCH_UP { now } else { self.next }
     }
 
+    #[inline]
     pub fn input_made(&mut self, now: Time) {
         match self.owed.checked_sub(1) {
             Some(owed) => self.owed = owed,
@@ -65,6 +67,7 @@ impl Pace {
         self.next = self.next.max(now);
     }
 
+    #[inline]
     pub fn observe(&mut self, account: &Account, predicted: Tick) {
         let Some(spare) = account.spare.filter(|_| account.tick >= self.settled) else { return };
         self.lowest = self.lowest.min(spare.into());

@@ -2,13 +2,13 @@
 //!
 //! Each unconfirmed input keeps the blocks that its step changed. Laid over the confirmed state,
 //! they give the state that was predicted for any tick, byte for byte. So an input costs one step,
-//! however long the link.
+//! on any link that is fit to play on.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Blocks, Game, Lead, Tick, Time, Zeroable, prefetch, push_warm};
+use surefoot_game::{Blocks, Game, Lead, Tick, Time, Zeroable, prefetch, prefetch_ends, push_warm};
 use surefoot_wire::Rejected;
 use surefoot_wire::state::Reply;
 
@@ -17,6 +17,10 @@ use crate::padded::{Block, Padded};
 /// How far the client runs ahead before it waits: the 2 s that a failover may take. It is less
 /// than the credit that a server banks, so all of it can be applied at once afterwards.
 pub const MAX_UNCONFIRMED: usize = 200;
+
+/// Inputs that wait behind more than this keep no blocks, or an outage would cost a crowd of
+/// clients a great deal of memory. The reply to such an input is met with a replay instead.
+const MAX_WITH_CHANGES: usize = 32;
 
 pub(crate) struct Prediction<G: Game> {
     pub confirmed_tick: Tick,
@@ -34,7 +38,8 @@ pub(crate) struct Prediction<G: Game> {
 struct Unconfirmed<G: Game> {
     input: G::Input,
     made_at: Time,
-    changed: Blocks,
+    /// The blocks that its step changed, if they were kept.
+    changed: Option<Blocks>,
 }
 
 /// What adopting a state did.
@@ -79,21 +84,25 @@ impl<G: Game> Prediction<G> {
 
     #[inline]
     pub fn push(&mut self, game: &G, now: Time, input: G::Input) {
-        let changed = self.step(game, &input);
+        let changed = self.step(game, &input, self.unconfirmed.len());
         push_warm(&mut self.unconfirmed, Unconfirmed { input, made_at: now, changed });
     }
 
     /// Steps the prediction, and keeps what that changes. It does not trust the game's footprint,
     /// so a step that strays outside it shows as a correction.
     #[inline]
-    fn step(&mut self, game: &G, input: &G::Input) -> Blocks {
+    fn step(&mut self, game: &G, input: &G::Input, waiting: usize) -> Option<Blocks> {
+        if waiting >= MAX_WITH_CHANGES {
+            game.step(self.predicted.state_mut(), input);
+            return None;
+        }
         let before = *self.predicted;
         game.step(self.predicted.state_mut(), input);
         let changed = self.predicted.differences(&before);
         for block in Padded::<G>::numbers(changed) {
             push_warm(&mut self.changes, self.predicted.blocks[block]);
         }
-        changed
+        Some(changed)
     }
 
     /// Whether `reply` is newer than the confirmed state, and can be rebuilt from it.
@@ -121,8 +130,11 @@ impl<G: Game> Prediction<G> {
         for block in Padded::<G>::numbers(touched) {
             expected.blocks[block] = self.confirmed.blocks[block];
         }
+        let mut is_known = input_made_at.is_some();
         for _ in 0..steps {
-            let Some(Unconfirmed { changed, .. }) = self.unconfirmed.pop_front() else { break };
+            let Some(answered) = self.unconfirmed.pop_front() else { break };
+            let changed = answered.changed.unwrap_or_default();
+            is_known &= answered.changed.is_some();
             touched = touched | changed;
             for block in Padded::<G>::numbers(changed) {
                 expected.blocks[block] = self.changes.pop_front().expect("the step kept it");
@@ -133,7 +145,7 @@ impl<G: Game> Prediction<G> {
         self.release_spare_room();
 
         let is_same = |block| self.confirmed.blocks[block] == expected.blocks[block];
-        let agreed = input_made_at.is_some() && Padded::<G>::numbers(touched).all(is_same);
+        let agreed = is_known && Padded::<G>::numbers(touched).all(is_same);
         let correction_mm = if agreed { None } else { self.roll_back(game) };
         Ok(Reconciled { as_predicted: agreed.then_some(touched), correction_mm, input_made_at })
     }
@@ -154,7 +166,7 @@ impl<G: Game> Prediction<G> {
         self.changes.clear();
         for nth in 0..self.unconfirmed.len() {
             let input = self.unconfirmed[nth].input;
-            self.unconfirmed[nth].changed = self.step(game, &input);
+            self.unconfirmed[nth].changed = self.step(game, &input, nth);
         }
         let (old, new) = (&old, self.predicted.state());
         (bytes_of(old) != bytes_of(new)).then(|| {
@@ -167,9 +179,9 @@ impl<G: Game> Prediction<G> {
     pub fn prefetch(&self, lead: Lead) {
         match lead {
             Lead::Far => {
-                self.unconfirmed.front().into_iter().for_each(prefetch);
-                let count = self.touched.0.count_ones() as usize;
-                self.changes.iter().take(count).for_each(prefetch);
+                prefetch_ends(&self.unconfirmed);
+                prefetch_ends(&self.changes);
+                self.changes.get(1).into_iter().for_each(prefetch);
                 Padded::<G>::numbers(self.touched)
                     .for_each(|block| prefetch(&self.confirmed.blocks[block]));
             }

@@ -48,6 +48,17 @@ pub fn prefetch_blocks(state: &[u8], blocks: Blocks) {
     blocks.windows(state.len()).for_each(|(_, window)| prefetch(&state[window.end - 1]));
 }
 
+/// Starts to load the item that a queue will give next, and the place of the next that it takes.
+#[inline]
+pub fn prefetch_ends<T>(queue: &VecDeque<T>) {
+    let (first, second) = queue.as_slices();
+    let last = if second.is_empty() { first } else { second };
+    for item in [first.as_ptr(), last.as_ptr_range().end] {
+        branches::prefetch_read_data::<_, 1>(item.cast::<u8>());
+        branches::prefetch_read_data::<_, 1>(item.wrapping_add(1).cast::<u8>().wrapping_sub(1));
+    }
+}
+
 /// Appends to a queue that is often empty. It then goes back to the start of its ring, which is
 /// still in the cache.
 #[inline]

@@ -33,7 +33,8 @@ impl Add<Duration> for Time {
 
     #[inline]
     fn add(self, span: Duration) -> Time {
-        Time(self.0.saturating_add(span.as_nanos().try_into().unwrap_or(u64::MAX)))
+        let whole_seconds = span.as_secs().saturating_mul(1_000_000_000);
+        Time(self.0.saturating_add(whole_seconds).saturating_add(span.subsec_nanos().into()))
     }
 }
 

@@ -85,13 +85,12 @@ impl<G: Playtest> Checker<G> {
         }
     }
 
-    /// Starts to load what an input touches, and with `reply`, what a reply does.
+    /// Starts to load what an input and a reply touch.
     #[inline]
-    pub fn prefetch(&self, lead: Lead, reply: bool) {
-        match (lead, reply) {
-            (Lead::Far, _) => prefetch_start(self, std::mem::offset_of!(Self, chain.state)),
-            (Lead::Near, true) => self.chain.prefetch(),
-            (Lead::Near, false) => self.chain.pending.prefetch(),
+    pub fn prefetch(&self, lead: Lead) {
+        match lead {
+            Lead::Far => prefetch_start(self, std::mem::offset_of!(Self, chain.state)),
+            Lead::Near => self.chain.prefetch(),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::collections::vec_deque::Iter;
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Pod, Tick, Time, push_warm};
+use surefoot_game::{Pod, Tick, Time, prefetch_ends, push_warm};
 
 /// Tells the clients of one session apart. Each new `Client` needs a new one.
 pub type ClientId = u32;
@@ -45,7 +45,7 @@ impl<I: Pod> Pending<I> {
 
     #[inline]
     pub fn prefetch(&self) {
-        self.0.front().into_iter().chain(self.0.back()).for_each(surefoot_game::prefetch);
+        prefetch_ends(&self.0);
     }
 
     /// Returns false for a repeat.

@@ -30,6 +30,8 @@ use crate::{NEVER, OfflinePlayers, Scenario, Tally};
 const USERS_PER_ADVANCE: usize = 256;
 /// During play, one player is read through the admin API this often.
 const READ_EVERY: Duration = Duration::from_millis(50);
+/// With more parts than this, each reads more slowly, so that the cluster is asked no faster.
+const PARTS_AT_FULL_PACE: u32 = 32;
 const RETRY_REQUEST_AFTER: Duration = Duration::from_millis(100);
 /// A command is repeated for this long after the play has ended, since the checker needs its receipt.
 const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
@@ -112,6 +114,8 @@ pub struct Crowd<G: Playtest> {
     /// In the wheel, they come after the virtual users.
     strangers: Vec<Strangers>,
     wheel: Wheel,
+    /// Scratch space for those whose turn has come.
+    due: Vec<u32>,
     mail: Mail,
     users_done: usize,
     /// Of the last `advance`.
@@ -138,6 +142,7 @@ impl<G: Playtest> Crowd<G> {
             offline: OfflinePlayers(0),
             reads_through_api: false,
             reads_awaited: 0,
+            read_slowdown: setup.parts.div_ceil(PARTS_AT_FULL_PACE).max(1),
             fleet,
             books: Books { tally: Tally::new(&scenario), measure_from, strikes: Vec::new() },
             wiretap: Wiretap::new(&scenario),
@@ -173,6 +178,7 @@ impl<G: Playtest> Crowd<G> {
             twins,
             strangers,
             wheel,
+            due: Vec::new(),
             users_done: 0,
             now: None,
             requests: BTreeMap::new(),
@@ -257,47 +263,60 @@ impl<G: Playtest> Crowd<G> {
     /// Says whom a datagram is for, a little before it is handed in. It only saves time.
     #[inline]
     pub fn prefetch(&self, to: DeviceAddress) {
-        self.mail.prefetch(to.user as usize);
+        self.mail.prefetch_box(to.user as usize);
     }
 
     /// Must come before anything else that involves the virtual user.
     #[inline]
     fn read_mail(&mut self, number: usize) {
-        if let Some(it) = self.mail.take(number) {
-            self.users[number].receive(it.arrived, it.to, it.from, &mut it.packet, &mut self.stage);
-        }
+        let (user, stage) = (&mut self.users[number], &mut self.stage);
+        self.mail
+            .take(number, |it| user.receive(it.arrived, it.to, it.from, &mut it.packet, stage));
     }
 
-    /// Thousands of players do not fit in the cache, so they are fetched ahead: a virtual user
-    /// three turns before it is needed, and what it points to after that.
+    /// Gives each of `numbers` a turn. Thousands of players do not fit in the cache, so they are
+    /// fetched ahead: a virtual user three turns before it is needed, what it points to a turn
+    /// later, and what that points to a turn after that.
     #[inline]
-    fn prefetch_user(&self, lead: Option<Lead>) {
-        let skip = lead.map_or(2, |lead| usize::from(lead == Lead::Far));
-        let Some(number) = self.wheel.peek(skip).map(|number| number as usize) else { return };
-        match (self.users.get(number), lead) {
-            (Some(user), Some(lead)) => user.prefetch(lead, self.mail.is_waiting(number)),
-            (Some(user), None) => {
+    fn take_turns(&mut self, numbers: &[u32], mut turn: impl FnMut(&mut Self, usize)) {
+        for ahead in 0..numbers.len() + 3 {
+            let behind = |turns| numbers.get(ahead.wrapping_sub(turns)).map(|it| *it as usize);
+            let user = |turns| behind(turns).and_then(|it| Some((it, self.users.get(it)?)));
+            if let Some((number, user)) = user(0) {
                 prefetch(user);
-                self.mail.prefetch(number);
+                self.mail.prefetch_box(number);
             }
-            (None, _) => {}
+            if let Some((number, user)) = user(1) {
+                user.prefetch(Lead::Far);
+                self.mail.prefetch_letters(number);
+            }
+            if let Some((_, user)) = user(2) {
+                user.prefetch(Lead::Near);
+            }
+            if let Some(number) = behind(3) {
+                turn(self, number);
+            }
         }
     }
 
     /// Returns its next deadline.
     #[inline]
     fn run_user(&mut self, now: Time, number: usize, socket: &mut Socket) -> Time {
-        // A core has room for only so many loads at once, so the hints are spread out.
-        self.prefetch_user(Some(Lead::Far));
         self.read_mail(number);
-        self.prefetch_user(Some(Lead::Near));
         let user = &mut self.users[number];
         let was_done = user.is_done();
         user.run(now, &mut self.stage, socket);
         self.users_done += usize::from(user.is_done() && !was_done);
         self.mail.set_open(number, user.is_patient());
-        self.prefetch_user(None);
-        self.users[number].next_deadline(&self.stage)
+        user.next_deadline(&self.stage)
+    }
+
+    /// Has every virtual user read its mail, in a way that leaves later replies free to wait.
+    fn read_all_mail(&mut self) {
+        self.take_turns(&Vec::from_iter(0..self.users.len() as u32), |crowd, number| {
+            crowd.read_mail(number);
+            crowd.mail.set_open(number, crowd.users[number].is_patient());
+        });
     }
 
     /// Does all that is due, and gives each datagram to `send`. Returns early when it has done
@@ -310,19 +329,22 @@ impl<G: Playtest> Crowd<G> {
                 *grown_to(fit, second_of(now)) += 1;
             }
         }
-        for _ in 0..USERS_PER_ADVANCE {
-            let Some(number) = self.wheel.pop(now) else { break };
-            let deadline = match (number as usize).checked_sub(self.users.len()) {
-                None => self.run_user(now, number as usize, &mut send),
+        let mut due = std::mem::take(&mut self.due);
+        due.clear();
+        due.extend(std::iter::from_fn(|| self.wheel.pop(now)).take(USERS_PER_ADVANCE));
+        self.take_turns(&due, |crowd, number| {
+            let deadline = match number.checked_sub(crowd.users.len()) {
+                None => crowd.run_user(now, number, &mut send),
                 Some(outsider) => {
-                    self.strangers[outsider].run(now, &mut self.stage, &mut send);
-                    self.strangers[outsider].next_deadline()
+                    crowd.strangers[outsider].run(now, &mut crowd.stage, &mut send);
+                    crowd.strangers[outsider].next_deadline()
                 }
             };
-            self.wheel.arm(number, deadline.max(Time(now.0 + 1)));
-        }
+            crowd.wheel.arm(number as u32, deadline.max(Time(now.0 + 1)));
+        });
+        self.due = due;
         if self.next_read_at <= now && now < self.stage.scenario.duration().into() {
-            self.next_read_at = now + READ_EVERY;
+            self.next_read_at = now + READ_EVERY * self.stage.read_slowdown;
             let number = mix(now.0) as usize % self.users.len().max(1);
             self.users.get(number).inspect(|user| user.read_present(now, &mut self.stage));
         }
@@ -409,7 +431,7 @@ impl<G: Playtest> Crowd<G> {
 
     /// The scenario's fault number `index` struck at `at`. Say so just before, or at once after.
     pub fn fault_hit(&mut self, at: Time, index: usize, hit: &Hit) {
-        (0..self.users.len()).for_each(|number| self.read_mail(number));
+        self.read_all_mail();
         let stage = &mut self.stage;
         let Some(fault) = stage.scenario.faults.get(index) else { return };
         let action = serde_json::to_value(fault.action).unwrap_or_default();
@@ -449,7 +471,7 @@ impl<G: Playtest> Crowd<G> {
 
     /// The final count. Whatever is still unanswered or unread counts as lost.
     pub fn finish(mut self, now: Time) -> Tally {
-        (0..self.users.len()).for_each(|number| self.read_mail(number));
+        self.read_all_mail();
         self.users.iter_mut().for_each(|user| user.finish(now, &mut self.stage));
         self.write_up(true);
         self.stage.books.tally

@@ -8,11 +8,16 @@
 use std::net::SocketAddr;
 
 use smallvec::SmallVec;
-use surefoot_game::{Time, prefetch};
+use surefoot_game::{Time, prefetch, prefetch_start};
 
 use crate::DeviceAddress;
 
-#[repr(align(64))]
+/// An uneven path, or a generator that is late, brings several replies between two turns.
+const LETTERS_PER_BOX: usize = 6;
+/// The part of a letter that a usual reply fills.
+const USUAL_LETTER_BYTES: usize = 128;
+
+#[repr(C, align(64))]
 pub(crate) struct Letter {
     pub arrived: Time,
     pub to: DeviceAddress,
@@ -20,62 +25,82 @@ pub(crate) struct Letter {
     pub packet: SmallVec<[u8; 128]>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Slot {
-    /// A reply could make this player act at once.
-    Shut,
-    Open,
-    Full,
+#[derive(Clone, Copy, Default)]
+#[repr(align(32))]
+struct Mailbox {
+    /// False if a reply could make the player act at once.
+    is_open: bool,
+    count: u8,
+    /// Indices into [`Mail::letters`], oldest first.
+    waiting: [u32; LETTERS_PER_BOX],
 }
 
-/// Room for one reply, by virtual user.
+/// Room for a few replies, by virtual user.
 pub(crate) struct Mail {
-    slots: Vec<Slot>,
+    boxes: Vec<Mailbox>,
     letters: Vec<Letter>,
+    /// The letter that was read last is reused first, while it is still in the cache.
+    free: Vec<u32>,
 }
 
 impl Mail {
     pub fn new(users: usize) -> Mail {
-        let blank = |_| Letter {
-            arrived: Time(0),
-            to: DeviceAddress { user: 0, generation: 0 },
-            from: ([0; 4], 0).into(),
-            packet: SmallVec::new(),
-        };
-        Mail { slots: vec![Slot::Shut; users], letters: (0..users).map(blank).collect() }
+        let boxes = vec![Mailbox::default(); users];
+        Mail { boxes, letters: Vec::with_capacity(users), free: Vec::new() }
     }
 
-    /// Says whether the virtual user's next reply may wait. Its last must have been taken.
+    /// Says whether the virtual user's next replies may wait.
     #[inline]
     pub fn set_open(&mut self, user: usize, is_open: bool) {
-        self.slots[user] = if is_open { Slot::Open } else { Slot::Shut };
+        self.boxes[user].is_open = is_open;
     }
 
     /// Returns false if the packet cannot wait.
     #[inline]
     pub fn post(&mut self, now: Time, to: DeviceAddress, from: SocketAddr, packet: &[u8]) -> bool {
-        let Some(slot @ Slot::Open) = self.slots.get_mut(to.user as usize) else { return false };
-        *slot = Slot::Full;
-        let letter = &mut self.letters[to.user as usize];
+        let has_room = |it: &&mut Mailbox| it.is_open && usize::from(it.count) < LETTERS_PER_BOX;
+        let Some(mailbox) = self.boxes.get_mut(to.user as usize).filter(has_room) else {
+            return false;
+        };
+        let index = self.free.pop().unwrap_or_else(|| {
+            self.letters.push(Letter { arrived: now, to, from, packet: SmallVec::new() });
+            self.letters.len() as u32 - 1
+        });
+        mailbox.waiting[usize::from(mailbox.count)] = index;
+        mailbox.count += 1;
+        let letter = &mut self.letters[index as usize];
         (letter.arrived, letter.to, letter.from) = (now, to, from);
         letter.packet.clear();
         letter.packet.extend_from_slice(packet);
         true
     }
 
+    /// Hands the virtual user's letters to `read`, oldest first, and shuts its box.
     #[inline]
-    pub fn is_waiting(&self, user: usize) -> bool {
-        self.slots[user] == Slot::Full
+    pub fn take(&mut self, user: usize, mut read: impl FnMut(&mut Letter)) {
+        let mailbox = std::mem::take(&mut self.boxes[user]);
+        for &index in mailbox.waiting() {
+            read(&mut self.letters[index as usize]);
+            self.free.push(index);
+        }
     }
 
     #[inline]
-    pub fn take(&mut self, user: usize) -> Option<&mut Letter> {
-        let was = std::mem::replace(&mut self.slots[user], Slot::Shut);
-        (was == Slot::Full).then(|| &mut self.letters[user])
+    pub fn prefetch_box(&self, user: usize) {
+        self.boxes.get(user).into_iter().for_each(prefetch);
     }
 
     #[inline]
-    pub fn prefetch(&self, user: usize) {
-        self.letters.get(user).into_iter().for_each(prefetch);
+    pub fn prefetch_letters(&self, user: usize) {
+        for &index in self.boxes[user].waiting() {
+            prefetch_start(&self.letters[index as usize], USUAL_LETTER_BYTES);
+        }
+    }
+}
+
+impl Mailbox {
+    #[inline]
+    fn waiting(&self) -> &[u32] {
+        &self.waiting[..self.count.into()]
     }
 }

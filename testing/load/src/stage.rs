@@ -35,6 +35,8 @@ pub(crate) struct Stage<G: Playtest> {
     pub reads_through_api: bool,
     /// Reads that are still to be asked or answered.
     pub reads_awaited: usize,
+    /// How many times further apart than usual this part's reads and its read-back are spaced.
+    pub read_slowdown: u32,
     pub fleet: Fleet,
     pub audit: Audit<G>,
     pub books: Books,

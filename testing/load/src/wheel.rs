@@ -86,12 +86,6 @@ impl Wheel {
         !self.ready.is_empty()
     }
 
-    /// The virtual user that will probably be taken after `skip` others.
-    #[inline]
-    pub fn peek(&self, skip: usize) -> Option<u32> {
-        self.ready.get(skip).copied()
-    }
-
     pub fn next_deadline(&self) -> Time {
         let slot = if self.ready.is_empty() { self.next_slot() } else { Some(self.cursor) };
         slot.map_or(crate::NEVER, |slot| Time(slot.saturating_mul(1 << SLOT_BITS)))

@@ -23,6 +23,10 @@ struct Bundled {
     origin: Instant,
     /// As of the last receive or flush. The clock is not read for every packet.
     now: Time,
+    /// Who sent each packet in `bytes`, and where it ends. The relay takes them in one tight loop,
+    /// in which the cache misses of its look-ups overlap.
+    queued: Vec<(DeviceAddress, usize)>,
+    bytes: Vec<u8>,
 }
 
 /// Returns once the shard map is known.
@@ -30,7 +34,8 @@ pub fn open(setup: Setup) -> Result<Box<dyn Transport>> {
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
     let relay_io = RelayIo::open(Time(0), None, setup, seed)?;
-    let mut bundled = Bundled { relay_io, origin: Instant::now(), now: Time(0) };
+    let (queued, bytes) = Default::default();
+    let mut bundled = Bundled { relay_io, origin: Instant::now(), now: Time(0), queued, bytes };
     while !bundled.relay_io.relay.is_ready(bundled.now) {
         let why = "no server sends the shard map: do they have the same `relays` secret?";
         ensure!(bundled.origin.elapsed() < READY_LIMIT, why);
@@ -48,11 +53,18 @@ impl Transport for Bundled {
     }
 
     fn send(&mut self, from: DeviceAddress, _: SocketAddr, bytes: &[u8]) {
-        self.relay_io.handle_player(self.now, from, bytes);
+        self.bytes.extend_from_slice(bytes);
+        self.queued.push((from, self.bytes.len()));
     }
 
     fn flush(&mut self) {
         self.now = self.origin.elapsed().into();
+        let mut start = 0;
+        for (from, end) in self.queued.drain(..) {
+            self.relay_io.handle_player(self.now, from, &self.bytes[start..end]);
+            start = end;
+        }
+        self.bytes.clear();
         self.relay_io.end_pass(self.now);
     }
 }

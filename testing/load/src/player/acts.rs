@@ -270,7 +270,7 @@ impl<G: Playtest> VirtualUser<G> {
 
     fn end(&mut self, now: Time, at: Time, stage: &mut Stage<G>) {
         self.timetable.clear();
-        let turn = at + READ_BACK_SPACING * self.number;
+        let turn = at + READ_BACK_SPACING * stage.read_slowdown * self.number;
         if stage.reads_through_api {
             self.timetable.add(turn + READ_BACK_AFTER / 2, Act::ReadThroughApi);
         }

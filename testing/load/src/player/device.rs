@@ -213,7 +213,9 @@ impl<G: Playtest> Device<G> {
     ) {
         while let Some(frame) = self.rhythm.take_frame(frames_to) {
             self.make_inputs(now, frame, session, stage);
-            if now - frame < HITCH {
+            // The last frame's inputs leave below, unless they must enter an emulated link first.
+            let is_last = self.rhythm.next_frame > frames_to && self.link.is_none();
+            if !is_last && now < frame + HITCH {
                 self.transmit(now, session, stage, socket);
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use surefoot_game::{Tick, Time, push_warm};
+use surefoot_game::{Tick, Time, prefetch_ends, push_warm};
 use surefoot_node::map::ServerId;
 use surefoot_wire::state::{Mark, Reply};
 
@@ -90,7 +90,7 @@ impl Meter {
 
     #[inline]
     pub fn prefetch(&self) {
-        surefoot_game::prefetch(self.pending.as_slices().0);
+        prefetch_ends(&self.pending);
     }
 
     pub fn is_settled(&self) -> bool {

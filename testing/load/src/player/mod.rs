@@ -41,7 +41,7 @@ enum Phase {
     Done,
 }
 
-#[repr(C)]
+#[repr(C, align(64))]
 pub(crate) struct VirtualUser<G: Playtest> {
     phase: Phase,
     timetable: Timetable,
@@ -92,8 +92,8 @@ impl<G: Playtest> VirtualUser<G> {
     /// Starts to load what it points to. The virtual user itself should have been prefetched
     /// earlier.
     #[inline]
-    pub fn prefetch(&self, lead: Lead, reply: bool) {
-        self.sessions.get(self.current).iter().for_each(|it| it.checker.prefetch(lead, reply));
+    pub fn prefetch(&self, lead: Lead) {
+        self.sessions.get(self.current).iter().for_each(|it| it.checker.prefetch(lead));
         self.device.client.iter().for_each(|client| client.prefetch(lead));
         if lead == Lead::Far {
             self.device.meter.prefetch();

@@ -71,7 +71,15 @@ impl<G: Playtest> Device<G> {
             self.client.as_mut().and_then(|it| it.poll_transmit(local, &mut packet))
         {
             match Kind::of(&packet) {
-                Ok(Kind::Input) => self.send_inputs(now, endpoint, &packet, session, stage, socket),
+                Ok(Kind::Input) if self.cheat.is_none() => {
+                    self.send_own_inputs(now, endpoint, &packet, session, stage, socket);
+                    for _ in 0..self.rhythm.repeats() {
+                        self.send(now, endpoint, &packet, session, stage, socket);
+                    }
+                }
+                Ok(Kind::Input) => {
+                    self.send_with_lies(now, endpoint, &packet, session, stage, socket)
+                }
                 _ => {
                     self.remember_request(now, endpoint, &packet, stage);
                     self.send(now, endpoint, &packet, session, stage, socket);
@@ -114,7 +122,23 @@ impl<G: Playtest> Device<G> {
     }
 
     #[inline]
-    fn send_inputs(
+    fn send_own_inputs(
+        &mut self,
+        now: Time,
+        endpoint: SocketAddr,
+        own: &[u8],
+        session: &Session<G>,
+        stage: &mut Stage<G>,
+        socket: &mut Socket,
+    ) {
+        let exits = self.send(now, endpoint, own, session, stage, socket);
+        if self.link.is_some() {
+            self.meter.carried(exits);
+        }
+    }
+
+    #[inline(never)]
+    fn send_with_lies(
         &mut self,
         now: Time,
         endpoint: SocketAddr,
@@ -136,10 +160,7 @@ impl<G: Playtest> Device<G> {
         if let Some(lie) = lie.as_ref().filter(|lie| lie.goes_first) {
             self.send_forgery(now, endpoint, lie, session, stage, socket);
         }
-        let exits = self.send(now, endpoint, own, session, stage, socket);
-        if self.link.is_some() {
-            self.meter.carried(exits);
-        }
+        self.send_own_inputs(now, endpoint, own, session, stage, socket);
         if let Some(lie) = lie.as_ref().filter(|lie| !lie.goes_first) {
             self.send_forgery(now, endpoint, lie, session, stage, socket);
         }
