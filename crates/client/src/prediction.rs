@@ -124,28 +124,26 @@ impl<G: Game> Prediction<G> {
         let steps = reply.account.tick.since(self.confirmed_tick);
         let steps = usize::try_from(steps).unwrap_or(usize::MAX);
         let input_made_at = self.unconfirmed.get(steps - 1).map(|it| it.made_at);
+        let mut touched = self.confirmed.rebuild(reply)?;
 
-        // Only the blocks in `touched` are filled in. Outside them, both states are the old one.
-        let (mut expected, mut touched) = (Padded::<G>::zeroed(), reply.blocks()?);
-        for block in Padded::<G>::numbers(touched) {
-            expected.blocks[block] = self.confirmed.blocks[block];
-        }
-        let mut is_known = input_made_at.is_some();
+        // A block that the reply changed is wrong unless a step changed it too, and then the last
+        // such step decides.
+        let (mut wrong, mut is_known) = (touched.0, input_made_at.is_some());
         for _ in 0..steps {
             let Some(answered) = self.unconfirmed.pop_front() else { break };
             let changed = answered.changed.unwrap_or_default();
             is_known &= answered.changed.is_some();
-            touched = touched | changed;
+            (touched, wrong) = (touched | changed, wrong & !changed.0);
             for block in Padded::<G>::numbers(changed) {
-                expected.blocks[block] = self.changes.pop_front().expect("the step kept it");
+                let is_right = self.changes.front() == Some(&self.confirmed.blocks[block]);
+                wrong |= u32::from(!is_right) << block;
+                self.changes.pop_front();
             }
         }
-        reply.rebuild(bytes_of_mut(self.confirmed.state_mut()))?;
         (self.confirmed_tick, self.touched) = (reply.account.tick, touched);
         self.release_spare_room();
 
-        let is_same = |block| self.confirmed.blocks[block] == expected.blocks[block];
-        let agreed = is_known && Padded::<G>::numbers(touched).all(is_same);
+        let agreed = is_known && wrong == 0;
         let correction_mm = if agreed { None } else { self.roll_back(game) };
         Ok(Reconciled { as_predicted: agreed.then_some(touched), correction_mm, input_made_at })
     }
