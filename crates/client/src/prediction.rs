@@ -179,7 +179,6 @@ impl<G: Game> Prediction<G> {
             Lead::Far => {
                 prefetch_ends(&self.unconfirmed);
                 prefetch_ends(&self.changes);
-                self.changes.get(1).into_iter().for_each(prefetch);
                 Padded::<G>::numbers(self.touched)
                     .for_each(|block| prefetch(&self.confirmed.blocks[block]));
             }

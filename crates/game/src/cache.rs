@@ -48,14 +48,15 @@ pub fn prefetch_blocks(state: &[u8], blocks: Blocks) {
     blocks.windows(state.len()).for_each(|(_, window)| prefetch(&state[window.end - 1]));
 }
 
-/// Starts to load the item that a queue will give next, and the place of the next that it takes.
+/// Starts to load a queue's first two items, its last, and the place of the next that it takes.
 #[inline]
 pub fn prefetch_ends<T>(queue: &VecDeque<T>) {
     let (first, second) = queue.as_slices();
     let last = if second.is_empty() { first } else { second };
-    for item in [first.as_ptr(), last.as_ptr_range().end] {
-        branches::prefetch_read_data::<_, 1>(item.cast::<u8>());
-        branches::prefetch_read_data::<_, 1>(item.wrapping_add(1).cast::<u8>().wrapping_sub(1));
+    for pair in [first.as_ptr(), last[last.len().saturating_sub(1)..].as_ptr()] {
+        for offset in (0..2 * size_of::<T>() + 64 - align_of::<T>().min(64)).step_by(64) {
+            branches::prefetch_read_data::<_, 1>(pair.cast::<u8>().wrapping_add(offset));
+        }
     }
 }
 

@@ -1,10 +1,12 @@
 //! One session's checker: what a harness tells it, and which part judges that.
 
+mod api_reads;
+
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use surefoot_client::{AsPredicted, Ending, Event, Refusal};
-use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, from_bytes, try_pod_read_unaligned};
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, from_bytes};
 use surefoot_game::{
     Blocks, Lead, MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch_start,
 };
@@ -18,7 +20,7 @@ use crate::chain::{Chain, Claim};
 use crate::commands::listed_from;
 use crate::lag::Lag;
 use crate::presence::Presence;
-use crate::reads::{Read, Reads};
+use crate::reads::Reads;
 use crate::record::{Entry, Saved, State};
 use crate::search::same;
 use crate::view::Views;
@@ -92,6 +94,12 @@ impl<G: Playtest> Checker<G> {
             Lead::Far => prefetch_start(self, std::mem::offset_of!(Self, chain.state)),
             Lead::Near => self.chain.prefetch(),
         }
+    }
+
+    /// Whose states it judges.
+    #[inline]
+    pub fn session(&self) -> SessionId {
+        self.session
     }
 
     /// The newest state that any client has received.
@@ -485,114 +493,5 @@ impl<G: Playtest> Checker<G> {
             return broken(Promise::S9, "the client was corrected, with no filler and no command");
         }
         Ok(())
-    }
-
-    /// Holds a read against the earlier ones, and keeps it if no reply has come that far yet.
-    fn remember_read(
-        &mut self,
-        asked: Time,
-        answered: Time,
-        player: &Player,
-        verdict: Result<(), Objection>,
-    ) -> Result<(), Objection> {
-        let undecided = match verdict {
-            Ok(()) => None,
-            Err(Objection::Undecided(why)) => Some(why),
-            Err(Objection::Broken(..)) => return verdict,
-        };
-        let Ok(state) = try_pod_read_unaligned(&player.state) else { return verdict };
-        let read = Read { tick: player.tick, fillers: player.fillers, state, answered, undecided };
-        self.reads.check(asked, &read)?;
-        if read.tick > self.chain.tick {
-            self.reads.push(read);
-        }
-        verdict
-    }
-
-    /// A reply to `client` has moved the head on from `before`. It must have led through every
-    /// state that the API has shown in between.
-    #[cold]
-    fn hold_against_reads(&mut self, audit: &mut Audit<G>, client: ClientId, before: Tick) {
-        let (session, honest, head) = (self.session, self.profile.honest, self.chain.tick);
-        let floor = self.views.of(client).floor;
-        if head < floor {
-            let detail = format!("the API had shown tick {floor} before this client began");
-            audit.judge(session, head, broken(Promise::S1, detail));
-        }
-        while let Some(Read { tick, fillers, state, undecided, .. }) = self.reads.pop_reached(head)
-        {
-            let verdict = if head.era() > before.era() && tick != head {
-                Err(Objection::Undecided(Undecided::BeforeTrustedState))
-            } else {
-                self.judge_old(
-                    &audit.game,
-                    &Account { tick, fillers, ..Account::default() },
-                    &state,
-                )
-            };
-            match undecided {
-                Some(why) => {
-                    audit.reopen(why, honest);
-                    self.conclude(audit, tick, verdict);
-                }
-                None => audit.judge(session, tick, verdict),
-            }
-        }
-    }
-
-    /// It leaves the head alone: replies that are still on their way will say more.
-    fn judge_read(
-        &mut self,
-        audit: &Audit<G>,
-        asked: Time,
-        now: Time,
-        player: &Player,
-    ) -> Result<(), Objection> {
-        let Ok(state) = &try_pod_read_unaligned(&player.state) else {
-            return broken(Promise::S5, "the state that was read back has the wrong size");
-        };
-        let account = &Account { tick: player.tick, fillers: player.fillers, ..Account::default() };
-        let head = self.chain.tick;
-        let era = player.tick.era();
-        // A restored player is a tick further, and one that begins again has done nothing yet.
-        let is_old =
-            player.tick == era.first_tick() && !same::<G>(state, &audit.game.spawn(self.session));
-        let verdict = self.presence.find_old_progress(asked, audit.losses_accepted);
-        self.presence.show(now, era);
-        if is_old {
-            verdict?;
-        }
-        if self.is_unknown() || era > head.era() {
-            return self.judge_new_era(audit);
-        }
-        if player.tick > head {
-            self.chain.allowance.check(now, account)?;
-            let claim = Claim {
-                account,
-                state,
-                marks: &[],
-                marks_complete: false,
-                new_owner: false,
-                lacks_receipt: self.lacks_receipt(now, player.tick, &[]),
-                predicted: None,
-            };
-            let may_repeat_commands =
-                era.0 > 0 && self.chain.commands.as_ref().is_some_and(|it| it.any_issued());
-            return match self.chain.explain_read(&audit.game, &claim) {
-                // A loss can make an applied command pending again, or let a repeat apply anew.
-                // A read has no marks to say where, so it waits to be held against the replies.
-                Err(
-                    Objection::Broken(Promise::S5, _)
-                    | Objection::Undecided(Undecided::UnplacedCommand),
-                ) if may_repeat_commands => Err(Objection::Undecided(Undecided::CommandAfterLoss)),
-                verdict => verdict,
-            };
-        }
-        if player.tick < head
-            && self.heard.is_some_and(|(_, moved_at)| moved_at.micros() <= asked.micros())
-        {
-            return broken(Promise::S1, format!("it was read back behind tick {head}"));
-        }
-        self.judge_old(&audit.game, account, state)
     }
 }

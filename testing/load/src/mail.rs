@@ -8,21 +8,20 @@
 use std::net::SocketAddr;
 
 use smallvec::SmallVec;
-use surefoot_game::{Time, prefetch, prefetch_start};
+use surefoot_game::{Time, prefetch};
 
 use crate::DeviceAddress;
 
 /// An uneven path, or a generator that is late, brings several replies between two turns.
 const LETTERS_PER_BOX: usize = 6;
-/// The part of a letter that a usual reply fills.
-const USUAL_LETTER_BYTES: usize = 128;
 
-#[repr(C, align(64))]
+/// Two cache lines, unless the packet is unusually long.
+#[repr(align(64))]
 pub(crate) struct Letter {
     pub arrived: Time,
     pub to: DeviceAddress,
     pub from: SocketAddr,
-    pub packet: SmallVec<[u8; 128]>,
+    pub packet: SmallVec<[u8; 64]>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -93,7 +92,7 @@ impl Mail {
     #[inline]
     pub fn prefetch_letters(&self, user: usize) {
         for &index in self.boxes[user].waiting() {
-            prefetch_start(&self.letters[index as usize], USUAL_LETTER_BYTES);
+            prefetch(&self.letters[index as usize]);
         }
     }
 }

@@ -234,7 +234,7 @@ impl<G: Playtest> Device<G> {
         socket: &mut Socket,
     ) {
         stage.books.tally.populations[self.meter.population()].traffic.sent(packet);
-        stage.wiretap.overhear(session.id, endpoint, packet);
+        stage.wiretap.overhear(session.checker.session(), endpoint, packet);
         socket(self.device_address, endpoint, packet);
     }
 }
