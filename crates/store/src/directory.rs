@@ -17,7 +17,7 @@ const QUARANTINE: &str = "quarantine";
 const UNFINISHED: &str = "unfinished";
 
 /// Part of the identity, so that one format's program refuses another's files and keeps them.
-const FORMAT: &str = "surefoot disk format 2";
+const FORMAT: &str = "surefoot disk format 3";
 
 /// A directory that nobody else can open while this value lives.
 pub(crate) struct Directory {

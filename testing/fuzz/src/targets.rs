@@ -139,7 +139,7 @@ enum PeerMove {
 
 /// Anything at the peers' port. Peers are trusted, so a lie may do harm, but never by a panic.
 pub fn peers(bytes: &[u8]) {
-    let keys = Keyring::new(&format!("surefoot 3 peers of cluster {CLUSTER_ID}"), &[SECRET]);
+    let keys = Keyring::new(&format!("surefoot 4 peers of cluster {CLUSTER_ID}"), &[SECRET]);
     let (_, key) = keys.expect("one secret is enough").current();
     let mut cluster = Cluster::playing();
     for next in script(bytes, MOVES) {

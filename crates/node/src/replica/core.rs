@@ -92,6 +92,7 @@ impl<G: Game> ShardCore<G> {
     /// Leaves every earlier epoch behind.
     pub fn promise(&mut self, now: Time, epoch: Epoch) {
         assert!(epoch > self.promised, "a promise never falls");
+        self.replica.iter_mut().for_each(|replica| replica.log_inputs());
         self.promised = epoch;
         self.promised_at = now;
         self.receiver = None;
@@ -319,6 +320,7 @@ impl<G: Game> ShardCore<G> {
     #[inline]
     pub fn flush_log(&mut self, cx: &mut Context<G>, write_log: bool, purpose: Purpose) {
         let Some(replica) = &mut self.replica else { return };
+        replica.log_inputs();
         if write_log {
             replica.write_log(cx);
         }

@@ -22,6 +22,7 @@ use crate::state::backlog::Backlog;
 use crate::state::clock::ShardClock;
 use crate::state::coverage::Coverage;
 use crate::state::entry::Entry;
+use crate::state::input_batch::InputBatch;
 use crate::state::log::{Log, LogOffset, Position};
 use crate::state::session::SNAPSHOT_EVERY;
 use crate::state::session_table::SessionTable;
@@ -29,7 +30,7 @@ use crate::state::snapshot::Snapshot;
 
 /// A leader logs the time at every sweep, so a gap of this many ticks means that none was serving.
 const OUTAGE_TICKS: u32 = 100;
-const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(25);
 /// The log is kept this long for a follower that lags. Beyond that it gets a snapshot.
 const MOST_KEPT_TICKS: usize = 250;
 /// What waits for the disk, or for word that every follower has it.
@@ -50,6 +51,8 @@ pub(crate) struct Replica<G: Game> {
     pub sessions: SessionTable<G>,
     pub log: Log,
     backlog: Backlog,
+    /// A leader's inputs since the last entry of `log`.
+    batch: InputBatch<G::Input>,
     /// It has all that this worker confirmed from this incarnation on. Earlier ones may have
     /// confirmed more than their disk kept.
     pub unbroken_since: Incarnation,
@@ -119,6 +122,7 @@ impl<G: Game> Replica<G> {
             sessions,
             log: Log::starting_at(position),
             backlog: Backlog::default(),
+            batch: InputBatch::EMPTY,
             unbroken_since,
             low_water_mark: LogOffset::START,
             written: position.offset,
@@ -131,7 +135,8 @@ impl<G: Game> Replica<G> {
     /// `vouch` only if the reader is this worker after a restart, and will find all it confirmed.
     /// `coverage` is that of the cold store which goes with the snapshot.
     pub fn write_snapshot(&mut self, game: &G, vouch: bool, coverage: Coverage, out: &mut Vec<u8>) {
-        self.backlog.apply(&self.log.tail, &mut self.sessions, game, Follow::Snapshots);
+        self.log_inputs();
+        self.backlog.apply(&self.log.tail, &mut self.sessions, game);
         let unbroken_since = vouch.then_some(self.unbroken_since);
         Snapshot::write(
             out,
@@ -193,6 +198,7 @@ impl<G: Game> Replica<G> {
     #[inline]
     pub fn record(&mut self, cx: &mut Context<G>, entry: &Entry<G>) {
         self.catch_up(cx);
+        self.log_inputs();
         let offset = self.log.end();
         entry.write(&mut self.log.tail);
         self.apply(cx, offset, entry).expect("a leader logs only what applies");
@@ -222,11 +228,32 @@ impl<G: Game> Replica<G> {
         let stepped = guard.run(session.id, call, || session.step_state(&cx.env.game, input));
         stepped.inspect_err(|_| copy_blocks::<G>(blocks, before, &mut session.state))?;
         session.count_step(clock, input.is_none());
+        self.log_step(slot, input);
+        Ok(blocks)
+    }
+
+    /// An input joins the batch. A filler is logged at once, after the inputs before it.
+    #[inline]
+    fn log_step(&mut self, slot: Slot, input: Option<&G::Input>) {
+        if input.is_none() || self.batch.is_full() {
+            self.log_inputs();
+        }
         match input {
-            Some(input) => Entry::<G>::Input(slot, *input).write(&mut self.log.tail),
+            Some(input) => self.batch.push(slot, input),
             None => Entry::<G>::Filler(slot).write(&mut self.log.tail),
         }
-        Ok(blocks)
+        self.log.is_entry_open = input.is_some();
+    }
+
+    /// As leader: logs the batch of inputs. It must come before any other entry, and before anybody
+    /// is given the log or its position.
+    #[inline]
+    pub fn log_inputs(&mut self) {
+        if !self.batch.is_empty() {
+            let inputs = self.batch.pack(&mut self.sessions.last_inputs);
+            Entry::<G>::Inputs(inputs).write(&mut self.log.tail);
+            self.log.is_entry_open = false;
+        }
     }
 
     /// As leader: logs the time, if a tick has passed.
@@ -278,12 +305,10 @@ impl<G: Game> Replica<G> {
     #[inline]
     fn catch_up(&mut self, cx: &Context<G>) {
         if self.backlog.bytes > 0 {
-            self.backlog.apply(
-                &self.log.tail,
-                &mut self.sessions,
-                &cx.env.game,
-                cx.env.settings.follow,
-            );
+            self.backlog.apply(&self.log.tail, &mut self.sessions, &cx.env.game);
+            if cx.env.settings.follow == Follow::Replay {
+                self.sessions.apply_deferred(&cx.env.game, &mut { usize::MAX });
+            }
         }
     }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Tick, Time};
 use surefoot_wire::Slot;
 use surefoot_wire::notice::Notice;
@@ -14,6 +13,7 @@ use crate::counters::Count;
 use crate::health::vitals::{Census, FILLER_HOLD};
 use crate::settings::Follow;
 use crate::state::entry::{Change, Entry};
+use crate::state::packing::pack_state;
 use crate::state::session::{HEAD_START, MAX_CREDIT, SNAPSHOT_EVERY};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -120,8 +120,9 @@ fn log_state_if_due<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     let period = |tick: Tick| (tick + phase).0 / SNAPSHOT_EVERY;
     let last = std::mem::replace(&mut serving.local(slot).swept_tick, tick);
     if period(last) != period(tick) && serving.cx.env.settings.follow == Follow::Snapshots {
-        let state = serving.session(slot).state;
-        serving.change(slot, Change::State(bytes_of(&state)));
+        let mut packed = Vec::with_capacity(size_of::<G::State>());
+        pack_state(&serving.session(slot).state, &mut packed);
+        serving.change(slot, Change::State(&packed));
     }
 }
 

@@ -5,13 +5,12 @@
 //! entries that are sure to apply may wait, and none that changes who is there or how they connect.
 
 use surefoot_game::{Game, prefetch};
-use surefoot_wire::Rejected;
 use surefoot_wire::codec::Reader;
 
 use super::entry::{Change, Entry};
+use super::packing::is_whole_state;
 use super::session::Session;
 use super::session_table::SessionTable;
-use crate::settings::Follow;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -29,22 +28,19 @@ impl Backlog {
         let mut rest = Reader::new(entries);
         loop {
             let admitted = entries.len() - rest.rest().len();
-            let may_wait = match Entry::<G>::read_input(&mut rest) {
-                Some((slot, _)) => sessions.get(slot).is_some(),
-                None => !rest.is_empty() && self.admits_other(sessions, &mut rest),
-            };
-            if !may_wait {
+            if !self.admits_next(sessions, &mut rest) {
                 self.bytes += admitted;
                 return admitted;
             }
         }
     }
 
-    fn admits_other<G: Game>(&mut self, sessions: &SessionTable<G>, log: &mut Reader) -> bool {
+    fn admits_next<G: Game>(&mut self, sessions: &SessionTable<G>, log: &mut Reader) -> bool {
         match Entry::<G>::read(log) {
+            Some(Ok(Entry::Inputs(inputs))) => inputs.slots().all(|it| sessions.get(it).is_some()),
             Some(Ok(Entry::Filler(slot))) => sessions.get(slot).is_some(),
             Some(Ok(Entry::Change(slot, Change::State(state)))) => {
-                sessions.get(slot).is_some() && state.len() == size_of::<G::State>()
+                sessions.get(slot).is_some() && is_whole_state::<G::State>(state)
             }
             Some(Ok(Entry::Clock(ticks))) => {
                 self.ticks += u64::from(ticks);
@@ -55,31 +51,15 @@ impl Backlog {
     }
 
     /// Empties it into `sessions`. `log` ends with its entries.
-    pub fn apply<G: Game>(
-        &mut self,
-        log: &[u8],
-        sessions: &mut SessionTable<G>,
-        game: &G,
-        follow: Follow,
-    ) {
+    pub fn apply<G: Game>(&mut self, log: &[u8], sessions: &mut SessionTable<G>, game: &G) {
         let mut entries = Reader::new(&log[log.len() - std::mem::take(self).bytes..]);
         // An input takes several bytes, so below this few of the sessions have one.
         if entries.rest().len() > sessions.len() {
             sessions.sessions().for_each(|session| prefetch(&session.tick));
             sessions.sessions().for_each(Session::prefetch_deferred);
         }
-        while !entries.is_empty() {
-            let applied = match (Entry::<G>::read_input(&mut entries), follow) {
-                (Some((slot, input)), Follow::Snapshots) => {
-                    sessions.apply_later(game, slot, &input)
-                }
-                (Some((slot, input)), Follow::Replay) => {
-                    sessions.apply(game, &Entry::Input(slot, input)).map(drop)
-                }
-                (None, _) => Entry::read(&mut entries)
-                    .unwrap_or(Err(Rejected::Malformed))
-                    .and_then(|entry| sessions.apply(game, &entry).map(drop)),
-            };
+        while let Some(entry) = Entry::read(&mut entries) {
+            let applied = entry.and_then(|entry| sessions.apply(game, &entry));
             applied.expect("only what applies is let wait");
         }
     }

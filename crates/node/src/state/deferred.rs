@@ -1,6 +1,6 @@
 //! The inputs that a follower has taken for one session, but not yet stepped.
 //!
-//! They pile up for two seconds and then all go at once, so a buffer with room for the most would
+//! They pile up for a few seconds and then all go at once, so a buffer with room for the most would
 //! be half empty on average. They are kept in small chunks instead, which are all of one size, so
 //! that what one session frees fits the next.
 

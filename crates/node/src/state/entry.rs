@@ -1,11 +1,11 @@
 //! The entries of a shard's log. Replaying them is the only way in which a shard changes.
 
-use surefoot_game::bytemuck::{bytes_of, pod_read_unaligned};
 use surefoot_game::{Era, Game, MAX_COMMAND_BYTES, SessionId, Tick};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::join::Stamp;
 use surefoot_wire::{Epoch, Rejected, Slot};
 
+use super::input_batch::{MAX_BATCH_INPUTS, PackedInputs};
 use super::session::{Connection, read_address, write_address};
 use crate::commands::CommandLog;
 use crate::incident::Incident;
@@ -13,14 +13,14 @@ use crate::map::Version;
 use crate::outbox::PlayerAddress;
 
 /// An entry begins with a varint: one of these in its low two bits, and a number above them.
-const INPUT: u64 = 0;
+const INPUTS: u64 = 0;
 const FILLER: u64 = 1;
 const CLOCK: u64 = 2;
 /// The number is the length of what follows.
 const RARE: u64 = 3;
 
 pub(crate) enum Entry<'a, G: Game> {
-    Input(Slot, G::Input),
+    Inputs(PackedInputs<'a, G::Input>),
     Filler(Slot),
     /// The shard's clock, which grants credit, moved on by this many ticks.
     Clock(u32),
@@ -64,7 +64,7 @@ pub(crate) enum Change<'a> {
     SkipTick,
     /// Time stops.
     Rest,
-    /// The whole state at the session's tick, to spare followers the steps.
+    /// The whole state at the session's tick, packed, to spare followers the steps.
     State(&'a [u8]),
     /// A backup's state and commands. They are one entry, so that neither is committed alone.
     Restore {
@@ -77,9 +77,9 @@ impl<'a, G: Game> Entry<'a, G> {
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
-            Entry::Input(slot, input) => {
-                out.put_varint(u64::from(slot.0) << 2 | INPUT);
-                out.put(bytes_of(input));
+            Entry::Inputs(inputs) => {
+                out.put_varint((inputs.count as u64) << 2 | INPUTS);
+                out.put(inputs.bytes);
             }
             Entry::Filler(slot) => out.put_varint(u64::from(slot.0) << 2 | FILLER),
             Entry::Clock(ticks) => out.put_varint(u64::from(*ticks) << 2 | CLOCK),
@@ -99,28 +99,14 @@ impl<'a, G: Game> Entry<'a, G> {
         }
     }
 
-    /// Reads the next entry if it is a whole input, as nearly all are, and else nothing. It spares
-    /// the caller an `Entry`, which is too large for registers.
-    #[inline(always)]
-    pub fn read_input(log: &mut Reader) -> Option<(Slot, G::Input)> {
-        let mut rest = *log;
-        let head = rest.varint::<u64>().ok().filter(|head| head & 3 == INPUT)?;
-        let slot = Slot((head >> 2).try_into().ok()?);
-        let input = pod_read_unaligned(rest.bytes(size_of::<G::Input>()).ok()?);
-        *log = rest;
-        Some((slot, input))
-    }
-
     /// Reads the next entry, or returns `None` if only its beginning has arrived.
     pub fn read(log: &mut Reader<'a>) -> Option<Result<Self, Rejected>> {
         let head = log.varint::<u64>().ok()?;
         let (kind, number) = (head & 3, head >> 2);
         let slot = || u16::try_from(number).map(Slot).map_err(|_| Rejected::Malformed);
         Some(match kind {
-            INPUT => {
-                let input = pod_read_unaligned(log.bytes(size_of::<G::Input>()).ok()?);
-                slot().map(|slot| Entry::Input(slot, input))
-            }
+            INPUTS if number > MAX_BATCH_INPUTS as u64 => Err(Rejected::Malformed),
+            INPUTS => Ok(Entry::Inputs(PackedInputs::read(log, number as usize)?)),
             FILLER => slot().map(Entry::Filler),
             CLOCK => number.try_into().map(Entry::Clock).map_err(|_| Rejected::Malformed),
             _ => Entry::read_rare(Reader::new(log.bytes(number as usize).ok()?)),

@@ -23,6 +23,9 @@ pub(crate) struct Log {
     /// The offset of `tail[0]`.
     start: LogOffset,
     pub tail: Vec<u8>,
+    /// Whether a leader has begun an entry that is not in `tail` yet. The end is then one byte into
+    /// that entry, so that whatever waits for the end to be committed waits for the whole entry.
+    pub is_entry_open: bool,
     /// Where each epoch in the tail begins, oldest first. Never empty.
     epochs: Vec<Position>,
 }
@@ -79,12 +82,17 @@ pub(crate) fn read_offset(reader: &mut Reader) -> Result<u64, Rejected> {
 
 impl Log {
     pub fn starting_at(position: Position) -> Log {
-        Log { start: position.offset, tail: Vec::new(), epochs: vec![position] }
+        Log {
+            start: position.offset,
+            tail: Vec::new(),
+            is_entry_open: false,
+            epochs: vec![position],
+        }
     }
 
     #[inline]
     pub fn end(&self) -> LogOffset {
-        self.start + self.tail.len()
+        self.start + self.tail.len() + usize::from(self.is_entry_open)
     }
 
     pub fn position(&self) -> Position {

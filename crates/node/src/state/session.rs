@@ -21,7 +21,7 @@ pub(crate) const MAX_CREDIT: u64 = 240;
 /// The credit that a player starts with, so that inputs which arrive in clumps need not wait.
 pub(crate) const HEAD_START: u64 = 15;
 /// A leader logs a session's whole state once in this many ticks, if followers are not to step.
-pub(crate) const SNAPSHOT_EVERY: u64 = 200;
+pub(crate) const SNAPSHOT_EVERY: u64 = 500;
 /// A follower steps after all if the next state is this late.
 const MAX_DEFERRED: usize = SNAPSHOT_EVERY as usize + 12;
 

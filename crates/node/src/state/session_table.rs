@@ -8,6 +8,8 @@ use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Rejected, Slot};
 
 use super::entry::{Change, Entry};
+use super::input_batch::{LastInputs, PackedInputs};
+use super::packing::unpack_state;
 use super::quarantine::Quarantine;
 use super::session::Session;
 
@@ -19,6 +21,7 @@ pub(crate) struct SessionTable<G: Game> {
     pub clock: u64,
     pub era: Era,
     pub quarantine: Quarantine,
+    pub last_inputs: LastInputs<G::Input>,
     slots: Vec<Option<Box<Session<G>>>>,
     by_id: BTreeMap<SessionId, Slot>,
     /// No slot below this has a step left for later.
@@ -31,6 +34,7 @@ impl<G: Game> SessionTable<G> {
             clock: FIRST_CLOCK,
             era: Era(0),
             quarantine: Quarantine::default(),
+            last_inputs: LastInputs::NONE,
             slots: Vec::new(),
             by_id: BTreeMap::new(),
             applied_slots: 0,
@@ -84,7 +88,7 @@ impl<G: Game> SessionTable<G> {
     ) -> Result<Option<Box<Session<G>>>, Rejected> {
         let (clock, era) = (self.clock, self.era);
         match entry {
-            Entry::Input(slot, input) => self.named(*slot)?.step(game, clock, Some(input)),
+            Entry::Inputs(inputs) => self.defer(game, inputs)?,
             Entry::Filler(slot) => self.named(*slot)?.step(game, clock, None),
             Entry::Clock(ticks) => self.clock = clock.saturating_add((*ticks).into()),
             Entry::Epoch(_) => {}
@@ -117,13 +121,14 @@ impl<G: Game> SessionTable<G> {
         Ok(None)
     }
 
-    /// [`SessionTable::apply`] for an input, on a follower that steps only when it must.
-    #[inline]
-    pub fn apply_later(&mut self, game: &G, slot: Slot, input: &G::Input) -> Result<(), Rejected> {
-        let clock = self.clock;
-        self.named(slot)?.step_later(game, clock, input);
+    /// Only a follower applies inputs from the log, and it steps them only when it must.
+    fn defer(&mut self, game: &G, inputs: &PackedInputs<G::Input>) -> Result<(), Rejected> {
         self.applied_slots = 0;
-        Ok(())
+        inputs.unpack(&mut self.last_inputs, |slot, input| {
+            let session = self.slots.get_mut(usize::from(slot.0)).and_then(Option::as_mut);
+            session.ok_or(Rejected::Malformed)?.step_later(game, self.clock, input);
+            Ok(())
+        })
     }
 
     /// Makes steps that were left for later, while `budget` lasts. Returns whether none is left.
@@ -153,6 +158,7 @@ impl<G: Game> SessionTable<G> {
         }
         let at = usize::from(slot.0);
         self.slots.resize_with(self.slots.len().max(at + 1), || None);
+        self.last_inputs.cover(slot);
         self.applied_slots = self.applied_slots.min(at);
         self.slots[at] = Some(Box::new(session));
         Ok(())
@@ -162,6 +168,7 @@ impl<G: Game> SessionTable<G> {
         out.put_varint(self.clock);
         out.put_varint(self.era.0);
         self.quarantine.write(out);
+        self.last_inputs.write(out);
         for (slot, session) in self.iter() {
             out.put_u16(slot.0);
             session.write(out);
@@ -176,6 +183,7 @@ impl<G: Game> SessionTable<G> {
             ..SessionTable::new()
         };
         sessions.quarantine = Quarantine::read(reader)?;
+        sessions.last_inputs = LastInputs::read(reader)?;
         while !reader.is_empty() {
             sessions.insert(Slot(reader.u16()?), Session::read(reader)?)?;
         }
@@ -217,9 +225,7 @@ fn apply_change<G: Game>(
             session.set_state(try_pod_read_unaligned(state).map_err(|_| Rejected::Malformed)?);
             session.change_commands(|log| *log = log.restored(commands));
         }
-        Change::State(state) => {
-            session.set_state(try_pod_read_unaligned(state).map_err(|_| Rejected::Malformed)?);
-        }
+        Change::State(packed) => session.set_state(unpack_state(packed)?),
     }
     Ok(())
 }

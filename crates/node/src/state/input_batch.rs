@@ -1,0 +1,180 @@
+//! The inputs that a leader takes for one shard in one pass, which make one entry of its log.
+//!
+//! The order of different sessions' inputs does not matter, so they are sorted by slot. A slot is
+//! then logged as its distance from the one before, and an input as its difference from the slot's
+//! last input. Both are small, and are bit-packed.
+
+use std::marker::PhantomData;
+
+use surefoot_game::bytemuck::{Pod, cast_slice, pod_read_unaligned};
+use surefoot_wire::codec::{Reader, Writer};
+use surefoot_wire::{Rejected, Slot};
+
+use super::packing::{Rows, difference, pack, sum};
+
+/// No input is committed until its whole batch has arrived, so a batch should not be too long.
+pub(super) const MAX_BATCH_INPUTS: usize = 1_024;
+
+/// The distance between two slots, lowest byte first.
+type Gap = [u8; 2];
+
+/// The last input that was logged for each slot, whoever had the slot then. Every replica has the
+/// same, because the next input cannot be read without it.
+pub(crate) struct LastInputs<Input>(Vec<Input>);
+
+/// Inputs that a leader has stepped, and has yet to log.
+pub(crate) struct InputBatch<Input> {
+    /// Each input's slot above its place in `inputs`, so that sorting keeps a session's in order.
+    order: Vec<u32>,
+    inputs: Vec<Input>,
+    /// These are kept only for their memory.
+    gaps: Vec<Gap>,
+    differences: Vec<Input>,
+    packed: Vec<u8>,
+}
+
+/// A batch as the log has it.
+pub(crate) struct PackedInputs<'a, Input> {
+    pub(super) count: usize,
+    /// A run of gaps, and a run of differences.
+    pub(super) bytes: &'a [u8],
+    input: PhantomData<Input>,
+}
+
+impl<Input: Pod> LastInputs<Input> {
+    pub(super) const NONE: Self = LastInputs(Vec::new());
+
+    /// Makes room for a slot that is about to be used.
+    pub(super) fn cover(&mut self, slot: Slot) {
+        self.0.resize(self.0.len().max(usize::from(slot.0) + 1), Input::zeroed());
+    }
+
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        out.put_blob(cast_slice(&self.0));
+    }
+
+    pub(super) fn read(reader: &mut Reader) -> Result<Self, Rejected> {
+        let inputs = reader.blob()?.chunks_exact(size_of::<Input>());
+        Ok(LastInputs(inputs.map(pod_read_unaligned).collect()))
+    }
+}
+
+impl<Input: Pod> InputBatch<Input> {
+    pub const EMPTY: Self = InputBatch {
+        order: Vec::new(),
+        inputs: Vec::new(),
+        gaps: Vec::new(),
+        differences: Vec::new(),
+        packed: Vec::new(),
+    };
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.inputs.is_empty()
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.inputs.len() == MAX_BATCH_INPUTS
+    }
+
+    #[inline]
+    pub fn push(&mut self, slot: Slot, input: &Input) {
+        self.order.push(u32::from(slot.0) << 16 | self.inputs.len() as u32);
+        self.inputs.push(*input);
+    }
+
+    /// Empties the batch, and brings `last` up to its end.
+    pub fn pack(&mut self, last: &mut LastInputs<Input>) -> PackedInputs<'_, Input> {
+        self.order.sort_unstable();
+        let mut previous_slot = 0;
+        self.gaps.extend(self.order.iter().map(|key| {
+            let slot = (key >> 16) as u16;
+            (slot - std::mem::replace(&mut previous_slot, slot)).to_le_bytes()
+        }));
+        self.differences.extend(self.order.iter().map(|key| {
+            let input = &self.inputs[usize::from(*key as u16)];
+            difference(input, &std::mem::replace(&mut last.0[(key >> 16) as usize], *input))
+        }));
+        self.packed.clear();
+        pack(&self.gaps, &mut self.packed);
+        pack(&self.differences, &mut self.packed);
+        let count = self.inputs.len();
+        self.order.clear();
+        self.inputs.clear();
+        self.gaps.clear();
+        self.differences.clear();
+        PackedInputs { count, bytes: &self.packed, input: PhantomData }
+    }
+}
+
+impl<'a, Input: Pod> PackedInputs<'a, Input> {
+    /// Returns `None` if only its beginning has arrived.
+    #[inline]
+    pub(super) fn read(log: &mut Reader<'a>, count: usize) -> Option<Self> {
+        let start = log.rest();
+        Rows::<Gap>::read(log, count).and_then(|_| Rows::<Input>::read(log, count)).ok()?;
+        let bytes = &start[..start.len() - log.rest().len()];
+        Some(PackedInputs { count, bytes, input: PhantomData })
+    }
+
+    /// Each input's slot.
+    #[inline]
+    pub(super) fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.read_slots(&mut Reader::new(self.bytes))
+    }
+
+    #[inline]
+    fn read_slots(&self, runs: &mut Reader<'a>) -> impl Iterator<Item = Slot> + use<'a, Input> {
+        let gaps = Rows::<Gap>::read(runs, self.count).expect("both runs are whole");
+        let mut slot = 0_u16;
+        gaps.map(move |gap| {
+            slot = slot.wrapping_add(u16::from_le_bytes(gap));
+            Slot(slot)
+        })
+    }
+
+    /// Gives `take` each input, and brings `last` up to the batch's end.
+    #[inline]
+    pub(super) fn unpack(
+        &self,
+        last: &mut LastInputs<Input>,
+        mut take: impl FnMut(Slot, &Input) -> Result<(), Rejected>,
+    ) -> Result<(), Rejected> {
+        let runs = &mut Reader::new(self.bytes);
+        for (slot, difference) in self.read_slots(runs).zip(Rows::read(runs, self.count)?) {
+            let last = last.0.get_mut(usize::from(slot.0)).ok_or(Rejected::Malformed)?;
+            let input = sum(last, &difference);
+            *last = input;
+            take(slot, &input)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surefoot_game::fixed::Rng;
+
+    use super::*;
+
+    #[test]
+    fn each_slot_gets_its_inputs_back_in_order() {
+        let (mut rng, mut batch) = (Rng::new(1), InputBatch::<[u8; 6]>::EMPTY);
+        let [mut leader, mut follower] = [LastInputs::NONE; 2];
+        leader.cover(Slot(u16::MAX));
+        follower.cover(Slot(u16::MAX));
+        for (count, highest) in [(1, 0), (50, 9), (50, 65_535), (MAX_BATCH_INPUTS, 300), (3, 300)] {
+            let input = |_| (Slot(rng.between(0, highest) as u16), rng.any());
+            let (mut sent, mut taken) = (Vec::from_iter((0..count).map(input)), Vec::new());
+            sent.iter().for_each(|(slot, input)| batch.push(*slot, input));
+            let take = |slot, input: &_| {
+                taken.push((slot, *input));
+                Ok(())
+            };
+            batch.pack(&mut leader).unpack(&mut follower, take).unwrap();
+            sent.sort_by_key(|(slot, _)| slot.0);
+            assert_eq!(taken, sent);
+        }
+    }
+}
