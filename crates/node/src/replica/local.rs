@@ -24,7 +24,7 @@ use crate::state::coverage::Coverage;
 use crate::state::entry::Entry;
 use crate::state::input_batch::InputBatch;
 use crate::state::log::{Log, LogOffset, Position};
-use crate::state::session::SNAPSHOT_EVERY;
+use crate::state::session::snapshot_every;
 use crate::state::session_table::SessionTable;
 use crate::state::snapshot::Snapshot;
 
@@ -396,7 +396,7 @@ impl<G: Game> Replica<G> {
 
     /// About how much the log grows in this many ticks, and `LEAST_KEPT_BYTES` more.
     pub fn log_bytes_in(&self, ticks: usize) -> usize {
-        let per_tick = size_of::<G::Input>() + 2 + size_of::<G::State>() / SNAPSHOT_EVERY as usize;
+        let per_tick = size_of::<G::Input>() + 2 + size_of::<G::State>() / snapshot_every::<G>();
         LEAST_KEPT_BYTES + self.sessions.len() * ticks * per_tick
     }
 

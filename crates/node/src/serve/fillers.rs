@@ -14,7 +14,7 @@ use crate::health::vitals::{Census, FILLER_HOLD};
 use crate::settings::Follow;
 use crate::state::entry::{Change, Entry};
 use crate::state::packing::pack_state;
-use crate::state::session::{HEAD_START, MAX_CREDIT, SNAPSHOT_EVERY};
+use crate::state::session::{HEAD_START, MAX_CREDIT, snapshot_every};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// Unspent credit beyond this many ticks is spent on fillers, so nobody can hang in mid-air.
@@ -117,7 +117,7 @@ fn record_fillers<G: Game>(serving: &mut Serving<G>, slot: Slot, count: u64) {
 fn log_state_if_due<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     let tick = serving.session(slot).tick;
     let phase = u64::from(slot.0) * 37 + u64::from(serving.shard.0) * 11;
-    let period = |tick: Tick| (tick + phase).0 / SNAPSHOT_EVERY;
+    let period = |tick: Tick| (tick + phase).0 / snapshot_every::<G>() as u64;
     let last = std::mem::replace(&mut serving.local(slot).swept_tick, tick);
     if period(last) != period(tick) && serving.cx.env.settings.follow == Follow::Snapshots {
         let mut packed = Vec::with_capacity(size_of::<G::State>());

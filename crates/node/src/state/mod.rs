@@ -5,7 +5,6 @@
 pub mod backlog;
 pub mod clock;
 pub mod coverage;
-mod deferred;
 pub mod entry;
 pub mod input_batch;
 pub mod log;

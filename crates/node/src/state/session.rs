@@ -1,16 +1,16 @@
 //! One player, as every replica and the cold store hold it.
 
+use std::mem::take;
 use std::num::NonZeroU32;
 
-use surefoot_game::bytemuck::{bytes_of, pod_read_unaligned};
-use surefoot_game::{Blocks, Era, Game, Lead, SessionId, Tick, prefetch, prefetch_step};
+use surefoot_game::bytemuck::{bytes_of, cast_slice, pod_read_unaligned};
+use surefoot_game::{Blocks, Era, Game, Lead, SessionId, Tick, Zeroable, prefetch, prefetch_step};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::input::{Header, Inputs};
 use surefoot_wire::join::{Attempt, Stamp};
 use surefoot_wire::state::{MAX_COMMAND_MARKS, MAX_FILLER_MARKS, MAX_MARKS, Mark};
 use surefoot_wire::{Key, Rejected};
 
-use super::deferred::DeferredInputs;
 use crate::commands::CommandLog;
 use crate::counters::Dropped;
 use crate::interval::Interval;
@@ -20,10 +20,19 @@ use crate::outbox::PlayerAddress;
 pub(crate) const MAX_CREDIT: u64 = 240;
 /// The credit that a player starts with, so that inputs which arrive in clumps need not wait.
 pub(crate) const HEAD_START: u64 = 15;
-/// A leader logs a session's whole state once in this many ticks, if followers are not to step.
-pub(crate) const SNAPSHOT_EVERY: u64 = 500;
-/// A follower steps after all if the next state is this late.
-const MAX_DEFERRED: usize = SNAPSHOT_EVERY as usize + 12;
+/// A follower steps after all if the next state is this many ticks late.
+const STATE_LATENESS: usize = 12;
+
+/// A leader logs a session's whole state once in this many ticks, so that followers need not step.
+/// States should add little to the inputs' bytes, but a takeover must step every input since the
+/// last one. `journal/snapshot-interval.md` has the numbers.
+pub(crate) const fn snapshot_every<G: Game>() -> usize {
+    match 8 * size_of::<G::State>() / size_of::<G::Input>() {
+        ..100 => 100,
+        ticks @ 100..500 => ticks,
+        _ => 500,
+    }
+}
 
 /// The fields that every input touches come first, to share cache lines. The order also starts
 /// the state on a line, and leaves no padding: a few bytes more cost every copy a whole line.
@@ -37,10 +46,13 @@ pub(crate) struct Session<G: Game> {
     pub playing: bool,
     /// Whether `commands` has any pending. It is here so that an input need not look there.
     has_pending_commands: bool,
+    /// How much of `deferred` is in use.
+    deferred_count: u16,
     /// What its replies say of the past steps that no client has confirmed.
     pub marks: Vec<Mark>,
-    /// The inputs for the ticks up to `tick` that `state` has yet to take. A leader has none.
-    deferred: DeferredInputs<G::Input>,
+    /// The inputs for the ticks up to `tick` that `state` has yet to take, and room for the most.
+    /// A leader has neither.
+    deferred: Box<[G::Input]>,
     pub fillers: u64,
     pub connection: Option<Connection>,
     pub id: SessionId,
@@ -69,13 +81,16 @@ pub(crate) struct Connection {
 }
 
 impl<G: Game> Session<G> {
+    const MAX_DEFERRED: usize = snapshot_every::<G>() + STATE_LATENESS;
+
     pub fn spawn(game: &G, id: SessionId) -> Self {
         Session {
             tick: Tick(0),
             paid_until: 0,
             fillers: 0,
             marks: Vec::new(),
-            deferred: DeferredInputs::NONE,
+            deferred_count: 0,
+            deferred: Box::default(),
             connection: None,
             state: game.spawn(id),
             id,
@@ -161,11 +176,20 @@ impl<G: Game> Session<G> {
     /// it never is, because the leader sends a later state first.
     #[inline]
     pub fn step_later(&mut self, game: &G, clock: u64, input: &G::Input) {
-        if self.has_pending_commands || self.deferred.len() >= MAX_DEFERRED {
+        if self.has_pending_commands || usize::from(self.deferred_count) >= Self::MAX_DEFERRED {
             return self.step(game, clock, Some(input));
         }
         self.spend_tick(clock);
-        self.deferred.push(*input);
+        self.defer(input);
+    }
+
+    #[inline]
+    fn defer(&mut self, input: &G::Input) {
+        if self.deferred.is_empty() {
+            self.deferred = vec![G::Input::zeroed(); Self::MAX_DEFERRED].into();
+        }
+        self.deferred[usize::from(self.deferred_count)] = *input;
+        self.deferred_count += 1;
     }
 
     /// What a leader touches for an input.
@@ -184,31 +208,33 @@ impl<G: Game> Session<G> {
         if self.has_pending_commands { Blocks::ALL } else { G::footprint(&self.state) }
     }
 
+    /// The place of the next few deferred inputs.
     #[inline]
     pub fn prefetch_deferred(&self) {
-        self.deferred.prefetch();
+        let room = &self.deferred[self.deferred_count.into()..];
+        prefetch(&room[..room.len().min(128 / size_of::<G::Input>())]);
     }
 
     /// Whether no step has been left for later.
     pub fn is_current(&self) -> bool {
-        self.deferred.len() == 0
+        self.deferred_count == 0
     }
 
     /// Makes the steps that were left for later, and returns how many.
     #[inline]
     pub fn apply_deferred(&mut self, game: &G) -> usize {
-        if self.deferred.len() == 0 {
+        if self.deferred.is_empty() {
             return 0;
         }
-        let inputs = std::mem::replace(&mut self.deferred, DeferredInputs::NONE);
-        inputs.for_each(|input| game.step(&mut self.state, input));
-        inputs.len()
+        let (inputs, count) = (take(&mut self.deferred), take(&mut self.deferred_count).into());
+        inputs[..count].iter().for_each(|input| game.step(&mut self.state, input));
+        count
     }
 
     /// Replaces the state at the present tick.
     pub fn set_state(&mut self, state: G::State) {
         self.state = state;
-        self.deferred = DeferredInputs::NONE;
+        self.deferred_count = 0;
     }
 
     #[inline]
@@ -277,8 +303,7 @@ impl<G: Game> Session<G> {
         out.put_option(self.connection.as_ref(), Connection::write);
         out.put_list(&self.marks, |out, mark| mark.write(self.tick, out));
         out.put_option(self.commands(), CommandLog::write);
-        out.put_varint((self.deferred.len() * size_of::<G::Input>()) as u64);
-        self.deferred.for_each(|input| out.put(bytes_of(input)));
+        out.put_blob(cast_slice(&self.deferred[..self.deferred_count.into()]));
         out.put(bytes_of(&self.state));
     }
 
@@ -298,9 +323,16 @@ impl<G: Game> Session<G> {
             marks: reader.list(|reader| Mark::read(tick, reader))?,
             commands: reader.option(CommandLog::read)?.map(Box::new),
             has_pending_commands: false,
-            deferred: read_deferred::<G>(reader)?,
-            state: pod_read_unaligned(reader.bytes(size_of::<G::State>())?),
+            deferred_count: 0,
+            deferred: Box::default(),
+            state: G::State::zeroed(),
         };
+        let deferred = reader.blob()?.chunks_exact(size_of::<G::Input>());
+        if deferred.len() > Self::MAX_DEFERRED {
+            return Err(Rejected::Malformed);
+        }
+        deferred.for_each(|input| session.defer(&pod_read_unaligned(input)));
+        session.state = pod_read_unaligned(reader.bytes(size_of::<G::State>())?);
         session.has_pending_commands = session.commands().is_some_and(|it| !it.pending.is_empty());
         Ok(session)
     }
@@ -336,16 +368,6 @@ impl Connection {
     pub fn read(reader: &mut Reader) -> Result<Connection, Rejected> {
         Ok(Connection::new(Key(reader.array()?), Attempt(reader.u64()?), read_address(reader)?))
     }
-}
-
-fn read_deferred<G: Game>(reader: &mut Reader) -> Result<DeferredInputs<G::Input>, Rejected> {
-    let inputs = reader.blob()?.chunks_exact(size_of::<G::Input>());
-    if inputs.len() > MAX_DEFERRED {
-        return Err(Rejected::Malformed);
-    }
-    let mut deferred = DeferredInputs::NONE;
-    inputs.for_each(|input| deferred.push(pod_read_unaligned(input)));
-    Ok(deferred)
 }
 
 pub(super) fn write_address(out: &mut Vec<u8>, address: PlayerAddress) {
