@@ -37,7 +37,7 @@ impl Backlog {
 
     fn admits_next<G: Game>(&mut self, sessions: &SessionTable<G>, log: &mut Reader) -> bool {
         match Entry::<G>::read(log) {
-            Some(Ok(Entry::Inputs(inputs))) => inputs.slots().all(|it| sessions.get(it).is_some()),
+            Some(Ok(Entry::Inputs(inputs))) => inputs.all_slots(|it| sessions.get(it).is_some()),
             Some(Ok(Entry::Filler(slot))) => sessions.get(slot).is_some(),
             Some(Ok(Entry::Change(slot, Change::State(state)))) => {
                 sessions.get(slot).is_some() && is_whole_state::<G::State>(state)

@@ -15,6 +15,9 @@ use super::packing::{Rows, difference, pack, sum};
 /// No input is committed until its whole batch has arrived, so a batch should not be too long.
 pub(super) const MAX_BATCH_INPUTS: usize = 1_024;
 
+/// One large value widens its column for a whole run, so a batch is cut into runs of this many.
+const RUN_INPUTS: usize = 48;
+
 /// The distance between two slots, lowest byte first.
 type Gap = [u8; 2];
 
@@ -36,7 +39,7 @@ pub(crate) struct InputBatch<Input> {
 /// A batch as the log has it.
 pub(crate) struct PackedInputs<'a, Input> {
     pub(super) count: usize,
-    /// A run of gaps, and a run of differences.
+    /// Runs of gaps and runs of differences, in turn.
     pub(super) bytes: &'a [u8],
     input: PhantomData<Input>,
 }
@@ -97,8 +100,12 @@ impl<Input: Pod> InputBatch<Input> {
             difference(input, &std::mem::replace(&mut last.0[(key >> 16) as usize], *input))
         }));
         self.packed.clear();
-        pack(&self.gaps, &mut self.packed);
-        pack(&self.differences, &mut self.packed);
+        for (gaps, differences) in
+            self.gaps.chunks(RUN_INPUTS).zip(self.differences.chunks(RUN_INPUTS))
+        {
+            pack(gaps, &mut self.packed);
+            pack(differences, &mut self.packed);
+        }
         let count = self.inputs.len();
         self.order.clear();
         self.inputs.clear();
@@ -113,25 +120,20 @@ impl<'a, Input: Pod> PackedInputs<'a, Input> {
     #[inline]
     pub(super) fn read(log: &mut Reader<'a>, count: usize) -> Option<Self> {
         let start = log.rest();
-        Rows::<Gap>::read(log, count).and_then(|_| Rows::<Input>::read(log, count)).ok()?;
+        for_each_run::<Input>(log, count, |_, _| Ok(())).ok()?;
         let bytes = &start[..start.len() - log.rest().len()];
         Some(PackedInputs { count, bytes, input: PhantomData })
     }
 
-    /// Each input's slot.
+    /// Whether `is_good` holds for each input's slot.
     #[inline]
-    pub(super) fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.read_slots(&mut Reader::new(self.bytes))
-    }
-
-    #[inline]
-    fn read_slots(&self, runs: &mut Reader<'a>) -> impl Iterator<Item = Slot> + use<'a, Input> {
-        let gaps = Rows::<Gap>::read(runs, self.count).expect("both runs are whole");
-        let mut slot = 0_u16;
-        gaps.map(move |gap| {
-            slot = slot.wrapping_add(u16::from_le_bytes(gap));
-            Slot(slot)
-        })
+    pub(super) fn all_slots(&self, is_good: impl Fn(Slot) -> bool) -> bool {
+        let (mut slot, runs) = (Slot(0), &mut Reader::new(self.bytes));
+        let checked = for_each_run::<Input>(runs, self.count, |mut gaps, _| {
+            let all = gaps.all(|gap| is_good(advance(&mut slot, gap)));
+            all.then_some(()).ok_or(Rejected::Malformed)
+        });
+        checked.is_ok()
     }
 
     /// Gives `take` each input, and brings `last` up to the batch's end.
@@ -141,15 +143,37 @@ impl<'a, Input: Pod> PackedInputs<'a, Input> {
         last: &mut LastInputs<Input>,
         mut take: impl FnMut(Slot, &Input) -> Result<(), Rejected>,
     ) -> Result<(), Rejected> {
-        let runs = &mut Reader::new(self.bytes);
-        for (slot, difference) in self.read_slots(runs).zip(Rows::read(runs, self.count)?) {
-            let last = last.0.get_mut(usize::from(slot.0)).ok_or(Rejected::Malformed)?;
-            let input = sum(last, &difference);
-            *last = input;
-            take(slot, &input)?;
-        }
-        Ok(())
+        let mut slot = Slot(0);
+        for_each_run(&mut Reader::new(self.bytes), self.count, |gaps, differences| {
+            for (gap, difference) in gaps.zip(differences) {
+                let slot = advance(&mut slot, gap);
+                let last = last.0.get_mut(usize::from(slot.0)).ok_or(Rejected::Malformed)?;
+                let input = sum(last, &difference);
+                *last = input;
+                take(slot, &input)?;
+            }
+            Ok(())
+        })
     }
+}
+
+#[inline]
+fn for_each_run<'a, Input: Pod>(
+    runs: &mut Reader<'a>,
+    count: usize,
+    mut visit: impl FnMut(Rows<'a, Gap>, Rows<'a, Input>) -> Result<(), Rejected>,
+) -> Result<(), Rejected> {
+    for first in (0..count).step_by(RUN_INPUTS) {
+        let len = RUN_INPUTS.min(count - first);
+        visit(Rows::read(runs, len)?, Rows::read(runs, len)?)?;
+    }
+    Ok(())
+}
+
+#[inline]
+fn advance(slot: &mut Slot, gap: Gap) -> Slot {
+    slot.0 = slot.0.wrapping_add(u16::from_le_bytes(gap));
+    *slot
 }
 
 #[cfg(test)]
