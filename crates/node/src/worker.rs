@@ -40,8 +40,11 @@ use crate::{placement, status_report};
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
 /// A gap between passes longer than this means that the process was frozen or starved.
 const PAUSE: Duration = Duration::from_millis(80);
-/// How many of a dead leader's steps one pass catches up on. With a backlog it makes an eighth.
-const DEFERRED_STEPS: usize = 4_000;
+/// How fast a worker catches up on a dead leader's steps. That takes about a third of a core, as
+/// those players will once they are its own. With a backlog it goes half as fast.
+const DEFERRED_STEPS_PER_US: usize = 3;
+/// A pass catches up for no more time than this, or a long pass would make the next one longer.
+const MOST_CATCH_UP: Duration = Duration::from_millis(4);
 /// Checkpoints stop for this round once they have copied this many sessions.
 const CHECKPOINT_SESSIONS: usize = 128;
 
@@ -320,7 +323,8 @@ impl<G: Game> Worker<G> {
             self.run_timers(out);
         }
         let cx = &mut self.cx;
-        cx.budget.deferred_steps = DEFERRED_STEPS / if pass.backlogged { 8 } else { 1 };
+        let steps = DEFERRED_STEPS_PER_US * gap.min(MOST_CATCH_UP).as_micros() as usize;
+        cx.budget.deferred_steps = if pass.backlogged { steps / 2 } else { steps };
         let write_log =
             cx.env.settings.saved == Saved::Disk || self.write_timer.fire(now, LAZY_WRITE_EVERY);
         self.dirty.retain(|at| {
