@@ -18,7 +18,7 @@ The run in bold missed T1; 2.3% of its inputs left the generator late.
 
 **Snapshots against replay.** Snapshots save 0.5 µs an input: 8% here, and [22% when bundled](speed.md). They cost 14 bytes an input between servers
 and some memory. We expected them to lengthen a failover, and they do not, since the heir steps while it waits out the suspicion. Snapshots are the
-default. `node.follow = "replay"` stays, for fleets that are short of network rather than CPU.
+default. `node.follow = "replay"` stayed, for fleets that are short of network rather than CPU, until [states became cheaper](snapshot-interval.md).
 
 **One follower against two.** One saves about 4% of the CPU and half of the replication. But then a follower's failure is everybody's:
 

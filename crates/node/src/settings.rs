@@ -20,17 +20,6 @@ pub enum Saved {
     Disk,
 }
 
-/// How followers keep their states up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Follow {
-    /// They get each state whole every two seconds, and step the inputs since only to take over.
-    #[default]
-    Snapshots,
-    /// They step every input. That takes more CPU, and a third fewer bytes between servers.
-    Replay,
-}
-
 /// Which logins a worker takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -53,8 +42,6 @@ pub struct Settings {
     /// How many other servers this one's followers are on, zones and failures allowing: an even
     /// number. With fewer, flows between machines are fuller, but each inherits more if this dies.
     pub neighbours: u16,
-    /// How they keep up.
-    pub follow: Follow,
     /// Which logins it takes.
     pub admit: Admit,
     /// If set, a worker takes no login beyond this many sessions, whatever `admit` allows.
@@ -82,7 +69,6 @@ impl Default for Settings {
             saved: Saved::default(),
             followers: 2,
             neighbours: 4,
-            follow: Follow::default(),
             admit: Admit::default(),
             max_sessions_per_worker: None,
             founding_servers: 3,

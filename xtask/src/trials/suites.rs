@@ -9,9 +9,8 @@ const FAULTS: &str = "rolling-restart three-heirs two-at-once accept-loss kill-a
 const FAULTS_ON_DISK: &str = "two-at-once kill-all disk-stall kill";
 const ABUSE: &str = "home-networks churn cheaters lossy storm-reconnect storm-random \
     storm-sequential storm-strided storm-clustered";
-const TRADE_OFFS: [(&str, &str, &str); 9] = [
+const TRADE_OFFS: [(&str, &str, &str); 8] = [
     ("kill", "default", ""),
-    ("kill", "replay", "--set node.follow=\"replay\""),
     ("kill", "whole-states", "--full-states"),
     ("kill", "gather-50", "--set gather_us=50"),
     ("kill", "gather-1000", "--set gather_us=1000"),

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::disk::{BatchNumber, Lineage, Recovered};
 use crate::incident::{Call, Incident};
 use crate::map::Incarnation;
-use crate::settings::{Follow, Saved};
+use crate::settings::Saved;
 use crate::state::backlog::Backlog;
 use crate::state::clock::ShardClock;
 use crate::state::coverage::Coverage;
@@ -306,9 +306,6 @@ impl<G: Game> Replica<G> {
     fn catch_up(&mut self, cx: &Context<G>) {
         if self.backlog.bytes > 0 {
             self.backlog.apply(&self.log.tail, &mut self.sessions, &cx.env.game);
-            if cx.env.settings.follow == Follow::Replay {
-                self.sessions.apply_deferred(&cx.env.game, &mut { usize::MAX });
-            }
         }
     }
 

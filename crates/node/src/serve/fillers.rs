@@ -11,7 +11,6 @@ use super::reply::reply;
 use super::serving::Serving;
 use crate::counters::Count;
 use crate::health::vitals::{Census, FILLER_HOLD};
-use crate::settings::Follow;
 use crate::state::entry::{Change, Entry};
 use crate::state::packing::pack_state;
 use crate::state::session::{HEAD_START, MAX_CREDIT, snapshot_every};
@@ -119,7 +118,7 @@ fn log_state_if_due<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     let phase = u64::from(slot.0) * 37 + u64::from(serving.shard.0) * 11;
     let period = |tick: Tick| (tick + phase).0 / snapshot_every::<G>() as u64;
     let last = std::mem::replace(&mut serving.local(slot).swept_tick, tick);
-    if period(last) != period(tick) && serving.cx.env.settings.follow == Follow::Snapshots {
+    if period(last) != period(tick) {
         let mut packed = Vec::with_capacity(size_of::<G::State>());
         pack_state(&serving.session(slot).state, &mut packed);
         serving.change(slot, Change::State(&packed));
