@@ -29,9 +29,9 @@ const PRE_VOTE_LIFE: Duration = Duration::from_millis(500);
 const UNAWARE_PATIENCE: Duration = Duration::from_millis(500);
 const ASK_TO_DROP_EVERY: Duration = Duration::from_secs(1);
 /// How long an accepted offer counts towards this worker's load before its claim is seen.
-const OFFER_LIFE: Duration = Duration::from_millis(300);
+const OFFER_LIFE: Duration = Duration::from_millis(600);
 /// The longest that a claim is put off, to get ready for it.
-const PREPARE_FOR: Duration = Duration::from_millis(200);
+const PREPARE_FOR: Duration = Duration::from_millis(500);
 
 /// A snapshot whose source has been silent for this long is given up.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(1);

@@ -1,6 +1,5 @@
 //! One player, as every replica and the cold store hold it.
 
-use std::mem::take;
 use std::num::NonZeroU32;
 
 use surefoot_game::bytemuck::{bytes_of, cast_slice, pod_read_unaligned};
@@ -50,8 +49,8 @@ pub(crate) struct Session<G: Game> {
     deferred_count: u16,
     /// What its replies say of the past steps that no client has confirmed.
     pub marks: Vec<Mark>,
-    /// The inputs for the ticks up to `tick` that `state` has yet to take, and room for the most.
-    /// A leader has neither.
+    /// The inputs for the ticks up to `tick` that `state` has yet to take. A leader has none. Room
+    /// for the most is made when the first comes, and then kept.
     deferred: Box<[G::Input]>,
     pub fillers: u64,
     pub connection: Option<Connection>,
@@ -223,12 +222,9 @@ impl<G: Game> Session<G> {
     /// Makes the steps that were left for later, and returns how many.
     #[inline]
     pub fn apply_deferred(&mut self, game: &G) -> usize {
-        if self.deferred.is_empty() {
-            return 0;
-        }
-        let (inputs, count) = (take(&mut self.deferred), take(&mut self.deferred_count).into());
-        inputs[..count].iter().for_each(|input| game.step(&mut self.state, input));
-        count
+        let inputs = &self.deferred[..std::mem::take(&mut self.deferred_count).into()];
+        inputs.iter().for_each(|input| game.step(&mut self.state, input));
+        inputs.len()
     }
 
     /// Replaces the state at the present tick.
