@@ -299,7 +299,7 @@ impl<G: Game> Replica<G> {
 
     #[inline]
     fn logged_clock(&self) -> u64 {
-        self.sessions.clock.saturating_add(self.backlog.ticks)
+        self.sessions.clock.saturating_add(self.backlog.ticks.into())
     }
 
     #[inline]

@@ -131,6 +131,20 @@ impl<G: Game> SessionTable<G> {
         })
     }
 
+    /// Defers some inputs of one session, each with the reading of the clock when it was logged.
+    #[inline]
+    pub fn step_later<'a>(
+        &mut self,
+        game: &G,
+        slot: Slot,
+        inputs: impl Iterator<Item = (u64, &'a G::Input)>,
+    ) -> Result<(), Rejected> {
+        self.applied_slots = 0;
+        let session = self.named(slot)?;
+        inputs.for_each(|(clock, input)| session.step_later(game, clock, input));
+        Ok(())
+    }
+
     /// Makes steps that were left for later, while `budget` lasts. Returns whether none is left.
     pub fn apply_deferred(&mut self, game: &G, budget: &mut usize) -> bool {
         while *budget > 0 && self.applied_slots < self.slots.len() {
