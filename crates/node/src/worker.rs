@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_game::{Game, Lead, TICK, Time, Zeroable};
+use surefoot_wire::codec::Reader;
 use surefoot_wire::input::Header;
 use surefoot_wire::notice::Route;
 use surefoot_wire::{Entropy, Kind, ShardId};
@@ -192,14 +193,31 @@ impl<G: Game> Worker<G> {
     /// Takes a datagram from the peers' port, and decrypts it in place.
     pub fn handle_peer(&mut self, now: Time, packet: &mut [u8], out: &mut Outbox) {
         self.cx.env.now = now;
-        if let Err(why) = self.route_peer(packet, out) {
+        let opened = self.cx.io.links.open(now, &self.cx.env.keys.peers, packet);
+        let routed = opened
+            .and_then(|it| it.map_or(Ok(()), |(from, frames)| self.route_peer(from, frames, out)));
+        if let Err(why) = routed {
             self.cx.io.counters.dropped[why] += 1;
+        }
+        self.route_released(out);
+    }
+
+    /// Handles the peers' datagrams that no longer wait for an earlier one.
+    fn route_released(&mut self, out: &mut Outbox) {
+        while let Some((from, frames)) = self.cx.io.links.release(self.cx.env.now) {
+            if let Err(why) = self.route_peer(from, Reader::new(&frames), out) {
+                self.cx.io.counters.dropped[why] += 1;
+            }
         }
     }
 
-    fn route_peer(&mut self, packet: &mut [u8], out: &mut Outbox) -> Result<(), Dropped> {
+    fn route_peer(
+        &mut self,
+        from: Peer,
+        mut frames: Reader,
+        out: &mut Outbox,
+    ) -> Result<(), Dropped> {
         let cx = &mut self.cx;
-        let (from, mut frames) = cx.io.links.open(cx.env.now, &cx.env.keys.peers, packet)?;
         while !frames.is_empty() {
             match Frame::read(&mut frames)? {
                 Frame::Gossip(gossip) => cx.gossip.hear(cx.env.now, gossip)?,
@@ -310,6 +328,7 @@ impl<G: Game> Worker<G> {
     /// Runs the timers that are due, sends the log and the acks, and releases committed replies.
     pub fn end_pass(&mut self, now: Time, pass: Pass, out: &mut Outbox) {
         self.cx.env.now = now;
+        self.route_released(out);
         self.cx.vitals.controller.note_pass(now, pass);
         let gap = now - std::mem::replace(&mut self.passed_at, now);
         if gap > PAUSE {

@@ -118,10 +118,10 @@ impl ClusterView {
         self.fit.iter().filter(|(peer, _)| peer.worker.server != self.me.worker.server)
     }
 
-    /// Whether at least two thirds of those are calm. If not, no shard moves for slowness or balance.
+    /// Whether more than two thirds of those are calm. If not, no shard moves for slowness or balance.
     pub fn is_calm(&self) -> bool {
         let calm = self.fit_elsewhere().filter(|(_, load)| load.calm).count();
-        3 * calm >= 2 * self.fit_elsewhere().count()
+        3 * calm > 2 * self.fit_elsewhere().count()
     }
 
     /// The median of the fit workers' capacities.

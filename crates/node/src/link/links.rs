@@ -4,7 +4,7 @@
 //! the round trip. A link is up while new echoes keep arriving, however old they are by then: a
 //! slow peer is not a silent one, but one that can send and not receive is as down as a dead one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use surefoot_wire::{Keyring, Rejected, TAG_BYTES};
 use super::message::{Frame, MAX_OVERHEAD_BYTES};
 use crate::counters::Dropped;
 
+use super::order::{Place, Resequencer};
 use super::rtt::{LeastDelay, RttEstimator};
 use crate::map::{Incarnation, Member, Peer, ServerId, WorkerId};
 use crate::outbox::Datagrams;
@@ -32,8 +33,8 @@ const HELD_SHIFT: u32 = 2;
 const HELD_UNIT: Duration = Duration::from_micros(16);
 /// The key's ID, then the sender and its number for the datagram, which make the nonce.
 const HEADER_BYTES: usize = 2 + 7 + 6;
-/// The receiver, two times, and the flags.
-const MAX_PREAMBLE_BYTES: usize = 7 + 2 * 4 + 3;
+/// The receiver, the link's sequence, two times, and the flags.
+const MAX_PREAMBLE_BYTES: usize = 7 + 1 + 2 * 4 + 3;
 
 pub(crate) struct Links {
     me: Peer,
@@ -45,6 +46,8 @@ pub(crate) struct Links {
     /// When a new echo last came from any other server.
     echoed: Option<Time>,
     least_delay: LeastDelay,
+    /// The links on which datagrams wait for a gap to fill.
+    waiting: BTreeSet<WorkerId>,
 }
 
 struct Link {
@@ -56,7 +59,8 @@ struct Link {
     /// When the last datagram left, or else when the clock started.
     sent_at: Time,
     owes_echo: bool,
-    their_number: u64,
+    sequence: u8,
+    order: Resequencer,
     /// The latest time of theirs that we have heard, in microseconds that wrap, and when.
     their_time: Option<(u32, Time)>,
     /// The latest time of ours that they have echoed.
@@ -122,6 +126,7 @@ impl Links {
             suspect_after: Duration::from_millis(settings.suspect_after_ms.into()),
             echoed: None,
             least_delay: LeastDelay::default(),
+            waiting: BTreeSet::new(),
         }
     }
 
@@ -136,7 +141,8 @@ impl Links {
                 cuts: Vec::new(),
                 sent_at: Time::default(),
                 owes_echo: false,
-                their_number: 0,
+                sequence: 0,
+                order: Resequencer::default(),
                 their_time: None,
                 our_time: None,
                 rtt: RttEstimator::default(),
@@ -245,6 +251,7 @@ impl Links {
             let mut from = 0;
             for &until in &link.cuts {
                 self.datagrams_sent += 1;
+                link.sequence = link.sequence.wrapping_add(1);
                 out.push(link.address, |out| {
                     let start = out.len();
                     out.put(&key_id);
@@ -252,6 +259,7 @@ impl Links {
                     out.put(&self.datagrams_sent.to_le_bytes()[..6]);
                     let nonce = nonce(&out[start..]);
                     write_peer(out, link.peer);
+                    out.put_u8(link.sequence);
                     link.write_times(now, asks_echo, out);
                     out.put(&link.queued[std::mem::replace(&mut from, until)..until]);
                     key.seal(&nonce, out, start, start + HEADER_BYTES);
@@ -264,13 +272,14 @@ impl Links {
         }
     }
 
-    /// Opens a datagram, and returns its sender and its messages.
+    /// Opens a datagram, and returns its sender and its messages, unless it must wait for an
+    /// earlier one. [`Links::release`] then gives them later.
     pub fn open<'a>(
         &mut self,
         now: Time,
         keys: &Keyring,
         packet: &'a mut [u8],
-    ) -> Result<(Peer, Reader<'a>), Dropped> {
+    ) -> Result<Option<(Peer, Reader<'a>)>, Dropped> {
         let mut header = Reader::new(packet);
         let (key_id, from) = (header.array()?, read_peer(&mut header)?);
         let number = u64::from(header.u32()?) | u64::from(header.u16()?) << 32;
@@ -278,16 +287,40 @@ impl Links {
         let mut body = key.open(&nonce(packet), packet, HEADER_BYTES)?;
         let for_me = read_peer(&mut body)? == self.me;
         let link = self.link(from).filter(|_| for_me).ok_or(Dropped::UnknownPeer)?;
-        // Dropping what was overtaken keeps each link in order, which replication relies on.
-        if number <= link.their_number {
-            return Err(Dropped::Replayed);
+        let place = Place { number, sequence: body.u8()? };
+        if !link.order.admit(now, place, body.rest())? {
+            self.waiting.insert(from.worker);
+            return Ok(None);
         }
-        link.their_number = number;
-        if let Some(delay) = link.read_times(now, &mut body)? {
+        self.hear(now, from, &mut body)?;
+        Ok(Some((from, body)))
+    }
+
+    /// The sender and the messages of a datagram that has waited, if one is due.
+    #[inline]
+    pub fn release(&mut self, now: Time) -> Option<(Peer, Vec<u8>)> {
+        let Links { waiting, links, .. } = self;
+        waiting.first()?;
+        waiting.retain(|worker| links.get(worker).is_some_and(|link| !link.order.is_empty()));
+        let (from, body) = waiting.iter().find_map(|worker| {
+            let link = links.get_mut(worker)?;
+            Some((link.peer, link.order.release(now, link.rtt.jitter())?))
+        })?;
+        let mut frames = Reader::new(&body);
+        let is_sound = self.hear(now, from, &mut frames).is_ok();
+        Some((from, if is_sound { frames.rest().to_vec() } else { Vec::new() }))
+    }
+
+    /// Reads the times at the start of a datagram's body.
+    #[inline]
+    fn hear(&mut self, now: Time, from: Peer, body: &mut Reader) -> Result<(), Rejected> {
+        if let Some(delay) =
+            self.link(from).map(|it| it.read_times(now, body)).transpose()?.flatten()
+        {
             self.least_delay.note(delay);
             self.echoed = Some(now);
         }
-        Ok((from, body))
+        Ok(())
     }
 }
 

@@ -2,4 +2,5 @@
 
 pub mod links;
 pub mod message;
+mod order;
 pub mod rtt;

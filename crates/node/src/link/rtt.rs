@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use crate::tuning::FIRST_TIMEOUT;
+use crate::tuning::{FIRST_TIMEOUT, HEARTBEAT};
 
 /// A path can change for good, so the least round trip is forgotten after one or two of these.
 const BASE_LIFE: Duration = Duration::from_secs(300);
@@ -42,6 +42,11 @@ impl RttEstimator {
 
     pub fn smoothed(&self) -> Duration {
         self.smoothed
+    }
+
+    /// How much later than its successor a datagram that is not lost may well come.
+    pub fn jitter(&self) -> Duration {
+        (4 * self.variation).min(HEARTBEAT)
     }
 
     /// How long an answer may take before the question is worth repeating.

@@ -1,0 +1,104 @@
+//! Keeping one link's datagrams in the order in which they were sent, which replication relies on.
+//!
+//! A datagram that was overtaken is dropped. On most networks that is rare, and a gap means a loss
+//! that is not worth waiting for. But where reordering is common, dropping would lose most of every
+//! burst. So once a link has reordered, datagrams behind a gap wait a moment for it to fill.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surefoot_game::Time;
+
+use crate::counters::Dropped;
+
+/// A link is expected to reorder for this long after it last did.
+const REORDERS_FOR: Duration = Duration::from_secs(2);
+const MAX_HELD: usize = 64;
+
+/// Where a datagram stands among its sender's.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    /// It rises with every datagram to any peer, and never repeats.
+    pub number: u64,
+    /// It rises by one with every datagram on this link, and wraps.
+    pub sequence: u8,
+}
+
+#[derive(Default)]
+pub(super) struct Resequencer {
+    delivered: Option<Place>,
+    reordered_at: Option<Time>,
+    /// By number: the sequence, when it came, and its body.
+    held: BTreeMap<u64, (u8, Time, Vec<u8>)>,
+}
+
+impl Resequencer {
+    /// Returns whether the datagram is to be handled now. If not, its body is kept for later.
+    #[inline]
+    pub fn admit(&mut self, now: Time, place: Place, body: &[u8]) -> Result<bool, Dropped> {
+        if self.delivered.is_some_and(|last| place.number <= last.number) {
+            self.reordered_at = Some(now);
+            return Err(Dropped::Replayed);
+        }
+        let is_first = self.held.first_key_value().is_none_or(|(first, _)| place.number < *first);
+        if is_first && !self.held.is_empty() {
+            self.reordered_at = Some(now);
+        }
+        let may_fill = || self.reordered_at.is_some_and(|at| now - at < REORDERS_FOR);
+        if is_first && (self.is_next(place.sequence) || !may_fill()) {
+            self.delivered = Some(place);
+            return Ok(true);
+        }
+        self.held.entry(place.number).or_insert_with(|| (place.sequence, now, body.to_vec()));
+        Ok(false)
+    }
+
+    fn is_next(&self, sequence: u8) -> bool {
+        self.delivered.is_none_or(|last| last.sequence.wrapping_add(1) == sequence)
+    }
+
+    /// The next body that was kept, if the gap before it has filled or lasted for `patience`.
+    pub fn release(&mut self, now: Time, patience: Duration) -> Option<Vec<u8>> {
+        let (_, (sequence, ..)) = self.held.first_key_value()?;
+        let is_overdue = || self.held.values().any(|(_, since, _)| now - *since >= patience);
+        if !self.is_next(*sequence) && self.held.len() <= MAX_HELD && !is_overdue() {
+            return None;
+        }
+        let (number, (sequence, _, body)) = self.held.pop_first()?;
+        self.delivered = Some(Place { number, sequence });
+        Some(body)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Datagrams arrive a millisecond apart in this order. Returns the order in which they are handled.
+    fn handled(arrivals: &[u8]) -> Vec<u8> {
+        let (mut link, mut handled) = (Resequencer::default(), Vec::new());
+        for ms in 0..100 {
+            let now = Duration::from_millis(ms).into();
+            if let Some(&sequence) = arrivals.get(ms as usize) {
+                let place = Place { number: 3 * u64::from(sequence), sequence };
+                handled.extend(
+                    link.admit(now, place, &[sequence]).is_ok_and(|it| it).then_some(sequence),
+                );
+            }
+            while let Some(body) = link.release(now, Duration::from_millis(10)) {
+                handled.extend(body);
+            }
+        }
+        handled
+    }
+
+    #[test]
+    fn a_gap_is_waited_for_only_once_the_link_has_reordered_and_nothing_is_handled_twice() {
+        assert_eq!(handled(&[1, 3, 4]), [1, 3, 4]);
+        assert_eq!(handled(&[1, 3, 2, 6, 5, 6, 4, 8, 9, 5]), [1, 3, 4, 5, 6, 8, 9]);
+    }
+}
