@@ -9,7 +9,7 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use surefoot_game::Time;
-use surefoot_wire::bundle::{CONNECTION_ID_LIMIT, ConnectionId};
+use surefoot_wire::bundle::{CONNECTION_ID_LIMIT, ConnectionId, SHORT_ID_LIMIT};
 use surefoot_wire::{Entropy, Kind};
 
 use crate::Limits;
@@ -125,9 +125,12 @@ impl<P: Copy + Eq + Hash> ConnectionTable<P> {
             self.holders.remove(&oldest);
         }
         // At random, so that a server which still uses a connection ID from before a restart is
-        // unlikely to name anyone. `Limits::check` keeps most connection IDs free.
+        // unlikely to name anyone. `Limits::check` keeps most connection IDs free. Low IDs take
+        // fewer bytes, so they are preferred while most of them are free too.
+        let has_few = self.holders.len() < SHORT_ID_LIMIT as usize / 8;
+        let limit = if has_few { SHORT_ID_LIMIT } else { CONNECTION_ID_LIMIT };
         let connection_id = loop {
-            let drawn = ConnectionId::new(self.entropy.below(CONNECTION_ID_LIMIT.into()) as u32);
+            let drawn = ConnectionId::new(self.entropy.below(limit.into()) as u32);
             if let Some(free) = drawn.filter(|it| !self.holders.contains_key(it)) {
                 break free;
             }

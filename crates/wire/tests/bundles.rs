@@ -113,7 +113,7 @@ fn a_bundle_opens_with_any_key_of_the_ring_and_only_at_the_other_end() {
 #[test]
 fn a_packet_costs_four_bytes() {
     let size = |count| bundles(Shape::default(), &vec![(1, vec![0; 100]); count])[0].len();
-    assert_eq!((size(1), size(11)), (100 + OVERHEAD_BYTES, size(1) + 10 * 104));
+    assert_eq!((size(1), size(11)), (102 + OVERHEAD_BYTES, size(1) + 10 * 105));
 }
 
 #[test]

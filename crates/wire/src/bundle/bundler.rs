@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use super::{
-    CONNECTION_ID_LIMIT, ConnectionId, Direction, HEADER_BYTES, LABEL_BYTES, LENGTH_BITS, Shape,
-    nonce,
-};
+use super::label::{self, LONG_LABEL_BYTES};
+use super::{CONNECTION_ID_LIMIT, ConnectionId, Direction, HEADER_BYTES, Shape, nonce};
 use crate::codec::Writer;
 use crate::{Entropy, Keyring, MAX_PACKET_BYTES, TAG_BYTES};
 
@@ -100,7 +98,7 @@ impl Bundler {
             return false;
         }
         let lane = &mut self.lanes[self.last_used];
-        if lane.open.len() + LABEL_BYTES + packet.len() + TAG_BYTES > lane.shape.bytes.into() {
+        if lane.open.len() + LONG_LABEL_BYTES + packet.len() + TAG_BYTES > lane.shape.bytes.into() {
             self.sealer.send(lane, send);
         }
         if lane.open.is_empty() {
@@ -108,7 +106,7 @@ impl Bundler {
             lane.open.put_u16(lane.shape.bytes);
             lane.open.put_u16(lane.shape.wait_us);
         }
-        lane.open.put_u32(connection_id << LENGTH_BITS | packet.len() as u32);
+        label::write(connection_id, packet.len(), &mut lane.open);
         lane.open.put(packet);
         true
     }

@@ -4,6 +4,7 @@
 //! seal only keeps strangers from posing as a relay, or from using one to reach its players.
 
 mod bundler;
+mod label;
 pub mod map;
 mod unbundler;
 
@@ -11,6 +12,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 pub use bundler::Bundler;
+pub use label::{CONNECTION_ID_LIMIT, LABEL_BYTES, SHORT_ID_LIMIT};
 pub use unbundler::{Contents, Unbundler, Unopened};
 
 use crate::{Keyring, Kind, MAX_PACKET_BYTES, Secret, TAG_BYTES};
@@ -22,17 +24,12 @@ pub const MAX_BUNDLE_BYTES: usize = 65_000;
 pub const LARGEST_USEFUL_BYTES: u16 = 16_000;
 /// The headers of IPv4 and UDP.
 const IP_AND_UDP_BYTES: u16 = 28;
-/// Connection IDs are below this, so that a connection ID and a length share four bytes.
-pub const CONNECTION_ID_LIMIT: u32 = 1 << (u32::BITS - LENGTH_BITS);
-/// What each packet in a bundle costs: its connection ID and its length.
-pub const LABEL_BYTES: usize = 4;
-/// What a bundle adds to a packet that travels alone.
+/// What a bundle adds to a small packet that travels alone.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + SHAPE_BYTES + LABEL_BYTES + TAG_BYTES;
 
 /// The kind, the key's ID, the stream and the number.
 const HEADER_BYTES: usize = 1 + 2 + 8 + 4;
 const SHAPE_BYTES: usize = 4;
-const LENGTH_BITS: u32 = 11;
 
 /// A relay's name for one player's address. Parcels without one are [`map`] messages.
 pub type ConnectionId = NonZeroU32;

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use super::{
-    ConnectionId, Direction, HEADER_BYTES, LABEL_BYTES, LENGTH_BITS, SHAPE_BYTES, Shape, nonce,
-};
+use super::{ConnectionId, Direction, HEADER_BYTES, SHAPE_BYTES, Shape, label, nonce};
 use crate::codec::Reader;
 use crate::{Keyring, Rejected};
 
@@ -101,12 +99,13 @@ impl<'a> Iterator for Contents<'a> {
     /// A label that runs past the end, which no honest sender writes, ends the bundle.
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
-        let (label, rest) =
-            std::mem::take(&mut self.rest).split_first_chunk_mut::<LABEL_BYTES>()?;
-        let label = u32::from_le_bytes(*label);
-        let (packet, rest) = rest.split_at_mut_checked(label as usize % (1 << LENGTH_BITS))?;
+        let parcels = std::mem::take(&mut self.rest);
+        let mut reader = Reader::new(parcels);
+        let (connection_id, len) = label::read(&mut reader)?;
+        let start = parcels.len() - reader.rest().len();
+        let (packet, rest) = parcels[start..].split_at_mut_checked(len)?;
         self.rest = rest;
-        Some((ConnectionId::new(label >> LENGTH_BITS), packet))
+        Some((ConnectionId::new(connection_id), packet))
     }
 }
 
