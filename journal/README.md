@@ -33,6 +33,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [One core or two](one-core-or-two.md) | A separate core for I/O lost |
 | [Sockets](sockets.md), [AF_XDP](xdp.md) | The kernel's share |
 | [Memory](memory.md) | Where a session's bytes go |
+| [Fewer bytes](fewer-bytes.md), [digests](digests.md) | Short headers, and replies that carry only the errors of a guess, or only a hash |
 | [Relays](relays.md) | Direct against relayed, by total cores |
 | [Many machines](fleet.md) | What a fleet showed, and what is untested |
 | [One command for a fleet](fleet-command.md) | How the machines wait for each other, make faults and measure their floor; the defaults at 20 servers |

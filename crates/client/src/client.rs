@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytemuck::bytes_of;
 use surefoot_game::{Game, Identity, Lead, Loaded, Tick, Time, prefetch};
-use surefoot_wire::input::Uplink;
+use surefoot_wire::input::{Header, Inputs, Uplink};
 use surefoot_wire::join::{Answer, Refusal, StatelessReject};
 use surefoot_wire::notice::{Notice, Reset};
-use surefoot_wire::state::{PathChallenge, Reply};
+use surefoot_wire::state::{Form, PathChallenge, Reply};
 use surefoot_wire::{Entropy, Kind, Rejected, Token};
 
 use crate::connection::Connection;
@@ -32,6 +32,7 @@ pub struct Client<G: Game> {
     /// Like all that only a login needs, it is boxed: a crowd of clients then takes less cache.
     token: Box<Token>,
     identity: Box<Identity>,
+    extrapolation: u32,
     entropy: Box<Entropy>,
     /// Runs beside an old connection that has gone silent, until one of them succeeds.
     login: Option<Box<Login>>,
@@ -56,6 +57,7 @@ impl<G: Game> Client<G> {
             login: Some(Box::new(Login::new(now, token.endpoints.clone(), &mut entropy))),
             game: game.shared(),
             identity: Box::new(game.identity()),
+            extrapolation: game.extrapolation(),
             token: Box::new(token),
             entropy: Box::new(entropy),
             connection: None,
@@ -154,7 +156,12 @@ impl<G: Game> Client<G> {
         let key = self.connection.as_ref().map(|connection| connection.uplink.key);
         let key = key.ok_or(Rejected::Forged);
         match kind {
-            Kind::State => self.handle_reply(now, &Reply::open(packet, &key?)?, &mut on_event)?,
+            Kind::State => match self.open_reply(packet)? {
+                reply if reply.form == Form::Digest => {
+                    self.handle_digest(now, reply, &mut on_event)?
+                }
+                reply => self.handle_reply(now, &reply, &mut on_event)?,
+            },
             Kind::Notice => self.handle_notice(now, Notice::open(packet, &key?)?, &mut on_event),
             Kind::PathChallenge => {
                 let PathChallenge(proof) = PathChallenge::open(packet, &key?)?;
@@ -220,6 +227,7 @@ impl<G: Game> Client<G> {
                     relays.sort_by_key(|relay| *relay != from);
                     relays
                 });
+                let uplink = Uplink { extrapolation: self.extrapolation, ..uplink };
                 self.connection = Some(Connection::new(now, uplink, route, relays));
                 (self.login, self.refusal) = (None, None);
                 on_event(Event::Joined);
@@ -259,6 +267,27 @@ impl<G: Game> Client<G> {
         on_event(Event::Ended(ending));
     }
 
+    /// A digest that matches the prediction is as good as the whole state. After one that does not,
+    /// the client asks for states, until one of them needs no correction.
+    fn handle_digest(
+        &mut self,
+        now: Time,
+        reply: Reply,
+        on_event: &mut impl FnMut(Event),
+    ) -> Result<(), Rejected> {
+        let behind = self.prediction.as_ref().filter(|it| it.confirmed_tick < reply.account.tick);
+        match (behind.map(|it| it.matching(&self.game, &reply)), &mut self.connection) {
+            (Some(Some(state)), _) => {
+                let whole =
+                    Reply { form: Form::Whole, since: None, payload: bytes_of(&state), ..reply };
+                return self.handle_reply(now, &whole, on_event);
+            }
+            (Some(None), Some(connection)) => connection.wants_state = true,
+            _ => {}
+        }
+        self.handle_reply(now, &reply, on_event)
+    }
+
     fn handle_reply(
         &mut self,
         now: Time,
@@ -270,8 +299,7 @@ impl<G: Game> Client<G> {
             on_event(Event::Heard(reply, None));
         }
         let tick = reply.account.tick;
-        let is_newest =
-            self.connection.as_mut().is_some_and(|link| link.is_newest(reply.epoch, reply.number));
+        let is_newest = self.connection.as_mut().is_some_and(|link| link.is_newest(reply));
         match &mut self.prediction {
             // An old or replayed state says nothing of how the owner is now.
             Some(prediction) if tick < prediction.confirmed_tick => return Ok(()),
@@ -296,8 +324,10 @@ impl<G: Game> Client<G> {
                     Some(_) if was_full => {}
                     Some(made_at) => self.round_trip.measure(now, now - made_at),
                 }
-                if let Some(jump_mm) = reconciled.correction_mm {
-                    self.smoothing.absorb(now, jump_mm);
+                match (reconciled.correction_mm, &mut self.connection) {
+                    (Some(jump_mm), _) => self.smoothing.absorb(now, jump_mm),
+                    (None, Some(connection)) => connection.wants_state = false,
+                    (None, None) => {}
                 }
                 if tick.era() != confirmed.era() {
                     on_event(Event::ProgressLost { confirmed, resumed: tick });
@@ -377,6 +407,25 @@ impl<G: Game> Client<G> {
         {
             prefetch(endpoint);
         }
+    }
+
+    /// Opens a State without acting on it. A game has no need to; the lab measures by it.
+    #[inline]
+    pub fn open_reply<'a>(&self, packet: &'a mut [u8]) -> Result<Reply<'a>, Rejected> {
+        let connection = self.connection.as_ref().ok_or(Rejected::Forged)?;
+        Reply::open(packet, &connection.uplink.key, &connection.newest_reply)
+    }
+
+    /// Opens an Input that this client has just written, as the lab's cheats do to alter it.
+    pub fn open_own<'a>(&self, packet: &'a mut [u8]) -> Result<Inputs<'a>, Rejected> {
+        let connection = self.connection.as_ref().ok_or(Rejected::Forged)?;
+        let (uplink, confirmed) = (&connection.uplink, self.confirmed().map(|(tick, _)| tick));
+        let header = Header::read(packet)?.expand(
+            uplink.sent,
+            confirmed.unwrap_or_default(),
+            connection.route(),
+        );
+        header.open(packet, &uplink.key, size_of::<G::Input>())
     }
 
     /// The connection's key and counter, for sealing packets that an honest client never would.

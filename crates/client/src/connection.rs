@@ -1,12 +1,14 @@
 //! A logged-in client's link to whichever worker owns its session.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use surefoot_game::{TICK, Tick, Time};
+use surefoot_wire::Entropy;
 use surefoot_wire::input::{Report, Uplink};
 use surefoot_wire::notice::{Reset, Route};
-use surefoot_wire::{Entropy, Epoch};
+use surefoot_wire::state::{Newest, Reply};
 
 /// With no new input, repeat the last packet this often.
 const RESEND: Duration = Duration::from_millis(40);
@@ -18,6 +20,9 @@ const PROBE_EVERY: [Duration; 2] = [Duration::from_millis(50), Duration::from_mi
 const LOGIN_AFTER: Duration = Duration::from_secs(1);
 /// A replica that still answers may be out of date, so it is not believed for ever.
 const LOGIN_ANYWAY_AFTER: Duration = Duration::from_secs(4);
+/// An answer from the owner allows this many packets with short headers, and news of the route
+/// forbids as many. So an owner that cannot expand them gets a long one within 80 ms.
+const SHORT_HEADERS: u32 = 8;
 
 pub(crate) struct Connection {
     pub uplink: Uplink,
@@ -25,7 +30,11 @@ pub(crate) struct Connection {
     /// The endpoint in use comes first.
     endpoints: Vec<SocketAddr>,
     relayed: bool,
-    newest_reply: Option<(Epoch, u32)>,
+    pub newest_reply: Newest,
+    /// While `uplink.sent` is in this range, the next packet may have a short header.
+    short_headers: Range<u32>,
+    /// From a digest that does not match until a state that was predicted after all.
+    pub wants_state: bool,
     state_heard: Time,
     route_heard: Time,
     /// Whether a worker has said, since the last state, that it knows no such connection.
@@ -49,7 +58,9 @@ impl Connection {
             route_version: route.version,
             relayed: relays.is_some(),
             endpoints: relays.unwrap_or(route.endpoints),
-            newest_reply: None,
+            newest_reply: Newest::default(),
+            short_headers: 0..0,
+            wants_state: false,
             state_heard: now,
             route_heard: now,
             is_reset: false,
@@ -66,6 +77,12 @@ impl Connection {
     #[inline]
     pub fn endpoints(&self) -> &[SocketAddr] {
         &self.endpoints
+    }
+
+    /// The route, as packets name it.
+    #[inline]
+    pub fn route(&self) -> u8 {
+        self.route_version as u8
     }
 
     #[inline]
@@ -89,12 +106,18 @@ impl Connection {
         self.send_at = now;
     }
 
-    /// Notes a reply's number, and says whether it was sent after every other that has arrived.
+    /// Notes a reply, and says whether it was sent after every other that has arrived.
     #[inline]
-    pub fn is_newest(&mut self, epoch: Epoch, number: u32) -> bool {
-        let before = self.newest_reply;
-        self.newest_reply = before.max(Some((epoch, number)));
-        self.newest_reply != before
+    pub fn is_newest(&mut self, reply: &Reply) -> bool {
+        let is_newest = reply.as_newest() > self.newest_reply;
+        if is_newest {
+            self.newest_reply = reply.as_newest();
+            // Only a reply with a spare shows that the owner has opened a packet of ours.
+            if reply.account.spare.is_some() {
+                self.short_headers.end = self.uplink.sent + SHORT_HEADERS;
+            }
+        }
+        is_newest
     }
 
     /// Sends the input at once, or as soon as `gap` has passed since the last packet.
@@ -125,6 +148,7 @@ impl Connection {
 
     pub fn route_heard(&mut self, now: Time, route: Route) {
         self.route_heard = now;
+        self.short_headers.start = self.uplink.sent + SHORT_HEADERS;
         if route.version <= self.route_version || route.endpoints.is_empty() {
             return;
         }
@@ -174,14 +198,19 @@ impl Connection {
         entropy: &mut Entropy,
         out: &mut Vec<u8>,
     ) -> Option<SocketAddr> {
-        let mut report = Report { confirmed, route: self.route_version as u8, ..Report::default() };
+        let (route, wants_state) = (self.route(), self.wants_state);
+        let mut report = Report { confirmed, route, wants_state, ..Report::default() };
         if self.send_at <= now {
             self.send_at = now + RESEND.max(gap + TICK / 2);
             self.sent_at = now;
             self.has_news = false;
             report.path_proof = self.path_proof.take();
             let endpoint = *self.endpoints.first()?;
-            self.uplink.write_inputs(&report, inputs, out);
+            let is_plain = report.path_proof.is_none() && !report.wants_state;
+            match confirmed.filter(|_| is_plain && self.short_headers.contains(&self.uplink.sent)) {
+                Some(confirmed) => self.uplink.write_short(confirmed, inputs, out),
+                None => self.uplink.write_inputs(&report, inputs, out),
+            }
             return Some(endpoint);
         }
         if self.probe_at <= now {
@@ -196,8 +225,8 @@ impl Connection {
 
     pub fn goodbye(mut self, confirmed: Option<Tick>, out: &mut Vec<u8>) -> Option<SocketAddr> {
         let endpoint = *self.endpoints.first()?;
-        let route = self.route_version as u8;
-        let report = Report { confirmed, route, path_proof: None, goodbye: true };
+        let route = self.route();
+        let report = Report { confirmed, route, goodbye: true, ..Report::default() };
         self.uplink.write_inputs(&report, [], out);
         Some(endpoint)
     }

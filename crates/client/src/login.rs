@@ -99,7 +99,10 @@ impl Login {
             Answer::Welcome { route, .. } if route.endpoints.is_empty() && !token.relayed => {}
             Answer::Welcome { shard, slot, stamp, route } => {
                 let key = connection_key(&token.key, self.attempt, stamp);
-                return Outcome::Welcomed(Uplink { key, shard, slot, sent: 0 }, route);
+                return Outcome::Welcomed(
+                    Uplink { key, shard, slot, sent: 0, extrapolation: 0 },
+                    route,
+                );
             }
             Answer::Refused { why, retry_after } => return Outcome::Refused(why, retry_after),
         }

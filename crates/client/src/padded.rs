@@ -4,8 +4,6 @@ use std::marker::PhantomData;
 
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use surefoot_game::{BLOCK_BYTES, Blocks, Game, MAX_STATE_BYTES, ones};
-use surefoot_wire::Rejected;
-use surefoot_wire::state::Reply;
 
 /// One of the parts of a state that [`Blocks`] numbers.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -68,16 +66,6 @@ impl<G: Game> Padded<G> {
     #[inline]
     pub fn numbers(blocks: Blocks) -> impl Iterator<Item = usize> {
         ones((blocks.0 & Blocks::holding(0..Self::BYTES).0).into())
-    }
-
-    /// Turns the state into the reply's, and returns the blocks in which that changed a byte.
-    #[inline]
-    pub fn rebuild(&mut self, reply: &Reply) -> Result<Blocks, Rejected> {
-        let (mut old, written) = (Self::zeroed(), reply.blocks()?);
-        Self::numbers(written).for_each(|block| old.blocks[block] = self.blocks[block]);
-        reply.rebuild(bytemuck::bytes_of_mut(self.state_mut()))?;
-        let changed = Self::numbers(written).filter(|it| old.blocks[*it] != self.blocks[*it]);
-        Ok(Blocks(changed.fold(0, |bits, block| bits | 1 << block)))
     }
 
     #[inline]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::{Blocks, Game, Lead, Tick, Time, Zeroable, prefetch, prefetch_ends, push_warm};
 use surefoot_wire::Rejected;
-use surefoot_wire::state::Reply;
+use surefoot_wire::state::{Form, Reply};
 
 use crate::padded::{Block, Padded};
 
@@ -56,7 +56,7 @@ pub(crate) struct Reconciled {
 impl<G: Game> Prediction<G> {
     pub fn starting_from(whole: &Reply) -> Result<Self, Rejected> {
         let mut state = G::State::zeroed();
-        whole.rebuild(bytes_of_mut(&mut state))?;
+        whole.rebuild::<G>(whole.account.tick, bytes_of_mut(&mut state))?;
         Ok(Prediction {
             confirmed_tick: whole.account.tick,
             confirmed: Box::new(Padded::new(&state)),
@@ -109,7 +109,26 @@ impl<G: Game> Prediction<G> {
     #[inline]
     pub fn can_adopt(&self, reply: &Reply) -> bool {
         reply.account.tick > self.confirmed_tick
+            && reply.form != Form::Digest
             && reply.since.is_none_or(|since| since <= self.confirmed_tick)
+    }
+
+    /// The state that the inputs lead to at a digest's tick, if it has that digest.
+    pub fn matching(&self, game: &G, digest: &Reply) -> Option<G::State> {
+        let tick = digest.account.tick;
+        let steps = usize::try_from(tick.since(self.confirmed_tick)).ok()?;
+        let (mut state, mut changes) = (*self.confirmed, self.changes.iter());
+        for nth in 0..steps {
+            match self.unconfirmed.get(nth)? {
+                Unconfirmed { changed: Some(changed), .. } => {
+                    for (block, contents) in Padded::<G>::numbers(*changed).zip(&mut changes) {
+                        state.blocks[block] = *contents;
+                    }
+                }
+                Unconfirmed { input, .. } => game.step(state.state_mut(), input),
+            }
+        }
+        digest.rebuild::<G>(tick, bytes_of_mut(state.state_mut())).ok().map(|_| *state.state())
     }
 
     /// How long the oldest unconfirmed input has been waiting.
@@ -124,7 +143,8 @@ impl<G: Game> Prediction<G> {
         let steps = reply.account.tick.since(self.confirmed_tick);
         let steps = usize::try_from(steps).unwrap_or(usize::MAX);
         let input_made_at = self.unconfirmed.get(steps - 1).map(|it| it.made_at);
-        let mut touched = self.confirmed.rebuild(reply)?;
+        let state = bytes_of_mut(self.confirmed.state_mut());
+        let mut touched = reply.rebuild::<G>(self.confirmed_tick, state)?;
 
         // A block that the reply changed is wrong unless a step changed it too, and then the last
         // such step decides.

@@ -6,7 +6,7 @@ use bytemuck::{Pod, bytes_of, bytes_of_mut};
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
-use crate::{Blocks, Game, Layout, SessionId};
+use crate::{Blocks, Coder, Game, Layout, SessionId};
 
 /// The rules of `G`, except that they fail on each [`Bug::trigger`]. It goes by the name of `G`,
 /// so clients that run the sound rules can play on it. Never build a real server from it.
@@ -111,6 +111,11 @@ impl<G: Game> Game for Buggy<G> {
     #[inline]
     fn footprint(state: &G::State) -> Blocks {
         G::footprint(state)
+    }
+
+    #[inline]
+    fn extrapolate(coder: &mut impl Coder) {
+        G::extrapolate(coder);
     }
 
     fn filler(&self, state: &G::State) -> G::Input {

@@ -6,6 +6,7 @@ mod blocks;
 mod buggy;
 mod cache;
 mod determinism;
+mod extrapolation;
 mod fingerprint;
 pub mod fixed;
 mod identity;
@@ -24,6 +25,7 @@ pub use cache::{
     push_warm,
 };
 pub use determinism::assert_deterministic;
+pub use extrapolation::{Coder, Field, extrapolation_fingerprint};
 pub use fingerprint::Supervisor;
 pub use identity::{Digest, Identity, Layout, Mismatch};
 pub use loaded::Loaded;

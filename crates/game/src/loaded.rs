@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use crate::fingerprint::{Portable, fingerprint};
-use crate::{Game, Identity, Supervisor};
+use crate::{Game, Identity, Supervisor, extrapolation_fingerprint};
 
 /// A [`Game`] that is ready to play, and its [`Identity`].
 ///
@@ -14,6 +14,7 @@ pub struct Loaded<G> {
     game: Arc<G>,
     world_seed: u64,
     identity: Identity,
+    extrapolation: u32,
 }
 
 impl<G: Game> Loaded<G> {
@@ -55,7 +56,7 @@ impl<G: Game> Loaded<G> {
     ) -> Self {
         let game = Arc::new(game);
         let identity = Identity::of(&*game, fingerprint(&game, supervisor), world_seed, world_file);
-        Loaded { game, world_seed, identity }
+        Loaded { game, world_seed, identity, extrapolation: extrapolation_fingerprint::<G>() }
     }
 
     /// The game alone.
@@ -71,6 +72,11 @@ impl<G: Game> Loaded<G> {
     /// What must match the cluster's.
     pub fn identity(&self) -> Identity {
         self.identity
+    }
+
+    /// The fingerprint of its [`Game::extrapolate`], or 0 if it has none.
+    pub fn extrapolation(&self) -> u32 {
+        self.extrapolation
     }
 }
 

@@ -4,7 +4,7 @@ use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
-use crate::{Blocks, Layout};
+use crate::{Blocks, Coder, Layout};
 
 /// The largest state. With its headers, it still fits one datagram.
 pub const MAX_STATE_BYTES: usize = 1216;
@@ -100,6 +100,15 @@ pub trait Game: Send + Sync + Sized + 'static {
     fn footprint(_state: &Self::State) -> Blocks {
         Blocks::ALL
     }
+
+    /// Guesses what a step has done, field by field, so that replies need carry only how far off
+    /// the guesses were. Without it they carry the bytes that changed, with masks.
+    ///
+    /// It should cost far less than a step, and depend on nothing but what `coder` tells it. A bad
+    /// guess costs bytes and nothing else, and a client that has other guesses than the server's
+    /// is sent the changed bytes. `docs/extrapolation.md` shows how to write one.
+    #[inline]
+    fn extrapolate(_coder: &mut impl Coder) {}
 
     /// The input that the server makes up for a player who has sent none for too long.
     fn filler(&self, state: &Self::State) -> Self::Input;

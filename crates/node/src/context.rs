@@ -31,6 +31,8 @@ pub(crate) struct Context<G: Game> {
     pub budget: Budget,
     /// Scratch space, for the blocks of a state that are about to be stepped.
     pub before_step: G::State,
+    /// Scratch space, for the code of the step that has just been made.
+    pub step_code: Vec<u8>,
 }
 
 /// What a worker is told: the time, who it is, its keys and its settings. Shards only read it.
@@ -40,6 +42,8 @@ pub(crate) struct Env<G: Game> {
     pub game: Arc<G>,
     /// A leader calls `game` only through this.
     pub guard: Arc<Guard>,
+    /// The fingerprint of the game's extrapolation, or 0 if it has none.
+    pub extrapolation: u32,
     pub me: Peer,
     pub cluster: Cluster,
     pub settings: Settings,

@@ -49,6 +49,9 @@ pub enum Dropped {
     Forged,
     /// It, or a later packet from the same sender, has been seen already.
     Replayed,
+    /// It has a short header and does not open. It may be forged, but more likely it is very late,
+    /// or its shard has just moved here.
+    OutOfContext,
     /// It names no connection that this worker holds.
     UnknownSession,
     /// Its shard is led elsewhere, or is being taken over.

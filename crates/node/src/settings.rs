@@ -20,6 +20,20 @@ pub enum Saved {
     Disk,
 }
 
+/// What a reply tells a state by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Replies {
+    /// What has changed since a state that the client holds.
+    #[default]
+    Delta,
+    /// A digest, which the client compares with its prediction. A delta is sent only when the client
+    /// cannot have predicted the state, or says that it has not.
+    Digest,
+    /// Every byte.
+    Whole,
+}
+
 /// Which logins a worker takes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -52,8 +66,8 @@ pub struct Settings {
     pub suspect_after_ms: u32,
     /// The largest IP packet that the network between servers carries whole: at least 612.
     pub mtu: u16,
-    /// Reply with whole states, never deltas.
-    pub full_states: bool,
+    /// What a reply tells a state by.
+    pub replies: Replies,
 }
 
 /// The keys in force. They can be replaced while a worker runs.
@@ -74,7 +88,7 @@ impl Default for Settings {
             founding_servers: 3,
             suspect_after_ms: 250,
             mtu: 1_500,
-            full_states: false,
+            replies: Replies::default(),
         }
     }
 }

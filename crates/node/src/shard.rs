@@ -331,9 +331,10 @@ impl<G: Game> Shard<G> {
         let unknown = if is_settled { Dropped::UnknownSession } else { Dropped::NotLeader };
         let session =
             self.core.replica.as_mut().and_then(|replica| replica.sessions.get_mut(header.slot));
-        let connection = session.and_then(|it| it.connection.as_mut()).ok_or(unknown)?;
+        let session = session.ok_or(unknown)?;
+        let connection = session.connection.as_mut().ok_or(unknown)?;
         let may_answer = packet.len() >= PROBE_BYTES || from == connection.address;
-        connection.open(header, packet)?;
+        connection.open::<G>(header.expand(connection.number_seen, session.tick, 0), packet)?;
         if !may_answer || !connection.notice_timer.fire(cx.env.now, NOTIFY_EVERY) {
             return Err(Dropped::NotLeader);
         }

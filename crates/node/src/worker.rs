@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_game::{Game, Lead, TICK, Time, Zeroable};
+use surefoot_game::{Game, Lead, TICK, Time, Zeroable, extrapolation_fingerprint};
 use surefoot_wire::codec::Reader;
 use surefoot_wire::input::Header;
 use surefoot_wire::notice::Route;
@@ -101,6 +101,7 @@ impl<G: Game> Worker<G> {
                 wall_clock,
                 game,
                 guard: Arc::new(guard),
+                extrapolation: extrapolation_fingerprint::<G>(),
                 me,
                 cluster,
                 settings,
@@ -112,6 +113,7 @@ impl<G: Game> Worker<G> {
             copyset: Default::default(),
             budget: Default::default(),
             before_step: Zeroable::zeroed(),
+            step_code: Vec::with_capacity(4 * size_of::<G::State>()),
         };
         for recovered in recovered {
             let shard = shards.get_mut(usize::from(recovered.shard.0));

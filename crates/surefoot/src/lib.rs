@@ -15,9 +15,9 @@
 //! | `c` | handing the client to an engine in C or C++ | `c::export_game!` |
 
 pub use surefoot_game::{
-    BLOCK_BYTES, Blocks, Digest, Era, Game, Identity, Layout, Loaded, MAX_COMMAND_BYTES,
-    MAX_INPUT_BYTES, MAX_STATE_BYTES, Mismatch, Movement, Playtest, Pod, SessionId, TICK, Tick,
-    Time, Zeroable, assert_deterministic, bytemuck, fixed,
+    BLOCK_BYTES, Blocks, Coder, Digest, Era, Field, Game, Identity, Layout, Loaded,
+    MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, Mismatch, Movement, Playtest, Pod,
+    SessionId, TICK, Tick, Time, Zeroable, assert_deterministic, bytemuck, fixed,
 };
 
 #[cfg(feature = "c")]

@@ -119,6 +119,13 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// The number nearest to `expected` that has the same lowest `bits` bits as `truncated`.
+#[inline]
+pub(crate) fn expand(truncated: u64, bits: u32, expected: u64) -> u64 {
+    let distance = truncated.wrapping_sub(expected).cast_signed() << (64 - bits) >> (64 - bits);
+    expected.wrapping_add_signed(distance)
+}
+
 /// The mirror image of [`Reader`].
 #[expect(missing_docs, reason = "each writes what the Reader method of that name reads")]
 pub trait Writer: Sized {

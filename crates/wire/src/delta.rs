@@ -52,6 +52,12 @@ impl Changes {
         if self.blocks & (1 << block) == 0 { 0 } else { self.bytes[block] }
     }
 
+    /// Which of a block's groups of eight bytes hold any of them.
+    #[inline]
+    pub(crate) fn words(&self, block: usize) -> u8 {
+        nonzero_bytes(self.block(block))
+    }
+
     /// Appends the bytes of `state` that are in this set or in `other`.
     #[inline]
     pub fn write_with(&self, other: &Changes, state: &[u8], out: &mut Vec<u8>) {
@@ -77,37 +83,48 @@ impl Changes {
     }
 }
 
-/// Writes a delta's values over `state`. On failure the state is ruined.
+/// Writes a delta's values over `state`, and returns the blocks in which that changed a byte. On
+/// failure the state is ruined.
 #[inline]
-pub fn apply(delta: &[u8], state: &mut [u8]) -> Result<(), Rejected> {
-    let mut reader = Reader::new(delta);
+pub fn apply(delta: &[u8], state: &mut [u8]) -> Result<Blocks, Rejected> {
+    let (mut reader, mut changed) = (Reader::new(delta), Blocks::default());
     for block in ones(reader.varint::<u32>()?.into()) {
-        let mut mask = 0;
+        let (mut mask, mut flipped) = (0, 0);
         for group in ones(reader.u8()?.into()) {
             mask |= u64::from(reader.u8()?) << (8 * group);
         }
         let values = reader.bytes(mask.count_ones() as usize)?;
         for (at, value) in ones(mask).zip(values) {
-            *state.get_mut(block * BLOCK_BYTES + at).ok_or(Rejected::Malformed)? = *value;
+            let byte = state.get_mut(block * BLOCK_BYTES + at).ok_or(Rejected::Malformed)?;
+            flipped |= std::mem::replace(byte, *value) ^ value;
         }
+        changed.0 |= u32::from(flipped != 0) << block;
     }
-    if reader.is_empty() { Ok(()) } else { Err(Rejected::Malformed) }
+    if reader.is_empty() { Ok(changed) } else { Err(Rejected::Malformed) }
 }
 
-/// The blocks that [`apply`] writes to.
+/// Whether two states differ within `blocks`. Nothing else is read.
 #[inline]
-pub fn blocks(delta: &[u8]) -> Result<Blocks, Rejected> {
-    Reader::new(delta).varint().map(Blocks)
+pub(crate) fn any_difference(blocks: Blocks, before: &[u8], after: &[u8]) -> bool {
+    let mut flipped = u8x16::ZERO;
+    for (_, window) in blocks.windows(after.len()) {
+        let (before, after) = (lanes(&before[window.clone()]), lanes(&after[window]));
+        flipped = (0..4).fold(flipped, |flipped, lane| flipped | (before[lane] ^ after[lane]));
+    }
+    flipped != u8x16::ZERO
+}
+
+/// Pads at most a block with zeros.
+#[inline(always)]
+fn lanes(bytes: &[u8]) -> [u8x16; 4] {
+    let mut block = [0; BLOCK_BYTES];
+    block[..bytes.len()].copy_from_slice(bytes);
+    surefoot_game::bytemuck::cast(block)
 }
 
 /// Bit `i` of the result says whether byte `i` differs. Both are at most a block long.
 #[inline(always)]
 fn differences(before: &[u8], after: &[u8]) -> u64 {
-    let lanes = |bytes: &[u8]| -> [u8x16; 4] {
-        let mut block = [0; BLOCK_BYTES];
-        block[..bytes.len()].copy_from_slice(bytes);
-        surefoot_game::bytemuck::cast(block)
-    };
     let (before, after) = (lanes(before), lanes(after));
     let same = |lane: usize| u64::from(before[lane].simd_eq(after[lane]).to_bitmask() as u16);
     !(0..4).fold(0, |mask, lane| mask | same(lane) << (16 * lane))

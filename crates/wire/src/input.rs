@@ -1,10 +1,13 @@
 //! The client's packet: every input that is not yet confirmed, oldest first.
+//!
+//! While the owner is answering, the header is short: it has only the lowest bits of the packet's
+//! number and of the confirmed tick, and leaves out all that has not changed.
 
 use surefoot_game::Tick;
 
-use crate::codec::{Reader, Rejected, Writer};
-use crate::seal::numbered_nonce;
-use crate::{Key, Kind, ShardId, Slot, TAG_BYTES};
+use crate::codec::{Reader, Rejected, Writer, expand};
+use crate::seal::{numbered_nonce, short_nonce};
+use crate::{Key, Kind, SHORT_INPUT, ShardId, Slot, TAG_BYTES};
 
 /// Probes are padded to this, so that a route sent in answer is no larger.
 pub const PROBE_BYTES: usize = 96;
@@ -14,9 +17,13 @@ pub const PROBE_BYTES: usize = 96;
 pub const MAX_INPUTS_PACKET_BYTES: usize = 1232;
 
 const HEADER_BYTES: usize = 9;
+const SHORT_HEADER_BYTES: usize = 6;
+const SHORT_NUMBER_BITS: u32 = 6;
 const HAS_STATE: u8 = 1;
 const HAS_PATH_PROOF: u8 = 2;
 const GOODBYE: u8 = 4;
+const HAS_EXTRAPOLATION: u8 = 8;
+const WANTS_STATE: u8 = 16;
 
 /// The readable start of the packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +36,17 @@ pub struct Header {
     pub slot: Slot,
     /// Counts this connection's packets from 1.
     pub number: u32,
+    /// What a short header stands for. This and its number are right only after [`Header::expand`].
+    pub short: Option<Implied>,
+}
+
+/// The report of a packet with a short header.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Implied {
+    /// See [`Report::confirmed`].
+    pub confirmed: Tick,
+    /// See [`Report::route`]. It is the one that the last long header came with.
+    pub route: u8,
 }
 
 /// What the client reports beside its inputs.
@@ -42,6 +60,8 @@ pub struct Report {
     pub path_proof: Option<u64>,
     /// Whether this is its last packet.
     pub goodbye: bool,
+    /// Whether digests are of no use to it, because it has predicted a state wrongly.
+    pub wants_state: bool,
 }
 
 /// The sending half of a connection.
@@ -55,6 +75,8 @@ pub struct Uplink {
     pub slot: Slot,
     /// How many packets have been sealed. The client logs in again long before it could wrap.
     pub sent: u32,
+    /// The fingerprint of the client's extrapolation, or 0 if it has none.
+    pub extrapolation: u32,
 }
 
 /// An opened packet.
@@ -64,6 +86,8 @@ pub struct Inputs<'a> {
     pub report: Report,
     /// How many inputs it says there are.
     pub count: u8,
+    /// See [`Uplink::extrapolation`]. A packet with a short header does not say.
+    pub extrapolation: Option<u32>,
     packed: Reader<'a>,
     unpacked: u8,
 }
@@ -80,19 +104,27 @@ impl Uplink {
         self.write(Kind::Input, report, out, |out| {
             let count_at = out.len();
             out.put_u8(0);
-            let mut previous = None;
-            for input in inputs.into_iter().take(u8::MAX.into()) {
-                if out.len() + input.len() + input.len().div_ceil(8) > limit {
-                    break;
-                }
-                match previous {
-                    None => out.put(input),
-                    Some(previous) => pack(previous, input, out),
-                }
-                previous = Some(input);
-                out[count_at] += 1;
-            }
+            out[count_at] = pack_all(inputs, limit, out);
         });
+    }
+
+    /// The same with a short header, which only an owner that has opened one of the last 30 packets
+    /// can expand. It reports `confirmed`, and the route of the last long header.
+    #[inline]
+    pub fn write_short<'a>(
+        &mut self,
+        confirmed: Tick,
+        inputs: impl IntoIterator<Item = &'a [u8]>,
+        out: &mut Vec<u8>,
+    ) {
+        self.sent += 1;
+        let start = out.len();
+        let first = SHORT_INPUT | (self.sent % (1 << SHORT_NUMBER_BITS)) as u8;
+        let (shard, slot) = (self.shard.0.to_le_bytes(), self.slot.0.to_le_bytes());
+        out.put(&[first, shard[0], shard[1], slot[0], slot[1], confirmed.0 as u8]);
+        pack_all(inputs, start + MAX_INPUTS_PACKET_BYTES - TAG_BYTES, out);
+        let nonce = short_nonce(SHORT_INPUT, self.sent, confirmed);
+        self.key.seal(&nonce, out, start, start + SHORT_HEADER_BYTES);
     }
 
     /// Appends a probe.
@@ -118,7 +150,9 @@ impl Uplink {
         out.put_u8(
             flag(HAS_STATE, report.confirmed.is_some())
                 | flag(HAS_PATH_PROOF, report.path_proof.is_some())
-                | flag(GOODBYE, report.goodbye),
+                | flag(GOODBYE, report.goodbye)
+                | flag(HAS_EXTRAPOLATION, self.extrapolation != 0)
+                | flag(WANTS_STATE, report.wants_state),
         );
         out.put_u8(report.route);
         if let Some(tick) = report.confirmed {
@@ -127,12 +161,47 @@ impl Uplink {
         if let Some(proof) = report.path_proof {
             out.put_u64(proof);
         }
+        if self.extrapolation != 0 {
+            out.put_u32(self.extrapolation);
+        }
         rest(out);
         self.key.seal(&numbered_nonce(kind, 0, self.sent), out, start, start + HEADER_BYTES);
     }
 }
 
+/// Appends as many inputs as fit before `limit`, and returns how many.
+#[inline]
+fn pack_all<'a>(inputs: impl IntoIterator<Item = &'a [u8]>, limit: usize, out: &mut Vec<u8>) -> u8 {
+    let (mut previous, mut count) = (None, 0);
+    for input in inputs.into_iter().take(u8::MAX.into()) {
+        if out.len() + input.len() + input.len().div_ceil(8) > limit {
+            break;
+        }
+        match previous {
+            None => out.put(input),
+            Some(previous) => pack(previous, input, out),
+        }
+        (previous, count) = (Some(input), count + 1);
+    }
+    count
+}
+
+/// How many inputs [`pack_all`] wrote.
+#[inline]
+fn count_packed(mut packed: Reader, input_len: usize) -> Result<u8, Rejected> {
+    let mut count = u8::from(packed.bytes(input_len).is_ok());
+    while !packed.is_empty() {
+        for _ in 0..input_len.div_ceil(8) {
+            let mask = packed.u8()?;
+            packed.bytes(mask.count_ones() as usize)?;
+        }
+        count = count.checked_add(1).ok_or(Rejected::Malformed)?;
+    }
+    Ok(count)
+}
+
 /// Writes, for each 8 bytes of `input`, a mask of those that differ and then their new values.
+#[inline]
 fn pack(previous: &[u8], input: &[u8], out: &mut Vec<u8>) {
     for (previous, input) in previous.chunks(8).zip(input.chunks(8)) {
         let mask_at = out.len();
@@ -150,31 +219,80 @@ impl Header {
     /// Reads the header of a [`Kind::Input`] or [`Kind::Probe`].
     #[inline]
     pub fn read(packet: &[u8]) -> Result<Header, Rejected> {
-        if packet.len() < HEADER_BYTES + TAG_BYTES {
-            return Err(Rejected::Malformed);
-        }
-        let mut reader = Reader::new(packet);
-        Ok(Header {
-            probe: reader.u8()? == Kind::Probe as u8,
-            shard: ShardId(reader.u16()?),
-            slot: Slot(reader.u16()?),
-            number: reader.u32()?,
-        })
+        let sealed = packet.len().checked_sub(TAG_BYTES).ok_or(Rejected::Malformed)?;
+        let mut reader = Reader::new(&packet[..sealed]);
+        let (first, shard, slot) = (reader.u8()?, ShardId(reader.u16()?), Slot(reader.u16()?));
+        let (number, short) = if first < SHORT_INPUT {
+            (reader.u32()?, None)
+        } else {
+            (
+                u32::from(first) % (1 << SHORT_NUMBER_BITS),
+                Some(Implied { confirmed: Tick(reader.u8()?.into()), route: 0 }),
+            )
+        };
+        Ok(Header { probe: first == Kind::Probe as u8, shard, slot, number, short })
     }
 
-    /// Opens the packet that this header came from.
+    /// Completes a short header, from the highest number that the receiver has opened, a tick near
+    /// the confirmed one, and the route that was last reported.
     #[inline]
-    pub fn open<'a>(&self, packet: &'a mut [u8], key: &Key) -> Result<Inputs<'a>, Rejected> {
-        let kind = if self.probe { Kind::Probe } else { Kind::Input };
-        let mut body = key.open(&numbered_nonce(kind, 0, self.number), packet, HEADER_BYTES)?;
+    #[must_use]
+    pub fn expand(self, number_seen: u32, tick: Tick, route: u8) -> Header {
+        let Some(Implied { confirmed, .. }) = self.short else { return self };
+        let number = expand(self.number.into(), SHORT_NUMBER_BITS, u64::from(number_seen) + 1);
+        let confirmed = Tick(expand(confirmed.0, u8::BITS, tick.0));
+        Header { number: number as u32, short: Some(Implied { confirmed, route }), ..self }
+    }
+
+    /// The packet's nonce.
+    #[inline]
+    pub fn nonce(&self) -> [u8; 16] {
+        match self.short {
+            Some(implied) => short_nonce(SHORT_INPUT, self.number, implied.confirmed),
+            None if self.probe => numbered_nonce(Kind::Probe, 0, self.number),
+            None => numbered_nonce(Kind::Input, 0, self.number),
+        }
+    }
+
+    /// How many of the packet's bytes it takes.
+    #[inline]
+    pub fn size(&self) -> usize {
+        if self.short.is_some() { SHORT_HEADER_BYTES } else { HEADER_BYTES }
+    }
+
+    /// Opens the packet that this header came from. An input has `input_len` bytes.
+    #[inline]
+    pub fn open<'a>(
+        &self,
+        packet: &'a mut [u8],
+        key: &Key,
+        input_len: usize,
+    ) -> Result<Inputs<'a>, Rejected> {
+        self.read_body(key.open(&self.nonce(), packet, self.size())?, input_len)
+    }
+
+    /// Reads the body of the packet that this header came from, once it has been opened.
+    #[inline]
+    pub fn read_body<'a>(
+        &self,
+        mut body: Reader<'a>,
+        input_len: usize,
+    ) -> Result<Inputs<'a>, Rejected> {
+        if let Some(Implied { confirmed, route }) = self.short {
+            let report = Report { confirmed: Some(confirmed), route, ..Report::default() };
+            let count = count_packed(body, input_len)?;
+            return Ok(Inputs { report, count, extrapolation: None, packed: body, unpacked: 0 });
+        }
         let flags = body.u8()?;
         let report = Report {
             route: body.u8()?,
             confirmed: (flags & HAS_STATE != 0).then(|| body.varint().map(Tick)).transpose()?,
             path_proof: (flags & HAS_PATH_PROOF != 0).then(|| body.u64()).transpose()?,
             goodbye: flags & GOODBYE != 0,
+            wants_state: flags & WANTS_STATE != 0,
         };
-        Ok(Inputs { report, count: body.u8()?, packed: body, unpacked: 0 })
+        let extrapolation = Some(if flags & HAS_EXTRAPOLATION != 0 { body.u32()? } else { 0 });
+        Ok(Inputs { report, count: body.u8()?, extrapolation, packed: body, unpacked: 0 })
     }
 }
 

@@ -1,11 +1,12 @@
 //! The bytes between a client and the cluster, as `docs/protocol.md` lays them down.
 //!
-//! This crate knows no socket and no game: states, inputs and commands are only bytes here.
+//! This crate knows no socket and no particular game: states, inputs and commands are only bytes here.
 //! Packets are opened in place, and written by appending to a buffer that the caller owns.
 
 pub mod bundle;
 pub mod codec;
 pub mod delta;
+pub mod digest;
 pub mod input;
 pub mod join;
 pub mod notice;
@@ -13,6 +14,7 @@ mod seal;
 mod secret;
 mod shard;
 pub mod state;
+pub mod steps;
 mod token;
 
 pub use codec::Rejected;
@@ -22,12 +24,17 @@ pub use shard::{Epoch, ShardId, Slot};
 pub use token::{Claims, SealedToken, Token};
 
 /// Raised whenever a packet's layout changes. Checked at the endpoint.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 
 /// The largest packet to or from a client: the UDP payload that a 1,500-byte MTU carries.
 pub const MAX_PACKET_BYTES: usize = 1472;
 
-/// A packet's first byte.
+/// The first byte of an Input with a short header is this or more, and below [`SHORT_STATE`].
+const SHORT_INPUT: u8 = 0x80;
+/// The first byte of a State with a short header is this or more.
+const SHORT_STATE: u8 = 0xc0;
+
+/// A packet's first byte, unless it has a short header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Kind {
@@ -61,11 +68,11 @@ impl Kind {
     pub fn of(packet: &[u8]) -> Result<Kind, Rejected> {
         Ok(match packet.first() {
             Some(1) => Kind::Join,
-            Some(2) => Kind::Input,
+            Some(2 | SHORT_INPUT..SHORT_STATE) => Kind::Input,
             Some(3) => Kind::Probe,
             Some(4) => Kind::JoinAnswer,
             Some(5) => Kind::StatelessReject,
-            Some(6) => Kind::State,
+            Some(6 | SHORT_STATE..) => Kind::State,
             Some(7) => Kind::PathChallenge,
             Some(8) => Kind::Notice,
             Some(9) => Kind::BundleUp,

@@ -1,6 +1,7 @@
 //! Encryption and authentication of one packet, with AEGIS-128L.
 
 use aegis::aegis128l::Aegis128L;
+use surefoot_game::Tick;
 
 use crate::codec::{Reader, Rejected, Writer};
 use crate::{Entropy, Kind};
@@ -89,4 +90,14 @@ pub(crate) fn numbered_nonce(kind: Kind, epoch: u32, number: u32) -> [u8; 16] {
     unique[..4].copy_from_slice(&epoch.to_le_bytes());
     unique[4..8].copy_from_slice(&number.to_le_bytes());
     nonce(kind as u8, unique)
+}
+
+/// The nonce of a packet with a short header. It holds in full what the header only hints at, so a
+/// receiver that expands the hints wrongly cannot open the packet.
+#[inline]
+pub(crate) fn short_nonce(kind: u8, counter: u32, tick: Tick) -> [u8; 16] {
+    let mut unique = [0; RANDOM_NONCE_BYTES];
+    unique[..4].copy_from_slice(&counter.to_le_bytes());
+    unique[4..].copy_from_slice(&tick.0.to_le_bytes());
+    nonce(kind, unique)
 }

@@ -1,12 +1,16 @@
 //! The owner's packets: a saved state with the account of how it came about, and the challenge
 //! that a client's new address must answer.
+//!
+//! An ordinary reply has a short header. It names its epoch and its tick by their lowest bits, and
+//! has no number: an owner seals at most one such reply for each tick, so the tick is the nonce.
 
-use surefoot_game::{Blocks, MAX_COMMAND_BYTES, Tick};
+use surefoot_game::{Blocks, Game, MAX_COMMAND_BYTES, Tick};
 
-use crate::codec::{Reader, Rejected, Writer};
+use crate::codec::{Reader, Rejected, Writer, expand};
 use crate::delta::{self, Changes};
-use crate::seal::numbered_nonce;
-use crate::{Epoch, Key, Kind};
+use crate::digest::StateDigest;
+use crate::seal::{numbered_nonce, short_nonce};
+use crate::{Epoch, Key, Kind, SHORT_STATE, steps};
 
 /// The most runs of fillers that a client can have unconfirmed.
 pub const MAX_FILLER_MARKS: usize = 4;
@@ -22,6 +26,14 @@ const SKIPPED_SHIFT: u8 = 6;
 const WHOLE: u8 = 0x10;
 const HAS_SPARE: u8 = 0x20;
 const MARK_COUNT: u8 = 0x0f;
+
+/// A short header holds, from the top: the kind, the form, the epoch, and the tick.
+const SHORT_HEADER_BYTES: usize = 2;
+const SHORT_FORM_SHIFT: u32 = 12;
+const SHORT_TICK_BITS: u32 = 10;
+const SHORT_EPOCHS: u32 = 4;
+/// In a short reply, the credit shares a byte with the ticks to skip.
+const MAX_SHORT_CREDIT: u8 = (1 << SKIPPED_SHIFT) - 1;
 
 /// Something in a session's history other than a step with the client's input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +72,42 @@ pub struct Outgoing<'a> {
     pub marks: &'a [Mark],
     /// Every byte.
     pub state: &'a [u8],
-    /// A tick that the client has reached, and all that changed since. `None` sends it whole.
-    pub delta: Option<(Tick, [&'a Changes; 2])>,
+    /// How to tell it. It is sent whole if that is no longer.
+    pub payload: Payload<'a>,
+}
+
+/// What an owner can tell a state by.
+#[derive(Clone, Copy)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Payload<'a> {
+    /// Every byte.
+    Whole,
+    /// All that changed since a tick which the client has reached.
+    Delta { since: Tick, changes: [&'a Changes; 2] },
+    /// The [codes](steps) of all steps since a tick which the client has reached.
+    Steps(&'a [u8]),
+    /// Its digest. Every step since that tick used an input, and had no command.
+    Digest { since: Tick, digest: StateDigest },
+}
+
+/// Which kind of [`Payload`] a reply has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "they are the variants of Payload")]
+pub enum Form {
+    Whole = 0,
+    Delta = 1,
+    Steps = 2,
+    Digest = 3,
+}
+
+/// What a client remembers of the newest reply on its connection. It expands short headers by
+/// this, and the greater of two was sent later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Newest {
+    epoch: Epoch,
+    tick: Tick,
+    number: u32,
+    fillers: u64,
 }
 
 /// A state as the client gets it.
@@ -69,17 +115,19 @@ pub struct Outgoing<'a> {
 pub struct Reply<'a> {
     /// The epoch of the owner that sent it.
     pub epoch: Epoch,
-    /// That owner's count of packets, by which a client knows a replay.
+    /// That owner's count of packets with long headers, or 0 if this has a short one.
     pub number: u32,
     /// What the owner says about it.
     pub account: Account,
     /// The marks that the client had not confirmed, oldest first: every run of fillers, and the
     /// newest commands. Each step since then that is not marked as a filler used the client's input.
     pub marks: Vec<Mark>,
-    /// `None` if `payload` is the whole state. Otherwise it is a delta that turns any state
-    /// from this tick up to the reply's into the reply's.
+    /// What `payload` is.
+    pub form: Form,
+    /// `None` if `payload` is the whole state. Otherwise the reply's state can be had from any
+    /// state from this tick up to the reply's own.
     pub since: Option<Tick>,
-    /// The state or the delta.
+    /// The state, or what stands for it.
     pub payload: &'a [u8],
 }
 
@@ -167,8 +215,34 @@ impl Downlink<'_> {
     }
 }
 
+impl Payload<'_> {
+    #[inline]
+    fn form(&self) -> Form {
+        match self {
+            Payload::Whole => Form::Whole,
+            Payload::Delta { .. } => Form::Delta,
+            Payload::Steps(_) => Form::Steps,
+            Payload::Digest { .. } => Form::Digest,
+        }
+    }
+}
+
+impl Form {
+    /// The form of a State with a short header, which shows it to anyone.
+    #[inline]
+    pub fn of_short(packet: &[u8]) -> Option<Form> {
+        let first = packet.first().filter(|first| **first >= SHORT_STATE)?;
+        Some(Form::from_bits(first >> (SHORT_FORM_SHIFT - u8::BITS)))
+    }
+
+    #[inline]
+    fn from_bits(bits: u8) -> Form {
+        [Form::Whole, Form::Delta, Form::Steps, Form::Digest][usize::from(bits % 4)]
+    }
+}
+
 impl Outgoing<'_> {
-    /// Appends the packet.
+    /// Appends the packet, with a long header.
     #[inline]
     pub fn write(&self, downlink: Downlink, out: &mut Vec<u8>) {
         let Account { tick, fillers, credit, spare, skipped_ticks } = self.account;
@@ -183,25 +257,99 @@ impl Outgoing<'_> {
                 out.put_u8(spare as u8);
             }
             self.marks.iter().for_each(|mark| mark.write(tick, out));
-            let payload_at = out.len();
-            if let Some((since, [older, newer])) = self.delta {
-                out.put_varint(tick.since(since));
-                older.write_with(newer, self.state, out);
-                if out.len() - payload_at < self.state.len() {
-                    return;
-                }
-                out.truncate(payload_at);
+            let form_at = out.len();
+            out.put_u8(self.payload.form() as u8);
+            if self.write_payload(out) == Form::Whole {
+                out.remove(form_at);
+                out[flags_at] |= WHOLE;
             }
-            out[flags_at] |= WHOLE;
-            out.put(self.state);
         });
     }
+
+    /// Whether a short header can say all that there is to say.
+    #[inline]
+    pub fn fits_short_header(&self) -> bool {
+        let Account { credit, spare, .. } = self.account;
+        self.marks.is_empty() && credit <= MAX_SHORT_CREDIT && spare == Some(credit.cast_signed())
+    }
+
+    /// Appends the packet with a short header, which it must fit. The client can open it only if
+    /// it has had a recent reply in this epoch, with as many fillers.
+    ///
+    /// It must be the only such packet for its key, epoch and tick, since they are its nonce.
+    #[inline]
+    pub fn write_short(&self, key: &Key, epoch: Epoch, out: &mut Vec<u8>) {
+        let Account { tick, fillers, credit, skipped_ticks, .. } = self.account;
+        let start = out.len();
+        out.put(&[0, 0, credit | skipped_ticks << SKIPPED_SHIFT]);
+        let header = u32::from(SHORT_STATE) << u8::BITS
+            | (self.write_payload(out) as u32) << SHORT_FORM_SHIFT
+            | (epoch.0 % SHORT_EPOCHS) << SHORT_TICK_BITS
+            | (tick.0 % (1 << SHORT_TICK_BITS)) as u32;
+        out[start..][..SHORT_HEADER_BYTES].copy_from_slice(&(header as u16).to_be_bytes());
+        key.seal(&short_state_nonce(epoch, tick, fillers), out, start, start + SHORT_HEADER_BYTES);
+    }
+
+    #[inline]
+    fn write_payload(&self, out: &mut Vec<u8>) -> Form {
+        let (start, tick) = (out.len(), self.account.tick);
+        match self.payload {
+            Payload::Whole => {}
+            Payload::Delta { since, changes: [older, newer] } => {
+                out.put_varint(tick.since(since));
+                older.write_with(newer, self.state, out);
+            }
+            Payload::Steps(codes) => out.put(codes),
+            Payload::Digest { since, digest } => {
+                out.put_varint(tick.since(since));
+                out.put_u64(digest.0);
+            }
+        }
+        if self.payload.form() != Form::Whole && out.len() - start < self.state.len() {
+            return self.payload.form();
+        }
+        out.truncate(start);
+        out.put(self.state);
+        Form::Whole
+    }
+}
+
+/// The count of fillers is not sent, so its lowest bytes are in the nonce too.
+#[inline]
+fn short_state_nonce(epoch: Epoch, tick: Tick, fillers: u64) -> [u8; 16] {
+    let mut nonce = short_nonce(SHORT_STATE, epoch.0, tick);
+    nonce[1..4].copy_from_slice(&fillers.to_le_bytes()[..3]);
+    nonce
 }
 
 impl<'a> Reply<'a> {
     /// Opens the packet.
     #[inline]
-    pub fn open(packet: &'a mut [u8], key: &Key) -> Result<Reply<'a>, Rejected> {
+    pub fn open(packet: &'a mut [u8], key: &Key, newest: &Newest) -> Result<Reply<'a>, Rejected> {
+        let Some(form) = Form::of_short(packet) else { return Reply::open_long(packet, key) };
+        let header = u32::from(u16::from_be_bytes(Reader::new(packet).array()?));
+        let epochs_behind = newest.epoch.0.wrapping_sub(header >> SHORT_TICK_BITS) % SHORT_EPOCHS;
+        let epoch = Epoch(newest.epoch.0.wrapping_sub(epochs_behind));
+        let tick = Tick(expand(header.into(), SHORT_TICK_BITS, newest.tick.0));
+        let nonce = short_state_nonce(epoch, tick, newest.fillers);
+        let mut body = key.open(&nonce, packet, SHORT_HEADER_BYTES)?;
+        let byte = body.u8()?;
+        let (credit, skipped_ticks) = (byte & MAX_SHORT_CREDIT, byte >> SKIPPED_SHIFT);
+        let spare = Some(credit.cast_signed());
+        let account = Account { tick, fillers: newest.fillers, credit, spare, skipped_ticks };
+        let since = read_since(form, tick, &mut body)?;
+        Ok(Reply {
+            epoch,
+            number: 0,
+            account,
+            marks: Vec::new(),
+            form,
+            since,
+            payload: body.rest(),
+        })
+    }
+
+    fn open_long(packet: &'a mut [u8], key: &Key) -> Result<Reply<'a>, Rejected> {
         let (epoch, number, mut body) = Downlink::open(Kind::State, packet, key)?;
         let flags = body.u8()?;
         let tick = Tick(body.varint()?);
@@ -216,29 +364,50 @@ impl<'a> Reply<'a> {
         for _ in 0..flags & MARK_COUNT {
             marks.push(Mark::read(tick, &mut body)?);
         }
-        let since = (flags & WHOLE == 0).then(|| back(tick, body.varint()?)).transpose()?;
-        Ok(Reply { epoch, number, account, marks, since, payload: body.rest() })
+        let form = if flags & WHOLE == 0 { Form::from_bits(body.u8()?) } else { Form::Whole };
+        let since = read_since(form, tick, &mut body)?;
+        Ok(Reply { epoch, number, account, marks, form, since, payload: body.rest() })
     }
 
-    /// The parts of a state that [`Reply::rebuild`] writes to.
+    /// What to remember of it, if it is the newest.
     #[inline]
-    pub fn blocks(&self) -> Result<Blocks, Rejected> {
-        self.since.map_or(Ok(Blocks::ALL), |_| delta::blocks(self.payload))
+    pub fn as_newest(&self) -> Newest {
+        let Account { tick, fillers, .. } = self.account;
+        Newest { epoch: self.epoch, tick, number: self.number, fillers }
     }
 
-    /// Turns `state` into the reply's. Unless the reply is whole, `state` must be the one at some
-    /// tick from [`Reply::since`] to the reply's own. On failure it is ruined.
+    /// Turns `state` into the reply's, and returns blocks outside which nothing has changed.
+    /// Unless the reply is whole, `state` must be the one at the tick `at`, from [`Reply::since`] to
+    /// the reply's own. For a digest it must be the reply's already. On failure it is ruined.
     #[inline]
-    pub fn rebuild(&self, state: &mut [u8]) -> Result<(), Rejected> {
-        match self.since {
-            Some(_) => delta::apply(self.payload, state),
-            None if self.payload.len() == state.len() => {
-                state.copy_from_slice(self.payload);
-                Ok(())
+    pub fn rebuild<G: Game>(&self, at: Tick, state: &mut [u8]) -> Result<Blocks, Rejected> {
+        match (self.form, self.since) {
+            (Form::Steps, Some(since)) if at >= since => {
+                steps::apply::<G>(self.payload, at.since(since), state)
             }
-            None => Err(Rejected::Malformed),
+            (Form::Delta, _) => delta::apply(self.payload, state),
+            (Form::Whole, _) if self.payload.len() == state.len() => {
+                let mut changes = Changes::default();
+                changes.note(Blocks::ALL, state, self.payload);
+                state.copy_from_slice(self.payload);
+                Ok(changes.blocks())
+            }
+            (Form::Digest, _) if self.payload == StateDigest::of(state).0.to_le_bytes() => {
+                Ok(Blocks::default())
+            }
+            _ => Err(Rejected::Malformed),
         }
     }
+}
+
+#[inline]
+fn read_since(form: Form, tick: Tick, body: &mut Reader) -> Result<Option<Tick>, Rejected> {
+    let steps = match form {
+        Form::Whole => return Ok(None),
+        Form::Steps => steps::count(*body)?,
+        Form::Delta | Form::Digest => body.varint()?,
+    };
+    back(tick, steps).map(Some)
 }
 
 impl PathChallenge {

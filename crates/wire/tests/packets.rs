@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
+use skyreach::Skyreach;
 use surefoot_game::{
     Blocks, Digest, Era, Identity, MAX_INPUT_BYTES, MAX_STATE_BYTES, SessionId, Tick,
 };
@@ -16,7 +17,8 @@ use surefoot_wire::join::{
 };
 use surefoot_wire::notice::{Notice, Route};
 use surefoot_wire::state::{
-    Account, Downlink, MAX_COMMAND_MARKS, MAX_MARKS, Mark, Outgoing, PathChallenge, Reply,
+    Account, Downlink, MAX_COMMAND_MARKS, MAX_MARKS, Mark, Newest, Outgoing, PathChallenge,
+    Payload, Reply,
 };
 use surefoot_wire::{
     Claims, Entropy, Epoch, Key, Keyring, Kind, MAX_PACKET_BYTES, Rejected, SealedToken, Secret,
@@ -31,7 +33,7 @@ fn entropy() -> Entropy {
 }
 
 fn uplink() -> Uplink {
-    Uplink { key: KEY, shard: ShardId(3), slot: Slot(4), sent: 0 }
+    Uplink { key: KEY, shard: ShardId(3), slot: Slot(4), sent: 0, extrapolation: 0 }
 }
 
 fn keyring(secrets: &[u8]) -> Keyring {
@@ -59,7 +61,7 @@ fn assert_sealed(packet: &[u8], opens: impl Fn(&mut [u8]) -> bool) {
 }
 
 fn open_inputs(packet: &mut [u8], len: usize) -> Result<(Report, Vec<Vec<u8>>), Rejected> {
-    let mut opened = Header::read(packet)?.open(packet, &KEY)?;
+    let mut opened = Header::read(packet)?.open(packet, &KEY, len)?;
     let (mut input, mut inputs) = (vec![0; len], Vec::new());
     while opened.unpack_next(&mut input)? {
         inputs.push(input.clone());
@@ -80,8 +82,8 @@ prop_compose! {
 }
 
 prop_compose! {
-    fn any_report()(confirmed: Option<u64>, route: u8, path_proof: Option<u64>, goodbye: bool) -> Report {
-        Report { confirmed: confirmed.map(Tick), route, path_proof, goodbye }
+    fn any_report()(confirmed: Option<u64>, route: u8, path_proof: Option<u64>, goodbye: bool, wants_state: bool) -> Report {
+        Report { confirmed: confirmed.map(Tick), route, path_proof, goodbye, wants_state }
     }
 }
 
@@ -183,6 +185,52 @@ proptest! {
     }
 
     #[test]
+    fn a_short_input_opens_only_as_what_it_was(
+        (sent, tick) in (100..u32::MAX / 2, 200..u64::MAX / 2),
+        (number_gap, tick_gap) in (-80..80i32, -200..200i64),
+        len in 1..=20usize,
+        bytes in vec(0..2u8, 0..100),
+    ) {
+        let mut uplink = Uplink { sent, ..uplink() };
+        let mut packet = written(|out| uplink.write_short(Tick(tick), bytes.chunks_exact(len), out));
+        let known = (sent.wrapping_add_signed(number_gap), Tick(tick.wrapping_add_signed(tick_gap)));
+        let header = Header::read(&packet).unwrap().expand(known.0, known.1, 7);
+        let is_near = (-31..=32).contains(&number_gap) && (-127..=128).contains(&tick_gap);
+        let opened = header.open(&mut packet, &KEY, len);
+        prop_assert_eq!(opened.is_ok(), is_near);
+        if let Ok(mut opened) = opened {
+            prop_assert_eq!((header.number, opened.report.confirmed), (sent + 1, Some(Tick(tick))));
+            prop_assert_eq!(usize::from(opened.count), bytes.len() / len);
+            let mut input = vec![0; len];
+            for sent in bytes.chunks_exact(len) {
+                prop_assert!(opened.unpack_next(&mut input).unwrap() && input == sent);
+            }
+        }
+    }
+
+    #[test]
+    fn a_short_reply_opens_only_as_what_it_was(
+        (tick, tick_gap, epoch_gap) in (1_000..u64::MAX / 2, -700..700i64, -1..6i32),
+        (credit, skipped_ticks, fillers) in (0..64u8, 0..4u8, 5..7u64),
+    ) {
+        let outgoing = |account| Outgoing { account, marks: &[], state: b"state", payload: Payload::Whole };
+        let known = Account { tick: Tick(tick.wrapping_add_signed(tick_gap)), fillers: 5, ..Account::default() };
+        let epoch = Epoch(9u32.wrapping_add_signed(epoch_gap));
+        let mut long = written(|out| outgoing(known).write(Downlink { epoch, ..DOWNLINK }, out));
+        let newest = Reply::open(&mut long, &KEY, &Newest::default()).unwrap().as_newest();
+
+        let account = Account { tick: Tick(tick), fillers, credit, spare: Some(credit as i8), skipped_ticks };
+        prop_assert!(outgoing(account).fits_short_header());
+        let mut packet = written(|out| outgoing(account).write_short(&KEY, Epoch(9), out));
+        let is_near = (-511..=512).contains(&tick_gap) && (0..4).contains(&epoch_gap) && fillers == 5;
+        if is_near {
+            assert_sealed(&packet, |packet| Reply::open(packet, &KEY, &newest).is_ok());
+        }
+        let opened = Reply::open(&mut packet, &KEY, &newest).ok().map(|it| (it.epoch, it.account, it.payload));
+        prop_assert_eq!(opened, is_near.then_some((Epoch(9), account, &b"state"[..])));
+    }
+
+    #[test]
     fn replies(
         marks in vec(any_mark(), 0..=MAX_MARKS).prop_map(without_spare_commands),
         (credit, spare, whole) in any::<(u8, Option<i8>, bool)>(),
@@ -192,13 +240,14 @@ proptest! {
         writes.into_iter().for_each(|(at, value)| after[at] = value);
         changes.note(Blocks::ALL, &before, &after);
         let account = Account { tick: last_tick(), fillers: (1 << 34) - 1, credit, spare, skipped_ticks: 3 };
-        let delta = (!whole).then_some((Tick(account.tick.0 - 3), [&changes, &changes]));
-        let outgoing = Outgoing { account, marks: &marks, state: &after, delta };
+        let delta = Payload::Delta { since: Tick(account.tick.0 - 3), changes: [&changes, &changes] };
+        let payload = if whole { Payload::Whole } else { delta };
+        let outgoing = Outgoing { account, marks: &marks, state: &after, payload };
         let mut packet = written(|out| outgoing.write(DOWNLINK, out));
         prop_assert!(packet.len() <= MAX_PACKET_BYTES);
-        assert_sealed(&packet, |packet| Reply::open(packet, &KEY).is_ok());
-        let reply = Reply::open(&mut packet, &KEY).unwrap();
-        reply.rebuild(&mut before).unwrap();
+        assert_sealed(&packet, |packet| Reply::open(packet, &KEY, &Newest::default()).is_ok());
+        let reply = Reply::open(&mut packet, &KEY, &Newest::default()).unwrap();
+        reply.rebuild::<Skyreach>(Tick(0), &mut before).unwrap();
         prop_assert_eq!((reply.epoch, reply.account, reply.marks, before), (DOWNLINK.epoch, account, marks, after));
     }
 
@@ -232,7 +281,8 @@ proptest! {
             let _ = (Request::read(bytes), StatelessReject::read(bytes), delta::apply(bytes, &mut [0; 100]));
             let _ = (Request::open(&mut bytes.clone(), &KEY), Answer::open(&mut bytes.clone(), &KEY));
             let _ = (Notice::open(&mut bytes.clone(), &KEY), PathChallenge::open(&mut bytes.clone(), &KEY));
-            let _ = Reply::open(&mut bytes.clone(), &KEY).map(|reply| reply.rebuild(&mut [0; 100]));
+            let _ = Reply::open(&mut bytes.clone(), &KEY, &Newest::default())
+                .map(|reply| reply.rebuild::<Skyreach>(reply.account.tick, &mut [0; 100]));
             let _ = (open_inputs(&mut bytes.clone(), 13), String::from_utf8_lossy(bytes).parse::<Token>());
         }
     }

@@ -6,12 +6,13 @@ use std::time::Duration;
 use surefoot_game::{Blocks, Digest, Identity, Layout, SessionId, Tick, Time};
 use surefoot_wire::bundle::{Bundler, ConnectionId, Direction, Shape};
 use surefoot_wire::delta::Changes;
+use surefoot_wire::digest::StateDigest;
 use surefoot_wire::input::{Report, Uplink};
 use surefoot_wire::join::{
     Answer, Attempt, Cookie, Refusal, Request, Stamp, StatelessReject, connection_key,
 };
 use surefoot_wire::notice::{Notice, Route};
-use surefoot_wire::state::{Account, Downlink, Mark, Outgoing, PathChallenge};
+use surefoot_wire::state::{Account, Downlink, Mark, Outgoing, PathChallenge, Payload};
 use surefoot_wire::{Claims, Entropy, Epoch, Key, Keyring, Secret, ShardId, Slot};
 
 const DOCUMENT: &str = include_str!("../../../docs/protocol.md");
@@ -75,17 +76,18 @@ impl Vectors {
     fn add_play(&mut self, route: Route, entropy: &mut Entropy) {
         let key = connection_key(&TOKEN_KEY, ATTEMPT, STAMP);
         self.add("connection key", |out| out.extend(key.0));
-        let mut uplink = Uplink { key, shard: SHARD, slot: SLOT, sent: 0 };
+        let mut uplink = Uplink { key, shard: SHARD, slot: SLOT, sent: 0, extrapolation: 0 };
         let report = Report { confirmed: Some(Tick(300)), route: 9, ..Report::default() };
         let inputs: [&[u8]; 2] = [b"0123456789", b"0x2345678y"];
         self.add("input", |out| uplink.write_inputs(&report, inputs, out));
         self.add("probe", |out| uplink.write_probe(&report, out));
+        self.add("short input", |out| uplink.write_short(Tick(300), inputs, out));
 
         let downlink = |number| Downlink { key: &key, epoch: STAMP.epoch, number };
         let (before, mut after, mut changes) = ([0; 80], [0; 80], Changes::default());
         let account =
             Account { tick: Tick(300), fillers: 0, credit: 15, spare: None, skipped_ticks: 0 };
-        let whole = Outgoing { account, marks: &[], state: &before, delta: None };
+        let whole = Outgoing { account, marks: &[], state: &before, payload: Payload::Whole };
         self.add("whole state", |out| whole.write(downlink(1), out));
         (after[1], after[9], after[70]) = (0xaa, 0xbb, 0xcc);
         changes.note(Blocks::ALL, &before, &after);
@@ -102,9 +104,13 @@ impl Vectors {
                 Mark::Command { tick: Tick(303), number: 5, bytes: [0x44; 16] },
             ],
             state: &after,
-            delta: Some((Tick(300), [&changes, &changes])),
+            payload: Payload::Delta { since: Tick(300), changes: [&changes, &changes] },
         };
         self.add("delta", |out| delta.write(downlink(2), out));
+        let account = Account { tick: Tick(304), credit: 15, spare: Some(15), ..delta.account };
+        let digest = Payload::Digest { since: Tick(303), digest: StateDigest::of(&after) };
+        let digest = Outgoing { account, marks: &[], state: &after, payload: digest };
+        self.add("short digest", |out| digest.write_short(&key, STAMP.epoch, out));
         self.add("path challenge", |out| {
             PathChallenge(0x5555_5555_5555_5555).write(downlink(3), out)
         });
@@ -117,7 +123,7 @@ impl Vectors {
         bundler.open_lane(Time(0), endpoint, Shape::default());
         self.add("bundle", |out| {
             let mut send = |_, bundle: &[u8]| out.extend(bundle);
-            bundler.push(endpoint, ConnectionId::new(1), b"first", &mut send);
+            bundler.push(endpoint, ConnectionId::new(1), b"the first packet", &mut send);
             bundler.push(endpoint, ConnectionId::new(2_000_000), b"second", &mut send);
             bundler.flush(Duration::from_secs(1).into(), &mut send);
         });

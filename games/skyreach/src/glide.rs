@@ -23,7 +23,7 @@ const COST: i64 = 2;
 const FULL_BANK: i64 = 100;
 const BANK_PER_STEP: i64 = 8;
 /// At full bank, this is about 220 degrees a second.
-const TURN_PER_BANK: i64 = 4;
+pub(crate) const TURN_PER_BANK: i64 = 4;
 
 impl Stepping<'_> {
     pub fn open_or_fold_glider(&mut self) {

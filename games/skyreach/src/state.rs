@@ -11,7 +11,7 @@ use surefoot::fixed::Rng;
 use crate::gear::{Effect, Item};
 use crate::units::{MAX_STAMINA, Vector};
 
-const TRAIL_STEPS: usize = 100;
+pub(crate) const TRAIL_STEPS: usize = 100;
 const REMEMBERED_ISLANDS: usize = 24;
 /// Longer than any cooldown.
 pub(crate) const LONG_AGO_STEPS: u32 = 1 << 16;
@@ -82,6 +82,17 @@ pub enum Mode {
 }
 
 impl Mode {
+    #[inline]
+    pub(crate) fn from_byte(byte: u8) -> Mode {
+        match byte {
+            0 => Mode::Running,
+            1 => Mode::Sprinting,
+            3 => Mode::Gliding,
+            4 => Mode::Sliding,
+            _ => Mode::Airborne,
+        }
+    }
+
     /// Whether the player stands on something.
     pub fn on_foot(self) -> bool {
         matches!(self, Mode::Running | Mode::Sprinting)
@@ -186,13 +197,7 @@ impl State {
 
     /// How the player is moving.
     pub fn mode(&self) -> Mode {
-        match self.mode {
-            0 => Mode::Running,
-            1 => Mode::Sprinting,
-            3 => Mode::Gliding,
-            4 => Mode::Sliding,
-            _ => Mode::Airborne,
-        }
+        Mode::from_byte(self.mode)
     }
 
     /// Exactly where the player was, and its yaw, up to 100 steps ago, but not before a teleport.

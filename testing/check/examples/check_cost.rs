@@ -10,7 +10,7 @@ use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Blocks, Game, Movement, Playtest, SessionId, TICK, Tick, Time};
 use surefoot_wire::Epoch;
 use surefoot_wire::delta::Changes;
-use surefoot_wire::state::{Account, Reply};
+use surefoot_wire::state::{Account, Form, Reply};
 
 const TICKS: u32 = 1_000;
 
@@ -43,8 +43,15 @@ fn main() {
                 input,
             );
             let (account, since) = (Account { tick, ..Account::default() }, Some(Tick(tick.0 - 1)));
-            let reply =
-                Reply { epoch: Epoch(1), number: step, account, marks: Vec::new(), since, payload };
+            let reply = Reply {
+                epoch: Epoch(1),
+                number: step,
+                account,
+                marks: Vec::new(),
+                form: Form::Delta,
+                since,
+                payload,
+            };
             for event in [Event::Heard(&reply, None), Event::Confirmed { tick, corrected: false }] {
                 checker.client_event(&mut audit, now, 0, server, &event, drop);
             }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use surefoot_client::{AsPredicted, Ending, Event, Refusal};
-use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, from_bytes};
+use surefoot_game::bytemuck::{bytes_of, from_bytes};
 use surefoot_game::{
     Blocks, Lead, MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch_start,
 };
@@ -371,23 +371,10 @@ impl<G: Playtest> Checker<G> {
     /// Undoes the delta. `state` comes in as the head's.
     #[inline]
     fn rebuild(&mut self, game: &G, reply: &Reply, state: &mut G::State) -> Result<(), Objection> {
-        let tick = reply.account.tick;
-        match reply.since {
-            // Only a client that confirms what it never received is sent such a delta.
-            Some(since) if since > self.chain.tick || self.is_unknown() => {
-                return Err(Objection::Undecided(Undecided::UnknownBase));
-            }
-            Some(since) if tick < self.chain.tick => {
-                let history = &mut self.chain.history;
-                let since = history.first_seen(since, tick).unwrap_or(since);
-                let base = history.state_at(game, since).or_else(|| history.state_at(game, tick));
-                *state = base.ok_or(Objection::Undecided(Undecided::TooOld))?;
-            }
-            _ => {}
+        if reply.since.is_some() && self.is_unknown() {
+            return Err(Objection::Undecided(Undecided::UnknownBase));
         }
-        reply
-            .rebuild(bytes_of_mut(state))
-            .or_else(|_| broken(Promise::S5, "the reply holds no state"))
+        self.chain.rebuild(game, reply, self.profile.honest, state)
     }
 
     #[inline]

@@ -23,6 +23,7 @@ pub mod mutation;
 mod offline;
 mod presence;
 mod reads;
+mod rebuild;
 pub mod record;
 mod search;
 mod sent;

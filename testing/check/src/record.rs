@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Identity, MAX_COMMAND_BYTES, SessionId, Tick, Time};
 use surefoot_wire::Epoch;
-use surefoot_wire::state::{Account, Mark, Reply};
+use surefoot_wire::state::{Account, Form, Mark, Reply};
 
 use crate::{ClientId, Profile};
 
@@ -197,6 +197,7 @@ impl State {
             number: 0,
             account,
             marks: marks.collect(),
+            form: Form::Whole,
             since: None,
             payload: &self.state,
         }

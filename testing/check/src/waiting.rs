@@ -67,8 +67,8 @@ impl<I> Call<I> {
     pub fn of_event(now: Time, client: ClientId, server: SocketAddr, event: &Event) -> Self {
         let event = match *event {
             Event::Heard(reply, _) => {
-                let Reply { epoch, number, account, marks, since, payload } = reply.clone();
-                let reply = Reply { epoch, number, account, marks, since, payload: &[] };
+                let Reply { epoch, number, account, marks, form, since, payload } = reply.clone();
+                let reply = Reply { epoch, number, account, marks, form, since, payload: &[] };
                 return Call::Reply(now, client, server, reply, payload.to_vec());
             }
             Event::Joined => Event::Joined,

@@ -34,6 +34,12 @@ enum Move {
     },
     NewToken,
     Leave,
+    /// A State with a short header, for the epoch 0 and with no fillers.
+    ShortState {
+        form: u8,
+        tick: u8,
+        body: Vec<u8>,
+    },
 }
 
 fn endpoint(port: u8) -> SocketAddr {
@@ -83,6 +89,12 @@ pub fn client(bytes: &[u8]) {
                     &[0, 0, 0, 0, number],
                     &[&body, &state],
                 );
+            }
+            Move::ShortState { form, tick, body } => {
+                let mut nonce = [0; 16];
+                (nonce[0], nonce[8]) = (0xc0, tick);
+                packet = [&[0xc0 | (form % 4) << 4, tick], &body[..]].concat();
+                key.seal(&nonce, &mut packet, 0, 2);
             }
             Move::PathChallenge(body) => {
                 packet = sealed(&key, &[Kind::PathChallenge as u8, 0, 0], &[], &[&body])

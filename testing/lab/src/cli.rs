@@ -9,7 +9,7 @@ use clap::{Args, Parser, ValueEnum, value_parser};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use surefoot_load::{Rigour, Scenario};
 use surefoot_node::map::ServerId;
-use surefoot_node::settings::{Admit, Saved};
+use surefoot_node::settings::{Admit, Replies, Saved};
 use surefoot_relay::Shape;
 use surefoot_server::Config;
 use surefoot_testbed as testbed;
@@ -73,6 +73,10 @@ pub struct Load {
     /// The certificate to trust, if the API speaks HTTPS.
     #[arg(long, value_name = "FILE", env = "SUREFOOT_CA")]
     pub ca: Option<PathBuf>,
+    /// The run is refused afterwards unless the cluster's replies were these: `delta`, `digest` or
+    /// `whole`. The cluster's `node.replies` decides them.
+    #[arg(long, value_parser = parse_name::<Replies>)]
+    pub replies: Option<Replies>,
     /// Plays the Ith of K equal parts of the sessions, from 1.
     #[arg(long, value_name = "I/K", default_value = "1/1", value_parser = parse_part)]
     pub part: Part,
@@ -240,8 +244,11 @@ pub struct Cluster {
     /// The world already holds so many offline players. Some log in, and all are read back.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub offline_players: u32,
-    /// Replies are whole states, never deltas.
-    #[arg(long)]
+    /// What a reply tells a state by: `delta`, `digest` or `whole` [default: delta]
+    #[arg(long, value_parser = parse_name::<Replies>)]
+    pub replies: Option<Replies>,
+    /// The same as `--replies whole`.
+    #[arg(long, conflicts_with = "replies")]
     pub full_states: bool,
     /// Sets any key of the servers' configuration.
     #[arg(long, value_name = "KEY=VALUE")]

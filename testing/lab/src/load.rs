@@ -57,6 +57,11 @@ pub fn run<G: Playtest>(options: &Load) -> Result<Findings> {
     }
     loop {
         let findings = play::<G>(options, &scenario, &admin, &secrets)?;
+        let seen = findings.report.replies;
+        ensure!(
+            options.replies.is_none_or(|wanted| wanted == seen),
+            "the cluster's replies were {seen:?}: set `node.replies` on its servers"
+        );
         if !options.endless || findings.report.violations > 0 {
             return Ok(findings);
         }

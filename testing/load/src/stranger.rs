@@ -17,6 +17,7 @@ pub(crate) const ADDRESSES_PER_OUTSIDER: usize = 16;
 const CAPTURES: usize = 128;
 const CAPTURE_ONE_IN: u64 = 61;
 /// Where a packet of inputs keeps its number.
+/// Where a long header has its number. A short one is made long to get such a number.
 const NUMBER_BYTES: std::ops::Range<usize> = 5..9;
 /// An outsider that has fallen behind lets players have their turn after this many packets.
 const PACKETS_PER_TURN: usize = 32;
@@ -186,7 +187,12 @@ impl Strangers {
             0 => out[anywhere] ^= 1 << rng.between(0, 7),
             1 => out.truncate(anywhere + 1),
             // If the number were believed, the player's own packets would all seem old.
-            2 => out[NUMBER_BYTES].fill(0x7f),
+            2 => {
+                if Kind::of(out) == Ok(Kind::Input) {
+                    out[0] = Kind::Input as u8;
+                }
+                out[NUMBER_BYTES].fill(0x7f);
+            }
             3 => out[0] = Kind::Probe as u8,
             _ => {}
         }

@@ -16,6 +16,8 @@ pub(crate) struct Nonces {
     peers: BTreeMap<Sender, u64>,
     /// The last state's number, by the player's address and the epoch, whichever worker sent it.
     states: BTreeMap<SocketAddr, BTreeMap<u32, u64>>,
+    /// The same for the ticks of short headers, as far as they show them.
+    ticks: BTreeMap<(SocketAddr, u16), u16>,
 }
 
 impl Nonces {
@@ -28,9 +30,20 @@ impl Nonces {
 
     pub fn is_fresh_for_player(&mut self, to: SocketAddr, packet: &[u8]) -> Result<bool, Rejected> {
         match Kind::of(packet)? {
+            // A short header has the lowest two bits of the epoch and ten of the tick.
+            Kind::State if packet[0] != Kind::State as u8 => {
+                let header = u16::from_be_bytes(Reader::new(packet).array()?);
+                let last = self.ticks.insert((to, header >> 10 & 3), header % 1024);
+                return Ok(
+                    last.is_none_or(|last| (1..512).contains(&(header.wrapping_sub(last) % 1024)))
+                );
+            }
             Kind::State => {
                 let mut header = Reader::new(&packet[1..]);
-                let last = self.states.entry(to).or_default().entry(header.varint()?).or_default();
+                let (epochs, epoch) = (self.states.entry(to).or_default(), header.varint()?);
+                let last = epochs.entry(epoch).or_default();
+                // There may be any number of ticks between two runs of short headers.
+                self.ticks.remove(&(to, epoch as u16 & 3));
                 let number = header.varint()?;
                 return Ok(std::mem::replace(last, number) < number);
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use strum::IntoEnumIterator;
 use surefoot_game::TICK;
 use surefoot_load::Scenario;
-use surefoot_node::settings::{Admit, Saved, Settings};
+use surefoot_node::settings::{Admit, Replies, Saved, Settings};
 
 use crate::cast;
 use crate::fault::Fault;
@@ -212,7 +212,11 @@ fn draw_settings(servers: u16, rng: &mut Rng) -> Settings {
         followers: rng.one_of([1, 2, 2, 2]),
         founding_servers: rng.one_of([3, servers]),
         mtu: rng.one_of([612, 1_500, 1_500, 9_100]),
-        full_states: rng.chance(0.1),
+        replies: match rng.within(0.0..1.0) {
+            ..0.1 => Replies::Whole,
+            ..0.25 => Replies::Digest,
+            _ => Replies::Delta,
+        },
         ..Settings::default()
     }
 }

@@ -83,9 +83,19 @@ impl Reader {
             }
             "state" => {
                 let asked_us = self.started_us.get(&(session, client)).copied().unwrap_or(0);
-                let (client, since) = (Some(client), None);
-                let state =
-                    State { client, asked_us, at_us, tick, fillers, credit, marks, since, bytes };
+                let (client, since, is_steps) = (Some(client), None, false);
+                let state = State {
+                    client,
+                    asked_us,
+                    at_us,
+                    tick,
+                    fillers,
+                    credit,
+                    marks,
+                    since,
+                    is_steps,
+                    bytes,
+                };
                 Event::State(state)
             }
             "predict" => return self.predicted.extend([((session, client), tick)]),

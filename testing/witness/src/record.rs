@@ -125,6 +125,9 @@ pub struct State {
     pub marks: Vec<Mark>,
     /// The delta's base, or `None` if `bytes` is the whole state.
     pub since: Option<u64>,
+    /// Whether the delta is made of step codes, and not of changed bytes.
+    #[serde(default)]
+    pub is_steps: bool,
     /// The state or the delta.
     #[serde(with = "hex")]
     pub bytes: Vec<u8>,

@@ -9,7 +9,7 @@ use surefoot_game::{Game, Loaded, SessionId, Tick, Time};
 use surefoot_wire::input::{Header, Inputs};
 use surefoot_wire::join::{Answer, Cookie, Request, Stamp, connection_key};
 use surefoot_wire::notice::{Notice, Route};
-use surefoot_wire::state::{Account, Downlink, Outgoing};
+use surefoot_wire::state::{Account, Downlink, Outgoing, Payload};
 use surefoot_wire::{Entropy, Epoch, Key, Kind, SealedToken, ShardId, Slot};
 
 const HOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
@@ -51,6 +51,7 @@ pub struct Owner {
     pub account: Account,
     pub state: u64,
     pub logins: u64,
+    number_seen: u32,
     /// How often an input had to wait for credit.
     pub starved: u64,
     /// Every packet that it has sent.
@@ -88,15 +89,17 @@ impl Owner {
             answer.write(attempt, &TOKEN_KEY, &mut self.entropy, &mut out);
             return Some(out);
         }
-        let (header, key) = (Header::read(packet).unwrap(), self.key?);
-        let inputs = header.open(packet, &key).ok()?;
+        let header = Header::read(packet).unwrap().expand(self.number_seen, self.account.tick, 0);
+        let key = self.key?;
+        let inputs = header.open(packet, &key, 1).ok()?;
+        self.number_seen = header.number;
         if header.probe {
             return Some(self.notice(Notice::Route(route)));
         }
         self.apply(inputs);
         let (account, state) = (self.account, &self.state.to_le_bytes());
         let downlink = Downlink { key: &key, epoch: Epoch(1), number: self.said.len() as u32 };
-        Outgoing { account, marks: &[], state, delta: None }.write(downlink, &mut out);
+        Outgoing { account, marks: &[], state, payload: Payload::Whole }.write(downlink, &mut out);
         Some(out)
     }
 
@@ -154,6 +157,7 @@ impl Rig {
             account: Account { credit: 15, ..Account::default() },
             state: 0,
             logins: 0,
+            number_seen: 0,
             starved: 0,
             said: Vec::new(),
             entropy: Entropy::new([2; 32]),

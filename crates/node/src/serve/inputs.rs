@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::bytemuck::bytes_of_mut;
 use surefoot_game::{Game, Tick, Zeroable};
 use surefoot_wire::Slot;
 use surefoot_wire::input::{Header, Inputs, PROBE_BYTES, Report};
 use surefoot_wire::notice::Notice;
 use surefoot_wire::state::{Downlink, PathChallenge};
 
-use super::reply::reply;
+use super::reply::{note_report, note_step, reply};
 use super::serving::{NOTIFY_EVERY, Serving};
 use super::{path, quarantine};
 use crate::counters::{Count, Dropped};
@@ -32,7 +32,11 @@ pub fn handle_inputs<G: Game>(
     let (slot, now, packet_len) = (header.slot, serving.cx.env.now, packet.len());
     let session = serving.replica.sessions.get_mut(slot).ok_or(Dropped::UnknownSession)?;
     let connection = session.connection.as_mut().ok_or(Dropped::UnknownSession)?;
-    let inputs = match connection.open(header, packet) {
+    // Until a long header has named a route, short ones count as naming an old one.
+    let route =
+        serving.players.locals[usize::from(slot.0)].route.unwrap_or(!serving.version.0 as u8);
+    let header = header.expand(connection.number_seen, session.tick, route);
+    let inputs = match connection.open::<G>(header, packet) {
         Err(Dropped::Replayed) => return path::handle_duplicate(serving, from, header, packet),
         opened => opened?,
     };
@@ -44,6 +48,9 @@ pub fn handle_inputs<G: Game>(
     let knows_route = report.route == serving.version.0 as u8;
     if knows_route || report.goodbye {
         serving.local(slot).heard_at = now;
+    }
+    if header.short.is_none() {
+        serving.local(slot).route = Some(report.route);
     }
     serving.local(slot).knows_leader |= !header.probe;
     if report.confirmed > Some(tick) {
@@ -62,7 +69,10 @@ pub fn handle_inputs<G: Game>(
     if from != address || !knows_route {
         correct_path(serving, header, from, &report, packet_len);
     }
-    serving.local(slot).confirm(report.confirmed, tick);
+    if let Some(session) = serving.replica.sessions.get(slot) {
+        let local = &mut serving.players.locals[usize::from(slot.0)];
+        note_report(&serving.cx.env, session, local, &inputs);
+    }
     serving.replica.record_clock(serving.cx);
 
     let newest = report.confirmed.map(|confirmed| confirmed + inputs.count.into());
@@ -117,7 +127,7 @@ fn step_inputs<G: Game>(
     Ok(())
 }
 
-/// Records an input, or else a filler, and adds the bytes that it changed to the next delta.
+/// Records an input, or else a filler, and notes what it changed for the next reply.
 /// Returns whether it succeeded. If not, the session is in quarantine and must not be stepped.
 #[inline]
 #[must_use]
@@ -126,18 +136,11 @@ pub(super) fn step<G: Game>(
     slot: Slot,
     input: Option<&G::Input>,
 ) -> bool {
-    let blocks = match serving.replica.record_step(serving.cx, slot, input) {
-        Ok(blocks) => blocks,
-        Err(incident) => {
-            quarantine::quarantine(serving, *incident);
-            return false;
-        }
-    };
-    if let Some(session) = serving.replica.sessions.get(slot) {
-        let changes = &mut serving.players.locals[usize::from(slot.0)].newer;
-        changes.note(blocks, bytes_of(&serving.cx.before_step), bytes_of(&session.state));
-    }
-    true
+    let stepped = serving.replica.record_step(serving.cx, slot, input).and_then(|blocks| {
+        let session = serving.replica.sessions.get(slot).expect("it has just been stepped");
+        note_step(serving.cx, session, &mut serving.players.locals[usize::from(slot.0)], blocks)
+    });
+    stepped.map_err(|incident| quarantine::quarantine(serving, *incident)).is_ok()
 }
 
 /// The client is at a new address, or has an old route.

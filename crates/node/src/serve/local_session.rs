@@ -1,9 +1,10 @@
-//! What a leader knows of a session beyond what is replicated: chiefly, which bytes of the state
-//! its client may lack.
+//! What a leader knows of a session beyond what is replicated: chiefly, what its client holds and
+//! what it lacks.
 
-use surefoot_game::{Lead, Tick, Time, prefetch, prefetch_blocks};
-use surefoot_wire::delta::Changes;
+use surefoot_game::{Lead, Tick, Time, prefetch};
+use surefoot_wire::digest::StateDigest;
 
+use super::unconfirmed::Unconfirmed;
 use crate::interval::Interval;
 use crate::outbox::PlayerAddress;
 use crate::state::log::LogOffset;
@@ -14,18 +15,22 @@ pub(super) struct LocalSession {
 
     pub reply_timer: Interval,
     /// What the client last said that it holds.
-    confirmed: Option<Tick>,
+    pub confirmed: Option<Tick>,
+    /// The session's tick when this leader, or this connection, began. A client that holds a later
+    /// state has had it from here, and so can expand a short header.
+    pub first_tick: Tick,
+    /// The tick of the last reply. Only a reply for a later one may take its tick for its nonce.
+    pub replied_tick: Tick,
     packets_sent: u32,
     pub strikes: u32,
     /// Whether the client has sent us anything but probes, which it sends to every replica.
     pub knows_leader: bool,
-    /// `older` has the changes from `older_since` to `newer_since`, and `newer` those after.
-    /// The older are dropped once the client is past them, so a delta spans two round trips at
-    /// most, and one tick on a quick link.
-    older_since: Tick,
-    newer_since: Tick,
-    pub newer: Changes,
-    older: Changes,
+    /// What its last packet said of these. See [`surefoot_wire::input::Report`].
+    pub route: Option<u8>,
+    pub wants_state: bool,
+    pub unconfirmed: Unconfirmed,
+    /// Of the session's state, once a reply has needed it.
+    pub digest: Option<StateDigest>,
     /// When a follower last said that this client cannot hear us.
     pub complained_at: Option<Time>,
     /// The session's tick at the last sweep.
@@ -56,10 +61,12 @@ impl LocalSession {
             packets_sent: 0,
             strikes: 0,
             knows_leader: false,
-            older_since: tick,
-            newer_since: tick,
-            newer: Changes::default(),
-            older: Changes::default(),
+            first_tick: tick,
+            replied_tick: tick,
+            route: None,
+            wants_state: false,
+            unconfirmed: Unconfirmed::Untracked,
+            digest: None,
             complained_at: None,
             swept_tick: tick,
             changed_until: log_end,
@@ -67,37 +74,13 @@ impl LocalSession {
         }
     }
 
-    /// What an input touches. On a long link, a delta reads more of `state` than the step does.
+    /// What an input touches.
     #[inline]
     pub fn prefetch(&self, state: &[u8], lead: Lead) {
         match lead {
             Lead::Far => prefetch(self),
-            Lead::Near => prefetch_blocks(state, self.older.blocks() | self.newer.blocks()),
+            Lead::Near => self.unconfirmed.prefetch(state),
         }
-    }
-
-    /// The client holds `confirmed`, and the session is at `tick`.
-    #[inline]
-    pub fn confirm(&mut self, confirmed: Option<Tick>, tick: Tick) {
-        self.confirmed = confirmed;
-        if confirmed == Some(tick) {
-            self.older.clear();
-            self.older_since = tick;
-        } else if confirmed >= Some(self.newer_since) {
-            self.older.clone_from(&self.newer);
-            self.older_since = self.newer_since;
-        } else {
-            return;
-        }
-        self.newer.clear();
-        self.newer_since = tick;
-    }
-
-    /// What to build a delta from, if the client has a state that it would fit.
-    #[inline]
-    pub fn delta(&self) -> Option<(Tick, [&Changes; 2])> {
-        let fits = self.confirmed >= Some(self.older_since);
-        fits.then_some((self.older_since, [&self.older, &self.newer]))
     }
 
     /// The number for the next packet's nonce. If they run out, the client hears nothing more

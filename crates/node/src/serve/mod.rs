@@ -18,3 +18,4 @@ pub mod quarantine;
 mod reply;
 pub mod resume;
 pub mod serving;
+mod unconfirmed;

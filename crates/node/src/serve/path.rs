@@ -59,7 +59,7 @@ pub(super) fn handle_duplicate<G: Game>(
         && from == validation.home
         && header.number >= validation.number
         && !header.probe
-        && header.open(packet, &connection.key).is_ok()
+        && header.open(packet, &connection.key, size_of::<G::Input>()).is_ok()
     {
         let is_away = connection.address != from;
         let until =

@@ -1,13 +1,71 @@
 //! Telling a client its state.
 
-use surefoot_game::Game;
-use surefoot_game::bytemuck::bytes_of;
-use surefoot_wire::Slot;
-use surefoot_wire::state::{Account, Downlink, Outgoing};
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::{Blocks, Game};
+use surefoot_wire::digest::StateDigest;
+use surefoot_wire::input::Inputs;
+use surefoot_wire::state::{Account, Downlink, Outgoing, Payload};
+use surefoot_wire::{Slot, steps};
 
+use super::local_session::LocalSession;
 use super::serving::Serving;
+use super::unconfirmed::Unconfirmed;
+use crate::context::{Context, Env};
 use crate::counters::Count;
+use crate::incident::{Call, Incident};
 use crate::interval::Interval;
+use crate::settings::Replies;
+use crate::state::session::Session;
+
+/// A client that is further behind than this many ticks is sent long headers, in case the reason
+/// is that it cannot expand the short ones.
+const MAX_SHORT_LAG: u64 = 64;
+
+/// Notes what the client says that it holds and can decode. It must not be ahead of the session.
+#[inline]
+pub(super) fn note_report<G: Game>(
+    env: &Env<G>,
+    session: &Session<G>,
+    local: &mut LocalSession,
+    inputs: &Inputs,
+) {
+    (local.confirmed, local.wants_state) = (inputs.report.confirmed, inputs.report.wants_state);
+    if let Some(theirs) = inputs.extrapolation.filter(|_| env.settings.replies != Replies::Whole) {
+        local.unconfirmed.track(theirs != 0 && theirs == env.extrapolation, session.tick);
+    }
+    if let Some(confirmed) = local.confirmed {
+        local.unconfirmed.confirm(confirmed, session.tick);
+    }
+}
+
+/// Notes the step that the session has just made, which changed only `blocks`. It uses up
+/// `cx.before_step`. After an error, replies are whole.
+#[inline]
+pub(super) fn note_step<G: Game>(
+    cx: &mut Context<G>,
+    session: &Session<G>,
+    local: &mut LocalSession,
+    blocks: Blocks,
+) -> Result<(), Box<Incident>> {
+    let (before, after) = (&mut cx.before_step, &session.state);
+    if let Some(digest) = &mut local.digest {
+        digest.update(blocks, bytes_of(before), bytes_of(after));
+    }
+    match &mut local.unconfirmed {
+        Unconfirmed::Untracked => {}
+        Unconfirmed::Bytes(bytes) => bytes.newer.note(blocks, bytes_of(before), bytes_of(after)),
+        Unconfirmed::Steps(codes) => {
+            let code = &mut cx.step_code;
+            let encode = || steps::encode::<G>(blocks, bytes_of_mut(before), bytes_of(after), code);
+            if let Err(incident) = cx.env.guard.run(session.id, Call::Step, encode) {
+                local.unconfirmed = Unconfirmed::Untracked;
+                return Err(incident);
+            }
+            codes.push(code, size_of::<G::State>());
+        }
+    }
+    Ok(())
+}
 
 /// Seals the session's state for its client, and holds it until the log so far is committed.
 #[inline]
@@ -18,9 +76,14 @@ pub(super) fn reply<G: Game>(serving: &mut Serving<G>, slot: Slot, spare: Option
         return;
     };
     local.reply_timer = Interval::since(serving.cx.env.now);
+    let tick = session.tick;
+    let is_first_for_tick = std::mem::replace(&mut local.replied_tick, tick) < tick;
+    let is_in_step = local.confirmed.is_some_and(|confirmed| {
+        confirmed > local.first_tick && tick.since(confirmed) <= MAX_SHORT_LAG
+    });
     let reply = Outgoing {
         account: Account {
-            tick: session.tick,
+            tick,
             fillers: session.fillers,
             credit: session.credit(serving.replica.sessions.clock) as u8,
             spare: spare.map(|spare| spare.clamp(i8::MIN.into(), i8::MAX.into()) as i8),
@@ -28,10 +91,16 @@ pub(super) fn reply<G: Game>(serving: &mut Serving<G>, slot: Slot, spare: Option
         },
         marks: &session.marks,
         state: bytes_of(&session.state),
-        delta: local.delta().filter(|_| !serving.cx.env.settings.full_states),
+        payload: payload(serving.cx.env.settings.replies, session, local),
     };
-    let downlink = Downlink { key: &connection.key, epoch: serving.epoch, number };
-    let write = |out: &mut _| reply.write(downlink, out);
+    let (key, epoch) = (&connection.key, serving.epoch);
+    let write = |out: &mut _| {
+        if is_first_for_tick && is_in_step && reply.fits_short_header() {
+            reply.write_short(key, epoch, out);
+        } else {
+            reply.write(Downlink { key, epoch, number }, out);
+        }
+    };
     serving.players.pending.packet(
         serving.cx.env.now,
         serving.replica.log.end(),
@@ -39,4 +108,20 @@ pub(super) fn reply<G: Game>(serving: &mut Serving<G>, slot: Slot, spare: Option
         write,
     );
     serving.cx.io.count(Count::Replies);
+}
+
+#[inline]
+fn payload<'a, G: Game>(
+    replies: Replies,
+    session: &Session<G>,
+    local: &'a mut LocalSession,
+) -> Payload<'a> {
+    let Some(since) = local.confirmed else { return Payload::Whole };
+    // No client can predict a filler or a command, nor what an earlier connection has done.
+    let is_predictable = session.marks.is_empty() && since >= local.first_tick;
+    if replies == Replies::Digest && is_predictable && !local.wants_state {
+        let digest = *local.digest.get_or_insert_with(|| StateDigest::of(bytes_of(&session.state)));
+        return Payload::Digest { since, digest };
+    }
+    local.unconfirmed.payload(since)
 }

@@ -340,9 +340,9 @@ impl Connection {
     }
 
     /// Opens a packet, unless it is a replay. One that was overtaken is not missed either, since
-    /// every packet repeats all unconfirmed inputs.
+    /// every packet repeats all unconfirmed inputs. A short header must have been expanded.
     #[inline]
-    pub fn open<'a>(
+    pub fn open<'a, G: Game>(
         &mut self,
         header: Header,
         packet: &'a mut [u8],
@@ -350,7 +350,11 @@ impl Connection {
         if header.number <= self.number_seen {
             return Err(Dropped::Replayed);
         }
-        let inputs = header.open(packet, &self.key)?;
+        let opened = header.open(packet, &self.key, size_of::<G::Input>());
+        let inputs = opened.map_err(|why| match header.short {
+            Some(_) => Dropped::OutOfContext,
+            None => why.into(),
+        })?;
         self.number_seen = header.number;
         Ok(inputs)
     }

@@ -11,6 +11,7 @@ mod losses;
 mod overload;
 mod paths;
 mod quarantine;
+mod replies;
 mod takeover;
 mod time;
 

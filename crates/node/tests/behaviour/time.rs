@@ -217,7 +217,8 @@ fn a_reset_is_smaller_than_its_cause_and_does_not_move_a_client_that_hears_state
     let mut cluster = alone();
     let (logins, confirmed) = (cluster.count(Count::Logins), cluster.confirmed(0));
     cluster.to_strangers.clear();
-    let mut copy = cluster.from_players[0].clone();
+    // The smallest packet that earns a reset: one with a short header earns none.
+    let mut copy = cluster.forge(0, Report::default(), 0);
     copy.from = ([10, 6, 6, 6], 1).into();
     *copy.bytes.last_mut().unwrap() ^= 1;
     cluster.from_players.splice(..0, vec![copy.clone(); 1_000]);

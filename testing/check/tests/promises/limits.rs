@@ -6,7 +6,7 @@ use surefoot_check::{Audit, Checker, Promise, Sent};
 use surefoot_client::{AsPredicted, Event};
 use surefoot_game::{Blocks, Game, Movement, Playtest, SessionId, Tick, Time};
 use surefoot_wire::Epoch;
-use surefoot_wire::state::{Account, Mark, Reply};
+use surefoot_wire::state::{Account, Form, Mark, Reply};
 
 use crate::rig::{HONEST, SESSION};
 
@@ -66,8 +66,15 @@ fn s5_an_input_or_a_filler_that_breaks_the_limits() {
             &11,
         );
         let account = Account { tick, fillers: marks.len() as u64, ..Account::default() };
-        let reply =
-            Reply { epoch: Epoch(1), number: 1, account, marks, since: None, payload: &[11] };
+        let reply = Reply {
+            epoch: Epoch(1),
+            number: 1,
+            account,
+            marks,
+            form: Form::Whole,
+            since: None,
+            payload: &[11],
+        };
         checker.client_event(
             &mut audit,
             now,

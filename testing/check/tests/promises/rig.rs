@@ -14,7 +14,9 @@ use surefoot_game::{
 use surefoot_node::admin::Player;
 use surefoot_node::commands::Receipt;
 use surefoot_wire::delta::Changes;
-use surefoot_wire::state::{Account, Downlink, MAX_COMMAND_MARKS, Mark, Outgoing, Reply};
+use surefoot_wire::state::{
+    Account, Downlink, MAX_COMMAND_MARKS, Mark, Newest, Outgoing, Payload, Reply,
+};
 use surefoot_wire::{Epoch, Key};
 
 pub const HONEST: Profile = Profile { honest: true, may_exist: false };
@@ -145,9 +147,12 @@ impl Rig {
 
     pub fn reply(&self) -> Vec<u8> {
         let Owner { account, state, epoch, marks, base } = &self.owner;
-        let delta = base.as_ref().map(|(since, changes)| (*since, [changes, changes]));
+        let payload = base.as_ref().map_or(Payload::Whole, |(since, changes)| Payload::Delta {
+            since: *since,
+            changes: [changes, changes],
+        });
         let mut packet = Vec::new();
-        Outgoing { account: *account, marks, state: bytes_of(state), delta }
+        Outgoing { account: *account, marks, state: bytes_of(state), payload }
             .write(Downlink { key: &KEY, epoch: *epoch, number: 0 }, &mut packet);
         packet
     }
@@ -158,7 +163,7 @@ impl Rig {
     }
 
     pub fn deliver(&mut self, mut packet: Vec<u8>) {
-        let reply = Reply::open(&mut packet, &KEY).unwrap();
+        let reply = Reply::open(&mut packet, &KEY, &Newest::default()).unwrap();
         let tick = reply.account.tick;
         self.tell(Event::Heard(&reply, None));
         if self.adopted < Some(tick) {

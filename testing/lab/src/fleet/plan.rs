@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use surefoot_load::scenario::{Action, Fault, Target};
 use surefoot_load::{Rigour, Scenario};
 use surefoot_node::map::ServerId;
+use surefoot_node::settings::Replies;
 use surefoot_relay::Shape;
 use surefoot_server::Config;
 use surefoot_server::config::CoordinatorConfig;
@@ -67,14 +68,6 @@ pub enum Way {
     Bundled,
     Relayed,
     Direct,
-}
-
-/// How replies are coded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Replies {
-    Delta,
-    Whole,
 }
 
 /// Where etcd's members run.
@@ -217,7 +210,7 @@ impl Keys {
         config.coordinator = CoordinatorConfig::embedded("unused");
         (config.workers, config.cluster.shards) = (self.workers, self.shards);
         (config.node.mtu, config.node.founding_servers) = (self.mtu, self.servers.into());
-        config.node.full_states = self.replies == Replies::Whole;
+        config.node.replies = self.replies;
         let file = tempfile::NamedTempFile::new()?;
         config.write(file.path())?;
         let admit = self.admit.iter().map(|whom| format!("node.admit={whom}"));

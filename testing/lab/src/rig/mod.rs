@@ -20,6 +20,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use surefoot_node::map::ServerId;
+use surefoot_node::settings::Replies;
 use surefoot_server::api::ClusterStatus;
 use surefoot_server::config::{CoordinatorConfig, Io, Listen};
 use surefoot_server::{AdminClient, Config, Secrets};
@@ -234,7 +235,8 @@ impl Rig {
         node.founding_servers = options.fleet.servers.into();
         node.saved = options.saved.unwrap_or(node.saved);
         node.followers = options.followers.unwrap_or(node.followers);
-        node.full_states = options.full_states;
+        let whole = options.full_states.then_some(Replies::Whole);
+        node.replies = options.replies.or(whole).unwrap_or(node.replies);
         node.admit = options.admit.unwrap_or(node.admit);
         node.max_sessions_per_worker = options.seats;
         config

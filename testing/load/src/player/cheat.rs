@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use surefoot_client::Client;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::fixed::Rng;
-use surefoot_game::{Bug, Pod, TICK, Tick, Time};
-use surefoot_wire::input::{Header, Report, Uplink};
+use surefoot_game::{Bug, Game, Pod, TICK, Tick, Time};
+use surefoot_wire::input::{Report, Uplink};
 
 use crate::scenario::{Behaviour, Population, unit};
 
@@ -92,7 +93,12 @@ impl Cheat {
     }
 
     /// The lie, if any, to tell beside the client's own packet of inputs.
-    pub fn forge<I: Pod>(&mut self, now: Time, own: &[u8], link: &Uplink) -> Option<Forgery<I>> {
+    pub fn forge<G: Game>(
+        &mut self,
+        now: Time,
+        own: &[u8],
+        client: &mut Client<G>,
+    ) -> Option<Forgery<G::Input>> {
         let wanted = match self.behaviour {
             Behaviour::BadSequence | Behaviour::Equivocate => self.is_bad(now),
             Behaviour::Rollback => {
@@ -102,7 +108,7 @@ impl Cheat {
             Behaviour::Hover => self.hovers(now) && self.rng.one_in(HOVER_ONE_PACKET_IN),
             _ => false,
         };
-        let mut forgery = wanted.then(|| Forgery::copy_of(own, link))??;
+        let mut forgery = wanted.then(|| Forgery::copy_of(own, client))??;
         let confirmed = forgery.report.confirmed?;
         forgery.goes_first = self.rng.one_in(2);
         match (self.behaviour, self.rollback) {
@@ -122,15 +128,20 @@ impl Cheat {
                 forgery.report.goodbye = self.rng.one_in(4);
                 forgery.report.route ^= self.rng.between(0, 1) as u8;
             }
-            _ => self.break_sequence(confirmed, link, &mut forgery),
+            _ => self.break_sequence(confirmed, client.uplink()?, &mut forgery),
         }
         Some(forgery)
     }
 
     /// What to send in place of the client's own packet of inputs, if anything.
-    pub fn substitute<I: Pod>(&self, now: Time, own: &[u8], link: &Uplink) -> Option<Forgery<I>> {
+    pub fn substitute<G: Game>(
+        &self,
+        now: Time,
+        own: &[u8],
+        client: &Client<G>,
+    ) -> Option<Forgery<G::Input>> {
         let wanted = self.behaviour == Behaviour::ConfirmNothing && now >= self.begins;
-        let own = wanted.then(|| Forgery::<I>::copy_of(own, link))??;
+        let own = wanted.then(|| Forgery::copy_of(own, client))??;
         let report = Report { confirmed: None, ..own.report };
         Some(Forgery { report, inputs: Vec::new(), ..own })
     }
@@ -175,9 +186,9 @@ impl Cheat {
 
 impl<I: Pod> Forgery<I> {
     /// Opens the client's own packet of inputs.
-    pub fn copy_of(own: &[u8], link: &Uplink) -> Option<Forgery<I>> {
+    pub fn copy_of<G: Game<Input = I>>(own: &[u8], client: &Client<G>) -> Option<Forgery<I>> {
         let mut packet = own.to_vec();
-        let mut opened = Header::read(&packet).ok()?.open(&mut packet, &link.key).ok()?;
+        let mut opened = client.open_own(&mut packet).ok()?;
         let (mut inputs, mut input) = (Vec::new(), I::zeroed());
         while opened.unpack_next(bytes_of_mut(&mut input)).ok()? {
             inputs.push(input);

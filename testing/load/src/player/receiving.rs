@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use surefoot_client::{Client, Ending, Event, Refusal};
 use surefoot_game::{Playtest, Time};
 use surefoot_wire::notice::Notice;
-use surefoot_wire::state::Reply;
 use surefoot_wire::{Key, Kind};
 
 use super::device::{Answered, Device, Purpose, Session};
@@ -35,7 +34,7 @@ impl<G: Playtest> Device<G> {
         let exits = link.enter(now, Way::Down, from, packet);
         self.joining.iter_mut().for_each(|joining| joining.passed(now, Way::Down, exits));
         if Kind::of(packet) == Ok(Kind::State)
-            && let Some(Ok(reply)) = self.key().map(|key| Reply::open(packet, &key))
+            && let Some(Ok(reply)) = self.client.as_ref().map(|client| client.open_reply(packet))
         {
             self.meter.answered(now, reply.account.tick);
         }

@@ -150,13 +150,12 @@ impl<G: Playtest> Device<G> {
         if self.cheat.as_ref().is_some_and(|cheat| cheat.is_mute(now)) {
             return;
         }
-        let uplink = self.client.as_mut().and_then(Client::uplink);
-        let cheat = self.cheat.as_ref().zip(uplink);
-        if let Some(lie) = cheat.and_then(|(it, link)| it.substitute(now, own, link)) {
+        let cheat = self.cheat.as_ref().zip(self.client.as_ref());
+        if let Some(lie) = cheat.and_then(|(it, client)| it.substitute(now, own, client)) {
             return self.send_forgery(now, endpoint, &lie, session, stage, socket);
         }
-        let uplink = self.client.as_mut().and_then(Client::uplink);
-        let lie = self.cheat.as_mut().zip(uplink).and_then(|(it, link)| it.forge(now, own, link));
+        let cheat = self.cheat.as_mut().zip(self.client.as_mut());
+        let lie = cheat.and_then(|(it, client)| it.forge(now, own, client));
         if let Some(lie) = lie.as_ref().filter(|lie| lie.goes_first) {
             self.send_forgery(now, endpoint, lie, session, stage, socket);
         }
@@ -165,8 +164,8 @@ impl<G: Playtest> Device<G> {
             self.send_forgery(now, endpoint, lie, session, stage, socket);
         }
         let floods = self.cheat.as_ref().is_some_and(|cheat| cheat.floods());
-        let uplink = self.client.as_mut().and_then(Client::uplink).filter(|_| floods);
-        let copy = uplink.and_then(|link| Forgery::copy_of(own, link));
+        let client = self.client.as_ref().filter(|_| floods);
+        let copy = client.and_then(|client| Forgery::copy_of(own, client));
         for _ in 0..self.rhythm.repeats() {
             match &copy {
                 Some(copy) => self.send_forgery(now, endpoint, copy, session, stage, socket),

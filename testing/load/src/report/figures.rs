@@ -40,6 +40,7 @@ impl Tally {
             worst_server_on_time_share: worst(self.servers.values().map(|it| &it.timely)),
             worst_second_on_time_share: worst(self.seconds.iter().map(|it| &it.timely)),
             path: servers.path.clone(),
+            replies: everyone.traffic.replies(),
             server_cores: servers.server_cores,
             relay_cores: servers.relay_cores,
             relay_cpu_s: servers.relay_cpu_s,

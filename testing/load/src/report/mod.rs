@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use surefoot_check::Undecided;
+use surefoot_node::settings::Replies;
 
 use crate::scenario::{Action, Throttle};
 pub use table::Table;
@@ -96,6 +97,8 @@ pub struct Report {
     pub worst_second_on_time_share: f64,
     /// See [`ServerSide::path`].
     pub path: String,
+    /// What the replies told their states by: `delta`, `digest` or `whole`.
+    pub replies: Replies,
     /// See [`ServerSide::server_cores`].
     pub server_cores: u32,
     /// See [`ServerSide::relay_cores`].

@@ -2,6 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use surefoot_node::settings::Replies;
+
 use super::verdicts::percent;
 use super::{PlayerFigures, Report, Verdict};
 
@@ -91,9 +93,10 @@ impl Report {
             let moves = self.moves.iter().map(|(cause, count)| format!("{count} by {cause}"));
             writeln!(f, "shards that changed owner: {}", moves.collect::<Vec<_>>().join(", "))?;
         }
+        let digests = if self.replies == Replies::Digest { "; replies were digests" } else { "" };
         writeln!(
             f,
-            "bytes per input: {:.1} up, {:.1} down, {:.1} replication, {:.1} disk",
+            "bytes per input: {:.1} up, {:.1} down, {:.1} replication, {:.1} disk{digests}",
             bytes.up, bytes.down, bytes.replication, bytes.disk,
         )?;
         writeln!(

@@ -8,6 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use surefoot_check::{Findings, Undecided, Violation};
 use surefoot_game::Time;
+use surefoot_node::settings::Replies;
+use surefoot_wire::state::Form;
 
 use crate::Scenario;
 use crate::scenario::{Action, Throttle};
@@ -109,6 +111,10 @@ mergeable! {
         pub datagrams_down: u64,
         pub bytes_up: u64,
         pub bytes_down: u64,
+        /// States with short headers that were digests.
+        pub digests_down: u64,
+        /// Those that were whole.
+        pub wholes_down: u64,
     }
 }
 
@@ -308,6 +314,20 @@ impl Traffic {
     pub fn received(&mut self, datagram: &[u8]) {
         self.datagrams_down += 1;
         self.bytes_down += datagram.len() as u64;
+        match Form::of_short(datagram) {
+            Some(Form::Digest) => self.digests_down += 1,
+            Some(Form::Whole) => self.wholes_down += 1,
+            _ => {}
+        }
+    }
+
+    /// What the replies were seen to be, whatever anyone says that the servers are set to.
+    pub fn replies(&self) -> Replies {
+        match self {
+            Traffic { digests_down: 1.., .. } => Replies::Digest,
+            _ if self.wholes_down > self.datagrams_down / 2 => Replies::Whole,
+            _ => Replies::Delta,
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, try_pod_read_unaligned};
 use surefoot_game::{Playtest, Pod, SessionId};
+use surefoot_wire::steps;
 
 use super::history::{History, era, era_start};
 use super::{Promise, Verdict};
@@ -45,7 +46,11 @@ impl<G: Playtest> Replay<'_, G> {
     /// A delta is laid on the oldest state that it claims to work from.
     fn rebuild(&self, state: &State) -> Option<G::State> {
         let Some(since) = state.since else { return try_pod_read_unaligned(&state.bytes).ok() };
-        let (_, &(mut base, _)) = self.seen.range(since..).next()?;
+        let (&at, &(mut base, _)) = self.seen.range(since..).next()?;
+        if state.is_steps {
+            let applied = steps::apply::<G>(&state.bytes, at - since, bytes_of_mut(&mut base));
+            return applied.ok().map(|_| base);
+        }
         undo_delta(&state.bytes, bytes_of_mut(&mut base)).map(|()| base)
     }
 

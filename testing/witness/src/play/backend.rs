@@ -100,6 +100,7 @@ fn written_down(player: &Value, asked_us: u64) -> Option<State> {
         credit: 0,
         marks: Vec::new(),
         since: None,
+        is_steps: false,
         bytes: hex::decode(player["state"].as_str()?).ok()?,
     })
 }

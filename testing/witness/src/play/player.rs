@@ -217,6 +217,7 @@ fn written_down(reply: &Reply, client: u32, asked_us: u64, at_us: u64) -> State 
         credit: reply.account.credit,
         marks: reply.marks.iter().map(mark).collect(),
         since: reply.since.map(|since| since.0),
+        is_steps: reply.form == state::Form::Steps,
         bytes: reply.payload.to_vec(),
     }
 }

@@ -63,6 +63,7 @@ pub struct Cluster {
     pub coordinator_is_down: bool,
     /// Which servers hear nothing from the coordinator.
     pub lacks_coordinator: [bool; SERVERS],
+    settings: Settings,
 }
 
 pub fn ports(server: usize) -> Ports {
@@ -77,6 +78,10 @@ pub fn relay_keys() -> Keyring {
 impl Cluster {
     /// Runs until both players are playing.
     pub fn playing() -> Cluster {
+        Cluster::playing_with(Settings::default())
+    }
+
+    pub fn playing_with(settings: Settings) -> Cluster {
         let mut cluster = Cluster {
             now: Duration::from_secs(1).into(),
             servers: std::array::from_fn(|server| Server {
@@ -96,6 +101,7 @@ impl Cluster {
             placement: Default::default(),
             coordinator_is_down: false,
             lacks_coordinator: [false; SERVERS],
+            settings,
         };
         (0..SERVERS).for_each(|server| cluster.start(server));
         cluster.run_until(|it| {
@@ -134,7 +140,7 @@ impl Cluster {
                 game,
                 world_seed: 0,
             },
-            settings: Settings::default(),
+            settings: self.settings.clone(),
             keys: Keys::new(CLUSTER_ID, &[SECRET], &[SECRET]).expect("one secret is enough"),
             random_seed: [(it.starts as usize * SERVERS + server) as u8; 32],
             unix_ms: UNIX_MS,

@@ -7,7 +7,7 @@ use surefoot_client::Client;
 use surefoot_game::{Playtest, SessionId, Time};
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
 
-use super::toy::{TOY, Toy};
+use super::toy::{DRIFTS, TOY, Toy};
 use super::{SECRET, SERVERS, UNIX_MS, ports};
 
 pub struct Player {
@@ -15,6 +15,10 @@ pub struct Player {
     pub token: Token,
     pub client: Client<Toy>,
     pub audit: Audit<Toy>,
+    /// Whether the client's steps come out wrong.
+    pub drifts: bool,
+    /// The last datagram that it was sent.
+    pub heard: Vec<u8>,
     checker: Checker<Toy>,
     id: ClientId,
 }
@@ -31,7 +35,8 @@ impl Player {
             Checker::new(&mut audit, session, Profile { honest: true, may_exist: false });
         checker.client_started(&mut audit, now, 0);
         let client = Client::new(now, &TOY, token.clone(), [0; 32]);
-        Player { address: ([10, 0, 0, number], 1).into(), token, client, audit, checker, id: 0 }
+        let (address, heard) = (([10, 0, 0, number], 1).into(), Vec::new());
+        Player { address, token, client, audit, drifts: false, heard, checker, id: 0 }
     }
 
     pub fn log_in_again(&mut self, now: Time) {
@@ -41,6 +46,7 @@ impl Player {
     }
 
     pub fn play(&mut self, now: Time, mut send: impl FnMut(SocketAddr, Vec<u8>)) {
+        DRIFTS.set(self.drifts);
         while let Some(scheduled) = self.client.next_input_at(now).filter(|at| *at <= now)
             && let Some(input) = self.client.predicted().map(|(_, state)| Toy.play(&mut (), state))
             && let Some(tick) = self.client.push_input(now, input)
@@ -48,6 +54,7 @@ impl Player {
             let sent = Sent { tick, scheduled, sent: now, client: self.id, tag: 0 };
             self.checker.input_sent(&mut self.audit, sent, &input);
         }
+        DRIFTS.set(false);
         let mut packet = Vec::new();
         while let Some(to) = self.client.poll_transmit(now, &mut packet) {
             send(to, std::mem::take(&mut packet));
@@ -55,8 +62,13 @@ impl Player {
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
+        self.heard = packet.to_vec();
+        DRIFTS.set(self.drifts);
         let _ = self.client.handle_datagram(now, from, &mut packet.to_vec(), |event| {
+            DRIFTS.set(false);
             self.checker.client_event(&mut self.audit, now, self.id, from, &event, drop);
+            DRIFTS.set(self.drifts);
         });
+        DRIFTS.set(false);
     }
 }

@@ -1,0 +1,78 @@
+//! Short headers and digests: each is used while it can be, and given up when it cannot.
+
+use surefoot_check::Promise;
+use surefoot_node::counters::{Count, Dropped};
+use surefoot_node::settings::{Replies, Settings};
+use surefoot_wire::input::Header;
+use surefoot_wire::state::Form;
+
+use crate::cluster::Cluster;
+
+fn playing(replies: Replies) -> Cluster {
+    let mut cluster = Cluster::playing_with(Settings { replies, ..Settings::default() });
+    cluster.run(50);
+    cluster
+}
+
+/// How many ticks the first player confirms in so many passes.
+fn progress(cluster: &mut Cluster, passes: u8) -> u64 {
+    let before = cluster.confirmed(0).unwrap();
+    cluster.run(passes);
+    cluster.confirmed(0).unwrap().since(before)
+}
+
+#[track_caller]
+fn assert_steady(cluster: &mut Cluster, form: Form) {
+    assert!(progress(cluster, 20) >= 19);
+    assert_eq!(Form::of_short(&cluster.players[0].heard), Some(form));
+    assert!(Header::read(&cluster.from_players[0].bytes).unwrap().short.is_some());
+}
+
+#[test]
+fn headers_are_short_again_after_a_failover() {
+    for (replies, form) in [
+        (Replies::Delta, Form::Delta),
+        (Replies::Digest, Form::Digest),
+        (Replies::Whole, Form::Whole),
+    ] {
+        let mut cluster = playing(replies);
+        assert_steady(&mut cluster, form);
+        let dead = cluster.leader();
+        cluster.servers[dead].worker = None;
+        assert!(progress(&mut cluster, 200) >= 190);
+        assert_steady(&mut cluster, form);
+        assert_eq!((cluster.count(Count::Logins), cluster.count(Count::Fillers)), (0, 0));
+        assert_eq!(cluster.players[0].audit.findings().violations, []);
+    }
+}
+
+/// Its header is that of a new packet again every 64 packets and 256 ticks.
+#[test]
+fn a_short_input_is_never_opened_twice() {
+    let mut cluster = playing(Replies::Delta);
+    let old = cluster.from_players[0].clone();
+    for _ in 0..600 {
+        cluster.run(1);
+        cluster.from_players.insert(0, old.clone());
+    }
+    cluster.run(1);
+    let dropped = &cluster.servers[cluster.leader()].worker.as_ref().unwrap().counters().dropped;
+    assert_eq!(dropped[Dropped::Replayed] + dropped[Dropped::OutOfContext], 600);
+    assert_steady(&mut cluster, Form::Delta);
+}
+
+#[test]
+fn a_client_that_drifts_is_sent_states_until_it_agrees_again() {
+    let mut cluster = playing(Replies::Digest);
+    cluster.players[0].drifts = true;
+    assert!(progress(&mut cluster, 50) >= 48);
+    assert_eq!(Form::of_short(&cluster.players[0].heard), Some(Form::Delta));
+    cluster.players[0].drifts = false;
+    assert_steady(&mut cluster, Form::Digest);
+
+    // Its corrections are noticed, and every state that it adopted is the true one.
+    let findings = cluster.players[0].audit.findings();
+    assert!(findings.violation_count > 0);
+    assert!(findings.violations.iter().all(|violation| violation.promise == Promise::S9));
+    assert_eq!(findings.honest_states_undecided, 0);
+}

@@ -1,0 +1,243 @@
+//! Step codes: what one step did to a state, as the errors of the game's own extrapolation.
+//!
+//! A code is its length, a few bits for each field that [`Game::extrapolate`] updates, and then a
+//! [delta](crate::delta) of whatever is still wrong, if anything is. The encoder makes the very
+//! writes that the decoder will, and compares the result with the real state. So a bad guess costs
+//! bytes and nothing else.
+
+use surefoot_game::{BLOCK_BYTES, Blocks, Coder, Field, Game};
+
+use crate::codec::{Reader, Rejected, Writer};
+use crate::delta::{self, Changes};
+
+/// A code's lowest bits hold its length in bytes, if that fits. If not, they are zero, and the code
+/// is preceded by a zero byte and its length.
+const LENGTH_BITS: u32 = 4;
+const MAX_SHORT_BYTES: u8 = (1 << LENGTH_BITS) - 1;
+const MAX_FIELD_BITS: u32 = 32;
+
+struct Encoder<'a> {
+    /// The state as the decoder will have it. Only the blocks in `valid` hold anything.
+    decoded: &'a mut [u8],
+    valid: Blocks,
+    after: &'a [u8],
+    out: &'a mut Vec<u8>,
+    /// Bits that have not been appended yet, and how many.
+    pending: u64,
+    pending_bits: u32,
+}
+
+struct Decoder<'a> {
+    state: &'a mut [u8],
+    changed: Blocks,
+    code: &'a [u8],
+    /// How many bytes have been moved to `pending`. Those beyond the code count as zeros.
+    loaded: usize,
+    pending: u64,
+    pending_bits: u32,
+}
+
+/// Replaces `out` with the code of the step from `before` to `after`, which changed nothing outside
+/// `blocks`. Only those blocks of `before` are read, and all of it may be overwritten.
+#[inline]
+pub fn encode<G: Game>(blocks: Blocks, before: &mut [u8], after: &[u8], out: &mut Vec<u8>) {
+    out.clear();
+    let (pending, pending_bits) = (0, LENGTH_BITS);
+    let mut encoder = Encoder { decoded: before, valid: blocks, after, out, pending, pending_bits };
+    G::extrapolate(&mut encoder);
+    let Encoder { decoded, valid, out, pending, pending_bits, .. } = encoder;
+    let len = out.len() + pending_bits.div_ceil(8) as usize;
+    out.put_u32(pending as u32);
+    out.truncate(len);
+
+    if delta::any_difference(valid, decoded, after) {
+        write_missed(valid, decoded, after, out);
+    }
+    if out.len() <= MAX_SHORT_BYTES.into() {
+        out[0] |= out.len() as u8;
+    } else {
+        let len = out.len();
+        out.put_u8(0);
+        out.put_varint(len as u64);
+        let prefix = out.len() - len;
+        out.rotate_right(prefix);
+    }
+}
+
+#[cold]
+fn write_missed(blocks: Blocks, decoded: &[u8], after: &[u8], out: &mut Vec<u8>) {
+    let mut missed = Changes::default();
+    missed.note(blocks, decoded, after);
+    missed.write_with(&missed, after, out);
+}
+
+/// Takes the first code off `codes`.
+#[inline]
+pub fn split_first<'a>(codes: &mut Reader<'a>) -> Result<&'a [u8], Rejected> {
+    match codes.rest().first().ok_or(Rejected::Malformed)? & MAX_SHORT_BYTES {
+        0 => codes.u8().and_then(|_| codes.blob()),
+        len => codes.bytes(len.into()),
+    }
+}
+
+/// How many codes there are.
+#[inline]
+pub(crate) fn count(mut codes: Reader) -> Result<u64, Rejected> {
+    let mut count = 0;
+    while !codes.is_empty() {
+        split_first(&mut codes)?;
+        count += 1;
+    }
+    Ok(count)
+}
+
+/// Applies all but the first `skipped` codes, and returns the blocks in which any changed a byte.
+/// On failure the state is ruined.
+#[inline]
+pub fn apply<G: Game>(codes: &[u8], skipped: u64, state: &mut [u8]) -> Result<Blocks, Rejected> {
+    let (mut codes, mut changed) = (Reader::new(codes), Blocks::default());
+    for _ in 0..skipped {
+        split_first(&mut codes)?;
+    }
+    while !codes.is_empty() {
+        let code = split_first(&mut codes)?;
+        let mut decoder = Decoder { state, changed, code, loaded: 0, pending: 0, pending_bits: 0 };
+        decoder.take(LENGTH_BITS);
+        G::extrapolate(&mut decoder);
+        let used = decoder.loaded - decoder.pending_bits as usize / 8;
+        changed = decoder.changed;
+        let missed = code.get(used..).ok_or(Rejected::Malformed)?;
+        if !missed.is_empty() {
+            changed = changed | delta::apply(missed, state)?;
+        }
+    }
+    Ok(changed)
+}
+
+#[inline(always)]
+fn read(state: &[u8], field: Field) -> i64 {
+    let Some(bytes) = state.get(field.range()) else { return 0 };
+    let mut word = [0; 8];
+    word[..bytes.len()].copy_from_slice(bytes);
+    field.wrap(i64::from_le_bytes(word))
+}
+
+#[inline(always)]
+fn write(state: &mut [u8], field: Field, value: i64) {
+    if let Some(bytes) = state.get_mut(field.range()) {
+        bytes.copy_from_slice(&value.to_le_bytes()[..bytes.len()]);
+    }
+}
+
+/// Nothing, for a field that lies outside the state.
+#[inline(always)]
+fn blocks_of(state: &[u8], field: Field) -> Blocks {
+    let range = field.range();
+    if range.end <= state.len() { Blocks::holding(range) } else { Blocks::default() }
+}
+
+/// An error is sent with half of this added. This value itself says that the whole field follows.
+#[inline(always)]
+fn all_ones(bits: u32) -> u64 {
+    (1 << bits) - 1
+}
+
+impl Encoder<'_> {
+    #[inline(always)]
+    fn put(&mut self, value: u64, bits: u32) {
+        self.pending |= value << self.pending_bits;
+        self.pending_bits += bits;
+        if self.pending_bits >= u32::BITS {
+            self.out.put_u32(self.pending as u32);
+            self.pending >>= u32::BITS;
+            self.pending_bits -= u32::BITS;
+        }
+    }
+
+    /// The step has left the other blocks alone, so the new state says what they held.
+    #[inline(always)]
+    fn make_valid(&mut self, field: Field) {
+        let missing = Blocks(blocks_of(self.after, field).0 & !self.valid.0);
+        if missing != Blocks::default() {
+            copy_blocks(missing, self.after, self.decoded);
+            self.valid = self.valid | missing;
+        }
+    }
+}
+
+#[cold]
+fn copy_blocks(blocks: Blocks, from: &[u8], to: &mut [u8]) {
+    let pairs = from.chunks(BLOCK_BYTES).zip(to.chunks_mut(BLOCK_BYTES)).enumerate();
+    for (_, (from, to)) in pairs.filter(|(block, _)| blocks.holds(block * BLOCK_BYTES)) {
+        to.copy_from_slice(from);
+    }
+}
+
+impl Coder for Encoder<'_> {
+    #[inline(always)]
+    fn get(&mut self, field: Field) -> i64 {
+        self.make_valid(field);
+        read(self.decoded, field)
+    }
+
+    #[inline(always)]
+    fn update(&mut self, field: Field, guess: i64, bits: u32) -> i64 {
+        self.make_valid(field);
+        let (bits, mut value) = (bits.min(MAX_FIELD_BITS), field.wrap(guess));
+        if bits > 0 {
+            value = read(self.after, field);
+            let escape = all_ones(bits);
+            let error = field.wrap(value.wrapping_sub(guess));
+            let biased = (escape / 2).wrapping_add_signed(error);
+            self.put(biased.min(escape), bits);
+            if biased >= escape {
+                self.put(value.cast_unsigned() & all_ones(field.bits()), field.bits());
+            }
+        }
+        write(self.decoded, field, value);
+        value
+    }
+}
+
+impl Decoder<'_> {
+    #[inline(always)]
+    fn take(&mut self, bits: u32) -> u64 {
+        if self.pending_bits < bits {
+            self.pending |= u64::from(next_word(self.code, self.loaded)) << self.pending_bits;
+            self.loaded += size_of::<u32>();
+            self.pending_bits += u32::BITS;
+        }
+        let value = self.pending & all_ones(bits);
+        self.pending >>= bits;
+        self.pending_bits -= bits;
+        value
+    }
+}
+
+#[inline]
+fn next_word(code: &[u8], at: usize) -> u32 {
+    let rest = code.get(at..).unwrap_or_default();
+    let short = || rest.iter().rfold(0, |word, byte| word << 8 | u32::from(*byte));
+    rest.first_chunk().copied().map_or_else(short, u32::from_le_bytes)
+}
+
+impl Coder for Decoder<'_> {
+    #[inline(always)]
+    fn get(&mut self, field: Field) -> i64 {
+        read(self.state, field)
+    }
+
+    #[inline(always)]
+    fn update(&mut self, field: Field, guess: i64, bits: u32) -> i64 {
+        let bits = bits.min(MAX_FIELD_BITS);
+        let (biased, escape) = (self.take(bits), all_ones(bits));
+        let value = field.wrap(if bits > 0 && biased == escape {
+            self.take(field.bits()).cast_signed()
+        } else {
+            guess.wrapping_add(biased.wrapping_sub(escape / 2).cast_signed())
+        });
+        self.changed.0 |= blocks_of(self.state, field).0 * u32::from(value != self.get(field));
+        write(self.state, field, value);
+        value
+    }
+}
