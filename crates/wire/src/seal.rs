@@ -26,9 +26,18 @@ impl Key {
     /// and its body begins at `body`. A nonce must never be used twice with one key.
     #[inline]
     pub fn seal(&self, nonce: &[u8; 16], out: &mut Vec<u8>, start: usize, body: usize) {
-        let (header, body) = out[start..].split_at_mut(body - start);
-        let tag = Aegis128L::<TAG_BYTES>::new(&self.0, nonce).encrypt_in_place(body, header);
-        out.put(&tag);
+        out.put(&[0; TAG_BYTES]);
+        let (packet, header_len) = (&mut out[start..], body - start);
+        #[cfg(target_arch = "x86_64")]
+        if let Some(cpu) = aes_ni_for(packet) {
+            return crate::aes_ni::seal(cpu, &self.0, nonce, packet, header_len);
+        }
+        self.seal_by_library(nonce, packet, header_len);
+    }
+
+    fn seal_by_library(&self, nonce: &[u8; 16], packet: &mut [u8], header_len: usize) {
+        let (header, body, tag) = split(packet, header_len);
+        *tag = Aegis128L::<TAG_BYTES>::new(&self.0, nonce).encrypt_in_place(body, header);
     }
 
     /// Decrypts a packet in place and returns its body. On failure the body is ruined.
@@ -39,12 +48,23 @@ impl Key {
         packet: &'a mut [u8],
         header_len: usize,
     ) -> Result<Reader<'a>, Rejected> {
-        let (header, rest) = packet.split_at_mut_checked(header_len).ok_or(Rejected::Malformed)?;
-        let (body, tag) = rest.split_last_chunk_mut::<TAG_BYTES>().ok_or(Rejected::Malformed)?;
-        Aegis128L::<TAG_BYTES>::new(&self.0, nonce)
-            .decrypt_in_place(body, tag, header)
-            .map_err(|_| Rejected::Forged)?;
-        Ok(Reader::new(body))
+        let end = packet.len().checked_sub(TAG_BYTES).filter(|&end| end >= header_len);
+        let end = end.ok_or(Rejected::Malformed)?;
+        match self.decrypt(nonce, packet, header_len) {
+            true => Ok(Reader::new(&packet[header_len..end])),
+            false => Err(Rejected::Forged),
+        }
+    }
+
+    /// Returns whether the packet is authentic.
+    #[inline]
+    fn decrypt(&self, nonce: &[u8; 16], packet: &mut [u8], header_len: usize) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(cpu) = aes_ni_for(packet) {
+            return crate::aes_ni::open(cpu, &self.0, nonce, packet, header_len);
+        }
+        let (header, body, tag) = split(packet, header_len);
+        Aegis128L::<TAG_BYTES>::new(&self.0, nonce).decrypt_in_place(body, tag, header).is_ok()
     }
 
     /// Ends the header that begins at `start` with a random nonce, and seals what `body` writes.
@@ -74,6 +94,22 @@ impl Key {
     }
 }
 
+/// Proof that the processor has AES instructions, if the packet is short enough to gain by our own
+/// use of them. The library is as fast on longer ones, and runs on any processor.
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn aes_ni_for(packet: &[u8]) -> Option<archmage::X64CryptoToken> {
+    const SHORT_PACKET_BYTES: usize = 256;
+    archmage::SimdToken::summon().filter(|_| packet.len() <= SHORT_PACKET_BYTES)
+}
+
+/// The header, the body and the tag.
+fn split(packet: &mut [u8], header_len: usize) -> (&[u8], &mut [u8], &mut [u8; TAG_BYTES]) {
+    let (header, rest) = packet.split_at_mut(header_len);
+    let (body, tag) = rest.split_last_chunk_mut().expect("the packet has room for a tag");
+    (header, body, tag)
+}
+
 /// The kind comes first, so no two kinds of packet, and no two directions, share a nonce.
 #[inline]
 fn nonce(kind: u8, unique: [u8; RANDOM_NONCE_BYTES]) -> [u8; 16] {
@@ -100,4 +136,51 @@ pub(crate) fn short_nonce(kind: u8, counter: u32, tick: Tick) -> [u8; 16] {
     unique[..4].copy_from_slice(&counter.to_le_bytes());
     unique[4..].copy_from_slice(&tick.0.to_le_bytes());
     nonce(kind, unique)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Calls `check` with a key, a nonce, a packet before and after the library has sealed it, and
+    /// its header's length.
+    fn for_every_length(
+        (most_header, most_body): (usize, usize),
+        check: impl Fn(Key, [u8; 16], &[u8], &[u8], usize),
+    ) {
+        let mut entropy = Entropy::new([7; 32]);
+        for header_len in 0..=most_header {
+            for body_len in 0..=most_body {
+                let (key, nonce) = (Key(entropy.bytes()), entropy.bytes());
+                let plain: [[u8; 32]; 11] = std::array::from_fn(|_| entropy.bytes());
+                let plain = &plain.as_flattened()[..header_len + body_len];
+                let mut sealed = [plain, &[0; TAG_BYTES]].concat();
+                key.seal_by_library(&nonce, &mut sealed, header_len);
+                check(key, nonce, plain, &sealed, header_len);
+            }
+        }
+    }
+
+    #[test]
+    fn packets_of_every_length_are_sealed_and_opened_as_the_library_would() {
+        for_every_length((70, 260), |key, nonce, plain, sealed, header_len| {
+            let mut out = [b"earlier", plain].concat();
+            key.seal(&nonce, &mut out, 7, 7 + header_len);
+            assert_eq!(out, [b"earlier", sealed].concat());
+            let body = key.open(&nonce, &mut out[7..], header_len).unwrap();
+            assert_eq!(body.rest(), &plain[header_len..]);
+        });
+    }
+
+    #[test]
+    fn a_packet_with_any_bit_flipped_is_refused_and_its_body_erased() {
+        for_every_length((17, 49), |key, nonce, plain, sealed, header_len| {
+            for bit in 0..8 * sealed.len() {
+                let mut forged = sealed.to_vec();
+                forged[bit / 8] ^= 1 << (bit % 8);
+                assert_eq!(key.open(&nonce, &mut forged, header_len).err(), Some(Rejected::Forged));
+                assert!(forged[header_len..plain.len()].iter().all(|&byte| byte == 0));
+            }
+        });
+    }
 }
