@@ -67,6 +67,26 @@ pub(crate) fn trim_heap() {
     }
 }
 
+/// The bytes that the allocator's heaps span, and how many of those are free.
+pub(crate) fn heap_use() -> (usize, usize) {
+    #[cfg(target_env = "gnu")]
+    {
+        // SAFETY: it takes the allocator's locks, and only reads.
+        let info = unsafe { libc::mallinfo2() };
+        (info.arena, info.fordblks)
+    }
+    #[cfg(not(target_env = "gnu"))]
+    (0, 0)
+}
+
+/// Moves these addresses to huge pages, unless they are there already. Needs Linux 6.1.
+pub(crate) fn collapse_pages(start: usize, len: usize) -> io::Result<()> {
+    const MADV_COLLAPSE: libc::c_int = 25;
+    let start = std::ptr::without_provenance_mut(start);
+    // SAFETY: this advice changes no byte and no permission, whatever is mapped there, if anything.
+    check(unsafe { libc::madvise(start, len, MADV_COLLAPSE) }).map(drop)
+}
+
 fn check(result: libc::c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
 }

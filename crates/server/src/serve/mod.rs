@@ -28,7 +28,7 @@ use crate::hub::Hub;
 use crate::worker::{self, Control, Devices, Loop, Mailbox, watchdog};
 use crate::{Config, Secrets, Served, failovers, http, random, stalls, unix_ms};
 
-const TRIM_HEAP_EVERY: Duration = Duration::from_secs(10);
+const TIDY_HEAP_EVERY: Duration = Duration::from_secs(2);
 const REREAD_SECRETS_EVERY: Duration = Duration::from_secs(1);
 
 pub fn run<G: Served>(config: Config) -> Result<()> {
@@ -88,7 +88,7 @@ pub fn run<G: Served>(config: Config) -> Result<()> {
 
     runtime.spawn(failovers::track(hub.clone()));
     runtime.spawn(stalls::log(hub.clone()));
-    runtime.spawn(keep_heap_trim());
+    std::thread::Builder::new().name("heap".into()).spawn(keep_heap_tidy)?;
     runtime.spawn(keep_secrets_fresh(hub.clone(), hangup));
     runtime.block_on(async {
         tokio::select! {
@@ -173,13 +173,14 @@ fn spawn_worker<G: Served>(
     thread.spawn(run).map(drop).context("cannot start a worker")
 }
 
-/// Recovery and failovers leave holes in the heap, which would otherwise stay resident.
-async fn keep_heap_trim() {
+/// Logins grow the heap in small pages. Recovery and failovers leave holes in it, which would
+/// otherwise stay resident.
+fn keep_heap_tidy() {
     loop {
-        tokio::time::sleep(TRIM_HEAP_EVERY).await;
+        std::thread::sleep(TIDY_HEAP_EVERY);
         let started = Instant::now();
-        heap::return_free_pages();
-        tracing::debug!(took_us = started.elapsed().as_micros(), "trimmed the heap");
+        heap::tidy();
+        tracing::debug!(took_us = started.elapsed().as_micros(), "tidied the heap");
     }
 }
 
