@@ -153,9 +153,16 @@ impl Durations {
     /// Adds one.
     #[inline]
     pub fn record(&mut self, took: Duration) {
+        self.record_many(took, 1);
+    }
+
+    /// Adds `count` that each took as long.
+    #[inline]
+    pub fn record_many(&mut self, took: Duration, count: u32) {
         let took_us = took.as_micros() as u64;
-        self.buckets[Durations::BOUNDS_US.partition_point(|&bound| bound < took_us)] += 1;
-        self.total += took;
+        let bucket = Durations::BOUNDS_US.partition_point(|&bound| bound < took_us);
+        self.buckets[bucket] += u64::from(count);
+        self.total += took * count;
         self.slowest = self.slowest.max(took);
     }
 }

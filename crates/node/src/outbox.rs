@@ -19,7 +19,7 @@ pub struct PlayerAddress {
 #[derive(Clone, Debug)]
 pub struct Datagrams<To> {
     bytes: Vec<u8>,
-    ends: Vec<(To, usize)>,
+    lengths: Vec<(To, u32)>,
 }
 
 /// Everything that leaves a worker, but for its disk's batches.
@@ -43,7 +43,7 @@ impl From<SocketAddr> for PlayerAddress {
 
 impl<To> Default for Datagrams<To> {
     fn default() -> Self {
-        Datagrams { bytes: Vec::new(), ends: Vec::new() }
+        Datagrams { bytes: Vec::new(), lengths: Vec::new() }
     }
 }
 
@@ -51,31 +51,48 @@ impl<To: Copy> Datagrams<To> {
     /// Adds the datagram that `write` appends to the buffer.
     #[inline]
     pub fn push(&mut self, to: To, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
         write(&mut self.bytes);
-        self.ends.push((to, self.bytes.len()));
+        self.lengths.push((to, (self.bytes.len() - start) as u32));
     }
 
     /// The datagrams, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = (To, &[u8])> {
-        let mut start = 0;
-        self.ends
-            .iter()
-            .map(move |(to, end)| (*to, &self.bytes[std::mem::replace(&mut start, *end)..*end]))
+        let mut rest = &self.bytes[..];
+        self.lengths.iter().map(move |(to, len)| {
+            (*to, rest.split_off(..*len as usize).expect("the lengths add up to the bytes"))
+        })
+    }
+
+    /// Moves the oldest `count` to the end of `other`.
+    #[inline]
+    pub(crate) fn move_oldest(&mut self, count: usize, other: &mut Datagrams<To>) {
+        let bytes = self.lengths[..count].iter().map(|(_, len)| *len as usize).sum();
+        other.lengths.extend_from_slice(&self.lengths[..count]);
+        other.bytes.extend_from_slice(&self.bytes[..bytes]);
+        self.lengths.drain(..count);
+        self.bytes.drain(..bytes);
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.ends.is_empty()
+        self.lengths.is_empty()
     }
 
     pub(crate) fn shrink(&mut self) {
         self.bytes.shrink_to_fit();
-        self.ends.shrink_to_fit();
+        self.lengths.shrink_to_fit();
+    }
+
+    /// Gives back what a burst took, but keeps room for twice what it holds.
+    pub(crate) fn shrink_loosely(&mut self) {
+        self.bytes.shrink_to(2 * self.bytes.len() + 4_096);
+        self.lengths.shrink_to(2 * self.lengths.len() + 64);
     }
 
     /// Forgets them, and keeps the memory.
     pub fn clear(&mut self) {
         self.bytes.clear();
-        self.ends.clear();
+        self.lengths.clear();
     }
 }

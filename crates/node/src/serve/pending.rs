@@ -6,17 +6,26 @@ use surefoot_game::Time;
 
 use crate::admin::{RequestId, Response};
 use crate::counters::Durations;
-use crate::outbox::{Outbox, PlayerAddress};
+use crate::outbox::{Datagrams, Outbox, PlayerAddress};
 use crate::state::log::LogOffset;
 
 #[derive(Default)]
 pub(super) struct PendingReplies {
-    /// Sealed packets, end to end. Those before `head` have gone.
-    bytes: Vec<u8>,
-    head: usize,
-    /// The log offset that each waits for, where it goes, its length, and when it was made.
-    packets: VecDeque<(LogOffset, PlayerAddress, usize, Time)>,
+    /// Sealed, oldest first.
+    packets: Datagrams<PlayerAddress>,
+    /// The packets that were made since the last release.
+    open: Option<Group>,
+    closed: VecDeque<Group>,
     responses: VecDeque<(LogOffset, RequestId, Response)>,
+}
+
+/// The packets of one pass. Their entries travel together and are acked together, so they wait
+/// together too, and releasing costs next to nothing for each.
+struct Group {
+    /// The log offset that the last of them waits for.
+    until: LogOffset,
+    made_at: Time,
+    packets: usize,
 }
 
 impl PendingReplies {
@@ -28,11 +37,10 @@ impl PendingReplies {
         to: PlayerAddress,
         write: impl FnOnce(&mut Vec<u8>),
     ) {
-        // Packets leave from the front, so one that waited for less than an earlier one would be late.
-        assert!(self.packets.back().is_none_or(|last| last.0 <= until), "the log only grows");
-        let start = self.bytes.len();
-        write(&mut self.bytes);
-        self.packets.push_back((until, to, self.bytes.len() - start, now));
+        let group = self.open.get_or_insert(Group { until, made_at: now, packets: 0 });
+        assert!(group.until <= until, "the log only grows");
+        (group.until, group.packets) = (until, group.packets + 1);
+        self.packets.push(to, write);
     }
 
     pub fn response(&mut self, until: LogOffset, id: RequestId, response: Response) {
@@ -47,17 +55,15 @@ impl PendingReplies {
         holds: &mut Durations,
         out: &mut Outbox,
     ) {
-        while let Some((until, to, len, made_at)) =
-            self.packets.pop_front_if(|it| it.0 <= committed)
-        {
-            assert!(until <= committed, "no reply reveals what is not committed");
-            holds.record(now - made_at);
-            let packet = &self.bytes[self.head..][..len];
-            out.to_players.push(to, |out| out.extend_from_slice(packet));
-            self.head += len;
+        self.closed.extend(self.open.take());
+        let mut packets = 0;
+        while let Some(group) = self.closed.pop_front_if(|group| group.until <= committed) {
+            assert!(group.until <= committed, "no reply reveals what is not committed");
+            holds.record_many(now - group.made_at, group.packets as u32);
+            packets += group.packets;
         }
-        if self.head > self.bytes.len() / 2 {
-            self.bytes.drain(..std::mem::take(&mut self.head));
+        if packets > 0 {
+            self.packets.move_oldest(packets, &mut out.to_players);
         }
         while let Some((until, id, response)) = self.responses.pop_front_if(|it| it.0 <= committed)
         {
@@ -68,8 +74,7 @@ impl PendingReplies {
 
     /// Gives back the memory that a stall or a burst of whole states took.
     pub fn shrink(&mut self) {
-        self.bytes.shrink_to(2 * self.bytes.len() + 4_096);
-        self.packets.shrink_to(2 * self.packets.len() + 64);
+        self.packets.shrink_loosely();
     }
 
     pub fn into_requests(self) -> impl Iterator<Item = RequestId> {
