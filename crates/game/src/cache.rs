@@ -69,30 +69,3 @@ pub fn push_warm<T>(queue: &mut VecDeque<T>, item: T) {
     }
     queue.push_back(item);
 }
-
-/// A queue whose items are each prefetched twice before their turn.
-pub struct Lookahead<I: Iterator> {
-    rest: std::iter::Fuse<I>,
-    coming: [Option<I::Item>; 2],
-}
-
-impl<I: Iterator> Lookahead<I> {
-    /// Nothing is taken from `items` yet.
-    pub fn new(items: I) -> Self {
-        Lookahead { rest: items.fuse(), coming: [None, None] }
-    }
-
-    /// The next item. By then `prefetch_item` has seen the two that follow.
-    #[inline]
-    pub fn next(&mut self, prefetch_item: impl Fn(&I::Item, Lead)) -> Option<I::Item> {
-        loop {
-            let far = self.rest.next().inspect(|item| prefetch_item(item, Lead::Far));
-            let near = std::mem::replace(&mut self.coming[1], far);
-            let near = near.inspect(|item| prefetch_item(item, Lead::Near));
-            let item = std::mem::replace(&mut self.coming[0], near);
-            if item.is_some() || self.coming.iter().all(Option::is_none) {
-                return item;
-            }
-        }
-    }
-}

@@ -84,11 +84,12 @@ impl Guard {
         let follows = self.input_session.load(Relaxed) == session.0
             && self.last_input_tick.load(Relaxed).wrapping_add(1) == tick.0;
         let count = if follows { self.input_count.load(Relaxed) % KEPT_INPUTS } else { 0 };
-        let words = &self.inputs[count * input.len().div_ceil(8)..];
-        for (message, chunk) in words.iter().zip(input.chunks(8)) {
+        let words = input.len().div_ceil(8);
+        for word in 0..words {
+            let chunk = &input[8 * word..input.len().min(8 * word + 8)];
             let mut bytes = [0; 8];
             bytes[..chunk.len()].copy_from_slice(chunk);
-            message.store(u64::from_le_bytes(bytes), Relaxed);
+            self.inputs[count * words + word].store(u64::from_le_bytes(bytes), Relaxed);
         }
         self.input_session.store(session.0, Relaxed);
         self.last_input_tick.store(tick.0, Relaxed);

@@ -53,4 +53,4 @@ mod worker;
 
 pub use health::controller::Pass;
 pub use memory_disk::MemoryDisk;
-pub use worker::{Setup, Worker};
+pub use worker::{PlayerPacket, Setup, Worker};

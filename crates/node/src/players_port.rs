@@ -4,17 +4,19 @@
 
 use std::net::SocketAddr;
 
-use surefoot_game::{Game, Lookahead, Time};
+use surefoot_game::{Game, Time};
 use surefoot_wire::bundle::map::{Answer, ClusterInfo, GROUPS, Query, digest};
-use surefoot_wire::bundle::{Bundler, Direction, Unbundler, Unopened};
+use surefoot_wire::bundle::{Bundler, Contents, Direction, Unbundler, Unopened};
 use surefoot_wire::{Entropy, Keyring, Kind, MAX_PACKET_BYTES};
 
 use crate::counters::Dropped;
 use crate::outbox::{Datagrams, Outbox, PlayerAddress};
-use crate::worker::Worker;
+use crate::worker::{PlayerPacket, Worker};
 
 /// One query draws no further group once it has drawn this many routes.
 const ROUTES_PER_QUERY: usize = 512;
+/// The most packets that the worker is given at once. Its pipeline fills once for each batch.
+const BATCH_PACKETS: usize = 256;
 
 /// Takes all that arrives at the players' port, and all that leaves by it.
 pub struct PlayersPort {
@@ -51,58 +53,65 @@ impl PlayersPort {
         }
     }
 
-    /// Gives `worker` a player's own datagram, or each packet of a bundle. Returns how many.
-    #[inline]
-    pub fn receive<G: Game>(
+    /// Gives `worker` the players' own datagrams, and each packet of the bundles, in order.
+    /// Returns how many.
+    pub fn receive<'a, G: Game>(
         &mut self,
         worker: &mut Worker<G>,
         now: Time,
-        from: SocketAddr,
-        datagram: &mut [u8],
+        datagrams: impl IntoIterator<Item = (SocketAddr, &'a mut [u8])>,
         out: &mut Outbox,
     ) -> usize {
-        let handled = match Kind::of(datagram) {
-            Ok(Kind::BundleUp) => self.unbundle(worker, now, from, datagram, out),
-            _ if datagram.len() > MAX_PACKET_BYTES => Err(Dropped::Malformed),
-            _ => {
-                worker.handle_player(now, from.into(), datagram, out);
-                Ok(1)
+        let (mut batch, mut packets) = (Vec::with_capacity(BATCH_PACKETS), 0);
+        let mut add = |worker: &mut Worker<G>, from, bytes| {
+            if batch.len() == BATCH_PACKETS {
+                worker.handle_players(now, &mut batch, out);
+                batch.clear();
             }
+            batch.push(PlayerPacket { from, bytes });
         };
-        handled.map_err(|why| worker.count_drop(why)).unwrap_or(1)
+        for (socket, datagram) in datagrams {
+            let taken = match Kind::of(datagram) {
+                Ok(Kind::BundleUp) => self.open(now, socket, datagram).and_then(|contents| {
+                    let (mut packets, mut query) = (0, None);
+                    for (connection_id, packet) in contents {
+                        packets += 1;
+                        match connection_id {
+                            Some(_) => add(worker, PlayerAddress { socket, connection_id }, packet),
+                            None => query = Some(packet),
+                        }
+                    }
+                    if let Some(query) = query {
+                        self.answer(worker, socket, &Query::read(query)?);
+                    }
+                    Ok(packets)
+                }),
+                _ if datagram.len() > MAX_PACKET_BYTES => Err(Dropped::Malformed),
+                _ => {
+                    add(worker, socket.into(), datagram);
+                    Ok(1)
+                }
+            };
+            packets += taken.map_err(|why| worker.count_drop(why)).unwrap_or(1);
+        }
+        worker.handle_players(now, &mut batch, out);
+        packets
     }
 
-    fn unbundle<G: Game>(
+    /// Opens a relay's bundle, and keeps the way back to that relay open.
+    fn open<'a>(
         &mut self,
-        worker: &mut Worker<G>,
         now: Time,
-        socket: SocketAddr,
-        bundle: &mut [u8],
-        out: &mut Outbox,
-    ) -> Result<usize, Dropped> {
+        relay: SocketAddr,
+        bundle: &'a mut [u8],
+    ) -> Result<Contents<'a>, Dropped> {
         let (unbundler, bundler) = self.ends.as_mut().ok_or(Dropped::Forged)?;
         let contents = unbundler.open(now, bundle).map_err(|why| match why {
             Unopened::Rejected(rejected) => rejected.into(),
             Unopened::Replayed => Dropped::Replayed,
         })?;
-        bundler.open_lane(now, socket, contents.shape);
-        let (mut packets, mut query) = (0, None);
-        let mut contents = Lookahead::new(contents);
-        while let Some((connection_id, packet)) =
-            contents.next(|it, lead| worker.prefetch(it.1, lead))
-        {
-            packets += 1;
-            match connection_id {
-                Some(_) => {
-                    worker.handle_player(now, PlayerAddress { socket, connection_id }, packet, out)
-                }
-                None => query = Some(packet),
-            }
-        }
-        if let Some(query) = query {
-            self.answer(worker, socket, &Query::read(query)?);
-        }
-        Ok(packets)
+        bundler.open_lane(now, relay, contents.shape);
+        Ok(contents)
     }
 
     fn answer<G: Game>(&mut self, worker: &Worker<G>, to: SocketAddr, query: &Query) {

@@ -7,7 +7,7 @@ use surefoot_game::{Game, Lead, TICK, Time, Zeroable, extrapolation_fingerprint}
 use surefoot_wire::codec::Reader;
 use surefoot_wire::input::Header;
 use surefoot_wire::notice::Route;
-use surefoot_wire::{Entropy, Kind, ShardId};
+use surefoot_wire::{Entropy, Kind, ShardId, Slot};
 
 use crate::absence::Absence;
 use crate::admin::{Failure, Request, RequestId, Response};
@@ -49,6 +49,18 @@ const MOST_CATCH_UP: Duration = Duration::from_millis(4);
 /// Checkpoints stop for this round once they have copied this many sessions.
 const CHECKPOINT_SESSIONS: usize = 128;
 
+/// How many packets' sessions are fetched together. A fetch that misses the TLB holds up the
+/// instructions behind it, so only fetches that stand side by side wait at the same time.
+const GROUP_PACKETS: usize = 16;
+
+/// One player's packet, which came alone or in a bundle.
+pub struct PlayerPacket<'a> {
+    /// Who sent it.
+    pub from: PlayerAddress,
+    /// The packet, still sealed.
+    pub bytes: &'a mut [u8],
+}
+
 /// What a worker needs to start.
 pub struct Setup {
     /// Who it is. The incarnation must have been registered, and never used before.
@@ -75,6 +87,8 @@ pub struct Worker<G: Game> {
     /// Every shard of the cluster, by ID, though most hold only their placement.
     shards: Vec<Shard<G>>,
     dirty: DirtySet,
+    /// Scratch space, for the session that each packet of a batch names.
+    places: Vec<Option<(ShardId, Slot)>>,
     gate: HandshakeGate,
     fitness: Fitness,
     passed_at: Time,
@@ -130,6 +144,7 @@ impl<G: Game> Worker<G> {
             cx,
             dirty: DirtySet::all(shards.len() as u16),
             shards,
+            places: Vec::new(),
             gate: HandshakeGate::new(),
             fitness: Fitness::default(),
             passed_at: now,
@@ -139,30 +154,55 @@ impl<G: Game> Worker<G> {
         }
     }
 
-    /// Says that a player's packet is coming, so that its session can be on its way from memory
-    /// while others are handled. It only saves time.
+    /// Takes packets from the players' port in order, and decrypts them in place.
+    ///
+    /// Left to itself, an input would spend much of its time waiting for its session's memory. So
+    /// each stage fetches, for a group of packets at once, what the next stage will read: the
+    /// slots, the heads of the sessions, and the parts of their states that a step touches.
+    pub fn handle_players(&mut self, now: Time, batch: &mut [PlayerPacket], out: &mut Outbox) {
+        self.cx.env.now = now;
+        let mut places = std::mem::take(&mut self.places);
+        places.clear();
+        places.extend(batch.iter().map(|packet| self.locate(packet.bytes)));
+        let mut for_heads = places.chunks(GROUP_PACKETS);
+        let mut for_states = for_heads.clone();
+        self.prefetch(for_heads.next(), Lead::Far);
+        for group in batch.chunks_mut(GROUP_PACKETS) {
+            self.prefetch(for_states.next(), Lead::Near);
+            self.prefetch(for_heads.next(), Lead::Far);
+            for packet in group {
+                if let Err(why) = self.route_player(packet.from, packet.bytes, out) {
+                    self.cx.io.counters.dropped[why] += 1;
+                }
+            }
+        }
+        self.places = places;
+    }
+
     #[inline]
-    pub fn prefetch(&self, packet: &[u8], lead: Lead) {
-        if let Ok(header) = Header::read(packet)
-            && let Some(shard) = self.shards.get(usize::from(header.shard.0))
-        {
-            shard.prefetch(&self.cx.env.guard, header.slot, lead);
+    fn prefetch(&self, group: Option<&[Option<(ShardId, Slot)>]>, lead: Lead) {
+        for &(shard, slot) in group.into_iter().flatten().flatten() {
+            self.shards[usize::from(shard.0)].prefetch(&self.cx.env.guard, slot, lead);
         }
     }
 
-    /// Takes a datagram from the players' port, and decrypts it in place.
-    #[inline]
+    /// [`Worker::handle_players`] for a batch of one.
     pub fn handle_player(
         &mut self,
         now: Time,
         from: PlayerAddress,
-        packet: &mut [u8],
+        bytes: &mut [u8],
         out: &mut Outbox,
     ) {
-        self.cx.env.now = now;
-        if let Err(why) = self.route_player(from, packet, out) {
-            self.cx.io.counters.dropped[why] += 1;
-        }
+        self.handle_players(now, &mut [PlayerPacket { from, bytes }], out);
+    }
+
+    /// The session that a packet names, whose slot this starts to fetch. It is only a hint.
+    #[inline]
+    fn locate(&self, packet: &[u8]) -> Option<(ShardId, Slot)> {
+        let Header { shard, slot, .. } = Header::read(packet).ok()?;
+        self.shards.get(usize::from(shard.0))?.core.replica.as_ref()?.sessions.prefetch_slot(slot);
+        Some((shard, slot))
     }
 
     #[inline]

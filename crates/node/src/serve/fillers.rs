@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::{Game, Tick, Time};
+use surefoot_game::{Game, Tick, Time, prefetch};
 use surefoot_wire::Slot;
 use surefoot_wire::notice::Notice;
 
@@ -16,6 +16,8 @@ use crate::state::packing::pack_state;
 use crate::state::session::{HEAD_START, MAX_CREDIT, snapshot_every};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
+/// A sweep fetches a session from memory this many slots before it gets there.
+const SWEEP_AHEAD: u16 = 12;
 /// Unspent credit beyond this many ticks is spent on fillers, so nobody can hang in mid-air.
 const GRACE: u64 = 50;
 /// A hold on fillers gives this much grace and no more, whatever its cause. Credit beyond the most
@@ -45,6 +47,7 @@ pub fn sweep<G: Game>(serving: &mut Serving<G>) {
     }
     let mut census = Census::default();
     for slot in (0..serving.players.locals.len()).map(|slot| Slot(slot as u16)) {
+        prefetch_swept(serving, Slot(slot.0.wrapping_add(SWEEP_AHEAD)));
         let Some(session) = serving.replica.sessions.get(slot) else { continue };
         let local = &serving.players.locals[usize::from(slot.0)];
         let silence = now - local.heard_at;
@@ -76,6 +79,14 @@ pub fn sweep<G: Game>(serving: &mut Serving<G>) {
     }
     serving.players.census = census;
     serving.players.pending.shrink();
+}
+
+#[inline]
+fn prefetch_swept<G: Game>(serving: &Serving<G>, slot: Slot) {
+    if let Some(session) = serving.replica.sessions.get(slot) {
+        prefetch(&session.tick);
+        prefetch(&session.connection);
+    }
 }
 
 fn holds_fillers<G: Game>(serving: &Serving<G>) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use surefoot_game::bytemuck::try_pod_read_unaligned;
-use surefoot_game::{Era, Game, SessionId};
+use surefoot_game::{Era, Game, SessionId, prefetch};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::{Rejected, Slot};
 
@@ -58,6 +58,12 @@ impl<G: Game> SessionTable<G> {
     #[inline]
     pub fn get_mut(&mut self, slot: Slot) -> Option<&mut Session<G>> {
         self.slots.get_mut(usize::from(slot.0))?.as_deref_mut()
+    }
+
+    /// Starts to fetch the pointer to a session.
+    #[inline]
+    pub fn prefetch_slot(&self, slot: Slot) {
+        self.slots.get(usize::from(slot.0)).inspect(|pointer| prefetch(*pointer));
     }
 
     pub fn find(&self, id: SessionId) -> Option<Slot> {

@@ -1,7 +1,7 @@
 //! What a leader does with the reports of servers that the game's code has ended.
 
 use surefoot_client::{Ending, Status};
-use surefoot_game::{Lead, SessionId};
+use surefoot_game::SessionId;
 use surefoot_node::incident::{Call, Cause, Incident};
 use surefoot_node::map::Version;
 use surefoot_node::outbox::Outbox;
@@ -38,9 +38,16 @@ fn a_later_report_does_not_hide_an_earlier_one() {
 #[test]
 fn no_packet_makes_the_game_look_at_a_quarantined_player() {
     let mut cluster = Cluster::playing();
-    let packet = cluster.forge(0, Default::default(), 0);
+    let mut packet = cluster.forge(0, Default::default(), 0);
     report(&mut cluster, 1, 0);
     let before = FOOTPRINTS.get();
-    cluster.servers[cluster.leader()].worker.as_ref().unwrap().prefetch(&packet.bytes, Lead::Near);
+    let leader = cluster.leader();
+    let worker = cluster.servers[leader].worker.as_mut().unwrap();
+    worker.handle_player(
+        cluster.now,
+        packet.from.into(),
+        &mut packet.bytes,
+        &mut Outbox::default(),
+    );
     assert_eq!(FOOTPRINTS.get(), before);
 }

@@ -142,7 +142,7 @@ impl Rig {
     /// What a worker sends back for this bundle.
     pub fn ask(&mut self, from: SocketAddr, mut bundle: Vec<u8>) -> Vec<Vec<u8>> {
         let (mut out, mut sent) = (Outbox::default(), Vec::new());
-        self.workers_end.receive(&mut self.worker, self.now, from, &mut bundle, &mut out);
+        self.workers_end.receive(&mut self.worker, self.now, [(from, &mut bundle[..])], &mut out);
         self.workers_end.send(self.now, &out.to_players, |_, bundle| sent.push(bundle.to_vec()));
         sent
     }

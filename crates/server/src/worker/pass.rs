@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use surefoot_coordinator::{Coordinator, Record};
-use surefoot_game::{Game, Lookahead, Time};
+use surefoot_game::{Game, Time};
 use surefoot_net::{BATCH, Endpoint, Inbox, MAX_DATAGRAM_BYTES, thread, wait_readable};
 use surefoot_node::admin::{RequestId, Response};
 use surefoot_node::counters::Durations;
@@ -133,11 +133,7 @@ impl<G: Game> Loop<G> {
             inbox.iter_mut().map(|it| worker.handle_peer(now, it.bytes, out)).count()
         });
         let players = receive(&mut *devices.players, &mut self.inbox, PLAYER_BATCHES, |inbox| {
-            let (mut datagrams, mut packets) = (Lookahead::new(inbox.iter_mut()), 0);
-            while let Some(it) = datagrams.next(|it, lead| worker.prefetch(it.bytes, lead)) {
-                packets += port.receive(worker, now, it.from, it.bytes, out);
-            }
-            packets
+            port.receive(worker, now, inbox.iter_mut().map(|it| (it.from, it.bytes)), out)
         });
         self.take_disk_events(now);
         let requests = self.take_requests(now);

@@ -207,7 +207,7 @@ impl Cluster {
             if *to == ports(server).peers {
                 worker.handle_peer(now, bytes, out);
             } else if *to == ports(server).players {
-                port.receive(worker, now, *from, bytes, out);
+                port.receive(worker, now, [(*from, &mut bytes[..])], out);
             }
         }
         worker.end_pass(now, *pass, out);
