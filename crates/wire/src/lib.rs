@@ -3,8 +3,6 @@
 //! This crate knows no socket and no particular game: states, inputs and commands are only bytes here.
 //! Packets are opened in place, and written by appending to a buffer that the caller owns.
 
-#[cfg(target_arch = "x86_64")]
-mod aes_ni;
 pub mod bundle;
 pub mod codec;
 pub mod delta;
@@ -18,6 +16,8 @@ mod shard;
 pub mod state;
 pub mod steps;
 mod token;
+#[cfg(target_arch = "x86_64")]
+mod vaes;
 
 pub use codec::Rejected;
 pub use seal::{Key, TAG_BYTES};

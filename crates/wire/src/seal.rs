@@ -1,4 +1,6 @@
 //! Encryption and authentication of one packet, with AEGIS-128L.
+//!
+//! The `aegis` library does the work, except on a processor that has VAES: see `vaes.rs`.
 
 use aegis::aegis128l::Aegis128L;
 use surefoot_game::Tick;
@@ -29,8 +31,8 @@ impl Key {
         out.put(&[0; TAG_BYTES]);
         let (packet, header_len) = (&mut out[start..], body - start);
         #[cfg(target_arch = "x86_64")]
-        if let Some(cpu) = aes_ni_for(packet) {
-            return crate::aes_ni::seal(cpu, &self.0, nonce, packet, header_len);
+        if let Some(cpu) = archmage::SimdToken::summon() {
+            return crate::vaes::seal(cpu, &self.0, nonce, packet, header_len);
         }
         self.seal_by_library(nonce, packet, header_len);
     }
@@ -60,8 +62,8 @@ impl Key {
     #[inline]
     fn decrypt(&self, nonce: &[u8; 16], packet: &mut [u8], header_len: usize) -> bool {
         #[cfg(target_arch = "x86_64")]
-        if let Some(cpu) = aes_ni_for(packet) {
-            return crate::aes_ni::open(cpu, &self.0, nonce, packet, header_len);
+        if let Some(cpu) = archmage::SimdToken::summon() {
+            return crate::vaes::open(cpu, &self.0, nonce, packet, header_len);
         }
         let (header, body, tag) = split(packet, header_len);
         Aegis128L::<TAG_BYTES>::new(&self.0, nonce).decrypt_in_place(body, tag, header).is_ok()
@@ -92,15 +94,6 @@ impl Key {
         let random = Reader::new(packet.get(nonce_at..).unwrap_or_default()).array()?;
         self.open(&nonce(packet[0], random), packet, nonce_at + RANDOM_NONCE_BYTES)
     }
-}
-
-/// Proof that the processor has AES instructions, if the packet is short enough to gain by our own
-/// use of them. The library is as fast on longer ones, and runs on any processor.
-#[cfg(target_arch = "x86_64")]
-#[inline]
-fn aes_ni_for(packet: &[u8]) -> Option<archmage::X64CryptoToken> {
-    const SHORT_PACKET_BYTES: usize = 256;
-    archmage::SimdToken::summon().filter(|_| packet.len() <= SHORT_PACKET_BYTES)
 }
 
 /// The header, the body and the tag.
