@@ -51,7 +51,7 @@ const CHECKPOINT_SESSIONS: usize = 128;
 
 /// How many packets' sessions are fetched together. A fetch that misses the TLB holds up the
 /// instructions behind it, so only fetches that stand side by side wait at the same time.
-const GROUP_PACKETS: usize = 16;
+const GROUP_PACKETS: usize = 8;
 
 /// One player's packet, which came alone or in a bundle.
 pub struct PlayerPacket<'a> {
