@@ -12,6 +12,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Accepting a loss](accepting-a-loss.md) | Each history of a shard has its own vault, so that old copies cannot leak into new ones |
 | [Placement without a planner](no-planner.md) | Gossip, circles of followers, and the receiver's last word |
 | [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
+| [overload.md](overload.md) | One controller in place of 35 mechanisms. It replaces limping and shedding |
 | [Quarantine](quarantine.md) | A bug in the game costs one player, and one server at most |
 | [The coordinator](coordinator.md) | etcd, and a file that needs no lock |
 | [The disk](disk-format.md) | A journal of our own, and a library for offline players |

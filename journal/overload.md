@@ -1,0 +1,45 @@
+# One controller for overload
+
+## The problem, and how we knew
+
+With every link 2% too narrow and nothing crashed, `087c4b6` froze players for 11 s. It had 35 mechanisms for overload, each added for one
+incident, and no test could see them interact: the simulator's passes cost nothing, its links had no rate, and the pressure that a worker felt was scripted.
+
+So the first change was to the simulator (`68a448f`): cores with a quota, links with a rate and a queue of 300 ms, and the real sensors.
+On the old logic, `sim --story shortage --seeds 0..200` failed **107 seeds**. Most moved shards between servers that were all equally short;
+28 paused or dropped inputs, the worst pause being 4.6 s. The new design's first draft failed 3.
+
+## What was chosen, and what else was considered
+
+**Who slows the clients down.** A server that only drops packets saves CPU but no network. A client that only watches its own delay needs no
+signal, reacts within a round trip and covers every bottleneck, a relay's too. But on paper it cannot get far enough: replies span the whole
+delay, so with a standing queue it reaches about 68% of the usual bytes, and only with 100 ms of queue. Telling clients a pace reaches 58% with no queue.
+We kept both. The client's reflex bounds the queue while the level climbs, which is what lets the level be a plain counter that moves by one.
+With the pace taken out and the client's old threshold put back (the planted bug `lateness-adds-bytes`), 32 of 96 seeds fail.
+
+**Dropping packets, or only replies.** The old worker dropped odd-numbered packets, and the wire format had to know that rule, so that a goodbye or
+a path proof was never odd. Most of an input's cost is its reply. Now every packet is opened and stepped, and only replies are merged.
+
+**Resending.** A timer cannot tell slow from lost, whatever its estimate. But our links are in order, so the receiver can: a gap is a certain loss.
+Only a reported gap sends bytes again, and a timeout sends an empty message to draw the report.
+
+**Permits in etcd** for ejection were proposed. We did not build them: an ejection needs a calm fleet, which already bounds how many can be outliers,
+and a tie is broken by ID. It would also have made a slow network wait for the coordinator.
+
+**Balance only to followers.** The old balance copied a shard to its taker and asked afterwards. Now leadership goes only where the shard already is,
+and evening out the followers, through the one budget, is a separate and slower matter.
+
+## What failed, and our wrong guesses
+
+- **A worker that is 99% busy has no standing queue.** Three seeds ejected one server onto others that were just coping. Calm now needs time to spare.
+- **The least of two samples is not a least.** With 20 ms of jitter, idle workers reached level 5. The links' delay now looks back over at least 32 samples.
+- **A client's least round trip must be forgotten.** After a change from 2 ms to 200 ms of path, a client backed off for good. The least now creeps up, except while the owner says that it is overloaded.
+- **Probing later looked free.** Going from 120 ms to 200 ms broke the detection of a leader that cannot hear its players: the first fillers arrived
+  before the complaints had lasted long enough, and silenced them. Probes now wait for 120 ms plus the client's own gap.
+- **Balance by measured load moved shards in a shortage of 2%,** because one server's quota ran out a little sooner than the others'. Only half a minute of being slower counts now.
+- **"Only when the fleet is calm" was too strict.** On real processes near capacity, a server left 15% of its CPU stayed, and its players paused for 6 s.
+  Our first cure, a threshold on the delay, made the successors of a crashed server eject themselves while they caught up (16 of 300 seeds).
+  What tells the two apart is having tried everything: a worker at the top level that is still far behind.
+- **Resending only on a gap made copies crawl on links that reorder,** which drop what was overtaken: about 1 seed in 1,000 stayed unprotected for over 10 s.
+  The old code had hidden this by resending every 15 ms. A link that has reordered now waits a moment for a gap to fill.
+- **During a rush of logins every worker took itself for the fullest,** since the others' gossip is a moment old: 24 to 62 moves in a run with no fault. It now compares its own load of a moment ago.
