@@ -5,7 +5,7 @@
 //! It knows nothing of clients. A pending command has no tick of its own: it is due at the next
 //! step, whichever tick and era that has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::{MAX_COMMAND_BYTES, Tick};
@@ -208,13 +208,21 @@ impl CommandLog {
             out.put_varint(*number);
         }
         out.put_varint(log.carried.len() as u64);
-        log.carried.iter().for_each(|key| out.put(&key.to_le_bytes()));
+        // Most of these keys were written above, so their places are enough. 0 means no place.
+        let listed = log.listed_keys().take_while(|_| !log.carried.is_empty());
+        let places: BTreeMap<u128, u64> = listed.zip(1..).collect();
+        for key in &log.carried {
+            out.put_varint(places.get(key).copied().unwrap_or(0));
+            if !places.contains_key(key) {
+                out.put(&key.to_le_bytes());
+            }
+        }
     }
 
     pub(crate) fn read(reader: &mut Reader) -> Result<CommandLog, Rejected> {
         let receipt =
             |it: &mut Reader| Ok(Receipt { tick: Tick(it.varint()?), number: it.varint()? });
-        Ok(CommandLog {
+        let mut log = CommandLog {
             applied: read_keyed(reader, receipt)?,
             lost: read_keyed(reader, receipt)?,
             pending: read_keyed(reader, |it| it.array())?,
@@ -222,8 +230,20 @@ impl CommandLog {
             forgotten: (0..reader.varint::<u64>()?)
                 .map(|_| receipt(reader))
                 .collect::<Result<_, _>>()?,
-            carried: read_keyed(reader, |_| Ok(()))?.into_iter().map(|(key, ())| key).collect(),
-        })
+            carried: Vec::new(),
+        };
+        let listed: Vec<u128> = log.listed_keys().collect();
+        for _ in 0..reader.varint::<u64>()? {
+            log.carried.push(match reader.varint::<usize>()?.checked_sub(1) {
+                Some(at) => *listed.get(at).ok_or(Rejected::Malformed)?,
+                None => u128::from_le_bytes(reader.array()?),
+            });
+        }
+        Ok(log)
+    }
+
+    fn listed_keys(&self) -> impl Iterator<Item = u128> {
+        self.applied.iter().map(|(key, _)| *key).chain(self.pending.iter().map(|(key, _)| *key))
     }
 }
 
@@ -303,6 +323,8 @@ mod tests {
         assert!(!saved.knows(1) && !saved.knows(2));
         assert_eq!(outcomes(&saved), [Outcome::Applied, Outcome::Applied, Outcome::Lost]);
 
+        saved.push(300, [0; _]);
+        saved.carry_pending();
         let mut bytes = Vec::new();
         CommandLog::write(&mut bytes, &saved);
         assert_eq!(CommandLog::read(&mut Reader::new(&bytes)), Ok(saved));
