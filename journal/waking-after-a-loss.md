@@ -45,8 +45,11 @@ any receipt of that era up to it has survived. Commands that were pending at a n
   still runs for a second after a goodbye. The test waited for gossip to show nobody, but could be content with a zero from before the login. The same lag could hide
   a player who was online. `restore` now asks every leader, and the test waits out that second.
 
-## Seeds that still fail
+## What the simulator then found
 
-With `--story beyond --faults disaster,restore`, 6 of the first 1,400 seeds leave a shard unprotected for over 10 s, and seed 57 is among those of a test. A build without these changes
-failed 3 in the same way. Each that we looked at has 20 ms of jitter, on which a link drops most of a burst as overtaken, so a copy crawls. The kept keys make
-some copies larger, and we did not find out whether that explains the difference. None gave a wrong answer.
+With `--story beyond --faults disaster,restore`, 6 of the first 1,400 seeds left a shard unprotected for over 10 s. A build without these changes failed 3 in the same way.
+Each that we looked at has 20 ms of jitter, on which a link drops most of a burst as overtaken, so a copy crawls. The kept keys had made some copies larger, so a key that is
+listed anyway is now written only once. None of the 1,400 then failed in that way, but other changes came in at the same time, and copies on such links are still slow.
+
+Seed 1265 then gave two states for an era's first tick. An export takes offline players from a scan, and lifts them to the present era. But a player may come into memory and
+change while the scan is under way, and the era may change too. The export now prefers the player in memory. We found this by reading, and the seed passes with that change alone.

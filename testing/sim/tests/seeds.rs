@@ -82,6 +82,12 @@ fn no_lost_player_comes_back_with_a_server_that_was_absent() {
 }
 
 #[test]
+fn an_export_that_a_new_era_overtakes_shows_no_stale_player() {
+    let (story, faults) = (Some(Story::Beyond), Some(vec![Fault::Disaster, Fault::Restore]));
+    check(Fixed { story, faults, ..Fixed::default() }, 1_265..1_266);
+}
+
+#[test]
 fn a_loss_that_is_accepted_for_live_leaders_forks_nothing() {
     let faults = Some(vec![Fault::Disaster, Fault::NeedlessLoss]);
     check(Fixed { story: Some(Story::Beyond), faults, ..Fixed::default() }, 0..100);

@@ -231,7 +231,12 @@ pub(super) fn finish_export<G: Game>(
     evicted: &[Session<G>],
     unreadable: &[SessionId],
 ) {
-    players.extend(evicted.iter().map(|it| with_commands(player(serving, it), it)));
+    // One who has come into memory since the scan began may have moved on. The stored state,
+    // lifted to an era that began meanwhile, would be a second state for that era's first tick.
+    let sessions = &serving.replica.sessions;
+    let latest =
+        evicted.iter().map(|it| sessions.find(it.id).map_or(it, |slot| serving.session(slot)));
+    players.extend(latest.map(|it| with_commands(player(serving, it), it)));
     // The sort is stable, so of two versions the one from memory is kept.
     players.sort_by_key(|player| player.session);
     players.dedup_by_key(|player| player.session);
