@@ -56,6 +56,21 @@ pub enum Op {
     Scan { read: ReadId, shard: ShardId, lineage: Lineage, after: Option<SessionId>, limit: usize },
 }
 
+impl Op {
+    /// The part of the batch's bytes that it points to, if any.
+    pub(crate) fn bytes_mut(&mut self) -> Option<&mut Range<usize>> {
+        match self {
+            Op::Checkpoint { bytes, .. }
+            | Op::Append { bytes, .. }
+            | Op::Quarantine { bytes, .. }
+            | Op::Evict { bytes, .. } => Some(bytes),
+            Op::Forget { .. } | Op::CopyColdStore { .. } | Op::Fetch { .. } | Op::Scan { .. } => {
+                None
+            }
+        }
+    }
+}
+
 /// Requests that take effect in order. After a crash the disk holds a prefix of all the ops that
 /// it was given, which includes every batch that it reported as synced.
 #[derive(Clone, Debug, Default)]

@@ -13,6 +13,8 @@ use crate::state::session::Session;
 
 /// Past this many unsynced bytes, snapshots from peers must wait.
 const BACKLOG_BYTES: usize = 16 << 20;
+/// A checkpoint up to this size is quicker to copy than a batch's memory is to replace.
+const COPIED_BYTES: usize = 256 << 10;
 
 pub(crate) struct DiskQueue {
     open: Batch,
@@ -132,6 +134,21 @@ impl DiskQueue {
         self.open.ops.push(Op::Checkpoint { shard, bytes });
     }
 
+    /// [`DiskQueue::checkpoint`] for one that is already written. A large one is not copied: it
+    /// becomes the start of the open batch's bytes.
+    pub fn adopt_checkpoint(&mut self, shard: ShardId, mut snapshot: Vec<u8>) {
+        let len = snapshot.len();
+        if len <= COPIED_BYTES.max(self.open.bytes.len()) {
+            return self.checkpoint(shard, |out| out.put(&snapshot));
+        }
+        snapshot.put(&self.open.bytes);
+        self.open.bytes = snapshot;
+        for bytes in self.open.ops.iter_mut().filter_map(Op::bytes_mut) {
+            *bytes = bytes.start + len..bytes.end + len;
+        }
+        self.open.ops.push(Op::Checkpoint { shard, bytes: 0..len });
+    }
+
     pub fn append(&mut self, shard: ShardId, log: &[u8]) {
         let bytes = self.put(|out| out.extend_from_slice(log));
         self.open.ops.push(Op::Append { shard, bytes });
@@ -194,5 +211,22 @@ impl DiskQueue {
         let start = self.open.bytes.len();
         write(&mut self.open.bytes);
         start..self.open.bytes.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ops_keep_their_bytes_and_order_around_a_large_checkpoint() {
+        let (mut queue, large) = (DiskQueue::new(), vec![2; COPIED_BYTES + 1]);
+        queue.append(ShardId(1), &[1; 3]);
+        queue.adopt_checkpoint(ShardId(2), large.clone());
+        queue.append(ShardId(2), &[3; 4]);
+        let Batch { mut ops, bytes, .. } = queue.into_last_batch();
+        let written =
+            Vec::from_iter(ops.iter_mut().flat_map(Op::bytes_mut).map(|it| &bytes[it.clone()]));
+        assert_eq!(written, [&[1; 3][..], &large, &[3; 4]]);
     }
 }

@@ -46,7 +46,7 @@ const PAUSE: Duration = Duration::from_millis(80);
 const DEFERRED_STEPS_PER_US: usize = 3;
 /// A pass catches up for no more time than this, or a long pass would make the next one longer.
 const MOST_CATCH_UP: Duration = Duration::from_millis(4);
-/// Checkpoints stop for this round once they have copied this many sessions.
+/// No further checkpoint begins in a tick once those begun in it have this many sessions.
 const CHECKPOINT_SESSIONS: usize = 128;
 
 /// How many packets' sessions are fetched together. A fetch that misses the TLB holds up the
@@ -440,7 +440,7 @@ impl<G: Game> Worker<G> {
                 shard.core.replica.as_mut().filter(|replica| replica.is_checkpoint_due(cx.env.now))
                 && checkpointed < CHECKPOINT_SESSIONS
             {
-                replica.checkpoint(cx, false);
+                replica.begin_checkpoint(cx);
                 checkpointed += 1 + replica.sessions.len();
             }
         }

@@ -321,6 +321,7 @@ impl<G: Game> ShardCore<G> {
     pub fn flush_log(&mut self, cx: &mut Context<G>, write_log: bool, purpose: Purpose) {
         let Some(replica) = &mut self.replica else { return };
         replica.log_inputs();
+        replica.continue_checkpoint(cx);
         if write_log {
             replica.write_log(cx);
         }

@@ -66,6 +66,8 @@ pub(crate) struct Replica<G: Game> {
     synced: LogOffset,
     unsynced: VecDeque<(BatchNumber, LogOffset)>,
     checkpoint_due: Time,
+    /// The offset of the checkpoint that is being written a little in each pass.
+    partial_checkpoint: Option<LogOffset>,
 }
 
 impl<G: Game> Replica<G> {
@@ -129,22 +131,30 @@ impl<G: Game> Replica<G> {
             synced: LogOffset::START,
             unsynced: VecDeque::new(),
             checkpoint_due: now,
+            partial_checkpoint: None,
         })
     }
 
     /// `vouch` only if the reader is this worker after a restart, and will find all it confirmed.
     /// `coverage` is that of the cold store which goes with the snapshot.
     pub fn write_snapshot(&mut self, game: &G, vouch: bool, coverage: Coverage, out: &mut Vec<u8>) {
+        self.write_snapshot_head(game, vouch, coverage, out);
+        self.sessions.write(out);
+    }
+
+    /// Brings the sessions to the end of the log, and writes all of a snapshot but them.
+    fn write_snapshot_head(
+        &mut self,
+        game: &G,
+        vouch: bool,
+        coverage: Coverage,
+        out: &mut Vec<u8>,
+    ) {
         self.log_inputs();
         self.backlog.apply(&self.log.tail, &mut self.sessions, game);
-        let unbroken_since = vouch.then_some(self.unbroken_since);
-        Snapshot::write(
-            out,
-            (self.lineage, coverage),
-            unbroken_since,
-            self.log.position(),
-            &self.sessions,
-        );
+        let (unbroken_since, position) =
+            (vouch.then_some(self.unbroken_since), self.log.position());
+        Snapshot::<G>::write_head(out, (self.lineage, coverage), unbroken_since, position);
     }
 
     /// As a leader that has just logged its epoch: makes this replica the root of a new lineage.
@@ -359,7 +369,8 @@ impl<G: Game> Replica<G> {
     #[inline]
     pub fn write_log(&mut self, cx: &mut Context<G>) {
         let bytes = self.log.from(self.written).expect("the log is kept until the disk has it");
-        if !bytes.is_empty() {
+        // A checkpoint empties the disk's log, so the entries that follow it must wait for it.
+        if !bytes.is_empty() && self.partial_checkpoint.is_none() {
             cx.io.disk.append(self.shard, bytes);
             self.note_written(cx);
         }
@@ -367,11 +378,40 @@ impl<G: Game> Replica<G> {
 
     /// Must come before any [`Replica::write_log`] of a new replica.
     pub fn checkpoint(&mut self, cx: &mut Context<G>, stopping: bool) {
+        self.partial_checkpoint = None;
+        self.sessions.abandon_writing();
         let vouch = stopping || cx.env.settings.saved == Saved::Disk;
         cx.io.disk.checkpoint(self.shard, |out| {
             self.write_snapshot(&cx.env.game, vouch, self.coverage, out)
         });
         self.note_written(cx);
+        self.schedule_checkpoint(cx);
+    }
+
+    /// Begins a checkpoint that [`Replica::continue_checkpoint`] spreads over several passes. Where
+    /// replies wait for the disk, the log cannot be held back that long, so it is written at once.
+    pub fn begin_checkpoint(&mut self, cx: &mut Context<G>) {
+        if cx.env.settings.saved == Saved::Disk {
+            return self.checkpoint(cx, false);
+        }
+        let mut head = Vec::new();
+        self.write_snapshot_head(&cx.env.game, false, self.coverage, &mut head);
+        self.sessions.begin_writing(head);
+        self.partial_checkpoint = Some(self.log.end());
+        self.schedule_checkpoint(cx);
+    }
+
+    #[inline]
+    pub fn continue_checkpoint(&mut self, cx: &mut Context<G>) {
+        if let Some(offset) = self.partial_checkpoint
+            && let Some(snapshot) = self.sessions.continue_writing()
+        {
+            cx.io.disk.adopt_checkpoint(self.shard, snapshot);
+            (self.written, self.partial_checkpoint) = (offset, None);
+        }
+    }
+
+    fn schedule_checkpoint(&mut self, cx: &mut Context<G>) {
         // At random, so that replicas which were made together do not fall due together.
         let early = cx.io.entropy.below(CHECKPOINT_EVERY.as_millis() as u64 / 2);
         self.checkpoint_due = cx.env.now + (CHECKPOINT_EVERY - Duration::from_millis(early));

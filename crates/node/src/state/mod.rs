@@ -9,6 +9,7 @@ pub mod entry;
 pub mod input_batch;
 pub mod log;
 pub mod packing;
+mod partial_snapshot;
 mod quarantine;
 pub mod session;
 pub mod session_table;

@@ -10,6 +10,7 @@ use surefoot_wire::{Rejected, Slot};
 use super::entry::{Change, Entry};
 use super::input_batch::{LastInputs, PackedInputs};
 use super::packing::unpack_state;
+use super::partial_snapshot::PartialSnapshot;
 use super::quarantine::Quarantine;
 use super::session::Session;
 
@@ -26,6 +27,8 @@ pub(crate) struct SessionTable<G: Game> {
     by_id: BTreeMap<SessionId, Slot>,
     /// No slot below this has a step left for later.
     applied_slots: usize,
+    /// Every change to a session must go through [`SessionTable::get_mut`], which tells this first.
+    partial_snapshot: Option<Box<PartialSnapshot>>,
 }
 
 impl<G: Game> SessionTable<G> {
@@ -38,6 +41,7 @@ impl<G: Game> SessionTable<G> {
             slots: Vec::new(),
             by_id: BTreeMap::new(),
             applied_slots: 0,
+            partial_snapshot: None,
         }
     }
 
@@ -57,6 +61,9 @@ impl<G: Game> SessionTable<G> {
 
     #[inline]
     pub fn get_mut(&mut self, slot: Slot) -> Option<&mut Session<G>> {
+        if let Some(snapshot) = &mut self.partial_snapshot {
+            snapshot.keep(&self.slots, slot.0.into());
+        }
         self.slots.get_mut(usize::from(slot.0))?.as_deref_mut()
     }
 
@@ -100,7 +107,9 @@ impl<G: Game> SessionTable<G> {
             Entry::Epoch(_) => {}
             Entry::Era(era) => {
                 self.era = *era;
-                self.slots.iter_mut().flatten().for_each(|session| session.lift(*era));
+                for slot in (0..self.slots.len()).map(|at| Slot(at as u16)) {
+                    self.get_mut(slot).into_iter().for_each(|session| session.lift(*era));
+                }
             }
             Entry::Enter(slot, bytes) => {
                 let mut session = Session::read(&mut Reader::new(bytes))?;
@@ -130,11 +139,13 @@ impl<G: Game> SessionTable<G> {
     /// Only a follower applies inputs from the log, and it steps them only when it must.
     fn defer(&mut self, game: &G, inputs: &PackedInputs<G::Input>) -> Result<(), Rejected> {
         self.applied_slots = 0;
-        inputs.unpack(&mut self.last_inputs, |slot, input| {
-            let session = self.slots.get_mut(usize::from(slot.0)).and_then(Option::as_mut);
-            session.ok_or(Rejected::Malformed)?.step_later(game, self.clock, input);
-            Ok(())
-        })
+        let (clock, mut last) =
+            (self.clock, std::mem::replace(&mut self.last_inputs, LastInputs::NONE));
+        let deferred = inputs.unpack(&mut last, |slot, input| {
+            self.named(slot).map(|session| session.step_later(game, clock, input))
+        });
+        self.last_inputs = last;
+        deferred
     }
 
     /// Defers some inputs of one session, each with the reading of the clock when it was logged.
@@ -154,8 +165,8 @@ impl<G: Game> SessionTable<G> {
     /// Makes steps that were left for later, while `budget` lasts. Returns whether none is left.
     pub fn apply_deferred(&mut self, game: &G, budget: &mut usize) -> bool {
         while *budget > 0 && self.applied_slots < self.slots.len() {
-            let steps =
-                self.slots[self.applied_slots].as_mut().map_or(0, |it| it.apply_deferred(game));
+            let session = self.get_mut(Slot(self.applied_slots as u16));
+            let steps = session.map_or(0, |it| it.apply_deferred(game));
             *budget = budget.saturating_sub(steps);
             self.applied_slots += 1;
         }
@@ -185,14 +196,35 @@ impl<G: Game> SessionTable<G> {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.put_varint(self.clock);
-        out.put_varint(self.era.0);
-        self.quarantine.write(out);
-        self.last_inputs.write(out);
+        self.write_head(out);
         for (slot, session) in self.iter() {
             out.put_u16(slot.0);
             session.write(out);
         }
+    }
+
+    fn write_head(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.clock);
+        out.put_varint(self.era.0);
+        self.quarantine.write(out);
+        self.last_inputs.write(out);
+    }
+
+    /// Begins to append the table, as it is now, to `out`.
+    pub fn begin_writing(&mut self, mut out: Vec<u8>) {
+        self.write_head(&mut out);
+        self.partial_snapshot = Some(Box::new(PartialSnapshot::new(out, &self.slots)));
+    }
+
+    /// Goes on with [`SessionTable::begin_writing`], and returns its `out` once that is complete.
+    pub fn continue_writing(&mut self) -> Option<Vec<u8>> {
+        let out = self.partial_snapshot.as_mut()?.step(&self.slots)?;
+        self.abandon_writing();
+        Some(out)
+    }
+
+    pub fn abandon_writing(&mut self) {
+        self.partial_snapshot = None;
     }
 
     /// Reads to the end.

@@ -21,18 +21,17 @@ pub(crate) struct Snapshot<G: Game> {
 }
 
 impl<G: Game> Snapshot<G> {
-    pub fn write(
+    /// Writes all that comes before the session table.
+    pub fn write_head(
         out: &mut Vec<u8>,
         (lineage, coverage): (Lineage, Coverage),
         unbroken_since: Option<Incarnation>,
         position: Position,
-        sessions: &SessionTable<G>,
     ) {
         out.put_varint(lineage.0);
         out.put_option(unbroken_since.map(|it| it.0), Writer::put_varint);
         Position::write(out, position);
         coverage.write(out);
-        sessions.write(out);
     }
 
     pub fn read(bytes: &[u8]) -> Result<Self, Rejected> {

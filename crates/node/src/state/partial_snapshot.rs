@@ -1,0 +1,118 @@
+//! A snapshot that is written a few sessions at a time, while the shard goes on.
+//!
+//! It is copy-on-write: a session that is about to change is written first. So the result is the
+//! shard as it was at the start, though no pass has stopped for all of it.
+
+use surefoot_game::Game;
+use surefoot_wire::codec::Writer;
+
+use super::session::Session;
+
+/// It is complete after this many steps, however large the shard is.
+const STEPS: usize = 16;
+
+pub(super) struct PartialSnapshot {
+    bytes: Vec<u8>,
+    /// By slot: whether the session that was there at the start has yet to be written.
+    is_owed: Vec<bool>,
+    /// No slot below this is owed.
+    next_slot: usize,
+}
+
+type Slots<G> = [Option<Box<Session<G>>>];
+
+impl PartialSnapshot {
+    /// `bytes` has all of the snapshot that comes before the sessions.
+    pub fn new<G: Game>(mut bytes: Vec<u8>, slots: &Slots<G>) -> PartialSnapshot {
+        bytes.reserve(slots.len() * size_of::<Session<G>>());
+        PartialSnapshot {
+            bytes,
+            is_owed: slots.iter().map(Option::is_some).collect(),
+            next_slot: 0,
+        }
+    }
+
+    /// Writes the session in this slot, if it is owed.
+    #[cold]
+    pub fn keep<G: Game>(&mut self, slots: &Slots<G>, at: usize) {
+        if self.is_owed.get_mut(at).is_some_and(std::mem::take) {
+            self.bytes.put_u16(at as u16);
+            slots[at].as_ref().expect("a session is written before it goes").write(&mut self.bytes);
+        }
+    }
+
+    /// Writes its next share of the sessions. Returns the snapshot once all are written.
+    pub fn step<G: Game>(&mut self, slots: &Slots<G>) -> Option<Vec<u8>> {
+        let end = self.next_slot + self.is_owed.len().div_ceil(STEPS);
+        (std::mem::replace(&mut self.next_slot, end)..end).for_each(|at| self.keep(slots, at));
+        (end >= self.is_owed.len()).then(|| std::mem::take(&mut self.bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surefoot_game::{Era, Game, SessionId};
+    use surefoot_wire::Slot;
+    use surefoot_wire::codec::Reader;
+
+    use super::super::entry::Entry;
+    use super::super::session_table::SessionTable;
+    use super::Session;
+
+    struct Counter;
+
+    impl Game for Counter {
+        const NAME: &'static str = "counter";
+        const VERSION: u32 = 1;
+        type State = u64;
+        type Input = u8;
+        type Command = u8;
+
+        fn new(_: u64) -> Counter {
+            Counter
+        }
+        fn spawn(&self, session: SessionId) -> u64 {
+            session.0
+        }
+        fn step(&self, state: &mut u64, input: &u8) {
+            *state += u64::from(*input);
+        }
+        fn filler(&self, _: &u64) -> u8 {
+            1
+        }
+        fn command(&self, _: &mut u64, _: &u8) {}
+        fn position(&self, _: &u64) -> [i64; 3] {
+            [0; 3]
+        }
+    }
+
+    fn enter(table: &mut SessionTable<Counter>, slot: u16, id: u64) {
+        let mut bytes = Vec::new();
+        Session::spawn(&Counter, SessionId(id)).write(&mut bytes);
+        table.apply(&Counter, &Entry::Enter(Slot(slot), &bytes)).unwrap();
+    }
+
+    fn written_at_once(table: &SessionTable<Counter>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        table.write(&mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn it_is_the_table_as_it_was_at_the_start_whatever_changes_meanwhile() {
+        let mut table = SessionTable::new();
+        (0..100).filter(|slot| *slot != 90).for_each(|slot| enter(&mut table, slot, slot.into()));
+        let at_the_start = written_at_once(&table);
+        table.begin_writing(Vec::new());
+        assert_eq!(table.continue_writing(), None);
+        for entry in [Entry::Filler(Slot(0)), Entry::Filler(Slot(50)), Entry::Evict(Slot(60))] {
+            table.apply(&Counter, &entry).unwrap();
+        }
+        [60, 90, 100].into_iter().for_each(|slot| enter(&mut table, slot, 1_000 + u64::from(slot)));
+        table.step_later(&Counter, Slot(70), [(100, &5)].into_iter()).unwrap();
+        table.apply(&Counter, &Entry::Era(Era(1))).unwrap();
+        let bytes = (1..super::STEPS).find_map(|_| table.continue_writing()).unwrap();
+        let read = SessionTable::read(&mut Reader::new(&bytes)).unwrap();
+        assert_eq!(written_at_once(&read), at_the_start);
+    }
+}
