@@ -1,5 +1,7 @@
 //! The project's chores. `cargo xtask --help` lists them.
 
+mod book;
+mod failover;
 mod planted_bugs;
 mod play;
 mod plots;
@@ -37,8 +39,12 @@ enum Task {
     Trials(trials::Args),
     /// Builds a faster server and lab in target/tuned, guided by a profile of short trials.
     Tuned,
-    /// Draws the plots of docs/capacity.md from the committed reports.
+    /// Draws the plots of the README and of reports/ from the committed data.
     Plots,
+    /// Kills a server under a few players, and draws the README's moving picture from their record.
+    Failover(failover::Args),
+    /// Builds the documents as a book, in target/book/html.
+    Book,
 }
 
 fn main() -> Result<()> {
@@ -49,6 +55,8 @@ fn main() -> Result<()> {
         Task::TestWeb => web::test(&shell),
         Task::Test => test::run(&shell),
         Task::Plots => plots::run(&shell),
+        Task::Failover(args) => failover::draw(&shell, args),
+        Task::Book => book::build(&shell),
         Task::Tuned => tuned::build(&shell),
         Task::Install => tools::install(&shell),
         Task::PlantedBugs(args) => planted_bugs::run(&shell, &args),

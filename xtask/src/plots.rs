@@ -1,5 +1,6 @@
-//! `cargo xtask plots`: draws the figures of docs/capacity.md from the reports in reports/fleet.
+//! `cargo xtask plots`: draws the README's plot, and those of reports/many-machines.md.
 
+use std::fmt::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -8,7 +9,8 @@ use serde_json::Value;
 use xshell::Shell;
 
 const REPORTS: &str = "reports/fleet";
-const IMAGES: &str = "docs/images";
+const IMAGES: &str = "reports/images";
+const PER_CORE: &str = "reports/sessions-per-core.csv";
 /// The runs that get a plot of their own, second by second.
 const TIMELINES: [&str; 4] = ["hardware", "blackout", "steady-24-200k", "faults-24-200k"];
 /// Told apart by most colour-blind readers too.
@@ -40,7 +42,38 @@ pub fn run(shell: &Shell) -> Result<()> {
     for (name, figure) in figures {
         shell.write_file(format!("{IMAGES}/fleet-{name}.svg"), figure.draw()?)?;
     }
-    Ok(())
+    let bars = per_core(&shell.read_file(PER_CORE)?).context(PER_CORE)?;
+    Ok(shell.write_file("docs/images/sessions-per-core.svg", bars)?)
+}
+
+/// A bar for each row of `label,sessions_per_core,commit`. Today's Surefoot is in colour.
+fn per_core(table: &str) -> Result<String> {
+    let mut bars = Vec::new();
+    for row in table.lines().skip(1) {
+        let [label, sessions, _] = row.split(',').collect::<Vec<_>>()[..] else {
+            anyhow::bail!("this row does not have three columns: {row}");
+        };
+        bars.push((label, sessions.parse::<u32>()?));
+    }
+    let most = bars.iter().map(|bar| bar.1).fold(1, u32::max);
+    let height = 56 + 30 * bars.len();
+    let mut svg = format!(
+        r##"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 860 {height}" font-size="15"
+font-family="sans-serif" fill="#333"><rect width="860" height="{height}" rx="8" fill="#fff"/>
+<text x="20" y="30" font-size="17">Players for each server core, over kernel sockets</text>
+"##
+    );
+    for (nth, (label, sessions)) in bars.into_iter().enumerate() {
+        let is_today = label.starts_with("Surefoot") && !label.contains("first");
+        let colour = if is_today { "#0072b2" } else { "#bbb" };
+        let (y, width) = (62 + 30 * nth, 550 * sessions / most);
+        writeln!(
+            svg,
+            r#"<g transform="translate(230 {y})"><text x="-10" text-anchor="end">{label}</text>
+<rect y="-16" width="{width}" height="22" fill="{colour}"/><text x="{width}" dx="8">{sessions}</text></g>"#
+        )?;
+    }
+    Ok(svg + "</svg>\n")
 }
 
 fn rows(value: &Value) -> &[Value] {
