@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `6e8d0f4`: the first for which the main job held at full size, through a
+The baseline is commit `6e8d0f4`: the first for which the main job held at full size, through a
 crash, with each coordinator. All later gains are measured against it. Skyreach's rules were frozen
 before it, by a hash in their tests.
 

@@ -89,6 +89,6 @@ So it is the tunnel, which has a connection for each pair of VMs; a real network
 
 Dealing by shard is the lab's rule for relays. To use it for direct players we built the lab with one change: the one that `--by-shard` now makes. The servers were unchanged,
 and each player still had a socket and datagrams of its own. Real players are not grouped so; it only takes the tunnel's cost out of the comparison. Fewer and larger generator VMs were not tried.
-[The comparison](../docs/capacity.md#direct-on-5-10-and-20-servers) uses the last row's settings.
+[The comparison](../reports/many-machines.md#direct-on-5-10-and-20-servers) uses the last row's settings.
 
 **Those two passes on 20 servers were luck.** In the comparison's 17 runs on 20 servers, the worst server kept 99% once; the echo's, at 790 to 1,440 sessions, did in 4 of 18. The median and the overall share now hardly depend on the fleet's size, but the worst of 20 still does.

@@ -1,7 +1,7 @@
 # Many machines
 
 The aim was 200,000 sessions on a fleet. We had 12 VMs for about ten minutes; five later requests, for 12 to 87, were refused.
-Later we had up to 59, and ran up to 60,000 sessions. At last 200,000 played, [on too few VMs](#200000-on-42-vms), and then [on nearly enough](#200000-on-56-vms): safely, but at best 98.5% on time. So the aim is **not met**. The runs are in [capacity.md](../docs/capacity.md),
+Later we had up to 59, and ran up to 60,000 sessions. At last 200,000 played, [on too few VMs](#200000-on-42-vms), and then [on nearly enough](#200000-on-56-vms): safely, but at best 98.5% on time. So the aim is **not met**. The runs are in [the report](../reports/many-machines.md),
 and the later ones each have a row in [fleet-runs.csv](../reports/fleet-runs.csv). This is what we learned.
 
 ## Bundles do not fill in a large fleet
@@ -97,7 +97,7 @@ itself. Clients that are behind repeat their inputs, so an input cost 222 bytes 
 ## 200,000 on 42 VMs
 
 The plan needed about 60 VMs of 8 cores. Seven requests, for 16 to 81, were refused, and we could get no more than 42, beside etcd's three. The choice was a smaller load that might keep the 20 ms, or the full load
-that would not. Ten seconds at 140,000 had only 89% on time, so we spent the long runs on 200,000: they show safety and the 2 s at the brief's size. [The figures](../docs/capacity.md#earlier-on-42-vms) are of `236428b`.
+that would not. Ten seconds at 140,000 had only 89% on time, so we spent the long runs on 200,000: they show safety and the 2 s at the brief's size. [The figures](../reports/many-machines.md#earlier-on-42-vms) are of `236428b`.
 
 - **We misread the servers' CPU.** 1.02 cores each for 8,000 sessions looked like room to spare, so we blamed the 86 MB/s that each VM sent. [The profile](fleet-profile.md#the-late-input) showed that
   two workers at that load make passes too long on the slower VMs, and that the tunnel has no fixed limit there.
@@ -112,7 +112,7 @@ that would not. Ten seconds at 140,000 had only 89% on time, so we spent the lon
 
 ## 200,000 on 56 VMs
 
-With the profile's settings, a cheaper build and 50 to 58 VMs, the median at 200,000 halved, to 7.8 ms. [T1 was still missed](../docs/capacity.md#200000-sessions). These are all the bundled trials at that load:
+With the profile's settings, a cheaper build and 50 to 58 VMs, the median at 200,000 halved, to 7.8 ms. [T1 was still missed](../reports/many-machines.md#200000-sessions). These are all the bundled trials at that load:
 `39e7708`, ten timed seconds, in order. After the fifth we left out one slow VM.
 
 | Servers, generator VMs | `node.neighbours` | Servers for each generator VM | p50, p99, ms | On time | At the worst server | Inputs dropped |

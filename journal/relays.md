@@ -47,7 +47,7 @@ The worst pause across a server's kill was 349 to 354 ms direct, 328 to 430 ms r
 one relay of three was killed instead, its 1,329 players paused for at most 141 ms, no input was dropped, and nobody else was disturbed.
 
 **On a fleet, later,** the sums came closer. With AF_XDP towards the players and full bundles, at 140,000 sessions, an input cost the servers 1.5 µs and the relays 2.9: 4.4 in all.
-Direct it is 4.8 on sockets and 3.4 on AF_XDP, on another kind of machine. So relays now cost about as much as they save, and by provisioned cores [still more](../docs/capacity.md#projected-1000000-players-on-20-servers): 1,210 against 880.
+Direct it is 4.8 on sockets and 3.4 on AF_XDP, on another kind of machine. So relays now cost about as much as they save, and by provisioned cores [still more](../reports/many-machines.md#projected-1000000-players-on-20-servers): 1,210 against 880.
 
 The choices below were reasoned, not measured against each other.
 

@@ -15,7 +15,7 @@ default if it holds T1 and costs under 10% of capacity.
 | CPU for an input | 9.8 us | 11.2 us | +14% |
 
 `cargo xtask trials saved` runs the last pair three times. We had time for one. At 3,000 sessions under faults the disk held T1 in 3 trials of 11, and three of
-the misses were the generator's ([all runs](../docs/results.md#faults)). Six servers that sync to one shared virtual disk are a hard case; a drive each may do better, and we have not measured that.
+the misses were the generator's ([all runs](../reports/faults-and-abuse.md#faults)). Six servers that sync to one shared virtual disk are a hard case; a drive each may do better, and we have not measured that.
 
 **Chosen: `memory`.** The disk holds T1 at a lower load, but it costs about twice the limit or more.
 

@@ -40,6 +40,6 @@ No client loses two in a row. The input arrives 10 ms later, in the next packet,
 
 **The price.** A shed input gets no state of its own, and T2 allows that for only 5%. So T2 now ends a search as often as T1 does.
 Near that limit more than 1% of inputs take the extra tick, and p99 rises from 7 ms to 16. A studio that wants p99 under 10 ms
-should stay below it: [performance.md](../docs/performance.md) gives both loads. At loads that held before, next to nothing is shed.
+should stay below it: [the report](../reports/one-machine.md) gives both loads. At loads that held before, next to nothing is shed.
 
 **It does little for bundles,** where an input's cost is mostly its step and its memory. Offered 80,000, 8 cores had 22% of 49,155 on time before, and 61% of 50,232 after.

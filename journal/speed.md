@@ -1,7 +1,7 @@
 # Speed
 
 What we attacked, in order, and what each attack gave. The final figures and the profile are in
-[performance.md](../docs/performance.md). The kernel's side is in [sockets.md](sockets.md) and [xdp.md](xdp.md), and the
+[the report](../reports/one-machine.md). The kernel's side is in [sockets.md](sockets.md) and [xdp.md](xdp.md), and the
 trade-offs that were built both ways are in [trade-offs.md](trade-offs.md).
 
 **Our guess on paper** was 1.4 µs an input for all that is not the kernel, most of it the game's step, run on
@@ -23,7 +23,7 @@ With these and attack 2, the same trial had 99.87% on time. **A wrong turn:** "o
 quickest round trip. A path that had merely become longer then passed for overload for ten seconds, and a test of
 pacing caught it. It is now measured against the usual round trip.
 
-An overloaded *generator* could still fall behind for good, and did in several [trials](../docs/results.md). [That was mended later](footprint.md#a-generator-that-fell-behind-for-good).
+An overloaded *generator* could still fall behind for good, and did in several [trials](../reports/faults-and-abuse.md). [That was mended later](footprint.md#a-generator-that-fell-behind-for-good).
 
 ## 2. Followers that do not step
 

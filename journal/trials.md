@@ -1,6 +1,6 @@
 # What the full-size trials broke
 
-The tests run each fault with 60 sessions. `cargo xtask trials` runs them with thousands; [docs/results.md](../docs/results.md#faults) has all three rounds.
+The tests run each fault with 60 sessions. `cargo xtask trials` runs them with thousands; [reports/faults-and-abuse.md](../reports/faults-and-abuse.md#faults) has all three rounds.
 No safety promise broke. These did.
 
 **A slow handshake cost inputs.** Time started at the login. On a lossy link the welcome can take half a second to arrive, and by then fillers had the

@@ -25,7 +25,7 @@ back. Past 4,096 histories a state is counted as undecided. Most runs have none;
    It now sends no player two alike.
 
 **What it found.** No wrong state. T1 was missed twice with saved meaning disk, and on starved cores logins were refused, so that some sessions were not read back.
-At first the record kept no refusals, and that looked like a lost session; now it does. The figures are in [the promises](../docs/promises.md#results). Reading the history of the tests afterwards found three things:
+At first the record kept no refusals, and that looked like a lost session; now it does. The figures are in [the promises](../reports/witness.md). Reading the history of the tests afterwards found three things:
 
 - A worker with fewer than five players never learns that they cannot reach it. The simulator had been changed to wait for five; with 12 sessions on four servers the lab shows
   a pause of 8.2 s, the whole cut. It is now listed as not promised.

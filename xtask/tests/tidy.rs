@@ -70,6 +70,41 @@ fn links_between_documents_resolve() {
     assert!(broken.is_empty(), "{broken:#?}");
 }
 
+/// Each page of docs/ by its name, with its text.
+fn guides() -> impl Iterator<Item = (String, String)> {
+    files("md").into_iter().filter_map(|(path, text)| {
+        Some((path.strip_prefix(root().join("docs")).ok()?.display().to_string(), text))
+    })
+}
+
+#[test]
+fn the_book_lists_every_guide_once() {
+    let contents = fs::read_to_string(root().join("docs/SUMMARY.md")).unwrap();
+    for (name, _) in guides().filter(|(name, _)| name != "SUMMARY.md") {
+        assert_eq!(contents.matches(&format!("]({name})")).count(), 1, "{name} in SUMMARY.md");
+    }
+}
+
+#[test]
+fn pages_for_users_stay_short() {
+    let words = |text: &str| text.split_whitespace().count();
+    let readme = words(&fs::read_to_string(root().join("README.md")).unwrap());
+    assert!(readme <= 900, "the README has {readme} words");
+    for (name, text) in guides().filter(|(name, _)| name != "protocol.md") {
+        assert!(words(&text) <= 2000, "docs/{name} has {} words: split it", words(&text));
+    }
+}
+
+#[test]
+fn the_readme_quotes_a_step_that_compiles() {
+    let read = |path| fs::read_to_string(root().join(path)).unwrap();
+    let readme = read("README.md");
+    let block = readme.split("```rust ").nth(1).unwrap().split("```").next().unwrap();
+    let (file, code) = block.split_once('\n').unwrap();
+    let indented: String = code.lines().flat_map(|line| ["    ", line, "\n"]).collect();
+    assert!(read(file).contains(&indented), "the README has this, and {file} does not:\n{code}");
+}
+
 #[test]
 fn the_architecture_names_real_files_and_functions() {
     let text = fs::read_to_string(root().join("ARCHITECTURE.md")).unwrap();

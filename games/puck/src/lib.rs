@@ -72,8 +72,10 @@ impl Game for Puck {
     fn step(&self, state: &mut State, input: &Input) {
         let angle = u16::from(input.direction) << 8;
         for (axis, share) in [cos(angle), sin(angle)].into_iter().enumerate() {
+            // Thrust, less friction.
             let push = (share * FULL_THRUST * i64::from(input.thrust) / (255 * ONE)) as i32;
             let velocity = state.velocity[axis].clamp(-TOP_SPEED, TOP_SPEED) * 31 / 32 + push;
+            // Move, and bounce off the boards.
             let wanted = state.position[axis].saturating_add(velocity);
             state.position[axis] = wanted.clamp(-self.rink, self.rink);
             let bounced = state.position[axis] != wanted;

@@ -1,4 +1,4 @@
-//! The outcome of a run, as it is written to JSON. `docs/scenarios.md` defines each figure.
+//! The outcome of a run, as it is written to JSON. `docs/verdicts.md` defines each figure.
 
 mod figures;
 mod table;

@@ -35,10 +35,11 @@ fn every_short_scenario_with_no_fault_but_a_kill_passes() {
 
 #[test]
 fn every_scenario_parses_and_is_documented() {
-    let guide = std::fs::read_to_string(format!("{ROOT}/docs/scenarios.md")).unwrap();
+    let page = |name| std::fs::read_to_string(format!("{ROOT}/docs/{name}.md")).unwrap();
+    let (guide, list) = (page("scenarios"), page("scenario-list"));
     for (path, _, scenario) in shipped() {
         assert_eq!(path.file_stem().unwrap(), scenario.name.as_str());
-        assert!(guide.contains(&format!("`{}`", scenario.name)), "{path:?} is not in the guide");
+        assert!(list.contains(&format!("`{}`", scenario.name)), "{path:?} is not in the list");
         for fault in &scenario.faults {
             assert!(!scenario.may_stall(fault) || fault.expect.is_some(), "{path:?} waives T3");
         }
