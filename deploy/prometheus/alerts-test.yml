@@ -137,20 +137,20 @@ tests:
         eval_time: 15m
         exp_samples: [{ value: 0 }]
 
-  - name: SurefootDiskQuarantined fires
+  - name: SurefootDataSetAside fires
     interval: 15s
     input_series:
-      - { series: 'surefoot_disk_quarantined{worker="0"}', values: 1x60 }
+      - { series: 'surefoot_disk_set_aside{worker="0"}', values: 1x60 }
     promql_expr_test:
-      - expr: count(ALERTS{alertname="SurefootDiskQuarantined", alertstate="firing"}) or vector(0)
+      - expr: count(ALERTS{alertname="SurefootDataSetAside", alertstate="firing"}) or vector(0)
         eval_time: 15m
         exp_samples: [{ value: 1 }]
-  - name: SurefootDiskQuarantined is quiet
+  - name: SurefootDataSetAside is quiet
     interval: 15s
     input_series:
-      - { series: 'surefoot_disk_quarantined{worker="0"}', values: 0x60 }
+      - { series: 'surefoot_disk_set_aside{worker="0"}', values: 0x60 }
     promql_expr_test:
-      - expr: count(ALERTS{alertname="SurefootDiskQuarantined", alertstate="firing"}) or vector(0)
+      - expr: count(ALERTS{alertname="SurefootDataSetAside", alertstate="firing"}) or vector(0)
         eval_time: 15m
         exp_samples: [{ value: 0 }]
 

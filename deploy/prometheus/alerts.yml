@@ -62,13 +62,13 @@ groups:
           summary: A worker has given its shards away.
           runbook: docs/runbook.md#surefootworkerunfit
 
-      - alert: SurefootDiskQuarantined
-        expr: surefoot_disk_quarantined == 1
+      - alert: SurefootDataSetAside
+        expr: surefoot_disk_set_aside == 1
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: A worker found its disk damaged, and started empty.
-          runbook: docs/runbook.md#surefootdiskquarantined
+          summary: A worker found data that it could not read, and set it aside.
+          runbook: docs/runbook.md#surefootdatasetaside
 
       - alert: SurefootPlayersQuarantined
         expr: increase(surefoot_quarantines_total[15m]) > 0
@@ -82,7 +82,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: Over 80% of the session limit that would survive the loss of a server is used.
+          summary: The cluster has over 80% of the players that it could carry after a crash.
           runbook: docs/runbook.md#surefootnearlyfull
 
       - alert: SurefootLoginsRefused
@@ -98,7 +98,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: Clients knock with the wrong version, or with bad tokens.
+          summary: Clients try to log in with the wrong version, or with bad tokens.
           runbook: docs/runbook.md#surefootloginsrejected
 
       - alert: SurefootWorkerOverloaded

@@ -39,7 +39,7 @@ pub enum Op {
     /// Removes a replica that the worker cannot use, with the cold stores of every lineage of its
     /// shard. First the disk keeps those cold stores and `bytes`, which are the rest of the
     /// replica, for an operator.
-    Quarantine { shard: ShardId, bytes: Range<usize> },
+    SetAside { shard: ShardId, bytes: Range<usize> },
     /// Keeps an offline player, unless the cold store has that player at the same or a higher
     /// version.
     Evict {
@@ -62,7 +62,7 @@ impl Op {
         match self {
             Op::Checkpoint { bytes, .. }
             | Op::Append { bytes, .. }
-            | Op::Quarantine { bytes, .. }
+            | Op::SetAside { bytes, .. }
             | Op::Evict { bytes, .. } => Some(bytes),
             Op::Forget { .. } | Op::CopyColdStore { .. } | Op::Fetch { .. } | Op::Scan { .. } => {
                 None

@@ -176,12 +176,12 @@ impl DiskQueue {
     }
 
     /// Sets a shard aside, with the state that a log was to be applied to, and that log.
-    pub fn quarantine(&mut self, shard: ShardId, checkpoint: &[u8], log: &[u8]) {
+    pub fn set_aside(&mut self, shard: ShardId, checkpoint: &[u8], log: &[u8]) {
         let bytes = self.put(|out| {
             out.put_blob(checkpoint);
             out.put(log);
         });
-        self.open.ops.push(Op::Quarantine { shard, bytes });
+        self.open.ops.push(Op::SetAside { shard, bytes });
         self.urgent = true;
     }
 

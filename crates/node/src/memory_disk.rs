@@ -16,8 +16,8 @@ type ColdStore = BTreeMap<SessionId, (u128, Vec<u8>)>;
 pub struct MemoryDisk {
     journal: BTreeMap<ShardId, Recovered>,
     cold_stores: BTreeMap<(ShardId, Lineage), ColdStore>,
-    /// The bytes of each [`Op::Quarantine`].
-    pub quarantined: Vec<Vec<u8>>,
+    /// The bytes of each [`Op::SetAside`].
+    pub set_aside: Vec<Vec<u8>>,
 }
 
 impl MemoryDisk {
@@ -45,10 +45,10 @@ impl MemoryDisk {
                 self.journal.remove(&shard);
                 self.cold_stores.remove(&(shard, lineage));
             }
-            Op::Quarantine { shard, bytes } => {
+            Op::SetAside { shard, bytes } => {
                 self.journal.remove(&shard);
                 self.cold_stores.retain(|(of, _), _| *of != shard);
-                self.quarantined.push(data[bytes].to_vec());
+                self.set_aside.push(data[bytes].to_vec());
             }
             Op::CopyColdStore { shard, from, to } => {
                 let players = self.cold_stores.get(&(shard, from)).cloned().unwrap_or_default();

@@ -137,7 +137,7 @@ impl<G: Game> Worker<G> {
                 shard.core.restore(replica);
             } else {
                 tracing::error!(shard = recovered.shard.0, "setting aside an unreadable replica");
-                cx.io.disk.quarantine(recovered.shard, &recovered.checkpoint, &recovered.log);
+                cx.io.disk.set_aside(recovered.shard, &recovered.checkpoint, &recovered.log);
             }
         }
         Worker {

@@ -41,7 +41,7 @@ pub(crate) struct Job {
 pub(crate) fn is_change(op: &Op) -> bool {
     matches!(
         op,
-        Op::Evict { .. } | Op::Forget { .. } | Op::CopyColdStore { .. } | Op::Quarantine { .. }
+        Op::Evict { .. } | Op::Forget { .. } | Op::CopyColdStore { .. } | Op::SetAside { .. }
     )
 }
 
@@ -51,7 +51,7 @@ pub(crate) fn excerpt(batches: &[Batch]) -> Batch {
     for Batch { ops, bytes: source, .. } in batches {
         for op in ops.iter().filter(|op| !matches!(op, Op::Checkpoint { .. } | Op::Append { .. })) {
             let mut op = op.clone();
-            if let Op::Evict { bytes, .. } | Op::Quarantine { bytes, .. } = &mut op {
+            if let Op::Evict { bytes, .. } | Op::SetAside { bytes, .. } = &mut op {
                 let start = excerpt.bytes.len();
                 excerpt.bytes.extend_from_slice(&source[bytes.clone()]);
                 *bytes = start..excerpt.bytes.len();
@@ -151,8 +151,8 @@ impl<'t> Players<'t> {
                 let all = (shard.0, lineage.0, 0)..=(shard.0, lineage.0, u64::MAX);
                 self.table.retain_in(all, |_, _| false).map_err(fault)?;
             }
-            Op::Quarantine { shard, ref bytes } => {
-                self.quarantine(shard, &source[bytes.clone()])?;
+            Op::SetAside { shard, ref bytes } => {
+                self.set_aside(shard, &source[bytes.clone()])?;
                 self.table.retain_in(keys_of(shard), |_, _| false).map_err(fault)?;
             }
             Op::Evict { shard, lineage, session, version, ref bytes } => {
@@ -173,8 +173,8 @@ impl<'t> Players<'t> {
 
     /// Writes `copy`, and each of the shard's players as `lineage:u32 session:u64 length:u32 record..`.
     /// If a crash comes before the cold store commits, the journal's replay writes them once more.
-    fn quarantine(&self, shard: ShardId, copy: &[u8]) -> Result<(), Fault> {
-        let kept_in = self.directory.new_quarantine()?;
+    fn set_aside(&self, shard: ShardId, copy: &[u8]) -> Result<(), Fault> {
+        let kept_in = self.directory.new_place_aside()?;
         let create = |kind| File::create(kept_in.join(format!("shard-{}.{kind}", shard.0)));
         let (mut copy_file, mut players) = (create("copy")?, BufWriter::new(create("players")?));
         copy_file.write_all(copy)?;

@@ -13,7 +13,7 @@ pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const HEAD: &str = "head";
 pub(crate) const COLD_STORE: &str = "cold_store.redb";
 const SEGMENT_PREFIX: &str = "journal-";
-const QUARANTINE: &str = "quarantine";
+const SET_ASIDE: &str = "set-aside";
 const UNFINISHED: &str = "unfinished";
 
 /// Part of the identity, so that one format's program refuses another's files and keeps them.
@@ -23,7 +23,7 @@ const FORMAT: &str = "surefoot disk format 3";
 pub(crate) struct Directory {
     path: PathBuf,
     handle: File,
-    has_quarantined: AtomicBool,
+    has_set_aside: AtomicBool,
 }
 
 impl Directory {
@@ -32,7 +32,7 @@ impl Directory {
         create_durably(&std::path::absolute(path).map_err(failed)?).map_err(failed)?;
         let handle = File::open(path).map_err(failed)?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), handle, has_quarantined: false.into() }),
+            Ok(()) => Ok(Self { path: path.into(), handle, has_set_aside: false.into() }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse { dir: path.into() }),
             Err(TryLockError::Error(error)) => Err(failed(error)),
         }
@@ -113,33 +113,33 @@ impl Directory {
 
     /// Makes an empty, numbered directory for data that cannot be read. Only an operator removes
     /// one: an earlier one may hold the last copy of a player.
-    pub fn new_quarantine(&self) -> io::Result<PathBuf> {
-        let numbered = |number: u32| self.path.join(QUARANTINE).join(number.to_string());
+    pub fn new_place_aside(&self) -> io::Result<PathBuf> {
+        let numbered = |number: u32| self.path.join(SET_ASIDE).join(number.to_string());
         let mut number = 1;
         while numbered(number).try_exists()? {
             number += 1;
         }
         create_durably(&std::path::absolute(numbered(number))?)?;
-        self.has_quarantined.store(true, Relaxed);
+        self.has_set_aside.store(true, Relaxed);
         Ok(numbered(number))
     }
 
     /// Whether anything has been set aside since the directory was locked.
-    pub fn has_quarantined(&self) -> bool {
-        self.has_quarantined.load(Relaxed)
+    pub fn has_set_aside(&self) -> bool {
+        self.has_set_aside.load(Relaxed)
     }
 
     /// Moves our files, and only ours, to where an operator can look at them.
-    pub fn quarantine(&self) -> io::Result<PathBuf> {
-        let quarantine = self.new_quarantine()?;
+    pub fn set_aside(&self) -> io::Result<PathBuf> {
+        let place = self.new_place_aside()?;
         // The head goes first, so that what a crash leaves behind cannot pass for whole.
         let segments = self.segments()?.into_iter().map(segment_name);
         for name in [HEAD, COLD_STORE, IDENTITY].map(String::from).into_iter().chain(segments) {
-            ignore_absence(fs::rename(self.path.join(&name), quarantine.join(&name)))?;
+            ignore_absence(fs::rename(self.path.join(&name), place.join(&name)))?;
         }
-        File::open(&quarantine)?.sync_all()?;
+        File::open(&place)?.sync_all()?;
         self.sync()?;
-        Ok(quarantine)
+        Ok(place)
     }
 }
 

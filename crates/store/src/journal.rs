@@ -56,7 +56,7 @@ impl Layout {
     pub fn note(&mut self, frame: FrameNumber, op: &Op) {
         match op {
             Op::Checkpoint { shard, .. } => _ = self.checkpoints.insert(*shard, frame),
-            Op::Forget { shard, .. } | Op::Quarantine { shard, .. } => {
+            Op::Forget { shard, .. } | Op::SetAside { shard, .. } => {
                 _ = self.checkpoints.remove(shard)
             }
             _ => {}
@@ -217,7 +217,7 @@ fn check_ranges(batch: &Batch) -> io::Result<()> {
         if let Op::Checkpoint { bytes, .. }
         | Op::Append { bytes, .. }
         | Op::Evict { bytes, .. }
-        | Op::Quarantine { bytes, .. } = op
+        | Op::SetAside { bytes, .. } = op
             && batch.bytes.get(bytes.clone()).is_none()
         {
             return Err(io::Error::other(format!("{op:?} points outside its batch")));

@@ -37,7 +37,7 @@ pub(crate) fn open(directory: &Directory, identity: &str) -> Result<Loaded, Erro
     };
     let loaded = loaded.or_else(|fault| {
         let Fault::Damage(damage) = fault else { return Err(fault) };
-        let kept_in = directory.quarantine()?;
+        let kept_in = directory.set_aside()?;
         tracing::error!(%damage, kept_in = %kept_in.display(), "the disk is damaged; starting empty");
         create(directory, identity)
     });
@@ -132,7 +132,7 @@ fn apply_to_shards(shards: &mut BTreeMap<ShardId, Recovered>, op: &Op, source: &
         Op::Append { shard, ref bytes } => {
             shards.entry(shard).and_modify(|held| held.log.extend(&source[bytes.clone()]));
         }
-        Op::Forget { shard, .. } | Op::Quarantine { shard, .. } => _ = shards.remove(&shard),
+        Op::Forget { shard, .. } | Op::SetAside { shard, .. } => _ = shards.remove(&shard),
         Op::CopyColdStore { .. } | Op::Evict { .. } | Op::Fetch { .. } | Op::Scan { .. } => {}
     }
 }

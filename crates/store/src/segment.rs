@@ -25,7 +25,7 @@ const CHECKPOINT: u8 = 1;
 const APPEND: u8 = 2;
 const FORGET: u8 = 3;
 const EVICT: u8 = 4;
-const QUARANTINE: u8 = 5;
+const SET_ASIDE: u8 = 5;
 const COPY_COLD_STORE: u8 = 6;
 
 /// Drawn at random when a directory is created. It ties the files together, and keeps bytes that
@@ -109,7 +109,7 @@ fn decode(bytes: &[u8], start: usize) -> Option<Vec<Op>> {
             COPY_COLD_STORE => {
                 Op::CopyColdStore { shard, from: lineage(&mut rest)?, to: lineage(&mut rest)? }
             }
-            QUARANTINE => Op::Quarantine { shard, bytes: body(&mut rest)? },
+            SET_ASIDE => Op::SetAside { shard, bytes: body(&mut rest)? },
             EVICT => Op::Evict {
                 shard,
                 lineage: lineage(&mut rest)?,
@@ -232,7 +232,7 @@ fn for_each_field(
                 Op::Append { shard, bytes } => (APPEND, shard, &source[bytes.clone()]),
                 Op::Forget { shard, .. } => (FORGET, shard, &[][..]),
                 Op::CopyColdStore { shard, .. } => (COPY_COLD_STORE, shard, &[][..]),
-                Op::Quarantine { shard, bytes } => (QUARANTINE, shard, &source[bytes.clone()]),
+                Op::SetAside { shard, bytes } => (SET_ASIDE, shard, &source[bytes.clone()]),
                 Op::Evict { shard, bytes, .. } => (EVICT, shard, &source[bytes.clone()]),
                 Op::Fetch { .. } | Op::Scan { .. } => continue,
             };

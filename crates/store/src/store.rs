@@ -50,7 +50,7 @@ pub struct Counters {
     /// Submitted, and not yet done with.
     pub backlog_bytes: usize,
     /// Whether it has set anything aside: a damaged directory, or one shard.
-    pub quarantined: bool,
+    pub has_set_aside: bool,
 }
 
 /// One worker's disk. Dropping it closes it.
@@ -65,7 +65,7 @@ pub struct Store {
 impl Store {
     /// Opens `dir`, or creates it, and returns the shards that it held, in order.
     ///
-    /// If anything in it is damaged, all of it moves to `dir/quarantine/N` and the store starts
+    /// If anything in it is damaged, all of it moves to `dir/set-aside/N` and the store starts
     /// empty. The store's threads inherit the caller's CPU affinity.
     ///
     /// # Errors
@@ -133,7 +133,7 @@ impl Store {
             syncs: self.shared.syncs.load(Relaxed),
             slowest_sync: Duration::from_micros(self.shared.slowest_sync_us.load(Relaxed)),
             backlog_bytes: self.shared.backlog_bytes.load(Relaxed),
-            quarantined: self.shared.directory.has_quarantined(),
+            has_set_aside: self.shared.directory.has_set_aside(),
         }
     }
 

@@ -197,11 +197,11 @@ impl<G: Game> Replica<G> {
     }
 
     /// Has the disk keep it for an operator, with the `log` that would not apply to it.
-    pub fn quarantine(&mut self, cx: &mut Context<G>, log: &[u8]) {
+    pub fn set_aside_unreadable(&mut self, cx: &mut Context<G>, log: &[u8]) {
         tracing::error!(shard = self.shard.0, "the log does not apply; setting this replica aside");
         let mut snapshot = Vec::new();
         self.write_snapshot(&cx.env.game, false, self.coverage, &mut snapshot);
-        cx.io.disk.quarantine(self.shard, &snapshot, log);
+        cx.io.disk.set_aside(self.shard, &snapshot, log);
     }
 
     /// As leader: logs an entry and applies it.

@@ -74,12 +74,14 @@ impl LogReceiver {
         self.asked |= new.is_none_or(|new| new.is_empty() || new.len() < bytes.len());
         let new = new.unwrap_or_default();
         if self.partial.is_empty() {
-            let used = replica.replay(cx, new).inspect_err(|_| replica.quarantine(cx, new))?;
+            let used =
+                replica.replay(cx, new).inspect_err(|_| replica.set_aside_unreadable(cx, new))?;
             self.partial.put(&new[used..]);
         } else {
             self.partial.put(new);
             let log = &self.partial;
-            let used = replica.replay(cx, log).inspect_err(|_| replica.quarantine(cx, log))?;
+            let used =
+                replica.replay(cx, log).inspect_err(|_| replica.set_aside_unreadable(cx, log))?;
             self.partial.drain(..used);
         }
         self.asked |= !self.partial.is_empty();

@@ -16,8 +16,8 @@ fn a_copy_that_cannot_be_read_is_set_aside_and_then_replaced() {
     cluster.servers[server].disk.contents()[0].clone_from(&unreadable);
     cluster.start(server);
 
-    cluster.run_until(|it| !it.servers[server].disk.quarantined.is_empty());
-    let kept = &cluster.servers[server].disk.quarantined[0];
+    cluster.run_until(|it| !it.servers[server].disk.set_aside.is_empty());
+    let kept = &cluster.servers[server].disk.set_aside[0];
     assert!(kept.windows(unreadable.len()).any(|bytes| bytes == unreadable));
     cluster.run_until(|it| !it.servers[server].disk.recovered().is_empty());
 }
@@ -32,10 +32,10 @@ fn a_copy_that_the_log_does_not_apply_to_is_set_aside_and_then_replaced() {
         cluster.servers[server].disk.contents()[0].truncate(length);
         cluster.start(server);
         cluster.run(1);
-        cluster.servers[server].disk.quarantined.is_empty().then_some((cluster, server))
+        cluster.servers[server].disk.set_aside.is_empty().then_some((cluster, server))
     });
     let (mut cluster, server) = with_no_sessions.unwrap();
-    cluster.run_until(|it| !it.servers[server].disk.quarantined.is_empty());
+    cluster.run_until(|it| !it.servers[server].disk.set_aside.is_empty());
     cluster.run_until(|it| !it.servers[server].disk.recovered().is_empty());
 }
 

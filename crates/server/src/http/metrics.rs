@@ -126,9 +126,9 @@ impl Scrape {
             ("disk_backlog_bytes", "Waiting to be written.", disk.backlog_bytes as f64),
             ("disk_slowest_sync_seconds", "Since the start.", disk.slowest_sync.as_secs_f64()),
             (
-                "disk_quarantined",
+                "disk_set_aside",
                 "Whether it has set unreadable data aside.",
-                disk.quarantined.into(),
+                disk.has_set_aside.into(),
             ),
         ] {
             self.add(name, help, &[], value);

@@ -88,7 +88,7 @@ proptest! {
 
             dir = torn.restore();
             let mut rig = Rig::open(dir.path(), NEVER);
-            assert!(!rig.store.counters().quarantined);
+            assert!(!rig.store.counters().has_set_aside);
             let contents = rig.contents();
             if contents != model.contents() {
                 assert_eq!(contents, with_last.contents());

@@ -39,12 +39,12 @@ fn files_after(dir: &TempDir, batches: &[Batch]) -> Files {
 }
 
 #[track_caller]
-fn assert_quarantined(files: &Files) {
+fn assert_set_aside(files: &Files) {
     let dir = files.restore();
     let mut rig = Rig::open(dir.path(), NEVER);
-    assert!(rig.store.counters().quarantined);
+    assert!(rig.store.counters().has_set_aside);
     assert_eq!(rig.contents(), Model::default().contents());
-    assert!(Files::read(&dir.path().join("quarantine/1")).0.keys().eq(files.0.keys()));
+    assert!(Files::read(&dir.path().join("set-aside/1")).0.keys().eq(files.0.keys()));
 
     let mut model = Model::default();
     play(&mut rig, &mut model, &history(9)[..2]);
@@ -59,11 +59,11 @@ fn any_missing_emptied_or_overwritten_file_is_noticed() {
     for name in files.0.keys() {
         let mut changed = files.clone();
         changed.bytes(name).fill(0xa5);
-        assert_quarantined(&changed);
+        assert_set_aside(&changed);
         changed.bytes(name).clear();
-        assert_quarantined(&changed);
+        assert_set_aside(&changed);
         changed.0.remove(name);
-        assert_quarantined(&changed);
+        assert_set_aside(&changed);
     }
 }
 
@@ -71,7 +71,7 @@ fn any_missing_emptied_or_overwritten_file_is_noticed() {
 fn a_flipped_bit_in_the_last_synced_frame_is_not_a_torn_tail() {
     let mut files = files_after(&TempDir::new().unwrap(), &history(1)[..1]);
     files.bytes(&files.segments()[0])[100] ^= 1;
-    assert_quarantined(&files);
+    assert_set_aside(&files);
 }
 
 #[test]
@@ -82,15 +82,15 @@ fn a_cold_store_from_another_time_or_directory_is_noticed() {
     for (journal, cold_store) in [(&new, &old), (&old, &new), (&old, &other)] {
         let mut mixed = journal.clone();
         mixed.bytes("cold_store.redb").clone_from(&cold_store.0["cold_store.redb"]);
-        assert_quarantined(&mixed);
+        assert_set_aside(&mixed);
     }
 }
 
 #[test]
-fn every_quarantine_is_kept_and_only_our_files_are_set_aside() {
+fn nothing_set_aside_is_overwritten_and_only_our_files_are_moved() {
     let dir = TempDir::new().unwrap();
     std::fs::write(dir.path().join("notes"), "an operator's").unwrap();
-    let damaged = [("quarantine/1", 13), ("quarantine/2", 1)].map(|(kept_in, batches)| {
+    let damaged = [("set-aside/1", 13), ("set-aside/2", 1)].map(|(kept_in, batches)| {
         let segments = files_after(&dir, &history(1)[..batches]).segments();
         std::fs::write(dir.path().join("head"), "junk").unwrap();
         drop(Rig::open(dir.path(), NEVER));
@@ -106,24 +106,24 @@ fn every_quarantine_is_kept_and_only_our_files_are_set_aside() {
 fn a_cold_store_that_has_lost_its_whole_journal_is_kept() {
     let mut files = files_after(&TempDir::new().unwrap(), &history(1));
     files.0.retain(|name, _| name == "cold_store.redb");
-    assert_quarantined(&files);
+    assert_set_aside(&files);
 }
 
 #[test]
 fn a_shard_that_is_set_aside_keeps_its_copy_and_its_offline_players() {
     let dir = TempDir::new().unwrap();
     let mut rig = Rig::open(dir.path(), NEVER);
-    let set_aside = batch(vec![Op::Quarantine { shard: ShardId(0), bytes: 0..100 }], 100, 7);
+    let set_aside = batch(vec![Op::SetAside { shard: ShardId(0), bytes: 0..100 }], 100, 7);
     rig.run(&history(1));
     rig.run(std::slice::from_ref(&set_aside));
     assert_eq!(rig.contents(), Model::default().contents());
-    assert!(rig.store.counters().quarantined);
+    assert!(rig.store.counters().has_set_aside);
 
     // A crash now leaves the journal's record, and a cold store that has committed nothing.
     let crashed = Files::read(dir.path()).restore();
     assert_eq!(Rig::open(crashed.path(), NEVER).contents(), Model::default().contents());
     for dir in [&dir, &crashed] {
-        let kept = Files::read(&dir.path().join("quarantine/1")).0;
+        let kept = Files::read(&dir.path().join("set-aside/1")).0;
         assert_eq!(kept["shard-0.copy"], set_aside.bytes);
         assert_eq!(kept["shard-0.players"].len(), 12 * (16 + 20 + 1200));
     }
@@ -173,7 +173,7 @@ proptest! {
             }
             let dir = harmed.restore();
             let mut rig = Rig::open(dir.path(), NEVER);
-            let expected = if rig.store.counters().quarantined { &Model::default() } else { &model };
+            let expected = if rig.store.counters().has_set_aside { &Model::default() } else { &model };
             assert_eq!(rig.contents(), expected.contents());
         }
     }

@@ -36,7 +36,7 @@ impl Model {
                 Op::Append { shard, bytes } => {
                     self.shards.entry(shard).and_modify(|it| it.log.extend(&batch.bytes[bytes]));
                 }
-                Op::Quarantine { shard, .. } => {
+                Op::SetAside { shard, .. } => {
                     self.shards.remove(&shard);
                     self.players.retain(|key, _| key.0 != shard);
                 }
