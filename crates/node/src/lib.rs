@@ -18,6 +18,7 @@
 //! | `replica` | replication and takeover: follower, candidate and leader |
 //! | `serve` | answering players and the admin API. It knows nothing of followers |
 //! | `shard` | one shard's role, and the changes from one role to the next |
+//! | `control` | the slow loop, which judges the worker's health and begins its moves |
 //! | `worker` | where each event goes, and what runs by the clock |
 
 mod absence;
@@ -25,6 +26,7 @@ pub mod admin;
 mod budget;
 pub mod commands;
 mod context;
+mod control;
 pub mod counters;
 mod dirty;
 pub mod disk;

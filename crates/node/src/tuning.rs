@@ -22,7 +22,7 @@ pub const LEVELS_PER_TICK: u8 = 4;
 /// A worker is calm once it has gone this long without a standing queue.
 pub const CALM_AFTER: Duration = ms(2_000);
 /// It must also be less busy than this.
-pub const CALM_BELOW_PERCENT: u8 = 90;
+pub const CALM_BELOW_PERCENT: u8 = 88;
 
 /// Lateness is remembered for this long.
 pub const LATENESS_MEMORY: Duration = ms(3_000);

@@ -12,7 +12,7 @@ use surefoot_wire::{Entropy, Kind, ShardId, Slot};
 use crate::absence::Absence;
 use crate::admin::{Failure, Request, RequestId, Response};
 use crate::context::{Context, Env, Io};
-use crate::counters::Suspicion;
+use crate::control::Control;
 use crate::counters::{Counters, Dropped};
 use crate::dirty::DirtySet;
 use crate::disk::{self, Batch, Recovered};
@@ -20,7 +20,6 @@ use crate::disk_queue::{self, DiskQueue};
 use crate::gossip::Gossip;
 use crate::guard::Guard;
 use crate::health::controller::Pass;
-use crate::health::fitness::Fitness;
 use crate::health::vitals::{Census, Vitals};
 use crate::incident::Incident;
 use crate::interval::Interval;
@@ -33,9 +32,8 @@ use crate::serve::gate::HandshakeGate;
 use crate::settings::{Keys, Saved, Settings};
 use crate::shard::Shard;
 use crate::status::{Load, Status};
-use crate::tuning::{INTERVAL, TARGET_DELAY};
+use crate::status_report;
 use crate::wall_clock::WallClock;
-use crate::{placement, status_report};
 
 /// How far the disk trails when replies do not wait for it.
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
@@ -90,10 +88,9 @@ pub struct Worker<G: Game> {
     /// Scratch space, for the session that each packet of a batch names.
     places: Vec<Option<(ShardId, Slot)>>,
     gate: HandshakeGate,
-    fitness: Fitness,
+    control: Control,
     passed_at: Time,
     tick_timer: Interval,
-    plan_timer: Interval,
     write_timer: Interval,
 }
 
@@ -146,10 +143,9 @@ impl<G: Game> Worker<G> {
             shards,
             places: Vec::new(),
             gate: HandshakeGate::new(),
-            fitness: Fitness::default(),
+            control: Control::default(),
             passed_at: now,
             tick_timer: Interval::default(),
-            plan_timer: Interval::default(),
             write_timer: Interval::since(now),
         }
     }
@@ -445,61 +441,7 @@ impl<G: Game> Worker<G> {
             }
         }
         cx.vitals.weight = weight;
-        self.judge_health(census, led);
-    }
-
-    /// Ends the controller's interval if that is due, and acts on how this worker is.
-    fn judge_health(&mut self, census: Census, led: u16) {
-        let (now, cx) = (self.cx.env.now, &mut self.cx);
-        let ends_interval = self.plan_timer.fire(now, INTERVAL);
-        if ends_interval {
-            end_interval(cx, census.playing);
-        }
-        cx.io.links.report_silences(now, |peer, round_trip| {
-            tracing::warn!(peer = %peer.worker, ?round_trip, "suspecting a peer that is silent");
-            cx.io.counters.suspicions[Suspicion::Silent] += 1;
-        });
-        let verdict = self.fitness.judge(&cx.observations(), census);
-        if verdict.holds_fillers || cx.vitals.controller.silence_is_ours() {
-            cx.vitals.hold_fillers(now);
-        }
-        let (condition, before) = (verdict.condition, cx.vitals.load);
-        if condition != before.condition {
-            tracing::info!(worker = %cx.env.me.worker, ?condition, "this worker's condition changed");
-        }
-        cx.vitals.recount(
-            now,
-            condition,
-            (census.playing, led),
-            cx.gossip.view(),
-            &cx.env.settings,
-        );
-        if ends_interval || condition != before.condition {
-            let clock = &mut cx.env.wall_clock;
-            cx.gossip.round(
-                now,
-                cx.vitals.load,
-                clock.own_unix_ms(now),
-                &mut cx.io.entropy,
-                &mut cx.io.links,
-            );
-            clock.compare(now, cx.gossip.view().dates_elsewhere(now));
-            self.place_shards();
-        }
-    }
-
-    fn place_shards(&mut self) {
-        let cx = &mut self.cx;
-        let shards: Vec<_> = self.shards.iter().filter_map(Shard::summary).collect();
-        let cluster = (cx.gossip.view(), &cx.env.settings);
-        // While players join everywhere, each worker would otherwise take itself for the fullest.
-        let sessions = cx.vitals.load.sessions.min(cx.vitals.admission.recent_sessions());
-        let mine = (&Load { sessions, ..cx.vitals.load }, &cx.copyset);
-        let plan = placement::plan(cx.env.now, cluster, mine, &shards);
-        cx.copyset = plan.copyset;
-        for planned in plan.moves {
-            self.shards[usize::from(planned.shard().0)].begin_move(planned);
-        }
+        self.control.run(cx, &mut self.shards, census, led);
     }
 
     /// The batch to submit, if one is due. `empty` supplies a used one to fill next.
@@ -538,7 +480,7 @@ impl<G: Game> Worker<G> {
 
     /// Hands every shard over, and takes no more.
     pub fn drain(&mut self) {
-        self.fitness.draining = true;
+        self.control.drain();
     }
 
     /// Whether it neither leads a shard nor is taking one over.
@@ -611,16 +553,4 @@ impl<G: Game> Worker<G> {
 
 fn era_sum<G: Game>(shards: &[Shard<G>]) -> u64 {
     shards.iter().map(|shard| u64::from(shard.core.placement.era.0)).sum()
-}
-
-/// Turns what the last interval measured into a level, a capacity and a rate for copying.
-fn end_interval<G: Game>(cx: &mut Context<G>, sessions: u32) {
-    let Vitals { controller, admission, load, .. } = &mut cx.vitals;
-    let link_delay = cx.io.links.end_interval();
-    let sample = controller.end_interval(link_delay);
-    admission.measure(&sample, sessions, controller);
-    let level = controller.level();
-    tracing::debug!(level, ?link_delay, sessions, load.busy_percent, load.calm, load.session_limit);
-    let is_quick = level == 0 && sample.most_wait + link_delay < TARGET_DELAY;
-    cx.budget.copies.end_interval(sessions, is_quick, load.calm && cx.gossip.view().is_calm());
 }

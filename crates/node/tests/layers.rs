@@ -18,7 +18,7 @@ const LAYERS: &[&str] = &[
     "replica",
     "serve",
     "shard",
-    "status_report",
+    "control status_report",
     "worker",
     "players_port",
 ];

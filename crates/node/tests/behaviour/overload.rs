@@ -107,7 +107,7 @@ fn a_queue_that_never_empties_does_not_hold_fillers_for_ever() {
 
 #[test]
 fn a_slow_leader_hands_over_unless_that_would_overload_the_others() {
-    for (others_busy_percent, hands_over) in [(60, true), (92, false)] {
+    for (others_busy_percent, hands_over) in [(60, true), (90, false)] {
         let mut cluster = Cluster::playing();
         let leader = cluster.leader();
         press_others(&mut cluster, leader, others_busy_percent, false);

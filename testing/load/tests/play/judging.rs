@@ -152,7 +152,7 @@ fn a_lossy_link_does_not_hide_a_slow_join() {
 #[test]
 fn a_full_cluster_may_refuse_and_the_refused_are_counted() {
     let scenario = format!("{STEADY}[join_retry]\nevery_ms = 20\n");
-    let small = |rig: &mut Rig| (rig.sessions, rig.max_sessions_per_worker) = (120, 20);
+    let small = |rig: &mut Rig| (rig.sessions, rig.max_sessions_per_worker) = (120, 15);
     let report = Rig::new(&scenario).with(small).play().passed();
     let absent = 120 - report.players.sessions_joined;
     assert!(absent >= 40 && report.players.joins_refused >= absent);

@@ -1,0 +1,96 @@
+//! The worker's slow loop: from what its passes measured to its health, its gossip and its moves.
+
+use surefoot_game::Game;
+
+use crate::context::Context;
+use crate::counters::Suspicion;
+use crate::health::fitness::Fitness;
+use crate::health::vitals::{Census, Vitals};
+use crate::interval::Interval;
+use crate::placement;
+use crate::shard::Shard;
+use crate::status::Load;
+use crate::tuning::{INTERVAL, TARGET_DELAY};
+
+#[derive(Default)]
+pub(crate) struct Control {
+    fitness: Fitness,
+    interval: Interval,
+}
+
+impl Control {
+    pub fn drain(&mut self) {
+        self.fitness.draining = true;
+    }
+
+    /// Ends the controller's interval if that is due, and acts on how this worker is.
+    pub fn run<G: Game>(
+        &mut self,
+        cx: &mut Context<G>,
+        shards: &mut [Shard<G>],
+        census: Census,
+        led: u16,
+    ) {
+        let now = cx.env.now;
+        let ends_interval = self.interval.fire(now, INTERVAL);
+        if ends_interval {
+            end_interval(cx, census.playing);
+        }
+        cx.io.links.report_silences(now, |peer, round_trip| {
+            tracing::warn!(peer = %peer.worker, ?round_trip, "suspecting a peer that is silent");
+            cx.io.counters.suspicions[Suspicion::Silent] += 1;
+        });
+        let verdict = self.fitness.judge(&cx.observations(), census);
+        if verdict.holds_fillers || cx.vitals.controller.silence_is_ours() {
+            cx.vitals.hold_fillers(now);
+        }
+        let (condition, before) = (verdict.condition, cx.vitals.load);
+        if condition != before.condition {
+            tracing::info!(worker = %cx.env.me.worker, ?condition, "this worker's condition changed");
+        }
+        cx.vitals.recount(
+            now,
+            condition,
+            (census.playing, led),
+            cx.gossip.view(),
+            &cx.env.settings,
+        );
+        if ends_interval || condition != before.condition {
+            let clock = &mut cx.env.wall_clock;
+            cx.gossip.round(
+                now,
+                cx.vitals.load,
+                clock.own_unix_ms(now),
+                &mut cx.io.entropy,
+                &mut cx.io.links,
+            );
+            clock.compare(now, cx.gossip.view().dates_elsewhere(now));
+            place_shards(cx, shards);
+        }
+    }
+}
+
+fn place_shards<G: Game>(cx: &mut Context<G>, shards: &mut [Shard<G>]) {
+    let led: Vec<_> = shards.iter().filter_map(Shard::summary).collect();
+    let cluster = (cx.gossip.view(), &cx.env.settings);
+    // While players join everywhere, each worker would otherwise take itself for the fullest.
+    let sessions = cx.vitals.load.sessions.min(cx.vitals.admission.recent_sessions());
+    let mine = (&Load { sessions, ..cx.vitals.load }, &cx.copyset);
+    let plan = placement::plan(cx.env.now, cluster, mine, &led);
+    cx.copyset = plan.copyset;
+    for planned in plan.moves {
+        shards[usize::from(planned.shard().0)].begin_move(planned);
+    }
+}
+
+/// Turns what the last interval measured into a level, a capacity and a rate for copying.
+fn end_interval<G: Game>(cx: &mut Context<G>, sessions: u32) {
+    let Vitals { controller, admission, load, .. } = &mut cx.vitals;
+    let link_delay = cx.io.links.end_interval();
+    let sample = controller.end_interval(link_delay);
+    admission.measure(&sample, sessions, controller);
+    let level = controller.level();
+    tracing::debug!(level, ?link_delay, sessions, load.busy_percent, load.calm, load.session_limit);
+    let is_quick = level == 0 && sample.most_wait + link_delay < TARGET_DELAY;
+    cx.budget.copies.end_interval(sessions, is_quick, load.calm && cx.gossip.view().is_calm());
+}
