@@ -44,3 +44,7 @@ run time (AES-NI with AVX, ARM's AES, or software). We ran the vector test, buil
 The crate's `pure-rust` feature would spare the C compiler, but it looks for AES instructions only at compile time. With the
 default target it took **7,300 ns** for 24 bytes, 50 times as long. So it is used only for wasm, where a client seals 100 packets a
 second and can afford that. Never turn it on for a server.
+
+## Later
+
+On a processor with VAES, the same cipher now runs in code of our own: see [staged-path.md](staged-path.md#the-cipher).
