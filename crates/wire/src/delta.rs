@@ -104,7 +104,7 @@ pub fn apply(delta: &[u8], state: &mut [u8]) -> Result<Blocks, Rejected> {
 }
 
 /// Whether two states differ within `blocks`. Nothing else is read.
-#[inline]
+#[inline(always)]
 pub(crate) fn any_difference(blocks: Blocks, before: &[u8], after: &[u8]) -> bool {
     let mut flipped = u8x16::ZERO;
     for (_, window) in blocks.windows(after.len()) {

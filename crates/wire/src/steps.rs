@@ -5,7 +5,7 @@
 //! writes that the decoder will, and compares the result with the real state. So a bad guess costs
 //! bytes and nothing else.
 
-use surefoot_game::{BLOCK_BYTES, Blocks, Coder, Field, Game};
+use surefoot_game::{BLOCK_BYTES, Blocks, Coder, Field, Game, ones};
 
 use crate::codec::{Reader, Rejected, Writer};
 use crate::delta::{self, Changes};
@@ -39,7 +39,8 @@ struct Decoder<'a> {
 
 /// Replaces `out` with the code of the step from `before` to `after`, which changed nothing outside
 /// `blocks`. Only those blocks of `before` are read, and all of it may be overwritten.
-#[inline]
+// Only the caller knows the length, without which every block is compared through `memcpy`.
+#[inline(always)]
 pub fn encode<G: Game>(blocks: Blocks, before: &mut [u8], after: &[u8], out: &mut Vec<u8>) {
     out.clear();
     let (pending, pending_bits) = (0, LENGTH_BITS);
@@ -167,9 +168,9 @@ impl Encoder<'_> {
 
 #[cold]
 fn copy_blocks(blocks: Blocks, from: &[u8], to: &mut [u8]) {
-    let pairs = from.chunks(BLOCK_BYTES).zip(to.chunks_mut(BLOCK_BYTES)).enumerate();
-    for (_, (from, to)) in pairs.filter(|(block, _)| blocks.holds(block * BLOCK_BYTES)) {
-        to.copy_from_slice(from);
+    for block in ones(blocks.0.into()) {
+        let bytes = block * BLOCK_BYTES..from.len().min((block + 1) * BLOCK_BYTES);
+        to[bytes.clone()].copy_from_slice(&from[bytes]);
     }
 }
 
