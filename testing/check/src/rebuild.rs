@@ -1,12 +1,16 @@
 //! From a reply that is not whole to every byte of its state.
 
-use surefoot_game::Playtest;
-use surefoot_game::bytemuck::bytes_of_mut;
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::{Playtest, Tick};
+use surefoot_wire::digest::StateDigest;
 use surefoot_wire::state::{Form, Reply};
 
 use crate::chain::Chain;
 use crate::violation::{Objection, broken};
 use crate::{Promise, Undecided};
+
+/// How many states rival inputs may lead to before the search for a digest's is given up.
+const MAX_CANDIDATES: usize = 256;
 
 impl<G: Playtest> Chain<G> {
     /// Undoes the delta. `state` comes in as the head's.
@@ -57,16 +61,37 @@ impl<G: Playtest> Chain<G> {
             let known = self.history.state_at(game, tick);
             *state = known.ok_or(Objection::Undecided(Undecided::TooOld))?;
         } else if tick > head {
-            let inputs = self.pending.unrivalled(head, tick.since(head));
-            let inputs = inputs.ok_or(Objection::Undecided(Undecided::TooManyPaths))?;
-            inputs.for_each(|(_, input)| game.step(state, input));
+            let mut states = vec![*state];
+            for at in (1..=tick.since(head)).map(|nth| head + nth) {
+                states = self.successors(game, &states, at);
+                if !(1..=MAX_CANDIDATES).contains(&states.len()) {
+                    break;
+                }
+            }
+            if states.len() > MAX_CANDIDATES {
+                return Err(Objection::Undecided(Undecided::TooManyPaths));
+            }
+            let has_digest =
+                |it: &G::State| StateDigest::of(bytes_of(it)).0.to_le_bytes() == reply.payload;
+            *state = states.into_iter().find(has_digest).unwrap_or(*state);
         }
         match reply.rebuild::<G>(tick, bytes_of_mut(state)) {
             Ok(_) => Ok(()),
-            // A cheat may have confirmed fillers and commands unseen, or have sent rival inputs.
+            // A cheat may have confirmed fillers and commands unseen.
             Err(_) if !honest => Err(Objection::Undecided(Undecided::UnknownBase)),
             Err(_) if tick <= head => broken(Promise::S4, "this tick has two different states"),
             Err(_) => broken(Promise::S5, "the inputs that were sent do not lead to this digest"),
         }
+    }
+
+    /// Every state that a payload sent for `tick` makes of one of `states`.
+    fn successors(&self, game: &G, states: &[G::State], tick: Tick) -> Vec<G::State> {
+        let mut successors = Vec::new();
+        for (_, input) in self.pending.at(tick) {
+            let first = successors.len();
+            successors.extend_from_slice(states);
+            successors[first..].iter_mut().for_each(|state| game.step(state, input));
+        }
+        successors
     }
 }

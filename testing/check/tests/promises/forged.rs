@@ -336,3 +336,20 @@ fn s1_a_player_vanishes_or_comes_back_after_the_loss_is_over() {
         rig.breaks(Promise::S1);
     }
 }
+
+#[test]
+fn a_digest_is_held_against_every_byte_of_the_replay() {
+    for (is_new, promise) in [(true, Promise::S5), (false, Promise::S4)] {
+        for flipped in [0, 1] {
+            let mut rig = played(10);
+            if is_new {
+                rig.step_next();
+                rig.step_next();
+            }
+            let mut state = rig.owner.state;
+            state.trail[99].yaw ^= flipped;
+            rig.answer_with_digest(&state);
+            if flipped == 0 { drop(rig.passes()) } else { rig.breaks(promise) }
+        }
+    }
+}

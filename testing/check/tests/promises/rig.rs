@@ -14,6 +14,7 @@ use surefoot_game::{
 use surefoot_node::admin::Player;
 use surefoot_node::commands::Receipt;
 use surefoot_wire::delta::Changes;
+use surefoot_wire::digest::StateDigest;
 use surefoot_wire::state::{
     Account, Downlink, MAX_COMMAND_MARKS, Mark, Newest, Outgoing, Payload, Reply,
 };
@@ -155,6 +156,17 @@ impl Rig {
         Outgoing { account: *account, marks, state: bytes_of(state), payload }
             .write(Downlink { key: &KEY, epoch: *epoch, number: 0 }, &mut packet);
         packet
+    }
+
+    /// A reply with the digest of `state`, which the client has not matched with its prediction.
+    pub fn answer_with_digest(&mut self, state: &State) {
+        let Owner { account, epoch, .. } = self.owner;
+        let (state, mut packet) = (bytes_of(state), Vec::new());
+        let payload = Payload::Digest { since: Tick(0), digest: StateDigest::of(state) };
+        Outgoing { account, marks: &[], state, payload }
+            .write(Downlink { key: &KEY, epoch, number: 0 }, &mut packet);
+        let reply = Reply::open(&mut packet, &KEY, &Newest::default()).unwrap();
+        self.tell(Event::Heard(&reply, None));
     }
 
     pub fn tell(&mut self, event: Event) {

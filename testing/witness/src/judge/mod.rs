@@ -2,6 +2,7 @@
 
 mod history;
 mod order;
+mod payload;
 mod replay;
 mod timing;
 

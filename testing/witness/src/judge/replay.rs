@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, try_pod_read_unaligned};
 use surefoot_game::{Playtest, Pod, SessionId};
-use surefoot_wire::steps;
 
 use super::history::{History, era, era_start};
+use super::payload::{undo_delta, undo_steps};
 use super::{Promise, Verdict};
 use crate::record::State;
 
@@ -47,11 +47,13 @@ impl<G: Playtest> Replay<'_, G> {
     fn rebuild(&self, state: &State) -> Option<G::State> {
         let Some(since) = state.since else { return try_pod_read_unaligned(&state.bytes).ok() };
         let (&at, &(mut base, _)) = self.seen.range(since..).next()?;
-        if state.is_steps {
-            let applied = steps::apply::<G>(&state.bytes, at - since, bytes_of_mut(&mut base));
-            return applied.ok().map(|_| base);
-        }
-        undo_delta(&state.bytes, bytes_of_mut(&mut base)).map(|()| base)
+        let (payload, bytes) = (&state.bytes, bytes_of_mut(&mut base));
+        let undone = if state.is_steps {
+            undo_steps::<G>(payload, at - since, bytes)
+        } else {
+            undo_delta(payload, bytes)
+        };
+        undone.map(|()| base)
     }
 
     fn extend(&self, state: &State, whole: &G::State, verdict: &mut Verdict) {
@@ -127,28 +129,4 @@ impl<G: Playtest> Replay<'_, G> {
 
 fn leading<T: Pod>(bytes: &[u8]) -> Option<T> {
     try_pod_read_unaligned(bytes.get(..size_of::<T>())?).ok()
-}
-
-/// The delta of `docs/protocol.md`, written from that text and not from the code.
-fn undo_delta(delta: &[u8], state: &mut [u8]) -> Option<()> {
-    let bits = |mask: u64| (0..64).filter(move |bit| mask >> bit & 1 == 1);
-    let mut bytes = delta.iter().copied();
-    let mut blocks = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = bytes.next()?;
-        blocks |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            break;
-        }
-    }
-    for block in bits(blocks) {
-        let mut places = Vec::new();
-        for group in bits(bytes.next()?.into()) {
-            places.extend(bits(bytes.next()?.into()).map(|byte| block * 64 + group * 8 + byte));
-        }
-        for place in places {
-            *state.get_mut(place)? = bytes.next()?;
-        }
-    }
-    bytes.next().is_none().then_some(())
 }

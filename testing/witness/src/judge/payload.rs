@@ -1,0 +1,86 @@
+//! Deltas and step codes, read as `docs/protocol.md` describes them and not with the client's code.
+
+use surefoot_game::{Coder, Field, Game};
+
+/// Reads one step code, a bit at a time.
+struct StepCode<'a> {
+    code: &'a [u8],
+    bits_read: usize,
+    state: &'a mut [u8],
+}
+
+/// The delta of `docs/protocol.md`, written from that text and not from the code.
+pub fn undo_delta(delta: &[u8], state: &mut [u8]) -> Option<()> {
+    let bits = |mask: u64| (0..64).filter(move |bit| mask >> bit & 1 == 1);
+    let mut bytes = delta.iter().copied();
+    let mut blocks = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = bytes.next()?;
+        blocks |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            break;
+        }
+    }
+    for block in bits(blocks) {
+        let mut places = Vec::new();
+        for group in bits(bytes.next()?.into()) {
+            places.extend(bits(bytes.next()?.into()).map(|byte| block * 64 + group * 8 + byte));
+        }
+        for place in places {
+            *state.get_mut(place)? = bytes.next()?;
+        }
+    }
+    bytes.next().is_none().then_some(())
+}
+
+/// Applies all but the first `skipped` codes.
+pub fn undo_steps<G: Game>(mut codes: &[u8], skipped: u64, state: &mut [u8]) -> Option<()> {
+    for nth in 0.. {
+        let len = match *codes {
+            [] => break,
+            [0, len @ ..0x80, ..] => codes.split_off(..2).map(|_| usize::from(len))?,
+            [0, low, high, ..] => {
+                codes.split_off(..3).map(|_| usize::from(low % 0x80) + usize::from(high) * 0x80)?
+            }
+            [first, ..] => usize::from(first % 16),
+        };
+        let code = codes.split_off(..len).filter(|code| !code.is_empty())?;
+        if nth >= skipped {
+            let mut reader = StepCode { code, bits_read: 4, state };
+            G::extrapolate(&mut reader);
+            let delta = code.get(reader.bits_read.div_ceil(8)..)?;
+            if !delta.is_empty() {
+                undo_delta(delta, state)?;
+            }
+        }
+    }
+    Some(())
+}
+
+impl StepCode<'_> {
+    fn take(&mut self, bits: u32) -> i64 {
+        let first = self.bits_read;
+        self.bits_read += bits as usize;
+        let bit = |at: usize| self.code.get(at / 8).map_or(0, |byte| byte >> (at % 8) & 1);
+        (first..self.bits_read).rfold(0, |value, at| 2 * value + i64::from(bit(at)))
+    }
+}
+
+impl Coder for StepCode<'_> {
+    fn get(&mut self, field: Field) -> i64 {
+        let bytes = self.state.get(field.range()).unwrap_or_default();
+        field.wrap(bytes.iter().rfold(0, |value, byte| 256 * value + i64::from(*byte)))
+    }
+
+    fn update(&mut self, field: Field, guess: i64, bits: u32) -> i64 {
+        let bits = bits.min(32);
+        let value = match self.take(bits) {
+            _ if bits == 0 => guess,
+            ones if ones == (1 << bits) - 1 => self.take(field.bits()),
+            error => guess.wrapping_add(error - ((1 << (bits - 1)) - 1)),
+        };
+        let bytes = self.state.get_mut(field.range()).unwrap_or_default();
+        bytes.iter_mut().zip(value.to_le_bytes()).for_each(|(byte, new)| *byte = new);
+        field.wrap(value)
+    }
+}
