@@ -1,3 +1,34 @@
 # Digests in place of states
 
-A reply may be a hash of the state that the client has predicted. [The guide](../docs/extrapolation.md#digests) describes it.
+## The question
+
+An honest client has nearly always predicted the state that it is sent. Unreal's server only acknowledges a good move, and sends a correction otherwise. What would that save here,
+and what would it cost?
+
+## What we built
+
+With `node.replies = "digest"`, a reply holds a 64-bit hash of the saved state. It is a sum over the state's words, so the server hashes only the words that a step changes.
+The server sends a delta all the same when the client cannot know the state: after a filler, a command or a new login.
+
+A client compares the digest with that of its prediction for the tick. If they match, it treats the reply as a whole state. If not, it sets a flag in its Inputs, and gets deltas from its last confirmed state,
+which a digest has vouched for. So the server keeps tracking changes even while it sends digests, and recovery needs no whole state.
+
+The flag stays set until a state needs no correction. Clearing it at the first state would make a client that drifts at every step, such as one built with floats,
+advance only once in each round trip. `a_client_that_drifts_is_sent_states_until_it_agrees_again` has such a client.
+
+The checker still judges every byte. A matched digest reaches it as the client's whole state. For any other, it finds the state itself, in its history or by replaying the inputs that were
+sent, and compares the digests. One thing is weaker than with deltas: a cheat's digest that fits no replay is counted as undecided, because the cheat may have confirmed fillers that it never saw.
+
+## Results
+
+The runs of [fewer-bytes.md](fewer-bytes.md#results). No run had a violation, a correction or an undecided state.
+
+TABLE
+
+Coding a digest takes the server 80 ns for Skyreach, on top of the 80 for the step code that it keeps in case of drift. The client takes 300 ns, because it hashes all 1,200 bytes; it could keep the sum
+up to date as the server does.
+
+## The choice
+
+Deltas stay the default, because a reply should carry the state. We had expected digests to halve the bytes on a clean link too, but step codes got there first: the two are equal while a reply
+comes within a tick. Digests pay on long links, and for a game whose steps change much and that has no extrapolation. They do nothing for the bytes that go up, which at 100 ms are then most of the traffic.

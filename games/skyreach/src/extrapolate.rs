@@ -4,7 +4,7 @@ use std::mem::offset_of;
 
 use surefoot::{Coder, Field};
 
-use crate::glide::TURN_PER_BANK;
+use crate::glide::{SPREAD_PERCENT_PER_STEP, TURN_PER_BANK};
 use crate::state::TRAIL_STEPS;
 use crate::terrain::SLOPE_ONE;
 use crate::units::{GRAVITY, Vector};
@@ -16,7 +16,6 @@ const YAW: Field = Field::at::<u16>(offset_of!(State, yaw));
 const PITCH: Field = Field::at::<i8>(offset_of!(State, pitch));
 const BUTTONS: Field = Field::at::<u8>(offset_of!(State, buttons));
 const MODE: Field = Field::at::<u8>(offset_of!(State, mode));
-const CONTACTS: Field = Field::at::<u8>(offset_of!(State, contacts));
 const STEPS: Field = Field::at::<u32>(offset_of!(State, steps));
 const STAMINA: Field = Field::at::<u16>(offset_of!(State, stamina));
 const TRAIL_HEAD: Field = Field::at::<u8>(offset_of!(State, trail_head));
@@ -40,7 +39,6 @@ pub(crate) fn extrapolate(coder: &mut impl Coder) {
     let old_yaw = coder.get(YAW);
     let mode = Mode::from_byte(coder.keep(MODE, 1) as u8);
     coder.keep(BUTTONS, 1);
-    coder.keep(CONTACTS, 1);
     coder.keep(YAW, 10);
     coder.keep(PITCH, 6);
     let steps = add(coder, STEPS, 1, 0);
@@ -80,7 +78,8 @@ fn glide(coder: &mut impl Coder) -> Vector {
     let y = coder.keep(VELOCITY[1], 7);
     let bank = coder.keep(BANK, 5);
     add(coder, HEADING, bank * TURN_PER_BANK, 0);
-    coder.keep(SPREAD, 1);
+    let spread = coder.get(SPREAD) + i64::from(SPREAD_PERCENT_PER_STEP);
+    coder.update(SPREAD, spread.min(100), 0);
     let moved = travel(coder, Vector { x, y, z }, 1);
     let height = coder.get(POSITION[1]);
     coder.update(FALL_FROM, height, 0);
@@ -100,9 +99,9 @@ fn fall(coder: &mut impl Coder) -> Vector {
 #[inline(always)]
 fn travel(coder: &mut impl Coder, expected: Vector, height_bits: u32) -> Vector {
     Vector {
-        x: add_and_compare(coder, POSITION[0], expected.x, 1),
+        x: add_and_compare(coder, POSITION[0], expected.x, 0),
         y: add_and_compare(coder, POSITION[1], expected.y, height_bits),
-        z: add_and_compare(coder, POSITION[2], expected.z, 1),
+        z: add_and_compare(coder, POSITION[2], expected.z, 0),
     }
 }
 

@@ -9,7 +9,7 @@ use crate::units::{GRAVITY, Vector, acceleration, speed};
 use crate::{Input, Mode};
 
 const REOPEN_STEPS: u32 = 30;
-const SPREAD_PERCENT_PER_STEP: u8 = 4;
+pub(crate) const SPREAD_PERCENT_PER_STEP: u8 = 4;
 /// With the stick at rest, a glider is slow enough to stay in an updraft.
 const DRIFT_SPEED: i64 = speed(2);
 const CRUISE_SPEED: i64 = speed(13);
