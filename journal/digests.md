@@ -17,13 +17,20 @@ The flag stays set until a state needs no correction. Clearing it at the first s
 advance only once in each round trip. `a_client_that_drifts_is_sent_states_until_it_agrees_again` has such a client.
 
 The checker still judges every byte. A matched digest reaches it as the client's whole state. For any other, it finds the state itself, in its history or by replaying the inputs that were
-sent, and compares the digests. One thing is weaker than with deltas: a cheat's digest that fits no replay is counted as undecided, because the cheat may have confirmed fillers that it never saw.
+sent, and compares the digests. Two things are weaker than with deltas. A cheat's digest that fits no replay is counted as undecided, because the cheat may have confirmed fillers that it never saw.
+And a record holds only states, so a wrong digest is reported during the run but not by a later `check`. The witness reads no digests.
 
 ## Results
 
-The runs of [fewer-bytes.md](fewer-bytes.md#results). No run had a violation, a correction or an undecided state.
+Single runs, made as in [fewer-bytes.md](fewer-bytes.md#results). No run had a violation, a correction or an undecided state.
 
-TABLE
+| Round trip, loss | Down, deltas | Down, digests | Up, either | Fresh states for an input: deltas, digests |
+| --- | --- | --- | --- | --- |
+| 0 | 28.9 | 29.4 | 28.7 | 1.00, 1.00 |
+| 12 ms | 38.8 | 29.5 | 34.6 | 1.00, 1.00 |
+| 0, 2% | 28.8 | 28.9 | 28.6 | 0.96, 0.96 |
+| 30 ms, 2% | 53.0 | 28.9 | 42.3 | 0.96, 0.96 |
+| 100 ms, 2% | 108.5 | 28.9 | 73.9 | 0.96, 0.96 |
 
 Coding a digest takes the server 80 ns for Skyreach, on top of the 80 for the step code that it keeps in case of drift. The client takes 300 ns, because it hashes all 1,200 bytes; it could keep the sum
 up to date as the server does.

@@ -9,7 +9,7 @@ every time, and masks. Each further tick that a delta had to span cost 10 to 12 
 ## What we built
 
 **Short headers, as in QUIC.** They carry only low bits, and everything that they leave out is in the nonce, so a wrong expansion fails to open and can never
-put an input on the wrong tick. An Input has 6 bytes where it had 15, and a State 3 where it had 13.
+put an input on the wrong tick. Beside its payload and its tag, an Input has 6 bytes where it had 15, and a State 3 where it had 13.
 
 - A short State has no packet number. An owner sends one only as its first reply for a tick, so (epoch, tick) is already unique.
 - Neither end has to be told that the other has lost the context. A client sends short Inputs only for 8 packets after an answer, and not for 8 after news of
@@ -28,7 +28,7 @@ put an input on the wrong tick. An Input has 6 bytes where it had 15, and a Stat
 | The same, with one mask over positions that the game names | about 27, on paper | The 22 changed bytes are its floor, which left no room under 84 in all |
 | A delta from the last reply, not from the confirmed tick | as for one step, at any round trip | One lost reply would spoil all those of the next round trip. Not built |
 | The game guesses a whole state, and we send the bytes that differ | not built | The guess could read or write outside the step's footprint, where the server's copy holds another player's bytes. A mistake would be a wrong answer |
-| **The game guesses field by field, through a coder** | **7.4, measured** | |
+| **The game guesses field by field, through a coder** | **7.4, measured** | It is 8.0 over the bots' first 50 s |
 
 The last has the game's knowledge without having to trust it. The game never sees the state, only the values that the coder returns, and those are the same at both ends. The encoder
 makes the writes that the decoder will make, compares the result with the real state, and appends a delta of what is left. A property test runs it with
@@ -44,11 +44,18 @@ Input carries its fingerprint, and a client with another one, or none, is sent c
 ## Results
 
 `surefoot-lab trial --bundled --servers 3 --workers 1 --sessions 200`, 20 s, bytes for an input without labels. Logins are counted, which adds about a byte down.
-These are single runs, but the sizes depend only on how many ticks a reply takes. That was 3 to 6 ms more than the link's round trip.
+These are single runs, but the sizes depend only on how many ticks a reply takes. That was about 3 ms more than the link's round trip.
 
-TABLE
+| Round trip, loss | Up at `087c4b6` | Up now | Down at `087c4b6` | Down now |
+| --- | --- | --- | --- | --- |
+| 0 | 36.9 | 28.7 | 62.8 | 28.9 |
+| 12 ms | 42.7 | 34.4 | 75.9 | 38.8 |
+| 30 ms, 2% | 50.1 | 42.4 | 96.3 | 53.0 |
+| 100 ms, 2% | 81.6 | 74.0 | 178.5 | 108.5 |
 
-`cargo run --release -p surefoot-wire --example coding_cost`, two runs on a Xeon, with the state in the second-level cache:
+With labels, that is 64 bytes where it was 108 if a reply comes within a tick, and 79 where it was 127 at 12 ms. Young sessions flatter the old format: after three minutes its ticks and numbers take 3 bytes more.
+
+`cargo run --release -p surefoot-wire --example coding_cost`, two runs before the last byte was taken off, with the state in the second-level cache:
 
 | | To write | To read |
 | --- | --- | --- |
@@ -56,11 +63,11 @@ TABLE
 | Step codes | 80, 80 ns | 36, 35 ns |
 
 We had expected step codes to cost more time, and in the dev profile they do, by two to one. In a release build the offsets and widths are constants, while
-a mask's loops end at a different place for every player. What a leader keeps for a session's replies also fell, from two masks of 160 bytes to 56 bytes in all.
+a mask's loops end at a different place for every player. What a leader keeps for a session's replies also fell, from two masks of 160 bytes to about 60 bytes in all.
 
 ## What is left
 
-- Each tick of round trip still costs 4.4 bytes up, because every packet repeats all unconfirmed inputs, and 7.4 down. [Digests](digests.md) remove the second.
+- Each tick of round trip still costs 4.4 bytes up, because every packet repeats all unconfirmed inputs, and about 8 down. [Digests](digests.md) remove the second.
 - The shard and the slot take 4 bytes of each Input, though in a bundle the connection ID implies them.
 - A reply that is late by more than 5 s, or is overtaken by one with more fillers, no longer opens if it is short. No client could have adopted it, but the checker no longer sees it either.
 - A game without an extrapolation gains only the headers: about 10 bytes down and 9 up.

@@ -349,7 +349,9 @@ fn a_digest_is_held_against_every_byte_of_the_replay() {
             let mut state = rig.owner.state;
             state.trail[99].yaw ^= flipped;
             rig.answer_with_digest(&state);
-            if flipped == 0 { drop(rig.passes()) } else { rig.breaks(promise) }
+            // A record holds only states, so a digest of none shows in the live findings alone.
+            let found = Vec::from_iter(rig.audit.findings().violations.iter().map(|it| it.promise));
+            assert_eq!(found, Vec::from_iter((flipped != 0).then_some(promise)));
         }
     }
 }
