@@ -16,7 +16,8 @@ Nothing explained a shard or a filler before using the word, and the pages cited
 | What is the moving picture? | A recording of the browser game; a drawing by hand; a drawing of a trial's record | The record. In the game a failover looks like nothing at all, which is the point but shows nothing. The SVG has 12 KB, where one screenshot has 130 |
 | What is the book built from? | `docs/` alone; the whole repository | The whole, because the guides link to the journal, the reports and the source, and those links would break |
 
-The committed picture is from the first trial that was recorded for it: 24 players and 4 servers, on a busy machine. It computes its pause from the record by itself, and the lab's report of that run gave the same 304 ms.
+Two trials were recorded for the picture, each with 24 players and 4 servers on a busy machine. It computes its pause from the record by itself. In the first trial it agreed with the lab, at 304 ms.
+In the second it showed 326 ms where the lab said 337, because it let any state end a pause, even a repeated one. It now waits for a newer state. The committed picture is of the second trial, a development build of `da53319`.
 
 "Quarantine" had two meanings: a player on whom the game had failed, and files that a worker could not read. The second is now "set aside", in the code, the directory, the metric and the alert. Older entries here use the old word.
 

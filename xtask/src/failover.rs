@@ -33,7 +33,7 @@ pub struct Args {
 struct Player {
     /// When each input was applied to the prediction and sent, and its tick.
     predicted: Vec<(f64, f64)>,
-    /// When each state arrived, and its tick.
+    /// When each newer state arrived, and its tick.
     saved: Vec<(f64, f64)>,
     /// The servers that sent those states, and when each began to.
     servers: Vec<(f64, String)>,
@@ -74,6 +74,10 @@ fn players(record: &[Value]) -> Result<Vec<Player>> {
             player.predicted.push((at, tick));
             continue;
         };
+        // A new leader may first repeat the last saved state, which does not end the pause.
+        if player.saved.last().is_some_and(|&(_, last)| tick <= last) {
+            continue;
+        }
         player.saved.push((at, tick));
         if player.servers.last().is_none_or(|(_, last)| last != server) {
             player.servers.push((at, server.into()));
