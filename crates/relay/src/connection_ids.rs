@@ -5,7 +5,8 @@
 //! rate limit and push only each other out, so no flood of them can touch a *player*.
 
 use std::collections::{HashMap, VecDeque};
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
+use std::hint::black_box;
 use std::time::Duration;
 
 use surefoot_game::Time;
@@ -24,9 +25,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// outside the shared rate limit, so that a flood cannot stall a handshake half-way.
 const PASSES_PER_ANSWER: u8 = 32;
 
-pub(crate) struct ConnectionTable<P> {
-    /// An attacker picks these keys, so they get the standard library's stronger hash.
-    by_address: HashMap<P, Sender>,
+pub(crate) struct ConnectionTable<P, S> {
+    by_address: HashMap<P, Sender, S>,
     holders: foldhash::HashMap<ConnectionId, Holder<P>>,
     /// The latest connection IDs issued, oldest first. One that drops off as a stranger's is
     /// withdrawn.
@@ -59,10 +59,10 @@ enum Standing {
     Player,
 }
 
-impl<P: Copy + Eq + Hash> ConnectionTable<P> {
+impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
     pub fn new(limits: Limits, entropy: Entropy) -> Self {
         ConnectionTable {
-            by_address: HashMap::new(),
+            by_address: HashMap::default(),
             holders: Default::default(),
             latest: VecDeque::new(),
             players: 0,
@@ -73,6 +73,18 @@ impl<P: Copy + Eq + Hash> ConnectionTable<P> {
             swept_at: Time(0),
             entropy,
         }
+    }
+
+    /// Loads what [`Self::charge`] will read. In a loop that does nothing else, the misses overlap.
+    #[inline]
+    pub fn fetch_sender(&self, from: P) {
+        black_box(self.by_address.get(&from).map(|sender| sender.is_player));
+    }
+
+    /// Likewise for [`Self::redeem`].
+    #[inline]
+    pub fn fetch_holder(&self, connection_id: ConnectionId) {
+        black_box(self.holders.get(&connection_id).map(Holder::is_player));
     }
 
     /// Charges `from` for a packet. Returns its connection ID, and whether it is a player.

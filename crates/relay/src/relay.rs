@@ -1,6 +1,6 @@
 //! The way of a packet through a relay, in each direction.
 
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::net::SocketAddr;
 
 use surefoot_game::Time;
@@ -8,7 +8,7 @@ use surefoot_wire::bundle::map::Answer;
 use surefoot_wire::bundle::{Bundler, Direction, Shape, Unbundler};
 use surefoot_wire::input::{Header, MAX_INPUTS_PACKET_BYTES};
 use surefoot_wire::join::Request;
-use surefoot_wire::{Entropy, Keyring, Kind};
+use surefoot_wire::{Entropy, Keyring, Kind, TAG_BYTES};
 
 use crate::connection_ids::ConnectionTable;
 use crate::counters::{Count, Counters, Dropped};
@@ -42,9 +42,11 @@ pub struct Limits {
 ///
 /// Work in passes: read the clock, call `handle_*` for all that has arrived, then
 /// [`Relay::end_pass`]. Make the next pass by [`Relay::next_deadline`].
-pub struct Relay<P> {
+///
+/// `S` hashes the names. Wherever an attacker can pick them, keep the default.
+pub struct Relay<P, S = RandomState> {
     shape: Shape,
-    connection_ids: ConnectionTable<P>,
+    connection_ids: ConnectionTable<P, S>,
     routes: Routes,
     bundler: Bundler,
     unbundler: Unbundler,
@@ -70,7 +72,7 @@ impl Limits {
     }
 }
 
-impl<P: Copy + Eq + Hash> Relay<P> {
+impl<P: Copy + Eq + Hash, S: BuildHasher + Default> Relay<P, S> {
     /// Outside a simulation, `random_seed` must come from the operating system.
     pub fn new(now: Time, setup: Setup, random_seed: [u8; 32]) -> Self {
         let mut entropy = Entropy::new(random_seed);
@@ -84,6 +86,12 @@ impl<P: Copy + Eq + Hash> Relay<P> {
             counters: Counters::default(),
             query: Vec::new(),
         }
+    }
+
+    /// Says whose packets are about to be handed in. It only saves time, and only with a quick `S`.
+    #[inline]
+    pub fn expect(&self, senders: impl Iterator<Item = P>) {
+        senders.for_each(|from| self.connection_ids.fetch_sender(from));
     }
 
     /// Takes a player's packet. A bundle that it fills goes to `to_server` at once.
@@ -148,11 +156,17 @@ impl<P: Copy + Eq + Hash> Relay<P> {
         bundle: &mut [u8],
         mut to_player: impl FnMut(P, &mut [u8]),
     ) {
+        let usual_count = bundle.len() / (2 * TAG_BYTES);
         let contents = match self.unbundler.open(now, bundle) {
             Ok(contents) => contents,
             Err(why) => return self.counters.dropped[why.into()] += 1,
         };
-        for (connection_id, packet) in contents {
+        let mut packets = Vec::with_capacity(usual_count);
+        packets.extend(contents);
+        for connection_id in packets.iter().filter_map(|(connection_id, _)| *connection_id) {
+            self.connection_ids.fetch_holder(connection_id);
+        }
+        for (connection_id, packet) in packets {
             let outcome = match connection_id {
                 Some(connection_id) => self
                     .connection_ids

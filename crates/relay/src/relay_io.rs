@@ -2,7 +2,7 @@
 //!
 //! That socket is not the players' own, so a flood there cannot crowd the replies out of its queue.
 
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
@@ -13,15 +13,15 @@ use surefoot_wire::bundle::MAX_BUNDLE_BYTES;
 use crate::{Relay, Setup};
 
 /// All of a relay but its players' transport. No call blocks.
-pub struct RelayIo<P> {
+pub struct RelayIo<P, S = RandomState> {
     /// The logic.
-    pub relay: Relay<P>,
+    pub relay: Relay<P, S>,
     /// The socket, to wait on or to count from.
     pub servers: UdpEndpoint,
     inbox: Inbox,
 }
 
-impl<P: Copy + Eq + Hash> RelayIo<P> {
+impl<P: Copy + Eq + Hash, S: BuildHasher + Default> RelayIo<P, S> {
     /// Binds a free port, on `source` or else on every address of the first seed's family. After
     /// a restart the port is another, so replies to the old connection IDs do not even arrive.
     pub fn open(

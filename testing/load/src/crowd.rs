@@ -288,9 +288,10 @@ impl<G: Playtest> Crowd<G> {
             }
             if let Some((number, user)) = user(1) {
                 user.prefetch(Lead::Far);
-                self.mail.prefetch_letters(number);
+                self.mail.prefetch_letters(number, Lead::Far);
             }
-            if let Some((_, user)) = user(2) {
+            if let Some((number, user)) = user(2) {
+                self.mail.prefetch_letters(number, Lead::Near);
                 user.prefetch(Lead::Near);
             }
             if let Some(number) = behind(3) {

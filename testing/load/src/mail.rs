@@ -8,12 +8,14 @@
 use std::net::SocketAddr;
 
 use smallvec::SmallVec;
-use surefoot_game::{Time, prefetch};
+use surefoot_game::{Lead, Time, prefetch};
 
 use crate::DeviceAddress;
 
 /// An uneven path, or a generator that is late, brings several replies between two turns.
 const LETTERS_PER_BOX: usize = 6;
+/// How long before its reuse a letter is prefetched.
+const FREE_LETTERS_AHEAD: usize = 8;
 
 /// Two cache lines, unless the packet is unusually long.
 #[repr(align(64))]
@@ -65,6 +67,9 @@ impl Mail {
             self.letters.push(Letter { arrived: now, to, from, packet: SmallVec::new() });
             self.letters.len() as u32 - 1
         });
+        if let Some(&soon) = self.free.iter().nth_back(FREE_LETTERS_AHEAD) {
+            prefetch(&self.letters[soon as usize]);
+        }
         mailbox.waiting[usize::from(mailbox.count)] = index;
         mailbox.count += 1;
         let letter = &mut self.letters[index as usize];
@@ -90,9 +95,13 @@ impl Mail {
     }
 
     #[inline]
-    pub fn prefetch_letters(&self, user: usize) {
+    pub fn prefetch_letters(&self, user: usize, lead: Lead) {
         for &index in self.boxes[user].waiting() {
-            prefetch(&self.letters[index as usize]);
+            match (&self.letters[index as usize], lead) {
+                (letter, Lead::Far) => prefetch(letter),
+                (Letter { packet, .. }, Lead::Near) if packet.spilled() => prefetch(&packet[..]),
+                _ => {}
+            }
         }
     }
 }

@@ -19,12 +19,12 @@ pub const ENDPOINT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0
 const READY_LIMIT: Duration = Duration::from_secs(20);
 
 struct Bundled {
-    relay_io: RelayIo<DeviceAddress>,
+    relay_io: RelayIo<DeviceAddress, foldhash::fast::RandomState>,
     origin: Instant,
     /// As of the last receive or flush. The clock is not read for every packet.
     now: Time,
-    /// Who sent each packet in `bytes`, and where it ends. The relay takes them in one tight loop,
-    /// in which the cache misses of its look-ups overlap.
+    /// Who sent each packet in `bytes`, and where it ends. The relay takes them together, so
+    /// that the cache misses of its look-ups overlap.
     queued: Vec<(DeviceAddress, usize)>,
     bytes: Vec<u8>,
 }
@@ -59,6 +59,7 @@ impl Transport for Bundled {
 
     fn flush(&mut self) {
         self.now = self.origin.elapsed().into();
+        self.relay_io.relay.expect(self.queued.iter().map(|(from, _)| *from));
         let mut start = 0;
         for (from, end) in self.queued.drain(..) {
             self.relay_io.handle_player(self.now, from, &self.bytes[start..end]);
