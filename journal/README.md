@@ -27,6 +27,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Speed](speed.md) | Each attack in turn, the failed ones too |
 | [The leader's path, in stages](staged-path.md) | Fetching in groups, the cipher on VAES, huge pages, and checkpoints that do not stall |
 | [Touching less memory](footprint.md) | A step's footprint, lazier followers, and a generator that keeps up |
+| [One step for each input](one-step-client.md) | The client's prediction as the lab's replay, and where a generator's time goes |
 | [What the load costs](generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |

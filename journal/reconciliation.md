@@ -27,6 +27,7 @@ treats it as one (S9).
 That [fed overload](speed.md#1-overload-fed-itself). Now it keeps a 64-bit digest of each, and replays only if the server's state has another.
 A digest is a sum over blocks, so a step or a delta costs only the blocks that it touches. If the reply answers the newest input, the states themselves are compared,
 and [nothing is hashed](generator-cost.md#the-generator-itself).
+Later the digests gave way to [an exact comparison](one-step-client.md).
 
 **Only the drawing is smoothed.** The error halves every 60 ms, and over 8 m it is a cut. Smoothing the state itself would make the next
 prediction wrong. Both numbers are guesses that no player has judged.

@@ -28,7 +28,7 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 pub fn prefetch_start<T>(value: &T, bytes: usize) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     for offset in (0..bytes).step_by(64) {
-        branches::prefetch_read_data::<_, 1>(start.wrapping_add(offset));
+        branches::prefetch_read_data::<_, 0>(start.wrapping_add(offset));
     }
 }
 
@@ -55,7 +55,7 @@ pub fn prefetch_ends<T>(queue: &VecDeque<T>) {
     let last = if second.is_empty() { first } else { second };
     for pair in [first.as_ptr(), last[last.len().saturating_sub(1)..].as_ptr()] {
         for offset in (0..2 * size_of::<T>() + 64 - align_of::<T>().min(64)).step_by(64) {
-            branches::prefetch_read_data::<_, 1>(pair.cast::<u8>().wrapping_add(offset));
+            branches::prefetch_read_data::<_, 0>(pair.cast::<u8>().wrapping_add(offset));
         }
     }
 }
