@@ -31,6 +31,9 @@ use thread::{Generator, News};
 use transport::{Lane, Transport};
 pub use way::Way;
 
+/// About what a simulated player comes to use, with room for a short outage.
+const BYTES_PER_USER: usize = 24 << 10;
+
 /// Opens a transport, on the thread that will use it.
 pub type Connect = Arc<dyn Fn(Lane) -> Result<Box<dyn Transport>> + Send + Sync>;
 
@@ -93,6 +96,7 @@ impl Generators {
             let (ready, signal, admin_calls) =
                 (ready.clone(), signal.clone(), all.couriers.admin_calls.clone());
             let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
+            let start_at = plan.start_at;
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
                     let mut crowd = Crowd::new(game, setup, &status);
@@ -103,6 +107,7 @@ impl Generators {
                     if returning {
                         crowd.allow_returning_sessions();
                     }
+                    touch_memory(crowd.users() as usize * BYTES_PER_USER, start_at);
                     let transport = connect(Lane { index, count, users: crowd.users() })?;
                     Ok(Generator { crowd, transport, news, own_news, admin_calls })
                 });
@@ -214,6 +219,16 @@ impl Plan<'_> {
             by_shard: self.way.by_shard,
         })
     }
+}
+
+/// Uses so much memory once, unless the run is about to begin. A virtual machine's host supplies
+/// each page at its first use, and that can stop a thread for 8 ms.
+fn touch_memory(bytes: usize, start_at: Option<Duration>) {
+    const PIECE_BYTES: usize = 64 << 10;
+    let has_time =
+        |_: &usize| start_at.is_none_or(|at| wait::unix_time() + Duration::from_millis(500) < at);
+    let pieces = (0..bytes / PIECE_BYTES).take_while(has_time).map(|_| vec![1u8; PIECE_BYTES]);
+    std::hint::black_box(Vec::from_iter(pieces));
 }
 
 fn node_status(status: &ClusterStatus) -> Status {
