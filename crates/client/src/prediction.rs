@@ -199,7 +199,7 @@ impl<G: Game> Prediction<G> {
             Lead::Far => {
                 prefetch_ends(&self.unconfirmed);
                 prefetch_ends(&self.changes);
-                self.changes.iter().skip(2).take(4).for_each(prefetch);
+                self.changes.iter().skip(2).take(2).for_each(prefetch);
                 Padded::<G>::numbers(self.touched)
                     .for_each(|block| prefetch(&self.confirmed.blocks[block]));
             }

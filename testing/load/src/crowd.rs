@@ -274,36 +274,38 @@ impl<G: Playtest> Crowd<G> {
             .take(number, |it| user.receive(it.arrived, it.to, it.from, &mut it.packet, stage));
     }
 
-    /// Gives each of `numbers` a turn. Thousands of players do not fit in the cache, so they are
-    /// fetched ahead: a virtual user three turns before it is needed, what it points to a turn
-    /// later, and what that points to a turn after that.
+    /// Has each of `numbers` read its mail and take a turn. Thousands of players do not fit in the
+    /// cache, so they are fetched ahead: a virtual user first, then what it points to, and then
+    /// what that points to. A core has room for only so many loads at once, so the three kinds of
+    /// hint are given at different points of a turn.
     #[inline]
     fn take_turns(&mut self, numbers: &[u32], mut turn: impl FnMut(&mut Self, usize)) {
-        for ahead in 0..numbers.len() + 3 {
-            let behind = |turns| numbers.get(ahead.wrapping_sub(turns)).map(|it| *it as usize);
-            let user = |turns| behind(turns).and_then(|it| Some((it, self.users.get(it)?)));
-            if let Some((number, user)) = user(0) {
-                prefetch(user);
+        const AHEAD: usize = 4;
+        for at in 0..numbers.len() + AHEAD {
+            let number =
+                |ahead: usize| Some(*numbers.get((at + ahead).checked_sub(AHEAD)?)? as usize);
+            let users = self.users.len();
+            let user = |ahead| number(ahead).filter(|it| *it < users);
+            user(2).into_iter().for_each(|it| self.prefetch_behind(it, Lead::Far));
+            user(0).into_iter().for_each(|it| self.read_mail(it));
+            user(1).into_iter().for_each(|it| self.prefetch_behind(it, Lead::Near));
+            number(0).into_iter().for_each(|it| turn(self, it));
+            if let Some(number) = user(AHEAD) {
+                prefetch(&self.users[number]);
                 self.mail.prefetch_box(number);
             }
-            if let Some((number, user)) = user(1) {
-                user.prefetch(Lead::Far);
-                self.mail.prefetch_letters(number, Lead::Far);
-            }
-            if let Some((number, user)) = user(2) {
-                self.mail.prefetch_letters(number, Lead::Near);
-                user.prefetch(Lead::Near);
-            }
-            if let Some(number) = behind(3) {
-                turn(self, number);
-            }
         }
+    }
+
+    #[inline]
+    fn prefetch_behind(&self, number: usize, lead: Lead) {
+        self.mail.prefetch_letters(number, lead);
+        self.users[number].prefetch(lead);
     }
 
     /// Returns its next deadline.
     #[inline]
     fn run_user(&mut self, now: Time, number: usize, socket: &mut Socket) -> Time {
-        self.read_mail(number);
         let user = &mut self.users[number];
         let was_done = user.is_done();
         user.run(now, &mut self.stage, socket);
@@ -315,7 +317,6 @@ impl<G: Playtest> Crowd<G> {
     /// Has every virtual user read its mail, in a way that leaves later replies free to wait.
     fn read_all_mail(&mut self) {
         self.take_turns(&Vec::from_iter(0..self.users.len() as u32), |crowd, number| {
-            crowd.read_mail(number);
             crowd.mail.set_open(number, crowd.users[number].is_patient());
         });
     }
