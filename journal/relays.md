@@ -88,3 +88,21 @@ it lets the servers decide: they send states only to validated addresses, and on
 Our first plan sent every probe to all three replicas. But followers pass a probe on as a complaint against the owner, and a worker steps
 aside if most of its players complain. A dead relay's players, probing through the others, could have driven healthy owners out. So only
 an established player's probe goes to the followers.
+
+## Backing off, and dropping
+
+**Overload.** A relay's socket holds tens of thousands of packets, so a relay that could not keep up answered everyone late and gained nothing by it. Now it watches
+whether its queue ever empties, as CoDel does. After 20 to 40 ms in which it has not, the relay drops what is waiting, for 10 ms at most. That spares it the replies, which are the dearer half.
+
+- The patience is drawn at random. Players send on a fixed beat, and a fixed period could drop the same ones each time.
+- The dropping is bounded, because a flood may arrive faster than it can be read. The relay would then never forward again.
+- A smaller socket buffer would need no code, but would also lose packets whenever a VM paused a relay that had time to spare.
+
+This is tested against a model of the queue (`standing_queue.rs`). What it gains in a real overload has not been measured.
+
+**Map queries** still go every 10 ms on average, now with jitter. While no worker answers, they are spaced by a quarter of the silence, up to 200 ms.
+
+**A player's probe** goes to the leader and one follower, drawn at random, and no longer to all three. One follower is enough to pass the complaint on.
+
+**The cost.** With `--relay-io xdp`, 75% of a relay's time was the kernel's, spread thinly over the veth and AF_XDP. Its own loop had 10%, the table of next hops 7%.
+A packet on its way up now takes one look-up instead of two. That gain is too small for us to measure, so a relay costs about what it did.

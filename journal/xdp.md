@@ -91,3 +91,17 @@ followers included, fits in about 1.5.
 - **Rings from the `xdp` crate; the program from text**, assembled by `rbpf` at start-up. `aya` loads
   object files, which would mean a BPF compiler or a binary in the repository, for 40 instructions.
   The price is four raw `bpf` calls in `sys`.
+
+## Putting NAPI off
+
+A bare echo over a veth went from 1,375 to 1,150 ns a frame when the receiving side's poll was put off by 50 µs (`gro_flush_timeout`, with `napi_defer_hard_irqs = 2`).
+We switched that on and off within one trial, on both ends of every link, five times each for 0.8 s. These are the medians of CPU nanoseconds an input, on a machine whose cores were shared with compilers:
+
+| Put off by | Relayed, 4,000 sessions: generators | relays | Direct, 6,000 sessions: generators | servers |
+| --- | --- | --- | --- | --- |
+| nothing | 5,483 | 3,913 | 4,323 | 5,689 |
+| 50 µs | 5,613 | 4,165 | 4,606 | 5,499 |
+| 100 µs | 5,849 | 4,215 | 4,687 | 5,791 |
+
+Samples of one setting differed by up to a third, so a gain of a tenth could hide here. None showed, and the testbed does not set it. Our guess is that with a queue for each pair of threads,
+few frames share a poll, while each timer is dear in a VM.
