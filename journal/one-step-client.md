@@ -54,4 +54,22 @@ and samples the admin API, more slowly in proportion. A million players then tak
 
 ## What it gained
 
-Less than the aim.
+The generator costs about **70%** of what it did. That includes the shorter packets and the quicker cipher of the same days.
+
+Runs in turn differed by more than the gain, so both builds ran at the same time, on seven cores each, which they swapped between runs. Each was
+`trial --bundled --servers 3 --workers 1 --generators 2 --sessions 4000` on seven seconds of `steady.toml`. The figures are the generator threads' CPU time over 3.5 s of play, kernel included.
+
+| | `087c4b6`: ns an input | On time | Now: ns an input | On time | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| First | 3,485 | 51.5% | 2,626 | 98.7% | 75% |
+| Second | 4,239 | 55.3% | 2,897 | 88.9% | 68% |
+| Third | 4,265 | 85.5% | 2,828 | 99.8% | 66% |
+
+The machine was an EPYC VM with a load average near 100, and compilers shared its cores and caches. Everything took far longer than on a quiet one, so only the ratios mean anything.
+A thread had 2,000 players, not the 6,700 that we are after. A generator that is late also puts several inputs in one packet, which flatters the old build.
+
+In one pair of runs in turn through real relays over AF_XDP, the generators took 6,743 and then 5,286 ns an input, and the relays 4,364 and 4,257.
+
+**What is left is flat.** The kernel has 17% at this size, the game's step, bot and limits about 14%, issuing prefetches 8%, the relay 7%, the cipher 5%, and undoing the delta 4%.
+No other function has over 9%. To come near the prototype, a turn would have to touch far fewer than 55 cache lines: the client, the checker and the meter each keep a queue of
+the same inputs, and there are three copies of each state.
