@@ -76,6 +76,9 @@ the C library, so that it is never left from the middle of `malloc`. Instead a b
 The evidence is thinner than for the rest, since pages cannot change within a replay. In the two processes that began with small pages, the next replay, with huge
 ones, took 1,149 against 1,815 ns and 956 against 1,134. In a trial, the loop over the packets went from 3.6 times the time of the game's two largest functions to 2.6.
 
+Moving one page took 1.8 ms at the median and 7.9 at worst, and the worker may wait for that long. So the thread rests ten times as long after each, and moves about
+100 MB a second. After a crowd has joined, a large server therefore needs some seconds to settle.
+
 ## Checkpoints
 
 A checkpoint copied a whole shard in one pass: 5 MB for a leader of 4,000 sessions, and more for a follower, with its deferred inputs. It is now written over
@@ -91,7 +94,24 @@ With a checkpoint every 400 ms instead of every 25 s, 600 seeds of the simulator
 - A sweep fetches sessions twelve slots ahead.
 - The guard's note of an input had a division in it, in an iterator that was not inlined: 0.9% of the samples.
 
+## Where it stands: the aim of 40% is missed
+
+The same trial of 12,000 sessions, two runs each in turn, with the new packets and the new log as well. Other programs shared the cores, so the times are high for both.
+
+| | `087c4b6` | `12cf361` |
+| --- | --- | --- |
+| The servers' CPU for an input, ns | 2,771, 2,725 | 2,517, 2,260 |
+| All samples, as a multiple of the game's own functions | 10.8, 10.6 | 9.6, 7.6 |
+| Of which the kernel | 3.2, 3.1 | 2.2, 2.1 |
+| Resident memory of the four servers, MB, in the highest second | 192, 191 | 256, 306 |
+
+That is 83% to 91% of the old cost. Some of what the stages and the cipher saved is now spent on coding smaller replies and a smaller log. In the last of those profiles
+the kernel had about a quarter, the game 13%, the rest of the loop over the packets 11%, the cipher 7%, and packing and unpacking the log's entries 7%.
+We did not find out how much of the added memory is huge pages, and how much the followers' longer runs of deferred inputs. All of this wants repeating on a quiet machine.
+
+The encoder of steps once had 11% by itself. It was not inlined into the server, so it did not know the state's length, and compared each block through `memcpy`. It now has 4%.
+
 ## Left alone
 
 - **The kernel.** With bundles of 1,472 bytes it is the largest item. UDP segmentation offload needs datagrams of equal length, so bundles would have to be padded.
-- Four packets to a 512-bit register. Sealing and opening are now about 7% of a replay, so this could save 5% at most.
+- Four packets to a 512-bit register. Sealing and opening are now about 7%, so this could save 5% at most.
