@@ -11,8 +11,11 @@ use surefoot_wire::{Rejected, Slot};
 use super::entry::{Change, Entry};
 use super::input_batch::LastInputs;
 use super::packing::is_whole_state;
+use super::session::Session;
 use super::session_table::SessionTable;
 
+/// So many sessions can all be fetched at once, and stay in the cache while a backlog is applied.
+const CACHED_SESSIONS: usize = 1_000;
 /// More than a session usually has in one backlog.
 const GATHERED_INPUTS: usize = 18;
 /// A session is fetched from memory this many slots before its turn.
@@ -59,10 +62,15 @@ impl Backlog {
     /// Empties it into `sessions`. `log` ends with its entries.
     pub fn apply<G: Game>(&mut self, log: &[u8], sessions: &mut SessionTable<G>, game: &G) {
         let mut entries = Reader::new(&log[log.len() - std::mem::take(self).bytes..]);
-        // An input takes several bytes, so below this few of the sessions have two.
-        let applied = if entries.rest().len() > 4 * sessions.slot_count() {
+        // An input takes several bytes, so below this most sessions have none.
+        let is_long = entries.rest().len() > sessions.slot_count();
+        let applied = if is_long && sessions.len() > CACHED_SESSIONS {
             Gathering::new(sessions, game).apply(entries)
         } else {
+            if is_long {
+                sessions.sessions().for_each(|session| prefetch(&session.tick));
+                sessions.sessions().for_each(Session::prefetch_deferred);
+            }
             let mut entries = std::iter::from_fn(|| Entry::read(&mut entries));
             entries.try_for_each(|entry| sessions.apply(game, &entry?).map(drop))
         };
@@ -138,5 +146,84 @@ impl<'a, G: Game> Gathering<'a, G> {
         }
         let clocks = ticks.iter().map(|ticks| self.first_clock + u64::from(*ticks));
         self.sessions.step_later(self.game, slot, clocks.zip(&inputs[..count]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surefoot_game::SessionId;
+    use surefoot_game::fixed::{Rng, mix};
+
+    use super::*;
+    use crate::state::input_batch::InputBatch;
+    use crate::state::packing::pack_state;
+
+    /// A game whose state is a hash of its inputs, in order.
+    struct Hasher;
+
+    impl Game for Hasher {
+        const NAME: &'static str = "hasher";
+        const VERSION: u32 = 1;
+        type State = u64;
+        type Input = u16;
+        type Command = u8;
+
+        fn new(_: u64) -> Hasher {
+            Hasher
+        }
+        fn spawn(&self, session: SessionId) -> u64 {
+            session.0
+        }
+        fn step(&self, state: &mut u64, input: &u16) {
+            *state = mix(*state ^ u64::from(*input));
+        }
+        fn filler(&self, state: &u64) -> u16 {
+            *state as u16
+        }
+        fn command(&self, _: &mut u64, _: &u8) {}
+        fn position(&self, _: &u64) -> [i64; 3] {
+            [0; 3]
+        }
+    }
+
+    fn large_shard() -> SessionTable<Hasher> {
+        let mut sessions = SessionTable::new();
+        for slot in 0..=CACHED_SESSIONS as u16 {
+            let mut bytes = Vec::new();
+            Session::spawn(&Hasher, SessionId(slot.into())).write(&mut bytes);
+            sessions.apply(&Hasher, &Entry::Enter(Slot(slot), &bytes)).unwrap();
+        }
+        sessions
+    }
+
+    /// The simulator's shards are too small to be gathered.
+    #[test]
+    fn gathering_leaves_a_large_shard_as_applying_each_entry_would() {
+        let [mut leader, mut plain, mut gathered] = [(); 3].map(|()| large_shard());
+        let (mut rng, mut batch) = (Rng::new(1), InputBatch::EMPTY);
+        for _ in 0..20 {
+            let mut log = Vec::new();
+            for _ in 0..100 {
+                // Low slots are much busier than high ones.
+                let mut slot = || Slot((rng.between(0, 1_000) >> rng.between(0, 6)) as u16);
+                (0..100).for_each(|at| batch.push(slot(), &(at ^ slot().0)));
+                Entry::<Hasher>::Inputs(batch.pack(&mut leader.last_inputs)).write(&mut log);
+                let mut state = Vec::new();
+                pack_state(&(log.len() as u64), &mut state);
+                Entry::<Hasher>::Change(slot(), Change::State(&state)).write(&mut log);
+                Entry::<Hasher>::Filler(slot()).write(&mut log);
+                Entry::<Hasher>::Clock(2).write(&mut log);
+            }
+            let (mut backlog, mut entries) = (Backlog::default(), Reader::new(&log));
+            assert_eq!(backlog.admit(&gathered, &log), log.len());
+            backlog.apply(&log, &mut gathered, &Hasher);
+            while let Some(entry) = Entry::read(&mut entries) {
+                plain.apply(&Hasher, &entry.unwrap()).unwrap();
+            }
+            let (mut expected, mut found) = (Vec::new(), Vec::new());
+            plain.write(&mut expected);
+            gathered.write(&mut found);
+            assert!(expected == found);
+        }
     }
 }

@@ -144,8 +144,9 @@ impl<'a, Input: Pod> PackedInputs<'a, Input> {
         mut take: impl FnMut(Slot, &Input) -> Result<(), Rejected>,
     ) -> Result<(), Rejected> {
         let mut slot = Slot(0);
-        for_each_run(&mut Reader::new(self.bytes), self.count, |gaps, differences| {
-            for (gap, difference) in gaps.zip(differences) {
+        for_each_run(&mut Reader::new(self.bytes), self.count, |mut gaps, mut differences| {
+            // `zip` is not inlined here, and would cost as much as all the rest.
+            while let (Some(gap), Some(difference)) = (gaps.next(), differences.next()) {
                 let slot = advance(&mut slot, gap);
                 let last = last.0.get_mut(usize::from(slot.0)).ok_or(Rejected::Malformed)?;
                 let input = sum(last, &difference);

@@ -173,7 +173,7 @@ impl<G: Game> Session<G> {
 
     /// Counts the step, but leaves the game's part of it until the state is needed. Most often
     /// it never is, because the leader sends a later state first.
-    #[inline]
+    #[inline(always)]
     pub fn step_later(&mut self, game: &G, clock: u64, input: &G::Input) {
         if self.has_pending_commands || usize::from(self.deferred_count) >= Self::MAX_DEFERRED {
             return self.step(game, clock, Some(input));
@@ -182,7 +182,7 @@ impl<G: Game> Session<G> {
         self.defer(input);
     }
 
-    #[inline]
+    #[inline(always)]
     fn defer(&mut self, input: &G::Input) {
         if self.deferred.is_empty() {
             self.deferred = vec![G::Input::zeroed(); Self::MAX_DEFERRED].into();
