@@ -32,6 +32,8 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
 | [Copying in the background](background-copy.md) | A failover does not wait for offline players, and how none is lost or taken for new |
+| [A smaller log](smaller-log.md) | Bit-packed batches of inputs, why no compressor pays, and what a heavy game costs |
+| [How often to log a state](snapshot-interval.md) | Bytes in steady play against steps in a takeover |
 | [Trade-offs](trade-offs.md) | Snapshots or replay, one follower or two, deltas, how long to gather |
 | [One core or two](one-core-or-two.md) | A separate core for I/O lost |
 | [Sockets](sockets.md), [AF_XDP](xdp.md) | The kernel's share |
