@@ -79,9 +79,10 @@ pub(super) fn pack<Row: Pod>(rows: &[Row], out: &mut Vec<u8>) {
     for row in rows {
         for start in (0..size_of::<Row>()).step_by(WORD_BYTES) {
             let (mut word, mut bits) = (0, 0);
-            for column in start..size_of::<Row>().min(start + WORD_BYTES) {
-                word |= u64::from(bytes_of(row)[column]) << bits;
-                bits += usize::from(widths[column]);
+            let columns = start..size_of::<Row>().min(start + WORD_BYTES);
+            for (value, width) in bytes_of(row)[columns.clone()].iter().zip(&widths[columns]) {
+                word |= u64::from(*value) << bits;
+                bits += usize::from(*width);
             }
             let window = unfinished | u128::from(word) << (unfinished_bits % 8);
             out[at..at + WINDOW_BYTES].copy_from_slice(&window.to_le_bytes());
