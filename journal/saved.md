@@ -32,3 +32,18 @@ the misses were the generator's ([all runs](../reports/faults-and-abuse.md#fault
 | One disk stalls | Nobody waits (worst pause 38 ms) | Its players wait while its shards move (597 ms) |
 
 Choose `disk` if all your servers can lose power together and nobody will be there to accept the loss.
+
+## Again, with the smaller log
+
+The [smaller log](smaller-log.md) writes 60% less. 14 s of `steady.toml`, `--bundled --servers 4 --sessions 4000 --shards 8`, in turn, with seeds 1 and 2,
+on a busy shared host with one virtual disk:
+
+| | `memory` | `disk` | |
+| --- | --- | --- | --- |
+| On time, % | 99.30, 99.84 | 92.90, 98.78 | |
+| p50, ms | 3.1, 2.9 | 8.8, 7.8 | |
+| CPU for an input, µs | 4.0, 3.9 | 5.4, 5.6 | +40% |
+| Bytes an input to the disks | 21, 22 | 36, 35 | Each sync is padded to 4 KB |
+
+**Still `memory`.** The disk missed T1 in both runs, and its cost is far over the limit. That cost is the syncs, which are as many as before, and not the
+bytes. We ran no capacity search, and at this light load fixed costs weigh more than they would near capacity.

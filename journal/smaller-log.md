@@ -70,3 +70,18 @@ We expected gathering to win everywhere. It is used only above 1,000 sessions. C
 
 The chunks that held unstepped inputs ([memory.md](memory.md)) have gone. With 500 ticks between states, allocating them and walking their chain to free
 them took about 3% of a server's time. One buffer of 3 KB for each session replaces them, so a session's three copies take about 4.5 KB more than at `087c4b6`.
+
+## A heavy game
+
+Skyreach's inputs have 6 bytes, and its steps change 22. [`games/heavy`](../games/heavy/src/lib.rs) has inputs of 100 bytes and steps that change 300, all
+noise, so it is the worst case for those sizes. One run each of 14 s, joins included, `--bundled --servers 4 --sessions 2000 --shards 8`, on the busy host:
+
+| For an input | Up | Down | Replication | Disk | Server's CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| Skyreach | 29 | 30 | 18 | 22 | 5.6 |
+| Heavy | 179 | 323 | 254 | 360 | 11.5 |
+
+At so light a load, most of the CPU is the cost of passes. The heavy run had only 82% of its inputs on time, and repeated inputs swell its bytes up: a
+packet with one input has about 125. Its log is its inputs, and 12 bytes for a state every 100 ticks, for each copy.
+
+Skyreach's 18 bytes here, and 16 with 4,000 sessions, are above the goal of 14. About 2 of them are the joins of so short a run, and the rest is headers over few inputs.
