@@ -21,8 +21,9 @@ into it. Followers ack only whole entries, so whoever waits for that byte waits 
 | --- | --- | --- |
 | `087c4b6` | 34.7 | 51.5 |
 | With this log | 12.9 | 20.3 |
+| With this log and 16,000 sessions, later, with 98.9% on time | 13.0 | 20.9 |
 
-These are one run each, joins included. The machine was badly overloaded, which makes passes long and so spreads headers over more inputs. Thinly used
+These are one run each, joins included. In the first two the machine was badly overloaded, which makes passes long and so spreads headers over more inputs. Thinly used
 shards cost more: each pass that brings a shard any input costs each follower about 23 bytes of headers, and each datagram 48.
 
 ## The options

@@ -29,13 +29,13 @@ as many with a backlog. That is about what those players will cost once they are
 
 ## Measured
 
-One run each, bundled, on four servers, through a kill, with 4,000 sessions in the shard. The host was shared and badly overloaded: an input cost
-2.5 µs or more, and the cluster missed T1 before the kill too.
+Bundled, on four servers, through a kill, with 4,000 sessions in the shard. The host was shared and overloaded: an input cost 2.5 µs or more.
 
 | The successor | Result |
 | --- | --- |
-| Leads nobody else | It led 172 ms after suspecting its leader, so about 425 ms after the kill, as computed. But a fifth of the players then got nothing applied for 4.3 s, and we have not found out why |
-| Leads 4,000 of its own, and is behind | The worst pause was 801 ms, as computed for half speed. T4 failed |
+| Leads nobody else (a cluster of one shard), two runs | It led 172 and 175 ms after suspecting its leader, so about 425 ms after the kill, as computed. But many players then got nothing applied for 4.3 and 5.4 s. We have not found out why |
+| The same, one run, with this log but before the short headers and the staged path | The worst pause was 961 ms |
+| Leads 4,000 of its own, two runs | The worst pauses were 801 and 659 ms. Of its own players' inputs, 29% and 97% were on time, so T4 failed |
 
-**So neither the 500 ms nor a busy successor's punctuality has been shown.** Both need a quiet machine:
+**So both limits were missed here.** They should be tried again on a quiet machine:
 `trial scenarios/kill.toml --bundled --servers 4 --sessions 8000 --shards 2`. If they fail there, 400 ticks cost 0.8 bytes more and save a fifth of the steps.
