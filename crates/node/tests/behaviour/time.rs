@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use surefoot_client::{Refusal, Status};
-use surefoot_game::SessionId;
+use surefoot_game::{SessionId, Tick};
 use surefoot_node::admin::Request;
 use surefoot_node::counters::Count;
 use surefoot_wire::input::Report;
-use surefoot_wire::{Claims, Entropy, Keyring};
+use surefoot_wire::{Claims, Entropy, Keyring, Slot};
 
 use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, UNIX_MS, ports};
 use crate::overload::press;
@@ -217,7 +217,7 @@ fn a_reset_is_smaller_than_its_cause_and_does_not_move_a_client_that_hears_state
     let mut cluster = alone();
     let (logins, confirmed) = (cluster.count(Count::Logins), cluster.confirmed(0));
     cluster.to_strangers.clear();
-    // The smallest packet that earns a reset: one with a short header earns none.
+    // A long header, because a short one that fails to open earns no reset.
     let mut copy = cluster.forge(0, Report::default(), 0);
     copy.from = ([10, 6, 6, 6], 1).into();
     *copy.bytes.last_mut().unwrap() ^= 1;
@@ -228,7 +228,24 @@ fn a_reset_is_smaller_than_its_cause_and_does_not_move_a_client_that_hears_state
         assert!(reset.bytes.len() < copy.bytes.len());
         cluster.players[0].hear(cluster.now, reset.from, &reset.bytes);
     }
+    // The next state would undo a reset that had been heeded, so this must be seen at once.
+    assert!(cluster.players[0].client.next_input_at(cluster.now).is_some());
     cluster.run(50);
     assert_eq!(cluster.count(Count::Logins), logins);
     assert!(cluster.confirmed(0) >= confirmed.map(|tick| tick + 50));
+}
+
+#[test]
+fn a_reset_is_smaller_than_a_short_input_for_an_empty_slot() {
+    let mut cluster = alone();
+    let mut uplink = cluster.players[0].client.uplink().unwrap().clone();
+    let (from, to) = (([10, 6, 6, 6], 1).into(), ports(cluster.leader()).players);
+    let mut bytes = Vec::new();
+    uplink.slot = Slot(99);
+    uplink.write_short(Tick(0), [], &mut bytes);
+    let sent = bytes.len();
+    cluster.to_strangers.clear();
+    cluster.from_players.push(Datagram { from, to, bytes });
+    cluster.run(1);
+    assert!(matches!(&cluster.to_strangers[..], [reset] if reset.bytes.len() < sent));
 }
