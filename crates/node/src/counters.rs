@@ -29,7 +29,7 @@ pub enum Count {
     Quarantines,
     /// Shards taken over because their leader was lost.
     Failovers,
-    /// Shards taken over from a willing leader.
+    /// Shards taken over from a live leader, which either offered them or was taken for lost.
     Handovers,
     /// Whole shards copied to a peer.
     SnapshotsSent,

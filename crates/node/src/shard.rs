@@ -73,7 +73,7 @@ impl<G: Game> Shard<G> {
         if let Role::Follower(follower) = &self.role { follower.expects_shard(now) } else { true }
     }
 
-    /// Whether this worker is taking the shard over, and has found all that was committed.
+    /// Whether this worker is taking the shard over, and knows where all that was committed is.
     pub fn has_proof(&self) -> bool {
         matches!(&self.role, Role::Candidate(candidate) if candidate.has_proof())
     }
@@ -455,7 +455,7 @@ fn report_move<G: Game>(
     by: &Candidate,
     sessions: usize,
 ) {
-    let unasked = if by.willing { MoveCause::Deposed } else { MoveCause::Failover };
+    let unasked = if by.old_leader_answered { MoveCause::Deposed } else { MoveCause::Failover };
     let cause = by.offered.unwrap_or(unasked);
     cx.io.counters.moves[cause] += 1;
     let is_failover = cause == MoveCause::Failover;

@@ -43,8 +43,8 @@ pub(crate) struct Candidate {
     repeat_timer: Interval,
     /// Under an accepted loss, the peers whose offline players it has yet to gather.
     holders: Vec<Peer>,
-    /// Whether the old leader took part.
-    pub willing: bool,
+    /// Whether the old leader answered the fence, and so is alive.
+    pub old_leader_answered: bool,
     /// Why the old leader offered the shard, if it did.
     pub offered: Option<MoveCause>,
 }
@@ -55,8 +55,9 @@ enum Stage {
         from: Peer,
         until: Position,
     },
+    /// Under an accepted loss, it copies the offline players that other peers have.
     Gathering,
-    /// The log ends with our epoch's first entries.
+    /// The log ends with our epoch's first entries, and is being sent to our first followers.
     Seeding {
         first_ready_at: Option<Time>,
     },
@@ -69,7 +70,7 @@ impl Candidate {
             stage,
             repeat_timer: Interval::default(),
             holders: Vec::new(),
-            willing: false,
+            old_leader_answered: false,
             offered,
         }
     }
@@ -82,7 +83,7 @@ impl Candidate {
         matches!(self.stage, Stage::Seeding { .. })
     }
 
-    /// Whether it has found all that was committed.
+    /// Whether fencing is over, so that it knows where to find all that was committed.
     pub fn has_proof(&self) -> bool {
         !matches!(self.stage, Stage::Fencing(_))
     }
@@ -97,7 +98,8 @@ impl Candidate {
     ) {
         match message {
             Message::Fenced(reply) => {
-                self.willing |= core.placement.active.as_ref().is_some_and(|it| it.leader == from);
+                self.old_leader_answered |=
+                    core.placement.active.as_ref().is_some_and(|it| it.leader == from);
                 if let Stage::Fencing(quorum) = &mut self.stage {
                     quorum.add(from, reply);
                 }
@@ -237,7 +239,8 @@ fn recruit<G: Game>(core: &mut ShardCore<G>, cx: &mut Context<G>) {
     if is_slow && let Some(peer) = cx.copyset.recruit(cx.gossip.view(), &asked) {
         core.progress.push(Progress::new(now, peer));
     }
-    // If we are named and never hear of it, this is how our followers can tell.
+    // The coordinator may name us leader without our hearing of it. Fences that keep coming tell our
+    // followers so, and one of them takes over.
     core.progress.iter().for_each(|progress| core.say(cx, progress.to, Message::Fence));
 }
 

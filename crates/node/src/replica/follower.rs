@@ -23,9 +23,10 @@ use crate::status::Condition;
 /// Each replica waits this much longer than the one before it in the replica set.
 const TURN: Duration = Duration::from_millis(120);
 const PRE_VOTE_EVERY: Duration = Duration::from_millis(20);
-/// A yes is believed for this long.
+/// A granted pre-vote counts for this long.
 const PRE_VOTE_LIFE: Duration = Duration::from_millis(500);
-/// A leader that has not heard for this long that it is one may have lost the coordinator too.
+/// A candidate that still sends fences this long after the coordinator has named it leader has not
+/// heard the news, and may have lost the coordinator.
 const UNAWARE_PATIENCE: Duration = Duration::from_millis(500);
 const ASK_TO_DROP_EVERY: Duration = Duration::from_secs(1);
 /// How long an accepted offer counts towards this worker's load before its claim is seen.
@@ -41,7 +42,7 @@ const TRANSFER_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Follower {
     lost_leader_at: Option<Time>,
-    /// The first and last time that the leader in our map spoke as a candidate.
+    /// The first and last time that the named leader sent a fence, as only a candidate does.
     leader_unaware: Option<(Time, Time)>,
     /// The pre-votes, which are thrown away from time to time so that old ones do not count.
     granted: RecoveryQuorum,
@@ -54,12 +55,12 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    /// Whether it has just accepted an offer of the shard.
-    /// Why the leader has offered us the shard, unless we have since lost it.
+    /// Why the leader has offered us the shard, unless that leader has since been lost.
     pub fn offered(&self) -> Option<MoveCause> {
         self.offered.filter(|_| self.lost_leader_at.is_none())
     }
 
+    /// Whether it has just accepted an offer of the shard.
     pub fn expects_shard(&self, now: Time) -> bool {
         self.offer_accepted_at.is_some_and(|at| now - at < OFFER_LIFE)
     }
@@ -224,7 +225,8 @@ impl Follower {
         }
     }
 
-    /// A replica goes only on its leader's word. Our own map could be too old to show that we count.
+    /// A replica outside the replica set is dropped only when the leader says so, because our own map
+    /// may be too old to show that we have joined the set.
     fn ask_to_drop_if_spare<G: Game>(&mut self, core: &ShardCore<G>, cx: &mut Context<G>) {
         let now = cx.env.now;
         if let (Some(active), Some(_)) = (&core.placement.active, &core.replica)
@@ -237,7 +239,9 @@ impl Follower {
     }
 }
 
-/// This worker's place in the order of succession, if it has one.
+/// This worker's place in the order of succession, if it has one: how many times `TURN` it waits
+/// before its pre-vote. The followers come first, and then the leader's own worker. A new shard has
+/// only its founder, and after an accepted loss one outsider comes last.
 fn turn<G: Game>(core: &ShardCore<G>, cx: &Context<G>) -> Option<u32> {
     let Some(active) = &core.placement.active else {
         let (shards, servers) = (cx.env.cluster.shards, cx.env.settings.founding_servers);

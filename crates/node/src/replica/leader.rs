@@ -23,9 +23,9 @@ const AWAIT_LAST_LEADER: Duration = Duration::from_secs(1);
 pub(crate) struct Leader {
     commit: CommitPoint,
     reconfiguration: Reconfiguration,
-    /// To the quickest follower, as of the last round of timers.
+    /// The round trip to the quickest follower, as of the last round of timers.
     round_trip: Duration,
-    /// What a snapshot of the shard would be for, likewise.
+    /// Why a follower would need a snapshot, as of the same round. It decides how urgent one is.
     purpose: Purpose,
     completeness_timer: Interval,
 }

@@ -1,8 +1,8 @@
 //! One worker's replica of a shard: its sessions, the log that made them, and how much of that is
 //! on disk.
 //!
-//! A replica applies each entry, committed or not. It is never rolled back: one that has gone the
-//! wrong way is replaced by a snapshot.
+//! A replica applies entries without waiting for them to be committed. It is never rolled back: one
+//! whose log differs from a new leader's is replaced by a snapshot.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -53,8 +53,8 @@ pub(crate) struct Replica<G: Game> {
     backlog: Backlog,
     /// A leader's inputs since the last entry of `log`.
     batch: InputBatch<G::Input>,
-    /// It has all that this worker confirmed from this incarnation on. Earlier ones may have
-    /// confirmed more than their disk kept.
+    /// The replica has every entry that this worker has acked since this incarnation. Earlier ones
+    /// may have acked more than their disk kept.
     pub unbroken_since: Incarnation,
     /// The offset up to which every follower was last known to have the log.
     pub low_water_mark: LogOffset,
@@ -135,7 +135,8 @@ impl<G: Game> Replica<G> {
         })
     }
 
-    /// `vouch` only if the reader is this worker after a restart, and will find all it confirmed.
+    /// To `vouch` is to record that no acked entry is missing. Do so only in a checkpoint, and only
+    /// if the disk will hold all that this worker has acked when it is next started.
     /// `coverage` is that of the cold store which goes with the snapshot.
     pub fn write_snapshot(&mut self, game: &G, vouch: bool, coverage: Coverage, out: &mut Vec<u8>) {
         self.write_snapshot_head(game, vouch, coverage, out);
@@ -312,6 +313,7 @@ impl<G: Game> Replica<G> {
         self.sessions.clock.saturating_add(self.backlog.ticks.into())
     }
 
+    /// Gives the session table the entries that wait in the backlog.
     #[inline]
     fn catch_up(&mut self, cx: &Context<G>) {
         if self.backlog.bytes > 0 {

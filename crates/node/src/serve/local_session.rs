@@ -25,8 +25,9 @@ pub(super) struct LocalSession {
     pub strikes: u32,
     /// Whether the client has sent us anything but probes, which it sends to every replica.
     pub knows_leader: bool,
-    /// What its last packet said of these. See [`surefoot_wire::input::Report`].
+    /// The route that its last long header named. See [`surefoot_wire::input::Report`].
     pub route: Option<u8>,
+    /// Whether its last packet asked for states in place of digests.
     pub wants_state: bool,
     pub unconfirmed: Unconfirmed,
     /// Of the session's state, once a reply has needed it.

@@ -130,8 +130,8 @@ impl<G: Game> Serving<'_, G> {
         !self.commit.is_advancing(self.cx.env.now) && self.commit.offset < self.replica.log.end()
     }
 
-    /// Until the cold store is complete, a player who is not in it may not be new, and one who is
-    /// may be out of date. So whatever needs a player from there has to wait.
+    /// Whether the cold store has all of the shard's offline players. Until it does, one who is missing
+    /// might have played before, and one who is there might be out of date. So reads must wait.
     pub(super) fn has_offline_players(&self) -> bool {
         self.replica.coverage.is_complete()
     }
@@ -171,7 +171,7 @@ impl<G: Game> Serving<'_, G> {
     }
 
     /// Starts a slot afresh. Its packets are numbered from 0 again, so it must have no
-    /// connection, or a new one.
+    /// connection, or a new one: under the old key, that would use nonces twice.
     pub(super) fn reset_local(&mut self, slot: Slot) {
         let tick = self.replica.sessions.get(slot).map(|session| session.tick).unwrap_or_default();
         let local = LocalSession::new(self.cx.env.now, tick, self.replica.log.end());
