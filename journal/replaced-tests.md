@@ -8,7 +8,7 @@ Someone who had written none of these changes compared each replaced test with t
 | --- | --- |
 | Three tests of logins under pressure became two | Stricter: more cases, and 2 s for an answer in place of 20 s |
 | Returning from a rest, flapping, backing off, and fillers behind an endless queue | As strict or stricter |
-| A slow leader stays if the others are 92% busy, where it was 90% | **Weaker, and still so.** At 90% the test fails: the leader hands over. The likely cause is that the others' average stays just under the 90% that ends calm, and that with no sessions they claim their initial capacity. The cure belongs in ejection, not in the test |
+| A slow leader stays if the others are 92% busy, where it was 90% | **Weaker**, and since mended. At 90% the leader handed over, probably because the others' average stayed just under the 90% that ended calm. Calm now ends at 88%, and the test is back at 90% |
 | A slow network grows to 400 ms, where it was a step of 100 ms | Stricter on failovers, but it no longer tried a small delay. Both are now tested |
 | Fillers resume within 130 passes of a queue's end, where it was 6 | Looser by design, which now holds fillers for 1 s. We took the rest for slack, and 106 failed: the controller remembers the delay for up to two intervals more |
 | Every input is applied within a tick while shedding | Still so for a worker that is a tick behind. Under a standing queue it is four ticks: a looser limit, which is the new design, and within T6 |
@@ -35,3 +35,21 @@ wrong, and a follower whose clock is behind must pass a login on. Both are teste
 `crates/net/src/sys/watched.rs` is not sound by Rust's rules, and cannot be made so: it drops frames without their destructors. We read it for what can go wrong in practice.
 The jump point is never stale, a call's number is never used again, and the signal mask is restored. One race is narrowed: an interrupt that was already on its way could take
 a held thread out of `exit`. Four hazards remain, and the file now lists them. The worst is a game that allocates in a server with another allocator than the system's, so the `Game` trait warns of it.
+
+## A second check
+
+Another reader, who had written none of these changes either, read each one's history. "Planted" means that we put the bug in and ran the test.
+The other verdicts come from reading alone.
+
+| Change | Verdict |
+| --- | --- |
+| The Reset test forges a long Input, where it copied one of the client's | As strict: the packet is smaller, and its number is still one that the client has sent. But **neither version caught** a planted client that heeds a Reset while states come, because the next state cancels the login. The test now looks at once, and catches it. Its comment said that no short Input earns a Reset. One for an empty slot does, and has a test |
+| `no_packet_makes_the_game_look_at_a_quarantined_player` goes through `handle_player` | Stricter: it covers the packet's whole path. It fails when the guard in `prefetch` is taken out (planted) |
+| `c-flickering-owner` no longer sets `node.follow` | As strict. The setting is gone, and the steps and limits are the same. Its takeovers must now make deferred steps too |
+| The relay's probe goes to one follower, where it went to both | As strict, for the new design: each probe reaches the leader and exactly one follower, and both followers are drawn |
+| "Make the replaced fault tests as strict as those before them" | It only adds or tightens. Two of its limits were taken back in "Record the two limits that the new design does not meet". The 90% has returned. The 130 passes before fillers resume have not, and stay looser than 106 |
+| The lab's T3 accepts `copying` | With `--offline-players` it is a looser promise, which the documents state, and the copy must end within 600 s. **Without that flag it is weaker:** a shard may stay `copying` for ever, and the trial passes. The simulator excuses `copying` only in a run with offline players, and the lab should do the same |
+| The checker excuses a second receipt for one era | Looser, but narrow and needed. The command must be from before a loss, and the session must already be in a later era. A test has both sides |
+| The checker excuses a state whose receipt was still missing when a loss was accepted | Looser, and needed, since the receipt may tell of another history. Such states are still counted, as `CommandAfterLoss`. It is wider than it need be: a loss of any shard excuses the sessions of all. No test of the checker names it |
+| `a_full_cluster_may_refuse…` has a cap of 15, where it had 20 | As strict. Four servers kept back a quarter of 20, so there are 60 places before and after, and the assertions are the same |
+| The simulator admits everyone in runs with `limp` or `rush` | **Weaker.** The reason given is that a queue must not keep players from being read back, but the setting holds for the whole run. The `shortage` story has it too, so none of the three tries the default admission, and a worker that went on refusing after its queue had ended would pass. The read-back should wait for the fault's end instead |
