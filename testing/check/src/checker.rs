@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use surefoot_client::{AsPredicted, Ending, Event, Refusal};
 use surefoot_game::bytemuck::{bytes_of, from_bytes};
 use surefoot_game::{
-    Blocks, Lead, MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch_start,
+    Blocks, Era, Lead, MAX_COMMAND_BYTES, Playtest, SessionId, Tick, Time, prefetch_start,
 };
 use surefoot_node::admin::Player;
 use surefoot_node::commands::Receipt;
@@ -17,11 +17,11 @@ use surefoot_wire::state::{Account, Mark, Reply};
 
 use crate::allowance::Allowance;
 use crate::chain::{Chain, Claim};
-use crate::commands::listed_from;
+use crate::commands::{Commands, listed_from, may_be_first_step};
 use crate::lag::Lag;
 use crate::presence::Presence;
 use crate::reads::Reads;
-use crate::record::{Entry, Saved, State};
+use crate::record::{Applied, Entry, Saved, State};
 use crate::search::same;
 use crate::view::Views;
 use crate::violation::{Objection, broken};
@@ -272,7 +272,7 @@ impl<G: Playtest> Checker<G> {
         // Until a player's first step in an era, an import may move its commands on by a tick, or
         // bring a state that has them already. The answer then binds nobody.
         let commands = self.chain.commands.get_or_insert_default();
-        if audit.is_restoring && tick.era().0 > 0 && tick <= tick.era().first_tick() + 2 {
+        if audit.is_restoring && may_be_first_step(tick) {
             return commands.carry(key, receipt);
         }
         // A salvaged copy may have had the command where no client saw it, in a past of its own.
@@ -283,6 +283,25 @@ impl<G: Playtest> Checker<G> {
             .promise(key, receipt, self.chain.tick.era())
             .and_then(|()| commands.check_due(self.chain.tick));
         audit.judge(self.session, tick, verdict);
+    }
+
+    /// A read has listed these commands as applied by the first step of `era`.
+    pub(crate) fn first_step_read(
+        &mut self,
+        audit: &mut Audit<G>,
+        era: Era,
+        applied: &[(u128, Receipt)],
+    ) {
+        if self.chain.commands.as_mut().is_some_and(|it| it.learn_first_step(era, applied)) {
+            let listed = |&(key, Receipt { tick, number }): &(u128, Receipt)| Applied {
+                key: key.to_be_bytes(),
+                tick,
+                number,
+            };
+            let entry = || Entry::FirstStep { era, applied: applied.iter().map(listed).collect() };
+            audit.note(Some(self.session), entry);
+            self.resume(audit, Patience::Wait);
+        }
     }
 
     /// The admin API refused the command, because too many are waiting.
@@ -306,6 +325,7 @@ impl<G: Playtest> Checker<G> {
         now: Time,
         player: Option<&Player>,
     ) {
+        player.inspect(|player| self.learn_from_read(audit, player));
         let must_wait = |player: &Player| {
             self.waiting.patience == Patience::Wait && self.lacks_receipt(now, player.tick, &[])
         };
@@ -336,15 +356,24 @@ impl<G: Playtest> Checker<G> {
 
     #[inline]
     fn reply_lacks_receipt(&self, now: Time, reply: &Reply) -> bool {
-        (!self.profile.honest || listed_from(&reply.marks).is_some())
-            && self.lacks_receipt(now, reply.account.tick, &reply.marks)
+        let (tick, marks) = (reply.account.tick, &reply.marks);
+        let awaits_first_step = |it: &Commands| it.awaits_first_step(self.chain.tick, marks);
+        (!self.profile.honest || listed_from(marks).is_some())
+            && (self.lacks_receipt(now, tick, marks)
+                || self.is_replayed(tick)
+                    && self.chain.commands.as_deref().is_some_and(awaits_first_step))
     }
 
     /// Whether a command that has neither a receipt nor one of `marks` may lie on the way to `tick`.
     fn lacks_receipt(&self, now: Time, tick: Tick, marks: &[Mark]) -> bool {
+        self.is_replayed(tick)
+            && self.chain.commands.as_ref().is_some_and(|it| it.awaits_receipt(now, marks))
+    }
+
+    /// Whether a state for `tick` is judged by stepping to it from the head.
+    fn is_replayed(&self, tick: Tick) -> bool {
         let head = self.chain.tick;
-        let is_replayed = tick > head && tick.era() == head.era() && !self.is_unknown();
-        is_replayed && self.chain.commands.as_ref().is_some_and(|it| it.awaits_receipt(now, marks))
+        tick > head && tick.era() == head.era() && !self.is_unknown()
     }
 
     #[inline]

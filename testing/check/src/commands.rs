@@ -30,7 +30,10 @@ pub(crate) struct Commands {
     /// Promises that no state has been held against yet.
     due: Vec<(Receipt, CommandBytes)>,
     /// What was due when the last era ended. It is due at this era's first step, unless it was lost.
+    /// This is only a guess: a loss or a restore may add commands, drop them and number them anew.
     carried: Vec<(Receipt, CommandBytes)>,
+    /// What each era's first step did apply, once a read's list of applied commands has told.
+    first_steps: Vec<(Era, Vec<(Receipt, u128)>)>,
     /// Ticks that were promised, and whose era is known to have ended before them.
     never_reached: Vec<Tick>,
     /// What happened up to here was taken on trust.
@@ -45,6 +48,11 @@ pub(crate) fn listed_from(marks: &[Mark]) -> Option<u64> {
     });
     let is_full = numbers.clone().count() >= MAX_COMMAND_MARKS;
     numbers.next().filter(|_| is_full)
+}
+
+/// Whether an era's first step may be the one for `tick`. An import takes a tick before it.
+pub(crate) fn may_be_first_step(tick: Tick) -> bool {
+    tick.era().0 > 0 && tick <= tick.era().first_tick() + 2
 }
 
 impl Commands {
@@ -104,6 +112,42 @@ impl Commands {
             self.carried.retain(|(_, carried)| *carried != bytes);
             self.carried.insert(0, (receipt, bytes));
         }
+    }
+
+    /// Takes the commands that a read lists as applied by the first step of `era`. Like marks, they
+    /// only say what to replay. Returns whether that was news.
+    pub fn learn_first_step(&mut self, era: Era, applied: &[(u128, Receipt)]) -> bool {
+        let is_news = self.first_step(era).is_none();
+        if is_news {
+            self.first_steps.push((era, applied.iter().map(|&(key, it)| (it, key)).collect()));
+        }
+        is_news
+    }
+
+    fn first_step(&self, era: Era) -> Option<&[(Receipt, u128)]> {
+        self.first_steps.iter().find(|(known, _)| *known == era).map(|(_, it)| &it[..])
+    }
+
+    /// Whether the step after `head` may be its era's first, and may have applied a command that
+    /// has no receipt for this era, and that `marks` had no room for.
+    pub fn awaits_first_step(&self, head: Tick, marks: &[Mark]) -> bool {
+        let commands = || {
+            marks.iter().filter_map(|mark| match *mark {
+                Mark::Command { tick, bytes, .. } => Some((tick, bytes)),
+                Mark::Fillers { .. } => None,
+            })
+        };
+        head == self.unknown_until
+            && may_be_first_step(head + 1)
+            && listed_from(marks).is_some_and(|number| number > 1)
+            && commands().all(|(tick, _)| tick > head)
+            && self.first_step(head.era()).is_none()
+            && self.unbound(head.era()).any(|it| commands().all(|(_, bytes)| bytes != it.bytes))
+    }
+
+    /// Those that no receipt has promised a tick of `era`.
+    fn unbound(&self, era: Era) -> impl Iterator<Item = &Issued> {
+        self.issued.iter().filter(move |it| it.promised.is_none_or(|tick| tick.era() != era))
     }
 
     /// The cluster said that too many commands are waiting.
@@ -208,15 +252,22 @@ impl Commands {
         self.carried.splice(..0, later);
     }
 
-    /// The commands that were promised for `tick`, and their numbers. With `carried`, also those
-    /// that the last era may have left for it.
+    /// The commands that were promised for `tick` or that a read has placed there, and their
+    /// numbers. With `may_guess`, and no such read, also those that the last era may have left.
     pub fn promised_for(
         &self,
         tick: Tick,
-        carried: bool,
+        may_guess: bool,
     ) -> impl Iterator<Item = (u64, CommandBytes)> {
-        let all = self.due.iter().chain(self.carried.iter().filter(move |_| carried));
-        all.filter(move |(it, _)| it.tick == tick).map(|(it, bytes)| (it.number, *bytes))
+        let first_step = self.first_step(tick.era());
+        let guessed = self.carried.iter().filter(move |_| may_guess && first_step.is_none());
+        let promised = self.due.iter().chain(guessed).filter(move |(it, _)| it.tick == tick);
+        let listed = first_step.into_iter().flatten().filter(move |(it, _)| it.tick == tick);
+        promised.map(|(it, bytes)| (it.number, *bytes)).chain(listed.filter_map(
+            move |(it, key)| {
+                Some((it.number, self.unbound(tick.era()).find(|issued| issued.key == *key)?.bytes))
+            },
+        ))
     }
 
     /// Whether a command whose receipt binds nobody may lie beyond `head`, where only marks could tell.

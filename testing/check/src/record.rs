@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::{Identity, MAX_COMMAND_BYTES, SessionId, Tick, Time};
+use surefoot_game::{Era, Identity, MAX_COMMAND_BYTES, SessionId, Tick, Time};
 use surefoot_wire::Epoch;
 use surefoot_wire::state::{Account, Form, Mark, Reply};
 
@@ -79,6 +79,13 @@ pub enum Entry {
         key: [u8; 16],
         tick: Tick,
         number: u64,
+    },
+    /// A read of the admin API said which commands the first step of an era applied.
+    FirstStep {
+        /// Which era.
+        era: Era,
+        /// The commands, in order.
+        applied: Vec<Applied>,
     },
     /// The API refused it, because too many were waiting.
     CommandRefused {
@@ -152,6 +159,18 @@ pub struct Saved {
     /// Every byte.
     #[serde(with = "hex")]
     pub state: Vec<u8>,
+}
+
+/// A command that the admin API lists as applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    /// Its idempotency key.
+    #[serde(with = "hex")]
+    pub key: [u8; 16],
+    /// The first state that shows it.
+    pub tick: Tick,
+    /// Its place among the player's commands.
+    pub number: u64,
 }
 
 impl State {

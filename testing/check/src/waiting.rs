@@ -3,7 +3,8 @@
 //! A reply lists only the newest few commands, a cheat may confirm marks unseen, and a read has no
 //! marks at all. Then only a receipt says where a command was applied, and the receipt can come
 //! long after the state. So from such a state on, all that the session's checker is told waits in
-//! order, and is judged once the receipts are in.
+//! order, and is judged once the receipts are in. At an era's first step, a read's list of applied
+//! commands stands for the receipts of those that the last era left pending.
 
 use std::net::SocketAddr;
 

@@ -7,12 +7,26 @@ use surefoot_wire::state::Account;
 
 use super::Checker;
 use crate::chain::Claim;
+use crate::commands::may_be_first_step;
 use crate::reads::Read;
 use crate::search::same;
 use crate::violation::{Objection, broken};
 use crate::{Audit, ClientId, Promise, Undecided};
 
 impl<G: Playtest> Checker<G> {
+    /// A command that a new era finds pending gets no new receipt, and the marks may have no room
+    /// for it. Then only a read's list of applied commands can place it.
+    pub(super) fn learn_from_read(&mut self, audit: &mut Audit<G>, player: &Player) {
+        let era = player.tick.era();
+        let Some(log) = &player.commands else { return };
+        let is_whole = log.forgotten.iter().all(|last| last.tick.era() != era);
+        if era.0 > 0 && !may_be_first_step(player.tick + 1) && is_whole {
+            let mut applied = log.applied.clone();
+            applied.retain(|(_, it)| it.tick.era() == era && may_be_first_step(it.tick));
+            self.first_step_read(audit, era, &applied);
+        }
+    }
+
     /// Holds a read against the earlier ones, and keeps it if no reply has come that far yet.
     pub(super) fn remember_read(
         &mut self,

@@ -4,7 +4,7 @@ use skyreach::Skyreach;
 use surefoot_check::{Promise, check_lines, mutation};
 use surefoot_client::Event;
 use surefoot_game::{Era, TICK, Tick};
-use surefoot_node::commands::Receipt;
+use surefoot_node::commands::{CommandLog, Receipt};
 
 use crate::rig::{CHEATER, HONEST, Rig, SESSION, rough_run};
 
@@ -124,6 +124,40 @@ fn a_burst_that_outruns_the_marks_is_judged_once_its_receipts_have_come() {
         }
         if is_first_dropped { rig.breaks(Promise::S5) } else { drop(rig.passes()) }
     }
+}
+
+/// Six commands are pending when an era ends, and its successor's first step applies `keys`.
+fn carried_into_a_new_era(keys: &[u64], first_number: u64) -> (Rig, CommandLog) {
+    let mut rig = played(10);
+    (1..=6).for_each(|key| rig.promise(key));
+    rig.audit.accept_loss(rig.now);
+    rig.owner.account.tick = Era(1).first_tick();
+    rig.rejoin();
+    rig.answer();
+    let mut log = CommandLog::default();
+    for (&key, number) in keys.iter().zip(first_number..) {
+        rig.apply_command_as(key, number);
+        log.applied.push((key.into(), Receipt { tick: rig.owner.account.tick + 1, number }));
+    }
+    (rig, log)
+}
+
+#[test]
+fn commands_that_a_new_era_drops_or_numbers_anew_are_placed_by_a_read() {
+    for (keys, first_number) in [(&[1, 2, 3, 4, 5, 6][..], 2), (&[3, 4, 5, 6], 7)] {
+        let (mut rig, log) = carried_into_a_new_era(keys, first_number);
+        rig.play(5);
+        rig.read_back_with(Some(log));
+        rig.passes();
+    }
+}
+
+#[test]
+fn s10_a_command_that_a_new_era_applies_twice_is_caught_beyond_the_marks() {
+    let (mut rig, log) = carried_into_a_new_era(&[1, 1, 2, 3, 4, 5, 6], 1);
+    rig.play(5);
+    rig.read_back_with(Some(log));
+    rig.breaks(Promise::S10);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use surefoot_game::{
     Blocks, Game, Loaded, MAX_COMMAND_BYTES, Movement, Playtest, SessionId, TICK, Tick, Time,
 };
 use surefoot_node::admin::Player;
-use surefoot_node::commands::Receipt;
+use surefoot_node::commands::{CommandLog, Receipt};
 use surefoot_wire::delta::Changes;
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::state::{
@@ -131,10 +131,14 @@ impl Rig {
     }
 
     pub fn apply_command(&mut self, key: u64) {
+        self.apply_command_as(key, key);
+    }
+
+    pub fn apply_command_as(&mut self, key: u64, number: u64) {
         self.change(|game, state| game.command(state, &game.sample_command(key)));
         let (bytes, tick) = (self.command_bytes(key), self.owner.account.tick + 1);
         let marks = &mut self.owner.marks;
-        marks.push(Mark::Command { tick, number: key, bytes });
+        marks.push(Mark::Command { tick, number, bytes });
         let is_command = |mark: &Mark| matches!(mark, Mark::Command { .. });
         if marks.iter().filter(|it| is_command(it)).count() > MAX_COMMAND_MARKS {
             marks.remove(marks.iter().position(is_command).unwrap());
@@ -202,10 +206,14 @@ impl Rig {
     }
 
     pub fn read_back(&mut self) {
+        self.read_back_with(None);
+    }
+
+    pub fn read_back_with(&mut self, commands: Option<CommandLog>) {
         let Account { tick, fillers, .. } = self.owner.account;
         let state = bytes_of(&self.owner.state).into();
         let player = Player {
-            commands: None,
+            commands,
             session: SESSION,
             tick,
             fillers,
