@@ -9,7 +9,7 @@ const TICK_NS: i128 = TICK.as_nanos() as i128;
 const DRIFT: i128 = 500;
 
 /// A logged reading arrives after it was taken, so the estimate can only be behind the leader's
-/// clock: a failover never makes credit.
+/// clock: a failover never makes credit. That needs `now` to be read after the entry has arrived.
 pub(crate) struct ShardClock {
     ahead_ns: i128,
     observed_at: Time,

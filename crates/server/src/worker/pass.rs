@@ -1,7 +1,7 @@
 //! The loop that joins a worker's logic to its sockets, its disk and its queues.
 //!
-//! Each pass reads the clock once and does a bounded amount of work. An input never leaves this
-//! thread.
+//! Each pass does a bounded amount of work, and reads the clock once for each batch of datagrams.
+//! An input never leaves this thread.
 
 use std::collections::HashMap;
 use std::thread::JoinHandle;
@@ -54,7 +54,9 @@ pub struct Loop<G: Game> {
     next_request: RequestId,
     askers: HashMap<RequestId, oneshot::Sender<Response>>,
     unsynced: Option<BatchNumber>,
-    last_pass_took: Duration,
+    /// The last time that the worker was told, and how long that pass went on afterwards.
+    told: Time,
+    worked_since_told: Duration,
     passes: Durations,
     stop: Option<oneshot::Sender<Result<()>>>,
 }
@@ -87,7 +89,8 @@ impl<G: Game> Loop<G> {
             next_request: RequestId(0),
             askers: HashMap::new(),
             unsynced: None,
-            last_pass_took: Duration::ZERO,
+            told: Time(0),
+            worked_since_told: Duration::ZERO,
             passes: Durations::default(),
             stop: None,
         }
@@ -98,7 +101,7 @@ impl<G: Game> Loop<G> {
         let mut shrunk_at = origin;
         let stopped = loop {
             let started = Instant::now();
-            let queue = self.pass(Time::from(started - origin));
+            let queue = self.pass(origin, Time::from(started - origin));
             if started - shrunk_at > SHRINK_EVERY {
                 self.worker.shrink(&mut self.out);
                 self.worker.set_wall_clock(Time::from(origin.elapsed()), crate::unix_ms());
@@ -106,7 +109,7 @@ impl<G: Game> Loop<G> {
             }
             let took = started.elapsed();
             self.passes.record(took);
-            self.last_pass_took = took;
+            self.worked_since_told = Time::from(started + took - origin) - self.told;
             if let Some(stopped) = self.stop.take() {
                 break stopped;
             }
@@ -126,24 +129,24 @@ impl<G: Game> Loop<G> {
         stopped.send(self.devices.store.close().map_err(Into::into)).ok();
     }
 
-    fn pass(&mut self, now: Time) -> Found {
-        self.follow_coordinator(now);
+    fn pass(&mut self, origin: Instant, started: Time) -> Found {
+        self.follow_coordinator(started);
         let Loop { worker, port, devices, out, .. } = self;
-        let peers = receive(&mut *devices.peers, &mut self.inbox, PEER_BATCHES, |inbox| {
+        let (inbox, mut now) = (&mut self.inbox, started);
+        let peers = receive(&mut *devices.peers, inbox, PEER_BATCHES, origin, |now, inbox| {
             inbox.iter_mut().map(|it| worker.handle_peer(now, it.bytes, out)).count()
         });
-        let players = receive(&mut *devices.players, &mut self.inbox, PLAYER_BATCHES, |inbox| {
+        let players = receive(&mut *devices.players, inbox, PLAYER_BATCHES, origin, |at, inbox| {
+            now = at;
             port.receive(worker, now, inbox.iter_mut().map(|it| (it.from, it.bytes)), out)
         });
         self.take_disk_events(now);
         let requests = self.take_requests(now);
 
         let backlogged = players == Found::Backlogged;
-        self.worker.end_pass(
-            now,
-            Pass { backlogged, previous_took: self.last_pass_took },
-            &mut self.out,
-        );
+        let previous_took = self.worked_since_told + (now - started);
+        self.worker.end_pass(now, Pass { backlogged, previous_took }, &mut self.out);
+        self.told = now;
 
         self.devices.send(now, &mut self.port, &mut self.out);
         if let Some(batch) = self.worker.poll_disk(|| self.devices.store.spare_batch()) {
@@ -249,16 +252,21 @@ impl Devices {
 }
 
 /// `handle` says how many packets a batch held, so that bundles do not make a pass longer.
+///
+/// The clock is read once a batch is in hand, so that no datagram seems to have come before it was
+/// sent. Otherwise a follower that stalled in a pass would take its leader's clock to be ahead by
+/// that much, and on taking over would grant the difference to every player.
 fn receive(
     endpoint: &mut dyn Endpoint,
     inbox: &mut Inbox,
     batches: usize,
-    mut handle: impl FnMut(&mut Inbox) -> usize,
+    origin: Instant,
+    mut handle: impl FnMut(Time, &mut Inbox) -> usize,
 ) -> Found {
     let mut received = 0;
     for _ in 0..batches {
         endpoint.receive(inbox);
-        received += handle(inbox);
+        received += handle(origin.elapsed().into(), inbox);
         if !inbox.is_full() && received < BACKLOG_PACKETS {
             return if received == 0 { Found::Idle } else { Found::Emptied };
         }
@@ -267,4 +275,48 @@ fn receive(
         }
     }
     Found::Backlogged
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{IpAddr, SocketAddr};
+    use std::os::fd::BorrowedFd;
+
+    use surefoot_net::Counters;
+
+    use super::*;
+
+    /// An endpoint in which the thread loses its core for a while.
+    struct Stalling;
+
+    const STALL: Duration = Duration::from_millis(20);
+
+    impl Endpoint for Stalling {
+        fn receive(&mut self, _: &mut Inbox) -> usize {
+            std::thread::sleep(STALL);
+            0
+        }
+        fn local_addr(&self) -> SocketAddr {
+            ([127, 0, 0, 1], 1).into()
+        }
+        fn send(&mut self, _: SocketAddr, _: &[u8]) {}
+        fn send_from(&mut self, _: IpAddr, _: SocketAddr, _: &[u8]) {}
+        fn flush(&mut self) {}
+        fn counters(&self) -> Counters {
+            Counters::default()
+        }
+        fn descriptors(&self) -> Vec<BorrowedFd<'_>> {
+            Vec::new()
+        }
+    }
+
+    #[test]
+    fn no_batch_is_dated_before_it_was_received() {
+        let mut date = Time(0);
+        receive(&mut Stalling, &mut Inbox::default(), 1, Instant::now(), |now, _| {
+            date = now;
+            0
+        });
+        assert!(date >= Time::from(STALL));
+    }
 }
