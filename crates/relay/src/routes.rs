@@ -71,10 +71,12 @@ impl Routes {
         let jitter = Duration::from_micros(self.entropy.below(wait.as_micros() as u64));
         self.ask_at = now + wait / 2 + jitter;
         let shard = self.any_shard();
-        let leader = self.endpoints(shard).first().copied();
-        let leader = leader.filter(|_| self.entropy.below(SEED_TURN) > 0);
+        // Any replica will do. Were only leaders asked, a cluster of few shards could have none alive.
+        let nth = self.entropy.below(self.endpoints(shard).len() as u64) as usize;
+        let replica = self.endpoints(shard).get(nth).copied();
+        let replica = replica.filter(|_| self.entropy.below(SEED_TURN) > 0);
         let seed = self.seeds.get(self.entropy.below(self.seeds.len() as u64) as usize);
-        let to = self.ask_again.take().or(leader).or(seed.copied())?;
+        let to = self.ask_again.take().or(replica).or(seed.copied())?;
         let digest = digest(self.by_shard.iter().map(|route| route.version));
         Some((to, Query { cluster_info: self.cluster_info, digest }))
     }
