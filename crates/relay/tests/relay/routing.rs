@@ -110,3 +110,16 @@ proptest! {
         prop_assert_eq!(accounted, 2 * junk.len() as u64);
     }
 }
+
+#[test]
+fn a_relay_learns_of_a_failover_though_its_seed_and_every_leader_are_dead() {
+    let mut rig = Rig::new(Limits::default());
+    (0..SHARDS).for_each(|shard| rig.place(shard, 2, 0));
+    rig.run(Duration::from_millis(200));
+    assert!(every_leader_is(&mut rig, |_| 0));
+    rig.alive = vec![1, 2];
+    rig.run(Duration::from_millis(300));
+    (0..SHARDS).for_each(|shard| rig.place(shard, 3, 1));
+    rig.run(Duration::from_millis(200));
+    assert!(every_leader_is(&mut rig, |_| 1));
+}

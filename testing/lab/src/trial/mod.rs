@@ -220,7 +220,11 @@ impl<G: Playtest> Conductor<'_, G> {
         let tended = self.rig.relays.tend(self.generators.elapsed());
         self.failures.extend(tended.err().map(|error| format!("{error:#}")));
         let seen = self.rig.status();
-        let protected = seen.as_ref().is_some_and(|(_, it)| protection::is_protected(self.rig, it));
+        // Only a world with offline players has an excuse to be still copying them.
+        let protected = seen.as_ref().is_some_and(|(_, it)| {
+            protection::is_protected(self.rig, it)
+                && (self.offline.is_some() || !protection::is_copying(it))
+        });
         let now = self.generators.elapsed();
         self.stopwatches.observe(now, protected);
         if let Some((admin, status)) = seen {
