@@ -9,7 +9,7 @@ use surefoot_wire::state::{Account, Mark};
 use crate::allowance::Allowance;
 use crate::commands::{CommandBytes, Commands, listed_from};
 use crate::history::History;
-use crate::search::{Options, Path, Step, apply_command, find_path, place, same};
+use crate::search::{Options, Path, Step, apply_command, find_path, find_path_within, place, same};
 use crate::sent::Pending;
 use crate::violation::{Objection, broken};
 use crate::{ClientId, Promise, Sent, Shown, Undecided};
@@ -18,6 +18,8 @@ use crate::{ClientId, Promise, Sent, Shown, Undecided};
 const MAX_UNSEEN_STEPS: u64 = 100_000;
 /// How many ways of placing unanswered commands are replayed for one read.
 const MAX_PLACEMENTS: usize = 2_000;
+/// How many steps all of those together may spend on searching among rival payloads.
+const PLACEMENT_STEPS: usize = 1_000_000;
 
 /// What a tick may have been, and what it was.
 type Explained<G> = (Options<G>, Step<<G as Game>::Input>);
@@ -279,11 +281,14 @@ impl<G: Playtest> Chain<G> {
         let Err(Objection::Undecided(Undecided::UnplacedCommand)) = verdict else { return verdict };
         let (mut ticks, fillers) = self.options(claim)?;
         let commands = Vec::from_iter(self.commands.iter().flat_map(|it| it.unplaced()));
-        let fits = |ticks: &[Options<G>]| {
-            matches!(find_path(game, &self.state, ticks, 0, claim.state), Path::Found(_))
+        let mut spare = PLACEMENT_STEPS;
+        let mut fits = |ticks: &[Options<G>]| {
+            let path = find_path_within(game, &self.state, ticks, 0, claim.state, &mut spare);
+            matches!(path, Path::Found(_))
         };
         let mut tries = if fillers == 0 { MAX_PLACEMENTS } else { 0 };
-        let found = (0..ticks.len()).any(|at| place(&mut ticks, at, &commands, &mut tries, &fits));
+        let found =
+            (0..ticks.len()).any(|at| place(&mut ticks, at, &commands, &mut tries, &mut fits));
         if found { Ok(()) } else { verdict }
     }
 

@@ -51,9 +51,22 @@ pub(crate) fn find_path<G: Game>(
     unplaced: usize,
     to: &G::State,
 ) -> Path<G::Input> {
+    find_path_within(game, from, ticks, unplaced, to, &mut { usize::MAX })
+}
+
+/// [`find_path`] for one of many searches. The steps beyond one plain replay come out of `spare`.
+pub(crate) fn find_path_within<G: Game>(
+    game: &G,
+    from: &G::State,
+    ticks: &[Options<G>],
+    unplaced: usize,
+    to: &G::State,
+    spare: &mut usize,
+) -> Path<G::Input> {
     let lanes = ticks.iter().map(|options| options.payloads.len()).max().unwrap_or(0).max(1);
     let open = ticks.iter().filter(|options| !options.payloads.is_empty()).count();
-    let budget = BUDGET_STEPS + ticks.len();
+    let allowed = BUDGET_STEPS.min(*spare);
+    let budget = allowed + ticks.len();
     let mut search = Search { game, ticks, to, lanes, budget, path: Vec::new(), cut_short: false };
     for changes in 0.. {
         search.cut_short = false;
@@ -67,6 +80,7 @@ pub(crate) fn find_path<G: Game>(
             break;
         }
     }
+    *spare -= allowed.saturating_sub(search.budget);
     if search.budget == 0 { Path::TooMany } else { Path::None }
 }
 
@@ -77,7 +91,7 @@ pub(crate) fn place<G: Game>(
     at: usize,
     commands: &[CommandBytes],
     tries: &mut usize,
-    fits: &impl Fn(&[Options<G>]) -> bool,
+    fits: &mut impl FnMut(&[Options<G>]) -> bool,
 ) -> bool {
     for (nth, bytes) in commands.iter().enumerate() {
         for position in 0..=ticks[at].commands.len() {

@@ -1,5 +1,7 @@
 //! No false alarms.
 
+use std::time::{Duration, Instant};
+
 use skyreach::Skyreach;
 use surefoot_check::{Profile, Shown, check_directory, record};
 use surefoot_client::Event;
@@ -144,4 +146,25 @@ fn an_accepted_loss_passes_if_the_client_says_so() {
     rig.play(50);
     rig.read_back();
     rig.passes();
+}
+
+#[test]
+fn a_read_beyond_rival_payloads_and_unanswered_commands_is_given_up_soon() {
+    let mut rig = Rig::new(CHEATER);
+    rig.play(1);
+    for nth in 0..200 {
+        if nth % 20 == 0 {
+            rig.issue(nth + 1);
+            rig.apply_command(nth + 1);
+        }
+        let rival = rig.rng.any();
+        let payloads = [rig.send_next(), rig.send(rival)];
+        let second = rig.rng.one_in(2);
+        rig.step(payloads[usize::from(second)]);
+    }
+    rig.read_back();
+    let began = Instant::now();
+    let (findings, _) = rig.finish();
+    assert_eq!((findings.violation_count, findings.states_undecided), (0, 1));
+    assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
 }
