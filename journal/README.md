@@ -56,6 +56,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Why the checkers missed ten bugs](why-the-checkers-missed-ten.md) | Their common blind spots, and a check of the cures and of the changed tests |
 | [A search around eras and backups](search-after-loss.md) | What a restore and an accepted loss could still lose |
 | [Five findings left open](open-findings.md) | A stalled disk, many commands in flight, and the slow hover: which were the system's fault, and which the checker's |
+| [A stale clock, and guessed commands](stale-clock-and-guessed-commands.md) | How a stalled follower made credit, and why the checker saw forks after a loss that were none |
 | [Waking after a loss](waking-after-a-loss.md) | Why a frozen leader waits before it answers, and how a backend learns of lost commands |
 | [Replaced fault tests](replaced-tests.md) | Which had become weaker, and whether the jump out of a call is sound |
 

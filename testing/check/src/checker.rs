@@ -163,7 +163,7 @@ impl<G: Playtest> Checker<G> {
         mut on_shown: impl FnMut(Shown),
     ) {
         let must_wait = |reply: &Reply| {
-            self.waiting.patience == Patience::Wait && self.reply_lacks_receipt(now, reply)
+            self.reply_lacks_receipt(now, reply) && self.patience() == Patience::Wait
         };
         if self.waiting.has_begun() || matches!(event, Event::Heard(reply, _) if must_wait(reply)) {
             return self.waiting.push(audit, Call::of_event(now, client, server, event));
@@ -327,7 +327,7 @@ impl<G: Playtest> Checker<G> {
     ) {
         player.inspect(|player| self.learn_from_read(audit, player));
         let must_wait = |player: &Player| {
-            self.waiting.patience == Patience::Wait && self.lacks_receipt(now, player.tick, &[])
+            self.lacks_receipt(now, player.tick, &[]) && self.patience() == Patience::Wait
         };
         if self.waiting.has_begun() || player.is_some_and(must_wait) {
             return self.waiting.push(audit, Call::Read(asked, now, player.cloned()));
@@ -367,7 +367,18 @@ impl<G: Playtest> Checker<G> {
     /// Whether a command that has neither a receipt nor one of `marks` may lie on the way to `tick`.
     fn lacks_receipt(&self, now: Time, tick: Tick, marks: &[Mark]) -> bool {
         self.is_replayed(tick)
-            && self.chain.commands.as_ref().is_some_and(|it| it.awaits_receipt(now, marks))
+            && self
+                .chain
+                .commands
+                .as_ref()
+                .is_some_and(|it| it.awaits_receipt(now, tick.era(), marks))
+    }
+
+    /// A state may still be on its way when a loss is accepted, and arrive among the next era's receipts.
+    fn patience(&self) -> Patience {
+        let era = self.chain.tick.era();
+        let has_ended = self.chain.commands.as_ref().is_some_and(|it| it.has_outlived(era));
+        if has_ended { Patience::EndedByLoss } else { self.waiting.patience }
     }
 
     /// Whether a state for `tick` is judged by stepping to it from the head.
@@ -379,7 +390,7 @@ impl<G: Playtest> Checker<G> {
     #[inline]
     fn conclude(&self, audit: &mut Audit<G>, tick: Tick, mut verdict: Result<(), Objection>) {
         if let Err(Objection::Undecided(why @ Undecided::UnplacedCommand)) = &mut verdict
-            && self.waiting.patience == Patience::EndedByLoss
+            && self.patience() == Patience::EndedByLoss
         {
             *why = Undecided::CommandAfterLoss;
         }

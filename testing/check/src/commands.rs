@@ -13,8 +13,9 @@ struct Issued {
     key: u128,
     bytes: CommandBytes,
     promised: Option<Tick>,
-    /// When it was first issued, until it has any receipt.
-    awaited_since: Option<Time>,
+    issued_at: Time,
+    /// The era of its first receipt. That does not say whether an earlier era applied it too.
+    answered_in: Option<Era>,
     /// Whether it was issued again once its era was known to have ended without it.
     repeated_after_its_era: bool,
     /// How many losses had been accepted when it was first issued.
@@ -66,7 +67,8 @@ impl Commands {
                 key,
                 bytes,
                 promised: None,
-                awaited_since: Some(now),
+                issued_at: now,
+                answered_in: None,
                 repeated_after_its_era: false,
                 losses_before,
             }),
@@ -80,7 +82,7 @@ impl Commands {
         };
         let tick = receipt.tick;
         let is_excused = self.excused.contains(&(tick, issued.bytes));
-        issued.awaited_since = None;
+        issued.answered_in.get_or_insert(tick.era());
         match issued.promised.replace(tick) {
             Some(earlier) if earlier == tick && issued.repeated_after_its_era => {
                 return broken(
@@ -107,7 +109,7 @@ impl Commands {
     /// have no room for the command, a replay tries it there.
     pub fn carry(&mut self, key: u128, receipt: Receipt) {
         if let Some(issued) = self.issued.iter_mut().find(|issued| issued.key == key) {
-            issued.awaited_since = None;
+            issued.answered_in.get_or_insert(receipt.tick.era());
             let bytes = issued.bytes;
             self.carried.retain(|(_, carried)| *carried != bytes);
             self.carried.insert(0, (receipt, bytes));
@@ -190,12 +192,19 @@ impl Commands {
         Ok(())
     }
 
-    /// Whether one that was issued by `now` has no receipt, has not shown, and is not among `marks`.
-    pub fn awaits_receipt(&self, now: Time, marks: &[Mark]) -> bool {
+    /// Whether a receipt has told of an era after this one, for which no more are then to be had.
+    pub fn has_outlived(&self, era: Era) -> bool {
+        self.issued.iter().any(|it| it.answered_in > Some(era))
+    }
+
+    /// Whether one that was issued by `now` has no receipt from `era` or before, has not shown, and
+    /// is not among `marks`.
+    pub fn awaits_receipt(&self, now: Time, era: Era, marks: &[Mark]) -> bool {
         self.issued.iter().any(|issued| {
             let is_it =
                 |mark: &Mark| matches!(mark, Mark::Command { bytes, .. } if *bytes == issued.bytes);
-            issued.awaited_since.is_some_and(|since| since.micros() <= now.micros())
+            issued.answered_in.is_none_or(|answered_in| answered_in > era)
+                && issued.issued_at.micros() <= now.micros()
                 && !marks.iter().any(is_it)
                 && !self.has_shown(issued.bytes)
         })
@@ -272,7 +281,7 @@ impl Commands {
 
     /// Whether a command whose receipt binds nobody may lie beyond `head`, where only marks could tell.
     pub fn in_doubt(&self, head: Tick) -> bool {
-        let is_unbound = |it: &Issued| it.promised.is_none() && it.awaited_since.is_none();
+        let is_unbound = |it: &Issued| it.promised.is_none() && it.answered_in.is_some();
         self.carried.iter().any(|(receipt, _)| receipt.tick > head)
             || self.issued.iter().any(|it| is_unbound(it) && !self.has_shown(it.bytes))
     }

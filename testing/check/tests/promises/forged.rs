@@ -126,6 +126,26 @@ fn a_burst_that_outruns_the_marks_is_judged_once_its_receipts_have_come() {
     }
 }
 
+#[test]
+fn receipts_from_a_later_era_do_not_say_that_an_earlier_one_lacked_the_commands() {
+    let mut rig = played(10);
+    let mut late = Vec::new();
+    for key in 1..=6 {
+        rig.issue(key);
+        rig.apply_command(key);
+        rig.step_next();
+        late.push(rig.reply());
+    }
+    rig.audit.accept_loss(rig.now);
+    for number in 1..=6 {
+        let receipt = Receipt { tick: Era(1).first_tick() + 1, number };
+        rig.checker.command_promised(&mut rig.audit, number.into(), receipt);
+    }
+    late.into_iter().rev().for_each(|packet| rig.deliver(packet));
+    let (findings, _) = rig.finish();
+    assert_eq!((findings.violations, findings.honest_states_undecided), (vec![], 0));
+}
+
 /// Six commands are pending when an era ends, and its successor's first step applies `keys`.
 fn carried_into_a_new_era(keys: &[u64], first_number: u64) -> (Rig, CommandLog) {
     let mut rig = played(10);
