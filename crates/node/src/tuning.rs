@@ -40,7 +40,7 @@ pub const LOAD_MEMORY: Duration = ms(400);
 /// And the busy time that balance goes by, over this long.
 pub const SPEED_MEMORY: Duration = ms(30_000);
 /// How busy admission lets the survivors of a crash become.
-pub const FULL_PERCENT: u32 = 95;
+pub const FULL_PERCENT: u32 = 85;
 /// The sessions that a worker takes before it has measured what they cost.
 pub const INITIAL_CAPACITY: u32 = 200;
 /// A login that finds no room is left to ask again for this long, before it is refused.

@@ -9,7 +9,7 @@ use surefoot_net::thread::allowed_cores;
 
 use crate::wait;
 
-const PROBE_FOR: Duration = Duration::from_secs(2);
+const PROBE_FOR: Duration = Duration::from_secs(8);
 const PROBE_PERIOD: Duration = Duration::from_millis(1);
 const HALT_POLL_NS: &str = "/sys/module/haltpoll/parameters/guest_halt_poll_ns";
 const IDLE_DRIVER: &str = "/sys/devices/system/cpu/cpuidle/current_driver";
@@ -19,7 +19,8 @@ const IDLE_DRIVER: &str = "/sys/devices/system/cpu/cpuidle/current_driver";
 pub struct Probe {
     /// The cores that the lab may use.
     pub cores: usize,
-    /// The mean lateness of a thread on each core that wakes once a millisecond.
+    /// The mean lateness of a thread on each core that wakes once a millisecond, and works for
+    /// two thirds of it.
     pub wakes_late_us: u64,
     /// The kernel's `cpuidle` driver.
     pub idle_driver: Option<String>,
@@ -43,7 +44,12 @@ impl Probe {
             let late = |wake| {
                 let due = start + PROBE_PERIOD * wake;
                 std::thread::sleep(due.saturating_duration_since(Instant::now()));
-                due.elapsed()
+                let late = due.elapsed();
+                // A crowded host is punctual with a machine that only sleeps.
+                while due.elapsed() < PROBE_PERIOD * 2 / 3 {
+                    std::hint::spin_loop();
+                }
+                late
             };
             (1..=wakes).map(late).sum::<Duration>() / wakes
         };
