@@ -244,8 +244,7 @@ impl Server {
 /// Adds the workers' takeovers up by their `cause` label, or without one, by their kind.
 fn moves(metrics: &Metrics) -> BTreeMap<String, u64> {
     let mut moves = BTreeMap::new();
-    for (labels, count) in metrics.series("surefoot_moves_total").filter(|(_, count)| *count > 0.0)
-    {
+    for (labels, count) in metrics.series("surefoot_moves_total") {
         let cause = labels.split_once("cause=\"").and_then(|(_, rest)| rest.split('"').next());
         *moves.entry(cause.unwrap_or_default().into()).or_default() += count as u64;
     }

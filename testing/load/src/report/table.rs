@@ -89,9 +89,10 @@ impl Report {
                 self.generator_cpu_s,
             )?;
         }
-        if !self.moves.is_empty() {
-            let moves = self.moves.iter().map(|(cause, count)| format!("{count} by {cause}"));
-            writeln!(f, "shards that changed owner: {}", moves.collect::<Vec<_>>().join(", "))?;
+        let moves = self.moves.iter().filter(|(_, count)| **count > 0);
+        let moves: Vec<_> = moves.map(|(cause, count)| format!("{count} by {cause}")).collect();
+        if !moves.is_empty() {
+            writeln!(f, "shards that changed owner: {}", moves.join(", "))?;
         }
         let digests = if self.replies == Replies::Digest { "; replies were digests" } else { "" };
         writeln!(
