@@ -204,6 +204,9 @@ impl<G: Playtest> Chain<G> {
             !same::<G>(&commanded, state) && self.rests_before(game, *tick, state)
         });
         if let Some(commands) = &mut self.commands {
+            if !same::<G>(state, &self.state) {
+                commands.doubt_earlier_eras();
+            }
             commands.begin_era(start, unreached.map(|(tick, _)| tick));
         }
     }

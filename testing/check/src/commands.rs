@@ -249,6 +249,11 @@ impl Commands {
         self.due.iter().map(|(it, bytes)| (it.tick, *bytes)).filter(|it| it.0 < end).min()
     }
 
+    /// A loss may have found a copy of an earlier era that went further than the last loss's did.
+    pub fn doubt_earlier_eras(&mut self) {
+        self.never_reached.clear();
+    }
+
     /// A new era begins at `start`. The last is known to have ended just before `unreached`, if given.
     pub fn begin_era(&mut self, start: Tick, unreached: Option<Tick>) {
         self.never_reached.extend(unreached);

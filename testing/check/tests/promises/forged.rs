@@ -3,7 +3,7 @@
 use skyreach::Skyreach;
 use surefoot_check::{Promise, check_lines, mutation};
 use surefoot_client::Event;
-use surefoot_game::{Era, TICK, Tick};
+use surefoot_game::{Era, Game, Playtest, TICK, Tick};
 use surefoot_node::commands::{CommandLog, Receipt};
 
 use crate::rig::{CHEATER, HONEST, Rig, SESSION, rough_run};
@@ -90,6 +90,28 @@ fn s10_a_new_era_drops_a_command_and_goes_on_confirming_it() {
         let new = rig.issue(1);
         rig.checker.command_promised(&mut rig.audit, 1, if is_dropped { old } else { new });
         if is_dropped { rig.breaks(Promise::S10) } else { drop(rig.passes()) }
+    }
+}
+
+#[test]
+fn s10_a_dropped_command_is_confirmed_again_only_if_a_second_loss_found_another_copy() {
+    for is_other_copy in [false, true] {
+        let mut rig = played(10);
+        let receipt = rig.issue(1);
+        rig.checker.command_promised(&mut rig.audit, 1, receipt);
+        for era in [Era(1), Era(2)] {
+            if era == Era(2) && is_other_copy {
+                let command = rig.game.sample_command(1);
+                rig.game.command(&mut rig.owner.state, &command);
+            }
+            rig.audit.accept_loss(rig.now);
+            rig.owner.account.tick = era.first_tick();
+            rig.rejoin();
+            rig.answer();
+        }
+        rig.issue(1);
+        rig.checker.command_promised(&mut rig.audit, 1, receipt);
+        if is_other_copy { drop(rig.passes()) } else { rig.breaks(Promise::S10) }
     }
 }
 
