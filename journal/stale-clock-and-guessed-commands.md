@@ -39,7 +39,7 @@ with a wrong command can still end at the right state. The checker then holds a 
 | 2316, with only disasters and restores | S10 | It guessed that they kept their numbers. A restore had moved them up by one, so it applied one twice |
 | 1978 | An unplaced command | Its guess at a first step did not fit |
 | 26, on an earlier build | S4 | It discarded receipts that were given during a restore. The state that it blamed shows the last of those commands, as it should |
-| 9894 and 19045 | S4, and an unplaced command | An answer was lost, and the retry got a receipt from the next era. It took that to mean that the earlier era had not applied the command |
+| 9894, 19045, 41718, 69083, 79733, 89431 | S1, S4, or an unplaced command | An answer was lost, and the retry got a receipt from the next era. It took that to mean that the earlier era had not applied the command |
 | 25639, with `disaster,restore,needless-loss,pause,mute` | S10 | One loss dropped two commands, and a second loss found an older server's copy that had applied them. It still held them to be dropped |
 
 **The first step of an era.** A search over subsets and orders would still find wrong ways that fit. But a read of the API lists the applied commands with
@@ -50,6 +50,7 @@ the state must still match in every byte, and a command that is applied twice is
 
 **What stays unknown.** If an era ends before any receipt or read has placed a command, nothing can. The checker still tries its best guess, but no longer takes the
 way for history. Late states on that way count as `before_trusted_state`, and a state that no guess fits as `command_after_loss`.
+Seed 41718 is of that kind, and had been reported as S1, so we replayed it by hand. With its four unlisted commands put in, the state extends the last one in every byte.
 
 ## A read that took minutes
 
