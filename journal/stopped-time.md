@@ -34,6 +34,8 @@ The common root is that time could be *written off* in several places. Now a ses
 may be void. To shorten that, a repeated Welcome now brings the state with it, which saves a round trip and 40 ms.
 On the `lossy` scenario's link (100 ms, 5% loss in bursts), 400 simulated players who joined lost 111 inputs in all, against 2 before. On real processes, 300 players
 lost 108 of 845,663 in 30 s, against none. Each was one run. The scenario's aim, 99.9% applied, still holds.
+It holds narrowly on saturated cores, which lengthen the handshake: the lab's test of that link once lost 61 of 55,044 inputs there, and failed. In memory, 700 players lost 102 of 364,163 inputs in 6 s,
+82 of them while joining. With 150 ms more grace for the first input they lost 88, and with the full hold 31. We first blamed the client's back-off, but one that ignores short silences still lost 74.
 
 **The checker** cannot take a reply's arrival for the session's present, because a delayed reply makes anyone look behind. It judges only states that answer a
 login or an input, against the time when that was sent, and only across unbroken runs of answers from one owner. It allows 2.5 s, since a record
@@ -67,3 +69,7 @@ So a worker answers any packet that it cannot open with a Reset of 9 bytes, like
 It is not sealed, so it must be harmless to forge. The client heeds it only while it hears no states, and only starts or hastens a login beside the old connection.
 A worker in a takeover sends none, or every failover would become a storm of logins. From the Reset to the next state the client makes no input, as at its first login,
 because fillers may have taken those ticks. The lab counts those frames as `inputs_unmade`: at most one a player on a clean link.
+
+At first any worker sent Resets once the shard had a settled leader. Then, on busy cores, the lab's tests of a restart and of a full disk dropped 1 and 4 inputs with no correction,
+which means that the clients never made them. A worker that has just lost its replica knows no connection, so it reset every client whose probe reached it before the new leader's first state did.
+We did not capture those two runs' packets, but a test of the node shows the fault every time. Now only the leader sends Resets, because only it knows that a connection is closed.

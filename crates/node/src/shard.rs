@@ -68,6 +68,10 @@ impl<G: Game> Shard<G> {
         if let Role::Leader(leading) = &self.role { Some(leading) } else { None }
     }
 
+    pub fn is_leader(&self) -> bool {
+        self.leading().is_some()
+    }
+
     /// Whether this worker leads the shard or is about to.
     pub fn is_mine(&self, now: Time) -> bool {
         if let Role::Follower(follower) = &self.role { follower.expects_shard(now) } else { true }
@@ -323,16 +327,10 @@ impl<G: Game> Shard<G> {
         packet: &mut [u8],
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
-        // In a takeover, or after its own restart, a worker may lack connections that live on. It
-        // must not send their clients off to log in.
-        let placement = &self.core.placement;
-        let leader = placement.latest_claim().filter(|_| placement.claim.is_none());
-        let is_settled = leader.is_some_and(|claim| claim.by.worker != cx.env.me.worker);
-        let unknown = if is_settled { Dropped::UnknownSession } else { Dropped::NotLeader };
         let session =
             self.core.replica.as_mut().and_then(|replica| replica.sessions.get_mut(header.slot));
-        let session = session.ok_or(unknown)?;
-        let connection = session.connection.as_mut().ok_or(unknown)?;
+        let session = session.ok_or(Dropped::NotLeader)?;
+        let connection = session.connection.as_mut().ok_or(Dropped::NotLeader)?;
         let may_answer = packet.len() >= PROBE_BYTES || from == connection.address;
         connection.open::<G>(header.expand(connection.number_seen, session.tick, 0), packet)?;
         if !may_answer || !connection.notice_timer.fire(cx.env.now, NOTIFY_EVERY) {

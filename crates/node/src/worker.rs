@@ -214,7 +214,11 @@ impl<G: Game> Worker<G> {
                 let shard = self.shards.get_mut(usize::from(header.shard.0));
                 let shard = shard.ok_or(Dropped::UnknownSession)?;
                 let outcome = shard.handle_inputs(&mut self.cx, from, header, packet, out);
-                if matches!(outcome, Err(Dropped::UnknownSession | Dropped::Forged)) {
+                // Any other worker may lack a connection that lives on: it may have restarted, or
+                // be waiting for a snapshot. Its reset would make that client stop its inputs.
+                if matches!(outcome, Err(Dropped::UnknownSession | Dropped::Forged))
+                    && shard.is_leader()
+                {
                     self.gate.reset(self.cx.env.now, from, header, out);
                 }
                 outcome

@@ -249,3 +249,19 @@ fn a_reset_is_smaller_than_a_short_input_for_an_empty_slot() {
     cluster.run(1);
     assert!(matches!(&cluster.to_strangers[..], [reset] if reset.bytes.len() < sent));
 }
+
+#[test]
+fn a_follower_that_lacks_the_session_does_not_stop_a_client_that_probes() {
+    let mut cluster = alone();
+    let (follower, logins) = ((cluster.leader() + 1) % SERVERS, cluster.count(Count::Logins));
+    run_in_silence(&mut cluster, 15);
+    let (from, mut bytes) = (cluster.players[0].address, Vec::new());
+    cluster.players[0].client.uplink().unwrap().write_probe(&Report::default(), &mut bytes);
+    cluster.servers[follower].disk = Default::default();
+    cluster.start(follower);
+    cluster.from_players = vec![Datagram { from, to: ports(follower).players, bytes }];
+    cluster.run(1);
+    assert!(cluster.players[0].client.next_input_at(cluster.now).is_some());
+    cluster.run(50);
+    assert_eq!(cluster.count(Count::Logins), logins);
+}
