@@ -103,16 +103,17 @@ pub async fn track(hub: Arc<Hub>) {
     }
 }
 
+/// What is known at once may be older than the move: a server that has just started, and handed a
+/// shard over for balance, still seems unfit. So the first look only excuses the servers that are
+/// draining, which may be gone by the second.
 async fn judge(hub: Arc<Hub>, mut moves: Vec<Move>) {
-    for wait in [Duration::ZERO, JUDGE_AFTER] {
-        tokio::time::sleep(wait).await;
-        let Some(servers) = hub.recent_servers().await else { return };
-        for moved in std::mem::take(&mut moves) {
-            match condition(&servers, moved.from) {
-                Condition::Draining => {}
-                Condition::Fit => moves.push(moved),
-                _ => hub.failovers.add(moved),
-            }
+    let Some(servers) = hub.recent_servers().await else { return };
+    moves.retain(|moved| condition(&servers, moved.from) != Condition::Draining);
+    tokio::time::sleep(JUDGE_AFTER).await;
+    let Some(servers) = hub.recent_servers().await else { return };
+    for moved in moves {
+        if !matches!(condition(&servers, moved.from), Condition::Fit | Condition::Draining) {
+            hub.failovers.add(moved);
         }
     }
 }

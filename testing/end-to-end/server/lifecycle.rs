@@ -36,6 +36,12 @@ fn states(players: &[api::Player]) -> Vec<(SessionId, &[u8])> {
     players.iter().map(|player| (player.session, &*player.state)).collect()
 }
 
+/// A server takes 1.3 s to decide whether a move was a failover.
+fn assert_no_failover_is_reported_later(rig: &Rig, server: usize) {
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(rig.admin(server).status().unwrap().failovers.is_empty());
+}
+
 #[test]
 fn stopping_and_starting_the_whole_cluster_loses_nothing() {
     let mut rig = Rig::started(3);
@@ -51,6 +57,7 @@ fn stopping_and_starting_the_whole_cluster_loses_nothing() {
         assert!(!online.seen().told_of_loss);
         assert!(rig.admin(0).status().unwrap().failovers.is_empty());
     }
+    assert_no_failover_is_reported_later(&rig, 0);
 }
 
 #[test]
@@ -64,6 +71,7 @@ fn a_drained_server_holds_nothing_and_stops_cleanly() {
     assert!(rig.wait(owner).success());
     player.plays_on();
     assert!(rig.admin((owner + 1) % 4).status().unwrap().failovers.is_empty());
+    assert_no_failover_is_reported_later(&rig, (owner + 1) % 4);
 }
 
 #[test]
