@@ -163,7 +163,7 @@ impl<G: Playtest> Checker<G> {
         mut on_shown: impl FnMut(Shown),
     ) {
         let must_wait = |reply: &Reply| {
-            self.reply_lacks_receipt(now, reply) && self.patience() == Patience::Wait
+            self.reply_lacks_receipt(now, reply) && self.patience(audit) == Patience::Wait
         };
         if self.waiting.has_begun() || matches!(event, Event::Heard(reply, _) if must_wait(reply)) {
             return self.waiting.push(audit, Call::of_event(now, client, server, event));
@@ -327,7 +327,7 @@ impl<G: Playtest> Checker<G> {
     ) {
         player.inspect(|player| self.learn_from_read(audit, player));
         let must_wait = |player: &Player| {
-            self.lacks_receipt(now, player.tick, &[]) && self.patience() == Patience::Wait
+            self.lacks_receipt(now, player.tick, &[]) && self.patience(audit) == Patience::Wait
         };
         if self.waiting.has_begun() || player.is_some_and(must_wait) {
             return self.waiting.push(audit, Call::Read(asked, now, player.cloned()));
@@ -375,9 +375,10 @@ impl<G: Playtest> Checker<G> {
     }
 
     /// A state may still be on its way when a loss is accepted, and arrive among the next era's receipts.
-    fn patience(&self) -> Patience {
+    fn patience(&self, audit: &Audit<G>) -> Patience {
         let era = self.chain.tick.era();
-        let has_ended = self.chain.commands.as_ref().is_some_and(|it| it.has_outlived(era));
+        let has_ended = audit.losses_accepted > 0
+            && self.chain.commands.as_ref().is_some_and(|it| it.has_outlived(era));
         if has_ended { Patience::EndedByLoss } else { self.waiting.patience }
     }
 
@@ -390,7 +391,7 @@ impl<G: Playtest> Checker<G> {
     #[inline]
     fn conclude(&self, audit: &mut Audit<G>, tick: Tick, mut verdict: Result<(), Objection>) {
         if let Err(Objection::Undecided(why @ Undecided::UnplacedCommand)) = &mut verdict
-            && self.patience() == Patience::EndedByLoss
+            && self.patience(audit) == Patience::EndedByLoss
         {
             *why = Undecided::CommandAfterLoss;
         }

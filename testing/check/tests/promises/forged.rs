@@ -168,6 +168,18 @@ fn receipts_from_a_later_era_do_not_say_that_an_earlier_one_lacked_the_commands(
     assert_eq!((findings.violations, findings.honest_states_undecided), (vec![], 0));
 }
 
+#[test]
+fn a_receipt_from_a_later_era_excuses_no_state_unless_a_loss_was_accepted() {
+    let mut rig = played(10);
+    let receipt = Receipt { tick: Era(1).first_tick() + 1, ..rig.issue(1) };
+    rig.checker.command_promised(&mut rig.audit, 1, receipt);
+    rig.step_next();
+    let never_issued = rig.game.sample_command(2);
+    rig.game.command(&mut rig.owner.state, &never_issued);
+    rig.read_back();
+    assert_eq!(rig.finish().0.honest_states_undecided, 1);
+}
+
 /// Six commands are pending when an era ends, and its successor's first step applies `keys`.
 fn carried_into_a_new_era(keys: &[u64], first_number: u64) -> (Rig, CommandLog) {
     let mut rig = played(10);
