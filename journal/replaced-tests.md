@@ -53,3 +53,20 @@ The other verdicts come from reading alone.
 | The checker excuses a state whose receipt was still missing when a loss was accepted | Looser, and needed, since the receipt may tell of another history. Such states are still counted, as `CommandAfterLoss`. It is wider than it need be: a loss of any shard excuses the sessions of all. No test of the checker names it |
 | `a_full_cluster_may_refuse…` has a cap of 15, where it had 20 | As strict. Four servers kept back a quarter of 20, so there are 60 places before and after, and the assertions are the same |
 | The simulator admits everyone in runs with `limp` or `rush` | **Weaker.** The reason given is that a queue must not keep players from being read back, but the setting holds for the whole run. The `shortage` story has it too, so none of the three tries the default admission, and a worker that went on refusing after its queue had ended would pass. The read-back should wait for the fault's end instead |
+
+## The checker, after a loss
+
+A reader who did not write the change compared the checker of [A stale clock, and guessed commands](stale-clock-and-guessed-commands.md) with the one before it.
+Each wrong answer below was forged, and given to both. The rest comes from reading. **The new checker is not as strict as the old one.**
+The false alarms that it cures were real, but wrong answers can hide in their place.
+
+| Change | Verdict |
+| --- | --- |
+| A receipt from a later era ends the wait for receipts | **Weaker even with no loss, and since mended.** The checker took the server's word that the era had ended. With a forged receipt, a wrong state that was read back passed as `command_after_loss`, where it had broken S5. A loss must now have been accepted, or the state fails as an unplaced command. A test has this case |
+| A state that no guess fits counts as `command_after_loss` | **Weaker after a loss,** and hard to avoid, since the commands' places are unknown. A wrong late state of the old era passes, and so does a wrong first step of a new era if a second loss comes before a read. Both used to fail. For an honest player's reply, this needs a full list of four commands and another that is unplaced. The state is counted, but later ones are replayed from it, and late ones before it count as `before_trusted_state` |
+| A reply that may hide a command of an era's first step waits for a read | As strict if the read comes. **Weaker if it does not,** as when a second loss comes first, and more so than it need be. If the guess fits, the reply counts as checked, and the receipts up to its tick are forgotten. We had the new era confirm a command within that reply's steps, and then lose it, or list it twice. Both used to break S10. Both now pass, and **no count shows it**. Those receipts and marks are not guesses, so they should still be held against the reply. This is not mended |
+| A command counts as dropped only while later eras begin with the last state seen | As strict with one loss or none. **Weaker with two,** and wider than it need be: any difference clears the verdict, even one ordinary step before the era's first reply. A server that went on confirming a dropped command then passed, where it had broken S10. The checker should ask whether steps without the command explain the difference. This is not mended |
+| The placements of one read share a budget | As strict. A search that ends early leaves the read undecided, and cannot make it pass |
+
+With the mend, a run that stays in its first era and accepts no loss gets none of the new excuses, and the simulator's seeds 0 to 1999 pass. A loss of any shard still counts for the sessions of all.
+A pass with two losses is weaker evidence for S10 than it was.
