@@ -24,6 +24,10 @@ impl<G: Playtest> Chain<G> {
     ) -> Result<(), Objection> {
         let (tick, mut at) = (reply.account.tick, self.tick);
         match reply.since {
+            // An overloaded owner leaves out the steps of an earlier reply, which may be lost.
+            Some(since) if since > self.tick && honest && reply.form == Form::Steps => {
+                (at, *state) = (since, self.find_base(game, reply, since, state)?);
+            }
             // Only a client that confirms what it never received is sent such a delta.
             Some(since) if since > self.tick => {
                 return Err(Objection::Undecided(Undecided::UnknownBase));
@@ -61,16 +65,7 @@ impl<G: Playtest> Chain<G> {
             let known = self.history.state_at(game, tick);
             *state = known.ok_or(Objection::Undecided(Undecided::TooOld))?;
         } else if tick > head {
-            let mut states = vec![*state];
-            for at in (1..=tick.since(head)).map(|nth| head + nth) {
-                states = self.successors(game, &states, at);
-                if !(1..=MAX_CANDIDATES).contains(&states.len()) {
-                    break;
-                }
-            }
-            if states.len() > MAX_CANDIDATES {
-                return Err(Objection::Undecided(Undecided::TooManyPaths));
-            }
+            let states = self.reachable(game, state, head, tick)?;
             let has_digest =
                 |it: &G::State| StateDigest::of(bytes_of(it)).0.to_le_bytes() == reply.payload;
             *state = states.into_iter().find(has_digest).unwrap_or(*state);
@@ -82,6 +77,48 @@ impl<G: Playtest> Chain<G> {
             Err(_) if tick <= head => broken(Promise::S4, "this tick has two different states"),
             Err(_) => broken(Promise::S5, "the inputs that were sent do not lead to this digest"),
         }
+    }
+
+    /// The state at `since`, which no reply has shown, as the inputs lead to it from the `head`.
+    /// Among rivals it is the one that the reply's steps fit. The result is replayed like any other.
+    #[cold]
+    fn find_base(
+        &self,
+        game: &G,
+        reply: &Reply,
+        since: Tick,
+        head: &G::State,
+    ) -> Result<G::State, Objection> {
+        let bases = self.reachable(game, head, self.tick, since)?;
+        let fits = |base: &&G::State| {
+            let mut end = **base;
+            let ends = self.reachable(game, base, since, reply.account.tick).unwrap_or_default();
+            reply.rebuild::<G>(since, bytes_of_mut(&mut end)).is_ok()
+                && ends.iter().any(|it| bytes_of(it) == bytes_of(&end))
+        };
+        let fitting = if bases.len() > 1 { bases.iter().find(fits) } else { None };
+        fitting.or(bases.first()).copied().ok_or(Objection::Undecided(Undecided::UnknownBase))
+    }
+
+    /// Every state at `to` that the payloads sent make of `state` at `from`.
+    fn reachable(
+        &self,
+        game: &G,
+        state: &G::State,
+        from: Tick,
+        to: Tick,
+    ) -> Result<Vec<G::State>, Objection> {
+        let mut states = vec![*state];
+        for at in (1..=to.since(from)).map(|nth| from + nth) {
+            states = self.successors(game, &states, at);
+            if states.len() > MAX_CANDIDATES {
+                return Err(Objection::Undecided(Undecided::TooManyPaths));
+            }
+            if states.is_empty() {
+                break;
+            }
+        }
+        Ok(states)
     }
 
     /// Every state that a payload sent for `tick` makes of one of `states`.
