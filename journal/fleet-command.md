@@ -37,3 +37,11 @@ The generators hear 150 ms later, which is before any victim can be answered aga
 **Shards move a great deal while players join,** which undoes some of those stretches. With 600 sessions joining 6 servers of 2 workers in 2 s, 33 and 50 handovers were made among 72 shards; with shards dealt
 as before, 39 and 45 (`surefoot-lab trial` of 6 s, `--bundled --no-pin`, on a busy machine). Our guess is that a worker compares its own fresh load with the others' older gossip, and so always seems the heaviest during a ramp.
 A fleet's `moves` will show whether it happens with 2,500 sessions a worker too.
+
+## What the first runs on twenty servers showed
+
+[The report](../reports/twenty-servers.md) has the figures. We learned three things from them.
+
+- **An idle machine says little about a busy one.** The first probe timed idle VMs, and kept one from which the host later took three quarters of a core. The probe now loads each machine while it measures.
+- **A relay that asks only leaders for the map stays stale when those leaders die.** Its players then stalled for 4 to 5 s. It now asks followers too (`ca29cde`).
+- **The servers are not short of CPU at 200,000.** No machine had more than about three of its cores busy. The worst server misses the 20 ms all the same, and we have not yet profiled why.

@@ -43,3 +43,33 @@ and evening out the followers, through the one budget, is a separate and slower 
 - **Resending only on a gap made copies crawl on links that reorder,** which drop what was overtaken: about 1 seed in 1,000 stayed unprotected for over 10 s.
   The old code had hidden this by resending every 15 ms. A link that has reordered now waits a moment for a gap to fill.
 - **During a rush of logins every worker took itself for the fullest,** since the others' gossip is a moment old: 24 to 62 moves in a run with no fault. It now compares its own load of a moment ago.
+
+## Smaller replies brought the collapse back
+
+After replies became codes of steps ([fewer bytes](fewer-bytes.md)), we ran the throttles again. With bundled traffic and 75% of the outgoing bandwidth,
+the cluster collapsed in every run: pauses of 14 s and more, and thousands of players logged out. The same trial had passed before that change, and
+direct traffic still did, which is also why the simulator saw nothing: its clients are direct.
+
+A delta was bounded by the bytes that change, however many ticks it spanned. A list of step codes grows with every unconfirmed tick. A reply waits in a
+throttled server's queue, and so do the entry and the ack that it depends on, so 300 ms of queue can mean 90 ticks repeated in each reply. Pacing saves the
+headers, and in bundled traffic those are no longer enough to pay for the repeats. This explanation is from arithmetic and from the cure's effect; we did not record the replies' sizes.
+
+**Our first cure was to answer less often:** a slowed session waited for twice the span that its reply would repeat, up to 500 ms. That mended the outgoing
+shortage (pauses of 386, 395 and 600 ms), and broke the incoming one, which we had not thought to touch: 12 to 14 s where there had been under 200 ms.
+The likely reason is that a client that hears nothing sends padded probes to every replica, and repeats its own inputs for longer. Silence is itself a load.
+
+**The cure that we kept is to answer as often, and say less.** A slowed session is told only the steps since its last reply. After a lost reply its client
+can use none of those, so it stops confirming, and the server then repeats everything. That cost one more constant, the longest wait for the repeat.
+[The report](../reports/shortages.md) has all three versions.
+
+Clients still repeat every unconfirmed input, at 4.4 bytes for each tick of delay. The same cure for that direction needs a change to the packet, and is not built.
+
+## How full admission lets a worker become
+
+At 95% after a crash, admission let in about a tenth too many: 5,582 direct sessions got fresh states for only 92.7% of inputs, and 24,389 bundled ones were 56% on time
+after a kill. The figure is now 85%. That is a guess from those two runs, and it errs the other way on a noisy machine, where 3,337 of 3,600 sessions were let in.
+
+## What the simulator does not test
+
+Its shortages, limps and rushes let every player in, because the scripted pressure that they replaced refused nobody either. So no simulated overload
+exercises the default admission. Only the lab's trials do.
