@@ -12,6 +12,11 @@ use crate::{Promise, Undecided};
 /// How many states rival inputs may lead to before the search for a digest's is given up.
 const MAX_CANDIDATES: usize = 256;
 
+/// Only a reply that asks for a slower pace, and tells of no surprise, may start from an earlier one.
+fn may_leave_out_steps(reply: &Reply) -> bool {
+    reply.form == Form::Steps && reply.account.skipped_ticks > 0 && reply.marks.is_empty()
+}
+
 impl<G: Playtest> Chain<G> {
     /// Undoes the delta. `state` comes in as the head's.
     #[inline]
@@ -25,7 +30,7 @@ impl<G: Playtest> Chain<G> {
         let (tick, mut at) = (reply.account.tick, self.tick);
         match reply.since {
             // An overloaded owner leaves out the steps of an earlier reply, which may be lost.
-            Some(since) if since > self.tick && honest && reply.form == Form::Steps => {
+            Some(since) if since > self.tick && honest && may_leave_out_steps(reply) => {
                 (at, *state) = (since, self.find_base(game, reply, since, state)?);
             }
             // Only a client that confirms what it never received is sent such a delta.
