@@ -31,7 +31,7 @@ impl<G: Playtest> Chain<G> {
         match reply.since {
             // An overloaded owner leaves out the steps of an earlier reply, which may be lost.
             Some(since) if since > self.tick && honest && may_leave_out_steps(reply) => {
-                (at, *state) = (since, self.find_base(game, reply, since, state)?);
+                (at, *state) = (since, self.find_base(game, since)?);
             }
             // Only a client that confirms what it never received is sent such a delta.
             Some(since) if since > self.tick => {
@@ -84,25 +84,26 @@ impl<G: Playtest> Chain<G> {
         }
     }
 
-    /// The state at `since`, which no reply has shown, as the inputs lead to it from the `head`.
-    /// Among rivals it is the one that the reply's steps fit. The result is replayed like any other.
+    /// The state at `since`, which no reply has shown, as the inputs lead to it from the head.
     #[cold]
-    fn find_base(
-        &self,
-        game: &G,
-        reply: &Reply,
-        since: Tick,
-        head: &G::State,
-    ) -> Result<G::State, Objection> {
-        let bases = self.reachable(game, head, self.tick, since)?;
-        let fits = |base: &&G::State| {
-            let mut end = **base;
+    fn find_base(&self, game: &G, since: Tick) -> Result<G::State, Objection> {
+        let bases = self.reachable(game, &self.state, self.tick, since)?;
+        bases.first().copied().ok_or(Objection::Undecided(Undecided::UnknownBase))
+    }
+
+    /// Whether a reply follows a lost one in which rival payloads competed, and its steps fit one
+    /// of the rivals. Steps can fit several, so such a reply is good but settles no state.
+    pub fn fits_a_rival(&self, game: &G, reply: &Reply) -> bool {
+        let is_gap = |since: &Tick| *since > self.tick && may_leave_out_steps(reply);
+        let Some(since) = reply.since.filter(is_gap) else { return false };
+        let bases = self.reachable(game, &self.state, self.tick, since).unwrap_or_default();
+        let fits = |base: &G::State| {
+            let mut end = *base;
             let ends = self.reachable(game, base, since, reply.account.tick).unwrap_or_default();
             reply.rebuild::<G>(since, bytes_of_mut(&mut end)).is_ok()
                 && ends.iter().any(|it| bytes_of(it) == bytes_of(&end))
         };
-        let fitting = if bases.len() > 1 { bases.iter().find(fits) } else { None };
-        fitting.or(bases.first()).copied().ok_or(Objection::Undecided(Undecided::UnknownBase))
+        bases.len() > 1 && bases.iter().any(fits)
     }
 
     /// Every state at `to` that the payloads sent make of `state` at `from`.

@@ -61,7 +61,9 @@ impl<G: Playtest> Replay<'_, G> {
     /// An overloaded owner tells only the steps since its last reply, which may have been lost. They
     /// are then laid on what the inputs lead to, and the result is judged like any other state.
     fn rebuild_after_gap(&self, state: &State, since: u64) -> Option<G::State> {
-        if !state.is_steps || !state.marks.is_empty() {
+        let (&from, &(before, _)) = self.seen.range(era_start(since)..).next_back()?;
+        let has_news = state.is_steps && since < state.tick;
+        if !state.is_slowed || !has_news || self.history.is_marked(from, state.tick) {
             return None;
         }
         let walk = |paths, from: u64, to: u64| {
@@ -69,7 +71,6 @@ impl<G: Playtest> Replay<'_, G> {
                 Some(self.step(paths, tick, state.at_us)).filter(|it| it.len() <= MAX_PATHS)
             })
         };
-        let (&from, &(before, _)) = self.seen.range(era_start(since)..).next_back()?;
         walk(vec![(before, 0)], from, since)?.into_iter().find_map(|(mut whole, client)| {
             let ends = walk(vec![(whole, client)], since, state.tick)?;
             undo_steps::<G>(&state.bytes, 0, bytes_of_mut(&mut whole))?;
