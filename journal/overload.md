@@ -73,3 +73,12 @@ after a kill. The figure is now 85%. That is a guess from those two runs, and it
 
 Its shortages, limps and rushes let every player in, because the scripted pressure that they replaced refused nobody either. So no simulated overload
 exercises the default admission. Only the lab's trials do.
+
+## Judging a reply whose base was lost
+
+With news-only replies, an honest client can receive steps that start from a state it never saw. Both checkers took that for a fault. They now replay the sent inputs up to that base,
+but only for a reply that asks for a slower pace and follows no filler or command. Our first version picked the first rival payload that the steps fitted, and 5 seeds of 100,000 then failed.
+Steps can fit several rivals, so such a reply is now checked, and settles nothing.
+
+Readers who did not write the change found that the first versions allowed a gap to any session, which was then narrowed. Three of their findings are open. Neither checker has a test with a forged gap.
+The witness does not count gaps that no later reply covers. And the wait before a repeat grows faster than the clock while a client is stuck, so in practice it is always the longest.
