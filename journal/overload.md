@@ -78,7 +78,7 @@ exercises the default admission. Only the lab's trials do.
 
 With news-only replies, an honest client can receive steps that start from a state it never saw. Both checkers took that for a fault. They now replay the sent inputs up to that base,
 but only for a reply that asks for a slower pace and follows no filler or command. Our first version picked the first rival payload that the steps fitted, and 5 seeds of 100,000 then failed.
-Steps can fit several rivals, so such a reply is now checked, and settles nothing.
+Steps can fit several rivals, so such a reply is now checked, and settles nothing. One seed of `0..100000` still fails: in 44485 the rivals are too many to try, and one state goes unchecked.
 
 Readers who did not write the change found that the first versions allowed a gap to any session, which was then narrowed. Three of their findings are open. Neither checker has a test with a forged gap.
 The witness does not count gaps that no later reply covers. And the wait before a repeat grows faster than the clock while a client is stuck, so in practice it is always the longest.
