@@ -69,8 +69,8 @@ Clients still repeat every unconfirmed input, at 4.4 bytes for each tick of dela
 At 95% after a crash, admission let in about a tenth too many: 5,582 direct sessions got fresh states for only 92.7% of inputs, and 24,389 bundled ones were 56% on time
 after a kill. The figure is now 85%. That is a guess from those two runs, and it errs the other way on a noisy machine, where 3,337 of 3,600 sessions were let in.
 
-Admission also refused players on workers that had 15 sessions and were late only because their machine was busy. Fault tests that share cores failed T5 that way, different ones in each run.
-Refusing helps only when the players are the cause, so a worker now always takes 50. That is one more constant, and a game whose steps are too heavy for 50 must set the cap.
+Admission also refuses players on workers that have 15 sessions and are late only because their machine is busy. Fault tests that share cores sometimes fail T5 that way.
+We tried a floor of 50 sessions (`4fd079a`) and took it back: two tests require that a worker with no time refuses, however few its players. This is not mended.
 
 ## What the simulator does not test
 

@@ -45,8 +45,6 @@ pub const SPEED_MEMORY: Duration = ms(30_000);
 pub const FULL_PERCENT: u32 = 85;
 /// The sessions that a worker takes before it has measured what they cost.
 pub const INITIAL_CAPACITY: u32 = 200;
-/// The sessions that a worker takes whatever it has measured, unless its cap is lower.
-pub const LEAST_ADMITTED: u32 = 50;
 /// A login that finds no room is left to ask again for this long, before it is refused.
 pub const REFUSE_AFTER: Duration = ms(900);
 /// A machine counts as slower only by how much busier than the typical one it is beyond this.

@@ -121,11 +121,7 @@ impl Admission {
 }
 
 fn lack_of_room(load: &Load, settings: &Settings) -> Option<Refused> {
-    // A worker that is late with so few players is not late because of them, and refusing would not help.
-    let least = settings.max_sessions_per_worker.unwrap_or(NO_LIMIT).min(LEAST_ADMITTED);
-    if load.sessions < least {
-        None
-    } else if load.level >= REFUSING_LEVEL && settings.admit == Admit::Measured {
+    if load.level >= REFUSING_LEVEL && settings.admit == Admit::Measured {
         Some(Refused::Overloaded)
     } else if load.sessions < load.session_limit {
         None
