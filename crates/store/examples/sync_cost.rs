@@ -1,6 +1,6 @@
 //! Measures what "saved means disk" costs on the disk under a directory.
 //!
-//! `cargo run --release -p surefoot-store --example sync_cost -- DIR [EVICTIONS_PER_BATCH]`
+//! `cargo run --release -p surefoot-store --example sync_cost -- DIR`
 //!
 //! It submits 3 KB about every millisecond and waits for each sync. The first rounds grow new
 //! segments, and the later ones reuse them. Run it under `taskset`, as a worker's threads are.
@@ -10,26 +10,23 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use surefoot_game::SessionId;
-use surefoot_node::disk::{BatchNumber, Event, Lineage, Op};
+use surefoot_node::disk::{BatchNumber, Event, Op};
 use surefoot_store::{Options, Store};
 use surefoot_wire::ShardId;
 
 const ROUNDS: u64 = 5;
 const BATCHES_PER_ROUND: u64 = 2000;
 const BATCH_BYTES: usize = 3000;
-const PLAYER_BYTES: usize = 1200;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let dir = tempfile::tempdir_in(env::args().nth(1).ok_or("name a directory")?)?;
-    let evictions: u64 = env::args().nth(2).map_or(Ok(0), |evictions| evictions.parse())?;
     let worker = thread::current();
     let wake = Arc::new(move || worker.unpark());
     let options = Options { wake, segment_bytes: 4 << 20, ..Options::default() };
     let (mut store, _) = Store::open_with(dir.path(), "sync_cost", options)?;
     let shard = ShardId(0);
     for round in 0..ROUNDS {
-        let cpu_before = ["journal", "cold_store"].map(cpu_ns);
+        let cpu_before = cpu_ns("journal");
         let mut waits = Vec::new();
         for index in 0..BATCHES_PER_ROUND {
             let mut batch = store.spare_batch();
@@ -37,16 +34,6 @@ fn main() -> Result<(), Box<dyn Error>> {
             batch.bytes.resize(BATCH_BYTES, 1);
             batch.ops.extend((index == 0).then_some(Op::Checkpoint { shard, bytes: 0..0 }));
             batch.ops.push(Op::Append { shard, bytes: 0..BATCH_BYTES });
-            batch.ops.extend((0..evictions).map(|_| {
-                let session = SessionId(rand::random());
-                Op::Evict {
-                    shard,
-                    lineage: Lineage(0),
-                    session,
-                    version: 1,
-                    bytes: 0..PLAYER_BYTES,
-                }
-            }));
             let started = Instant::now();
             store.submit(batch);
             await_sync(&mut store)?;
@@ -55,11 +42,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         waits.sort_unstable();
         let [p50, p99, max] = [50, 99, 100].map(|rank| waits[(waits.len() - 1) * rank / 100]);
-        let [journal, cold_store] = [("journal", cpu_before[0]), ("cold_store", cpu_before[1])]
-            .map(|(name, before)| (cpu_ns(name) - before) / BATCHES_PER_ROUND / 1000);
-        println!(
-            "wait us: p50 {p50} p99 {p99} max {max}; CPU us: journal {journal} cold store {cold_store}"
-        );
+        let journal = (cpu_ns("journal") - cpu_before) / BATCHES_PER_ROUND / 1000;
+        println!("wait us: p50 {p50} p99 {p99} max {max}; CPU us: journal {journal}");
     }
     let closing = Instant::now();
     store.close()?;

@@ -2,22 +2,22 @@
 
 use std::io::Write;
 use std::slice::from_ref;
-use std::time::Duration;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use surefoot_node::disk::{Batch, Lineage, Op};
+use surefoot_node::disk::{Batch, Op};
 use surefoot_store::segment::{BLOCK_BYTES, FrameNumber, FrameWriter, Stamp, parse};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
 
 use crate::model::{Model, any_batches, batch};
-use crate::rig::{Files, NEVER, Rig};
+use crate::rig::{Files, Rig};
 
 /// Gives each batch a frame of its own, so that there are many segments.
 pub fn play(rig: &mut Rig, model: &mut Model, batches: &[Batch]) {
     for batch in batches {
-        assert_eq!(rig.run(from_ref(batch)), model.apply(batch));
+        rig.run(from_ref(batch));
+        model.apply(batch);
     }
 }
 
@@ -54,30 +54,30 @@ proptest! {
     ) {
         let (dir, mut model) = (TempDir::new().unwrap(), Model::default());
         for batches in lives {
-            let mut rig = Rig::open(dir.path(), Duration::ZERO);
+            let mut rig = Rig::open(dir.path());
             assert_eq!(rig.contents(), model.contents());
             let (awaited, left_to_close) = batches.split_at(batches.len() / 2);
-            let answers: Vec<_> = awaited.iter().flat_map(|batch| model.apply(batch)).collect();
-            assert_eq!(rig.run(awaited), answers);
+            awaited.iter().for_each(|batch| model.apply(batch));
+            rig.run(awaited);
             for batch in left_to_close {
                 model.apply(batch);
                 rig.submit(batch);
             }
             rig.store.close().unwrap();
         }
-        assert_eq!(Rig::open(dir.path(), NEVER).contents(), model.contents());
+        assert_eq!(Rig::open(dir.path()).contents(), model.contents());
     }
 
     #[test]
-    fn a_torn_frame_is_cut_off_and_the_cold_store_catches_up(
+    fn a_torn_frame_is_cut_off(
         committed in any_batches(40),
         lives in prop::collection::vec(
             (any_batches(8), any_batches(2), any::<Index>(), any::<bool>()), 1..4),
     ) {
         let (mut dir, mut model) = (TempDir::new().unwrap(), Model::default());
-        play(&mut Rig::open(dir.path(), Duration::ZERO), &mut model, &committed);
+        play(&mut Rig::open(dir.path()), &mut model, &committed);
         for (synced, mut last, cut, front_landed) in lives {
-            let mut rig = Rig::open(dir.path(), NEVER);
+            let mut rig = Rig::open(dir.path());
             play(&mut rig, &mut model, &synced);
             let (before, mut with_last) = (Files::read(dir.path()), model.clone());
             last[0].ops.push(Op::Append { shard: ShardId(0), bytes: 0..5000 });
@@ -87,7 +87,7 @@ proptest! {
             drop(rig);
 
             dir = torn.restore();
-            let mut rig = Rig::open(dir.path(), NEVER);
+            let rig = Rig::open(dir.path());
             assert!(!rig.store.counters().has_set_aside);
             let contents = rig.contents();
             if contents != model.contents() {
@@ -124,7 +124,7 @@ fn segment(first: u64, batches: &[Batch]) -> Vec<u8> {
 
 #[test]
 fn leftover_frames_in_a_reused_file_are_not_replayed() {
-    let small = vec![batch(vec![Op::Forget { shard: ShardId(0), lineage: Lineage(0) }], 0, 0); 4];
+    let small = vec![batch(vec![Op::Forget { shard: ShardId(0) }], 0, 0); 4];
     let mut bytes = segment(1, &small);
     assert_eq!(parse(&bytes, Stamp(7), FrameNumber(5)).unwrap().frames.len(), 0);
     bytes[..BLOCK_BYTES].copy_from_slice(&segment(5, &small[..1]));
@@ -134,10 +134,7 @@ fn leftover_frames_in_a_reused_file_are_not_replayed() {
 
 #[test]
 fn a_bad_frame_before_a_good_one_is_not_a_torn_tail() {
-    let mut bytes = segment(
-        1,
-        &vec![batch(vec![Op::Forget { shard: ShardId(0), lineage: Lineage(0) }], 0, 0); 3],
-    );
+    let mut bytes = segment(1, &vec![batch(vec![Op::Forget { shard: ShardId(0) }], 0, 0); 3]);
     bytes[BLOCK_BYTES + 33] ^= 1;
     assert_eq!(parse(&bytes, Stamp(7), FrameNumber(1)).unwrap_err().offset, BLOCK_BYTES);
 }

@@ -1,39 +1,27 @@
 //! A damaged directory yields all that it held or, loudly, nothing. Never something in between.
 
-use std::time::Duration;
-
 use proptest::prelude::*;
 use proptest::sample::Index;
-use surefoot_game::SessionId;
-use surefoot_node::disk::{Batch, Lineage, Op};
+use surefoot_node::disk::{Batch, Op};
 use surefoot_store::{Error, Store};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
 
 use crate::crashes::play;
 use crate::model::{Model, any_batches, batch};
-use crate::rig::{Files, IDENTITY, NEVER, Rig};
+use crate::rig::{Files, IDENTITY, Rig};
 
-/// A checkpoint and a log of several segments that are all needed, with evictions along the way.
+/// A checkpoint and a log of several segments that are all needed.
 fn history(seed: u8) -> Vec<Batch> {
     let (shard, bytes) = (ShardId(0), 0..6000);
     let mut batches = vec![batch(vec![Op::Checkpoint { shard, bytes: bytes.clone() }], 6000, seed)];
-    batches.extend((0..12).map(|id| {
-        let evict = Op::Evict {
-            shard,
-            lineage: Lineage(0),
-            session: SessionId(id),
-            version: seed.into(),
-            bytes: 0..1200,
-        };
-        batch(vec![Op::Append { shard, bytes: bytes.clone() }, evict], 6000, seed)
-    }));
+    batches.extend(vec![batch(vec![Op::Append { shard, bytes }], 6000, seed); 12]);
     batches
 }
 
 fn files_after(dir: &TempDir, batches: &[Batch]) -> Files {
-    let mut rig = Rig::open(dir.path(), Duration::ZERO);
-    batches.chunks(1).for_each(|batch| drop(rig.run(batch)));
+    let mut rig = Rig::open(dir.path());
+    batches.chunks(1).for_each(|batch| rig.run(batch));
     rig.store.close().unwrap();
     Files::read(dir.path())
 }
@@ -41,7 +29,7 @@ fn files_after(dir: &TempDir, batches: &[Batch]) -> Files {
 #[track_caller]
 fn assert_set_aside(files: &Files) {
     let dir = files.restore();
-    let mut rig = Rig::open(dir.path(), NEVER);
+    let mut rig = Rig::open(dir.path());
     assert!(rig.store.counters().has_set_aside);
     assert_eq!(rig.contents(), Model::default().contents());
     assert!(Files::read(&dir.path().join("set-aside/1")).0.keys().eq(files.0.keys()));
@@ -49,7 +37,7 @@ fn assert_set_aside(files: &Files) {
     let mut model = Model::default();
     play(&mut rig, &mut model, &history(9)[..2]);
     drop(rig);
-    assert_eq!(Rig::open(dir.path(), NEVER).contents(), model.contents());
+    assert_eq!(Rig::open(dir.path()).contents(), model.contents());
 }
 
 #[test]
@@ -75,25 +63,13 @@ fn a_flipped_bit_in_the_last_synced_frame_is_not_a_torn_tail() {
 }
 
 #[test]
-fn a_cold_store_from_another_time_or_directory_is_noticed() {
-    let dir = TempDir::new().unwrap();
-    let (old, new) = (files_after(&dir, &history(1)), files_after(&dir, &history(2)));
-    let other = files_after(&TempDir::new().unwrap(), &history(1));
-    for (journal, cold_store) in [(&new, &old), (&old, &new), (&old, &other)] {
-        let mut mixed = journal.clone();
-        mixed.bytes("cold_store.redb").clone_from(&cold_store.0["cold_store.redb"]);
-        assert_set_aside(&mixed);
-    }
-}
-
-#[test]
 fn nothing_set_aside_is_overwritten_and_only_our_files_are_moved() {
     let dir = TempDir::new().unwrap();
     std::fs::write(dir.path().join("notes"), "an operator's").unwrap();
     let damaged = [("set-aside/1", 13), ("set-aside/2", 1)].map(|(kept_in, batches)| {
         let segments = files_after(&dir, &history(1)[..batches]).segments();
         std::fs::write(dir.path().join("head"), "junk").unwrap();
-        drop(Rig::open(dir.path(), NEVER));
+        drop(Rig::open(dir.path()));
         (kept_in, segments)
     });
     for (kept_in, segments) in damaged {
@@ -103,29 +79,21 @@ fn nothing_set_aside_is_overwritten_and_only_our_files_are_moved() {
 }
 
 #[test]
-fn a_cold_store_that_has_lost_its_whole_journal_is_kept() {
-    let mut files = files_after(&TempDir::new().unwrap(), &history(1));
-    files.0.retain(|name, _| name == "cold_store.redb");
-    assert_set_aside(&files);
-}
-
-#[test]
-fn a_shard_that_is_set_aside_keeps_its_copy_and_its_offline_players() {
+fn a_shard_that_is_set_aside_keeps_its_copy() {
     let dir = TempDir::new().unwrap();
-    let mut rig = Rig::open(dir.path(), NEVER);
+    let mut rig = Rig::open(dir.path());
     let set_aside = batch(vec![Op::SetAside { shard: ShardId(0), bytes: 0..100 }], 100, 7);
     rig.run(&history(1));
     rig.run(std::slice::from_ref(&set_aside));
     assert_eq!(rig.contents(), Model::default().contents());
     assert!(rig.store.counters().has_set_aside);
 
-    // A crash now leaves the journal's record, and a cold store that has committed nothing.
+    // A crash now leaves the journal's record.
     let crashed = Files::read(dir.path()).restore();
-    assert_eq!(Rig::open(crashed.path(), NEVER).contents(), Model::default().contents());
+    assert_eq!(Rig::open(crashed.path()).contents(), Model::default().contents());
     for dir in [&dir, &crashed] {
         let kept = Files::read(&dir.path().join("set-aside/1")).0;
         assert_eq!(kept["shard-0.copy"], set_aside.bytes);
-        assert_eq!(kept["shard-0.players"].len(), 12 * (16 + 20 + 1200));
     }
 }
 
@@ -141,14 +109,14 @@ fn someone_elses_directory_is_refused_and_untouched() {
 #[test]
 fn a_directory_in_use_is_refused() {
     let dir = TempDir::new().unwrap();
-    let _first = Rig::open(dir.path(), NEVER);
+    let _first = Rig::open(dir.path());
     assert!(matches!(Store::open(dir.path(), IDENTITY), Err(Error::InUse { .. })));
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
-    /// Some bytes are padding or free pages, and changing those is no damage.
+    /// Some bytes are padding, and changing those is no damage.
     #[test]
     fn changed_bytes_never_give_a_wrong_answer(
         batches in any_batches(20),
@@ -156,12 +124,11 @@ proptest! {
         harms in prop::collection::vec((any::<[Index; 2]>(), 0..4u8, 1..=255u8), 12),
     ) {
         let (dir, mut model) = (TempDir::new().unwrap(), Model::default());
-        let mut rig = Rig::open(dir.path(), if killed { NEVER } else { Duration::ZERO });
+        let mut rig = Rig::open(dir.path());
         play(&mut rig, &mut model, &batches);
         let _still_open = killed.then_some(rig);
         let files = Files::read(dir.path());
-        let mut names: Vec<_> = files.0.keys().map(String::as_str).collect();
-        names.extend(vec!["cold_store.redb"; names.len()]);
+        let names: Vec<_> = files.0.keys().map(String::as_str).collect();
         for ([file, at], kind, mask) in harms {
             let mut harmed = files.clone();
             let bytes = harmed.bytes(names[file.index(names.len())]);
@@ -172,7 +139,7 @@ proptest! {
                 _ => bytes[*at.get(&used)] ^= mask,
             }
             let dir = harmed.restore();
-            let mut rig = Rig::open(dir.path(), NEVER);
+            let rig = Rig::open(dir.path());
             let expected = if rig.store.counters().has_set_aside { &Model::default() } else { &model };
             assert_eq!(rig.contents(), expected.contents());
         }

@@ -3,15 +3,14 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use surefoot_game::SessionId;
-use surefoot_node::disk::{Batch, BatchNumber, Event, Lineage, Op, ReadId};
+use surefoot_node::disk::{Batch, BatchNumber, Event, Op};
 use surefoot_store::Options;
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
 
 use crate::crashes::play;
 use crate::model::{Model, batch};
-use crate::rig::{Files, NEVER, Rig};
+use crate::rig::{Files, Rig};
 
 fn checkpoint(shard: u16, length: usize) -> Batch {
     batch(vec![Op::Checkpoint { shard: ShardId(shard), bytes: 0..length }], length, 0)
@@ -34,29 +33,16 @@ fn expect_failure(mut rig: Rig) -> String {
 #[test]
 fn disk_use_is_bounded_while_checkpoints_come() {
     let (dir, mut model) = (TempDir::new().unwrap(), Model::default());
-    let mut rig = Rig::open(dir.path(), Duration::ZERO);
+    let mut rig = Rig::open(dir.path());
     // A shard that goes without a checkpoint holds every segment, until it is forgotten.
     play(&mut rig, &mut model, &[checkpoint(2, 10)]);
     play(&mut rig, &mut model, &vec![checkpoint(0, 30_000); 40]);
     assert!(Files::read(dir.path()).segments().len() >= 40);
-    play(
-        &mut rig,
-        &mut model,
-        &[batch(vec![Op::Forget { shard: ShardId(2), lineage: Lineage(0) }], 0, 0)],
-    );
+    play(&mut rig, &mut model, &[batch(vec![Op::Forget { shard: ShardId(2) }], 0, 0)]);
     for round in 0..600u16 {
-        let (shard, session) = (ShardId(round % 2), SessionId((round % 10).into()));
-        let evict = Op::Evict {
-            shard,
-            lineage: Lineage(0),
-            session,
-            version: round.into(),
-            bytes: 0..1200,
-        };
-        let mut next = batch(vec![Op::Append { shard, bytes: 0..6000 }, evict], 6000, round as u8);
+        let shard = ShardId(round % 2);
+        let mut next = batch(vec![Op::Append { shard, bytes: 0..7200 }], 7200, round as u8);
         next.ops.extend((round % 8 < 2).then_some(Op::Checkpoint { shard, bytes: 0..100 }));
-        // Waiting for a read keeps the cold store within a frame or two of the journal.
-        next.ops.push(Op::Fetch { read: ReadId(0), shard, lineage: Lineage(0), session });
         play(&mut rig, &mut model, &[next]);
     }
     let counters = rig.store.counters();
@@ -65,13 +51,13 @@ fn disk_use_is_bounded_while_checkpoints_come() {
     assert!(counters.bytes_written > 6_000_000 && counters.syncs == 642, "{counters:?}");
     assert!(files.segments().len() <= 10, "{:?}", files.segments());
     assert!(files.0.values().map(Vec::len).sum::<usize>() < 1 << 20);
-    assert_eq!(Rig::open(dir.path(), NEVER).contents(), model.contents());
+    assert_eq!(Rig::open(dir.path()).contents(), model.contents());
 }
 
 #[test]
 fn a_batch_is_reused_once_it_is_synced() {
     let dir = TempDir::new().unwrap();
-    let mut rig = Rig::open(dir.path(), NEVER);
+    let mut rig = Rig::open(dir.path());
     rig.run(&[checkpoint(0, 5000)]);
     let spare = rig.store.spare_batch();
     assert!(spare.ops.is_empty() && spare.bytes.is_empty() && spare.bytes.capacity() >= 5000);
@@ -83,14 +69,14 @@ fn a_batch_is_reused_once_it_is_synced() {
 #[cfg(target_os = "linux")]
 fn a_full_disk_fails_and_keeps_what_was_synced() {
     let (dir, mut model) = (TempDir::new().unwrap(), Model::default());
-    let mut rig = Rig::open(dir.path(), NEVER);
+    let mut rig = Rig::open(dir.path());
     play(&mut rig, &mut model, &[checkpoint(0, 40_000)]);
     let next_segment = dir.path().join(format!("journal-{:020}", 2));
     std::os::unix::fs::symlink("/dev/full", &next_segment).unwrap();
     rig.submit(&checkpoint(1, 10));
     assert!(expect_failure(rig).contains("No space left"));
     std::fs::remove_file(next_segment).unwrap();
-    assert_eq!(Rig::open(dir.path(), NEVER).contents(), model.contents());
+    assert_eq!(Rig::open(dir.path()).contents(), model.contents());
 }
 
 #[test]
@@ -113,7 +99,7 @@ fn a_stalled_disk_fails_at_the_bound() {
 #[test]
 fn a_range_outside_its_batch_fails_clearly() {
     let dir = TempDir::new().unwrap();
-    let mut rig = Rig::open(dir.path(), NEVER);
+    let mut rig = Rig::open(dir.path());
     rig.submit(&batch(vec![Op::Append { shard: ShardId(0), bytes: 0..11 }], 10, 0));
     assert!(expect_failure(rig).contains("outside its batch"));
 }

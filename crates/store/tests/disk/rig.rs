@@ -5,14 +5,11 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use surefoot_node::disk::{Batch, BatchNumber, Event, Op, ReadId, Recovered};
+use surefoot_node::disk::{Batch, BatchNumber, Event, Recovered};
 use surefoot_store::{Options, Store};
 use tempfile::TempDir;
 
-use crate::model::{Contents, batch, vaults};
-
 pub const IDENTITY: &str = "cluster a, server 1, worker 0";
-pub const NEVER: Duration = Duration::from_secs(3600);
 
 pub struct Rig {
     pub store: Store,
@@ -22,10 +19,8 @@ pub struct Rig {
 
 impl Rig {
     /// With segments of a few frames, so that short tests reuse them.
-    pub fn open(dir: &Path, cold_store_commit_interval: Duration) -> Self {
-        let options =
-            Options { segment_bytes: 32 << 10, cold_store_commit_interval, ..<_>::default() };
-        Self::open_with(dir, options)
+    pub fn open(dir: &Path) -> Self {
+        Self::open_with(dir, Options { segment_bytes: 32 << 10, ..Options::default() })
     }
 
     pub fn open_with(dir: &Path, options: Options) -> Self {
@@ -49,40 +44,24 @@ impl Rig {
         }
     }
 
-    /// Submits batches, waits until all are synced and answered, and returns the answers.
-    pub fn run(&mut self, batches: &[Batch]) -> Vec<Event> {
-        let ops = batches.iter().flat_map(|batch| &batch.ops);
-        let reads = ops.filter(|op| matches!(op, Op::Fetch { .. } | Op::Scan { .. })).count();
-        let (mut synced, mut answers) = (self.submitted, Vec::new());
+    /// Submits batches, and waits until all are synced.
+    pub fn run(&mut self, batches: &[Batch]) {
+        let mut synced = self.submitted;
         batches.iter().for_each(|batch| self.submit(batch));
-        while synced < self.submitted || answers.len() < reads {
+        while synced < self.submitted {
             match self.next_event() {
                 Event::Synced(number) => {
                     assert!(synced < number && number <= self.submitted);
                     synced = number;
                 }
                 Event::Failed(reason) => panic!("{reason}"),
-                answer => answers.push(answer),
             }
         }
-        answers
     }
 
-    /// What the disk held when it was opened, if nothing has been submitted since.
-    pub fn contents(&mut self) -> Contents {
-        let scan = |(shard, lineage)| Op::Scan {
-            read: ReadId(0),
-            shard,
-            lineage,
-            after: None,
-            limit: usize::MAX,
-        };
-        let answers = self.run(&[batch(vaults().map(scan).collect(), 0, 0)]);
-        let players = answers.into_iter().map(|answer| match answer {
-            Event::Read(_, players) => players,
-            other => panic!("{other:?}"),
-        });
-        (self.recovered.clone(), players.collect())
+    /// What the disk held when it was opened.
+    pub fn contents(&self) -> Vec<Recovered> {
+        self.recovered.clone()
     }
 }
 

@@ -17,7 +17,7 @@ use surefoot_node::map::*;
 use surefoot_node::outbox::Outbox;
 use surefoot_node::settings::{Keys, Settings};
 use surefoot_node::status::Status;
-use surefoot_node::{MemoryDisk, Setup as WorkerSetup, Worker};
+use surefoot_node::{MemoryDisk, MemoryStore, Setup as WorkerSetup, Worker};
 use surefoot_wire::{Keyring, Secret, ShardId};
 
 use crate::replay::{Planted, Rules};
@@ -71,6 +71,7 @@ struct World {
     cluster: Cluster,
     servers: BTreeMap<u16, Server>,
     versions: BTreeMap<ShardId, Version>,
+    store: MemoryStore,
     /// By due time and order of sending.
     flying: BTreeMap<(Time, u64), Flight>,
     sent: u64,
@@ -280,7 +281,15 @@ impl World {
         };
         let servers = (0..SERVERS).map(start).collect();
         let (versions, flying) = Default::default();
-        World { now: Time(0), cluster, servers, versions, flying, sent: 0 }
+        World {
+            now: Time(0),
+            store: MemoryStore::founded_by(&cluster),
+            cluster,
+            servers,
+            versions,
+            flying,
+            sent: 0,
+        }
     }
 
     fn status(&self) -> Status {
@@ -292,9 +301,10 @@ impl World {
         for server in self.servers.values_mut() {
             server.worker.end_pass(now, Default::default(), &mut server.out);
             if let Some(batch) = server.worker.poll_disk(Batch::default) {
-                for event in server.disk.submit(&batch) {
-                    server.worker.handle_disk(now, event, &mut server.out);
-                }
+                server.worker.handle_disk(now, server.disk.submit(&batch));
+            }
+            for request in std::mem::take(&mut server.out.to_store) {
+                server.worker.handle_store(now, self.store.answer(request), &mut server.out);
             }
             datagrams.push(std::mem::take(&mut server.out.to_peers));
             proposals.append(&mut server.out.proposals);
