@@ -4,4 +4,5 @@ pub mod admission;
 pub mod controller;
 pub mod ejection;
 pub mod fitness;
+pub mod store_watch;
 pub mod vitals;

@@ -19,6 +19,9 @@ pub(super) enum PendingOperation {
     Request(RequestId, Request),
 }
 
+/// Part of an export. A deleted player is `None`.
+pub(super) type Page = BTreeMap<SessionId, Option<Player>>;
+
 #[derive(Default)]
 pub(super) struct Reads {
     /// Only this read can bring the player into memory, so its answer cannot be out of date.
@@ -29,7 +32,7 @@ pub(super) struct Reads {
 pub(super) enum Read {
     Fetch(SessionId),
     /// With the players that were in memory when the scan was asked for.
-    Export(RequestId, Vec<Player>),
+    Export(RequestId, Page),
 }
 
 /// Where a player was found.
@@ -58,7 +61,7 @@ impl Reads {
     }
 
     /// Waits for a page of the store, to be merged with `in_memory`.
-    pub fn await_page(&mut self, id: RequestId, read: Serial, in_memory: Vec<Player>) {
+    pub fn await_page(&mut self, id: RequestId, read: Serial, in_memory: Page) {
         self.awaited.insert(read, Read::Export(id, in_memory));
     }
 
