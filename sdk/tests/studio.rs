@@ -21,6 +21,7 @@ static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 /// A directory, and the right to run one cluster.
 pub struct Studio {
     servers: Vec<Child>,
+    store: Option<Child>,
     directory: TempDir,
     _turn: MutexGuard<'static, ()>,
 }
@@ -51,7 +52,7 @@ pub fn trial(studio: &Studio, mut lab: Command) {
 impl Studio {
     pub fn new() -> Studio {
         let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-        Studio { servers: Vec::new(), directory: TempDir::new().unwrap(), _turn }
+        Studio { servers: Vec::new(), store: None, directory: TempDir::new().unwrap(), _turn }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -75,11 +76,18 @@ impl Studio {
         let secrets = Secrets::load(Some(&file)).unwrap();
         let [.., high, low] = std::process::id().to_be_bytes();
         let at = |id: u8, port| SocketAddr::from((Ipv4Addr::new(127, 140 + id, high, low), port));
+        let store = at(SERVERS, 27_800);
+        self.store.get_or_insert_with(|| {
+            let mut command = server();
+            command.args(["store", "--stop-with-parent", "--data=store", "--secrets=secrets.toml"]);
+            command.arg(format!("--bind={store}")).current_dir(self.directory.path());
+            command.spawn().unwrap()
+        });
         for id in 0..SERVERS {
             let arguments = format!(
                 "serve --stop-with-parent --id {id} --data data-{id} --secrets secrets.toml \
                  --set coordinator.dir=coordinator --set cluster.shards=32 --set log.filter=warn \
-                 --set node.founding_servers={SERVERS} \
+                 --set node.founding_servers={SERVERS} --set store.url=surefoot://{store} \
                  --set players.bind={} --set peers.bind={} --set admin.bind={}",
                 at(id, 27_000),
                 at(id, 27_300),
@@ -134,7 +142,7 @@ impl Studio {
 
 impl Drop for Studio {
     fn drop(&mut self) {
-        for server in &mut self.servers {
+        for server in self.servers.iter_mut().chain(&mut self.store) {
             server.kill().and_then(|()| server.wait()).unwrap();
         }
     }

@@ -119,6 +119,7 @@ fn a_server_with_another_layout_rules_or_world_is_refused_and_no_player_is_lost(
         let mut server = hosting("timeout", game);
         server.args(["10", SERVER, "serve", "--id", "0", "--data", "data-0"]).args(flags);
         server.args(["--secrets", "secrets.toml", "--set", "coordinator.dir=coordinator"]);
+        server.args(["--set", "store.url=surefoot://127.0.0.1:1"]);
         server.args(["--set", "cluster.shards=32"]).current_dir(studio.path(""));
         let error = String::from_utf8(server.output().unwrap().stderr).unwrap();
         assert!(error.contains(reason), "expected `{reason}` in: {error}");

@@ -22,6 +22,7 @@ pub struct Pods {
     pub servers: Vec<Pod>,
     pub relay: Pod,
     _etcd: Vec<Pod>,
+    _store: Process,
     secrets: Secrets,
     directory: TempDir,
 }
@@ -49,10 +50,14 @@ impl Pods {
             |manifest, hosts, index| Pod::start(&directory, &secrets, manifest, hosts, index);
         let etcd: Vec<_> = (0..3).map(|index| start("etcd", ETCD_HOSTS, index)).collect();
         etcd.iter().for_each(Pod::wait_for_probes);
+        secrets.write(&directory.path().join("secrets.toml")).unwrap();
+        let mut store = Command::new(SUREFOOT);
+        store.args(["store", "--data=store", "--secrets=secrets.toml"]).current_dir(&directory);
+        let store = Process(store.arg(format!("--bind={}:7800", address(190))).spawn().unwrap());
         let servers: Vec<_> = (0..SERVERS).map(|it| start("servers", SERVER_HOSTS, it)).collect();
         let relay = start("relays", RELAY_HOSTS, 0);
         servers.iter().chain([&relay]).for_each(Pod::wait_for_probes);
-        Pods { servers, relay, _etcd: etcd, secrets, directory }
+        Pods { servers, relay, _etcd: etcd, _store: store, secrets, directory }
     }
 
     pub fn file(&self, name: &str) -> PathBuf {
@@ -93,6 +98,7 @@ impl Pod {
         }
         meanings.extend((0..3).map(|it| (format!("etcd-{it}.etcd"), address(ETCD_HOSTS + it))));
         meanings.push(("=surefoot:".into(), format!("={}:", address(SERVER_HOSTS))));
+        meanings.push(("127.0.0.1:7800".into(), format!("{}:7800", address(190))));
         for mount in list(&container["volumeMounts"]).map(|mount| text(&mount["mountPath"])) {
             let path = format!("{}{mount}", root.display());
             fs::create_dir_all(&path).unwrap();

@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 use rustix::process::{Pid, Signal, kill_process};
 use surefoot_game::SessionId;
 use surefoot_node::map::ServerId;
-use surefoot_server::config::CoordinatorConfig;
+use surefoot_server::config::{CoordinatorConfig, StoreConfig};
 use surefoot_server::{AdminClient, Config, Secrets};
 use tempfile::TempDir;
 
@@ -24,6 +24,7 @@ pub struct Rig {
     /// The program that serves.
     pub program: &'static str,
     running: Vec<Option<Child>>,
+    store: Option<Child>,
     dir: TempDir,
     _turn: MutexGuard<'static, ()>,
 }
@@ -42,8 +43,13 @@ pub fn surefoot() -> Command {
     command
 }
 
+fn store_address() -> SocketAddr {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    (Ipv4Addr::new(127, 119, high, low), 27_800).into()
+}
+
 impl Rig {
-    /// Configured, but not started.
+    /// The store runs. The servers are configured, but not started.
     pub fn new(servers: u16) -> Rig {
         let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
         let dir = tempfile::tempdir().unwrap();
@@ -56,13 +62,16 @@ impl Rig {
             (config.cluster.shards, config.node.founding_servers) = (32, servers.max(2));
             config.secrets = Some(dir.path().join("secrets.toml"));
             config.coordinator = CoordinatorConfig::embedded(dir.path().join("coordinator"));
+            config.store = StoreConfig::embedded(store_address());
             config
         };
         let configs: Vec<_> = (0..servers).map(config).collect();
         let running = configs.iter().map(|_| None).collect();
         let program = env!("CARGO_BIN_EXE_surefoot");
-        let rig = Rig { configs, program, secrets: Secrets::generate(), running, dir, _turn };
+        let secrets = Secrets::generate();
+        let mut rig = Rig { configs, program, secrets, running, store: None, dir, _turn };
         rig.write_secrets();
+        rig.start_store();
         rig
     }
 
@@ -92,6 +101,21 @@ impl Rig {
     pub fn start(&mut self, server: usize) {
         let log = OpenOptions::new().create(true).append(true).open(self.log_file(server));
         self.running[server] = Some(self.serve(server).stderr(log.unwrap()).spawn().unwrap());
+    }
+
+    /// Starts the store, with its file in the directory `store`.
+    pub fn start_store(&mut self) {
+        let mut command = surefoot();
+        command.args(["store", "--stop-with-parent", "--data=store", "--secrets=secrets.toml"]);
+        command.arg(format!("--bind={}", store_address())).current_dir(self.dir.path());
+        let log = OpenOptions::new().create(true).append(true).open(self.file("store.log"));
+        self.store = Some(command.stderr(log.unwrap()).spawn().unwrap());
+    }
+
+    pub fn kill_store(&mut self) {
+        if let Some(mut store) = self.store.take() {
+            store.kill().and_then(|()| store.wait()).unwrap();
+        }
     }
 
     pub fn start_all(&mut self) {
@@ -171,6 +195,7 @@ impl Drop for Rig {
             child.kill().unwrap();
             child.wait().unwrap();
         }
+        self.kill_store();
         if std::thread::panicking() {
             (0..self.configs.len()).for_each(|server| println!("{server}:\n{}", self.log(server)));
         }

@@ -1,8 +1,8 @@
 //! The targets that are one call to a parser: tokens, and the store's journal files.
 
+use surefoot_disk::segment::{self, BLOCK_BYTES, FrameNumber, FrameWriter, Stamp};
 use surefoot_game::SessionId;
 use surefoot_node::disk::Batch;
-use surefoot_store::segment::{self, BLOCK_BYTES, FrameNumber, FrameWriter, Stamp};
 use surefoot_wire::{Claims, Entropy, Key, Keyring, SealedToken, Secret, Token};
 
 use crate::edit::Edit;

@@ -2,6 +2,7 @@
 
 mod backup;
 mod remote;
+mod store;
 mod summary;
 mod up;
 
@@ -29,6 +30,8 @@ enum Command {
     Serve(Serve),
     /// Run a relay, which bundles players' packets for the servers
     Relay(relay::Relay),
+    /// Run a store of offline players. It is one copy, so production needs PostgreSQL
+    Store(store::Store),
     /// Show the servers and shards. Exits with 3 if any shard is stalled
     Status {
         /// Print JSON in place of a table
@@ -167,6 +170,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::Up(up) => up.run(),
         Command::Serve(serve) => serve.run::<G>(),
         Command::Relay(relay) => relay.run(),
+        Command::Store(store) => store.run(),
         Command::Status { json, remote } => {
             let status = remote.client()?.status()?;
             say(&match json {

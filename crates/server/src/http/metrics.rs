@@ -119,7 +119,7 @@ impl Scrape {
         }
     }
 
-    fn add_disk(&mut self, disk: &surefoot_store::Counters) {
+    fn add_disk(&mut self, disk: &surefoot_disk::Counters) {
         for (name, help, value) in [
             ("disk_written_bytes_total", "Written to the journal.", disk.bytes_written as f64),
             ("disk_syncs_total", "Syncs of the journal.", disk.syncs as f64),

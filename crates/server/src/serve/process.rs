@@ -14,8 +14,8 @@ use tracing_subscriber::EnvFilter;
 use super::devices::OPENING_THREAD;
 use crate::config::Log;
 
-/// The store turns a panic on these threads, which a damaged file can cause, into a disk fault.
-const DISK_THREADS: [&str; 3] = [OPENING_THREAD, "journal", "cold_store"];
+/// A disk turns a panic on these threads, which a damaged file can cause, into a disk fault.
+const DISK_THREADS: [&str; 2] = [OPENING_THREAD, "journal"];
 
 thread_local! {
     /// The guard of the worker that runs on this thread.

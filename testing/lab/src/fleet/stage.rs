@@ -21,7 +21,7 @@ use super::server::{self, ServerPart};
 use super::skeleton::{self, Count, Skeleton, Traffic};
 use super::strikes::{self, Strikes, Targets};
 use super::{Options, etcd, watch};
-use crate::rig::{Process, Workspace};
+use crate::rig::{self, Process, Workspace};
 use crate::wait;
 
 /// What the others allow a machine beyond its own limit, so that its own message comes first.
@@ -43,6 +43,7 @@ pub struct Stage<'a> {
 struct Cluster<'a> {
     server: Option<ServerPart<'a>>,
     _etcd: Option<Process>,
+    _store: Option<Process>,
     secrets: Secrets,
     targets: Targets,
 }
@@ -129,6 +130,13 @@ impl Stage<'_> {
             .place_among(&self.roles.etcd)
             .map(|_| etcd::start(&self.options.etcd, self.own_address(), &members, self.workspace));
         let etcd = self.step(barrier, "starting etcd", etcd::READY_LIMIT, etcd.transpose())?;
+        let store = self.is_first().then(|| {
+            secrets.write(&self.workspace.root().join("secrets.toml"))?;
+            let bind = SocketAddr::from(([0, 0, 0, 0], rig::STORE_PORT));
+            let cores = surefoot_net::thread::allowed_cores()?;
+            rig::start_store(&rig::program(None)?, bind, &cores, self.workspace)
+        });
+        let store = self.step(barrier, "starting the store", Duration::ZERO, store.transpose())?;
         let id = self.roles.server_on(self.options.index);
         let server = id.map(|id| ServerPart::start(self, id, &secrets)).transpose();
         let server = self.step(barrier, "starting the servers", server::READY_LIMIT, server)?;
@@ -137,7 +145,7 @@ impl Stage<'_> {
                 let status = watch::until_founded(self, &self.admin(&secrets, &Targets::new())?)?;
                 strikes::aim(self.run, &self.roles, &status)
             })?;
-        Ok(Cluster { server, _etcd: etcd, secrets, targets })
+        Ok(Cluster { server, _etcd: etcd, _store: store, secrets, targets })
     }
 
     fn play<G: Playtest>(

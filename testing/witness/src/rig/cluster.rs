@@ -1,4 +1,4 @@
-//! Five servers, two relays and perhaps etcd, as processes on loopback, and how each is broken.
+//! Five servers, two relays, the store and perhaps etcd, as processes on loopback, and how each is broken.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -24,6 +24,7 @@ pub enum Part {
     Server(u8),
     Relay(u8),
     Etcd(u8),
+    Store,
     Load,
 }
 
@@ -44,6 +45,7 @@ fn address(part: Part) -> Ipv4Addr {
         Part::Relay(number) => 10 + number,
         Part::Etcd(number) => 20 + number,
         Part::Load => 30,
+        Part::Store => 31,
     };
     Ipv4Addr::from_bits(0x7f80_0000 | (std::process::id() % (1 << 14)) << 8 | u32::from(last))
 }
@@ -91,6 +93,7 @@ impl Cluster {
             format!("relays={:?}", listed(RELAYS.map(Part::Relay), |ip| format!("{ip}:7900"))),
             format!("node.max_sessions_per_worker={session_limit}"),
             format!("node.founding_servers={}", SERVERS.len()),
+            format!("store.url=surefoot://{}:7800", address(Part::Store)),
             "cluster.shards=160".into(),
         ];
         settings.extend(schedule.set.iter().cloned());
@@ -108,6 +111,7 @@ impl Cluster {
         let relays = secrets.lines().find(|line| line.starts_with("relays"));
         fs::write(cluster.directory.join("relay.toml"), relays.context("no secret for relays")?)?;
         let members = MEMBERS.map(Part::Etcd).into_iter().filter(|_| schedule.etcd);
+        cluster.launch(Part::Store, &[])?;
         for part in members.chain(SERVERS.map(Part::Server)).chain(RELAYS.map(Part::Relay)) {
             cluster.launch(part, &[])?;
         }
@@ -156,6 +160,11 @@ impl Cluster {
                      --pre-vote=true"
                 );
                 (Command::new("etcd"), arguments)
+            }
+            Part::Store => {
+                let arguments =
+                    format!("store --bind {ip}:7800 --data store --secrets secrets.toml");
+                (self.command("surefoot"), arguments)
             }
             Part::Load => {
                 let cluster = admin_addresses().join(",");

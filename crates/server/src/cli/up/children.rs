@@ -47,6 +47,8 @@ pub struct Server {
 
 pub struct Relay(Process);
 
+pub struct Store(Process);
+
 pub struct Bots(Option<Process>);
 
 impl Process {
@@ -154,6 +156,21 @@ impl Relay {
         let mut process = Process::new(command, dir.join("relay.log"))?;
         process.start()?;
         Ok(Relay(process))
+    }
+
+    pub fn supervise(&mut self) -> Result<()> {
+        self.0.supervise()
+    }
+}
+
+impl Store {
+    pub fn start(dir: &Path, address: SocketAddr) -> Result<Store> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["store", "--stop-with-parent", "--bind", &address.to_string()]);
+        command.arg("--data").arg(dir.join("store")).arg("--secrets").arg(dir.join(SECRETS_FILE));
+        let mut process = Process::new(command, dir.join("store.log"))?;
+        process.start()?;
+        Ok(Store(process))
     }
 
     pub fn supervise(&mut self) -> Result<()> {

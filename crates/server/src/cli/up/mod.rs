@@ -17,10 +17,10 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use surefoot_node::map::ServerId;
 
 use self::backend::Backend;
-use self::children::{Bots, Relay, Server};
+use self::children::{Bots, Relay, Server, Store};
 use self::screen::Screen;
 use super::say;
-use crate::config::CoordinatorConfig;
+use crate::config::{CoordinatorConfig, StoreConfig};
 use crate::{AdminClient, Config, Secrets};
 
 pub const DEFAULT_DIR: &str = ".surefoot";
@@ -64,7 +64,7 @@ impl Up {
         }
         let dir = std::path::absolute(&self.dir)?;
         let _lock = self.prepare(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
-        let configs = self.configs(&dir)?;
+        let mut configs = self.configs(&dir)?;
         let addresses: Vec<_> = configs.iter().map(|config| config.admin.bind).collect();
         let listed = addresses.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
         fs::write(dir.join(ADDRESSES_FILE), &listed)?;
@@ -75,10 +75,13 @@ impl Up {
         let endpoint = configs[0].relays[0];
         let mut next = endpoint.port() + 1;
         let (gateway, site) = (free_ports(&mut next, 1)?, free_ports(&mut next, 1)?);
+        let store_address = free_ports(&mut next, 1)?;
+        configs.iter_mut().for_each(|it| it.store = StoreConfig::embedded(store_address));
         let (kills, doomed) = mpsc::channel();
         Backend { cluster: client.clone(), gateway, kills }.start(site, self.page.as_deref())?;
 
         let mut bots = Bots::new(&dir, &listed, self.bots, self.world.as_deref())?;
+        let mut store = Store::start(&dir, store_address)?;
         let servers = configs.iter().map(|config| Server::start(&dir, config, &self.set, token));
         let mut servers = servers.collect::<Result<Vec<_>>>()?;
         let mut relay = Relay::start(&dir, endpoint, gateway, &configs, &secrets)?;
@@ -86,6 +89,7 @@ impl Up {
         while !interrupted.load(Relaxed) {
             servers.iter_mut().try_for_each(Server::supervise)?;
             relay.supervise()?;
+            store.supervise()?;
             if let Ok(status) = client.status() {
                 if status.is_served() {
                     bots.supervise()?;
@@ -100,6 +104,8 @@ impl Up {
         drop((bots, relay));
         servers.iter_mut().for_each(Server::ask_to_stop);
         servers.iter_mut().try_for_each(Server::wait)?;
+        // The servers save their players to the store as they stop, so it goes last.
+        drop(store);
         say(&format!("The world is saved in {}.", self.dir.display()))
     }
 

@@ -1,18 +1,18 @@
-//! Drives a store as a worker would, and copies its files as a crash would leave them.
+//! Drives a disk as a worker would, and copies its files as a crash would leave them.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use surefoot_disk::{Disk, Options};
 use surefoot_node::disk::{Batch, BatchNumber, Event, Recovered};
-use surefoot_store::{Options, Store};
 use tempfile::TempDir;
 
 pub const IDENTITY: &str = "cluster a, server 1, worker 0";
 
 pub struct Rig {
-    pub store: Store,
+    pub disk: Disk,
     recovered: Vec<Recovered>,
     submitted: BatchNumber,
 }
@@ -24,22 +24,22 @@ impl Rig {
     }
 
     pub fn open_with(dir: &Path, options: Options) -> Self {
-        let (store, recovered) = Store::open_with(dir, IDENTITY, options).unwrap();
-        Self { store, recovered, submitted: BatchNumber(0) }
+        let (disk, recovered) = Disk::open_with(dir, IDENTITY, options).unwrap();
+        Self { disk, recovered, submitted: BatchNumber(0) }
     }
 
     pub fn submit(&mut self, batch: &Batch) {
         self.submitted.0 += 1;
-        self.store.submit(Batch { number: self.submitted, ..batch.clone() });
+        self.disk.submit(Batch { number: self.submitted, ..batch.clone() });
     }
 
     pub fn next_event(&mut self) -> Event {
         let started = Instant::now();
         loop {
-            if let Some(event) = self.store.poll() {
+            if let Some(event) = self.disk.poll() {
                 return event;
             }
-            assert!(started.elapsed() < Duration::from_secs(60), "the store is silent");
+            assert!(started.elapsed() < Duration::from_secs(60), "the disk is silent");
             std::thread::sleep(Duration::from_micros(100));
         }
     }

@@ -2,8 +2,8 @@
 
 use proptest::prelude::*;
 use proptest::sample::Index;
+use surefoot_disk::{Disk, Error};
 use surefoot_node::disk::{Batch, Op};
-use surefoot_store::{Error, Store};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
 
@@ -22,7 +22,7 @@ fn history(seed: u8) -> Vec<Batch> {
 fn files_after(dir: &TempDir, batches: &[Batch]) -> Files {
     let mut rig = Rig::open(dir.path());
     batches.chunks(1).for_each(|batch| rig.run(batch));
-    rig.store.close().unwrap();
+    rig.disk.close().unwrap();
     Files::read(dir.path())
 }
 
@@ -30,7 +30,7 @@ fn files_after(dir: &TempDir, batches: &[Batch]) -> Files {
 fn assert_set_aside(files: &Files) {
     let dir = files.restore();
     let mut rig = Rig::open(dir.path());
-    assert!(rig.store.counters().has_set_aside);
+    assert!(rig.disk.counters().has_set_aside);
     assert_eq!(rig.contents(), Model::default().contents());
     assert!(Files::read(&dir.path().join("set-aside/1")).0.keys().eq(files.0.keys()));
 
@@ -63,6 +63,18 @@ fn a_flipped_bit_in_the_last_synced_frame_is_not_a_torn_tail() {
 }
 
 #[test]
+fn a_head_from_a_later_time_or_another_directory_is_noticed() {
+    let dir = TempDir::new().unwrap();
+    let (old, new) = (files_after(&dir, &history(1)), files_after(&dir, &history(2)));
+    let other = files_after(&TempDir::new().unwrap(), &history(1));
+    for head in [new, other] {
+        let mut mixed = old.clone();
+        mixed.bytes("head").clone_from(&head.0["head"]);
+        assert_set_aside(&mixed);
+    }
+}
+
+#[test]
 fn nothing_set_aside_is_overwritten_and_only_our_files_are_moved() {
     let dir = TempDir::new().unwrap();
     std::fs::write(dir.path().join("notes"), "an operator's").unwrap();
@@ -82,26 +94,22 @@ fn nothing_set_aside_is_overwritten_and_only_our_files_are_moved() {
 fn a_shard_that_is_set_aside_keeps_its_copy() {
     let dir = TempDir::new().unwrap();
     let mut rig = Rig::open(dir.path());
-    let set_aside = batch(vec![Op::SetAside { shard: ShardId(0), bytes: 0..100 }], 100, 7);
+    let shard = ShardId(0);
+    let set_aside =
+        batch(vec![Op::SetAside { shard, bytes: 0..100 }, Op::Forget { shard }], 100, 7);
     rig.run(&history(1));
     rig.run(std::slice::from_ref(&set_aside));
-    assert_eq!(rig.contents(), Model::default().contents());
-    assert!(rig.store.counters().has_set_aside);
-
-    // A crash now leaves the journal's record.
+    assert!(rig.disk.counters().has_set_aside);
+    assert_eq!(Files::read(&dir.path().join("set-aside/1")).0["shard-0.copy"], set_aside.bytes);
     let crashed = Files::read(dir.path()).restore();
     assert_eq!(Rig::open(crashed.path()).contents(), Model::default().contents());
-    for dir in [&dir, &crashed] {
-        let kept = Files::read(&dir.path().join("set-aside/1")).0;
-        assert_eq!(kept["shard-0.copy"], set_aside.bytes);
-    }
 }
 
 #[test]
 fn someone_elses_directory_is_refused_and_untouched() {
     let dir = TempDir::new().unwrap();
     let files = files_after(&dir, &history(1));
-    let error = Store::open(dir.path(), "cluster b").err().unwrap();
+    let error = Disk::open(dir.path(), "cluster b").err().unwrap();
     assert!(matches!(error, Error::Foreign { .. }) && error.to_string().contains(IDENTITY));
     assert!(Files::read(dir.path()) == files);
 }
@@ -110,7 +118,7 @@ fn someone_elses_directory_is_refused_and_untouched() {
 fn a_directory_in_use_is_refused() {
     let dir = TempDir::new().unwrap();
     let _first = Rig::open(dir.path());
-    assert!(matches!(Store::open(dir.path(), IDENTITY), Err(Error::InUse { .. })));
+    assert!(matches!(Disk::open(dir.path(), IDENTITY), Err(Error::InUse { .. })));
 }
 
 proptest! {
@@ -140,7 +148,7 @@ proptest! {
             }
             let dir = harmed.restore();
             let rig = Rig::open(dir.path());
-            let expected = if rig.store.counters().has_set_aside { &Model::default() } else { &model };
+            let expected = if rig.disk.counters().has_set_aside { &Model::default() } else { &model };
             assert_eq!(rig.contents(), expected.contents());
         }
     }

@@ -1,4 +1,4 @@
-//! What the worker and the store's thread have in common.
+//! What the worker and the disk's thread have in common.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::Sender;
@@ -88,7 +88,7 @@ impl Shared {
         }
     }
 
-    /// Stops the store for good. After a failed sync nobody can say what the disk holds, so there
+    /// Stops the disk for good. After a failed sync nobody can say what the disk holds, so there
     /// is no second try.
     pub fn fail(&self, reason: impl ToString) {
         if self.failure.set(reason.to_string()).is_ok() {

@@ -89,7 +89,7 @@ impl Journal {
         Ok(Self { head, head_file, layout, file, writer: FrameWriter::new(WRITE_BLOCKS) })
     }
 
-    /// Runs until the store closes or fails.
+    /// Runs until the disk closes or fails.
     pub fn run(mut self, shared: &Shared) -> Result<(), Fault> {
         let (mut queued, mut group) = (Vec::new(), Vec::new());
         while shared.failure().is_none() {

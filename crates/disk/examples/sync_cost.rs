@@ -1,6 +1,6 @@
 //! Measures what "saved means disk" costs on the disk under a directory.
 //!
-//! `cargo run --release -p surefoot-store --example sync_cost -- DIR`
+//! `cargo run --release -p surefoot-disk --example sync_cost -- DIR`
 //!
 //! It submits 3 KB about every millisecond and waits for each sync. The first rounds grow new
 //! segments, and the later ones reuse them. Run it under `taskset`, as a worker's threads are.
@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
+use surefoot_disk::{Disk, Options};
 use surefoot_node::disk::{BatchNumber, Event, Op};
-use surefoot_store::{Options, Store};
 use surefoot_wire::ShardId;
 
 const ROUNDS: u64 = 5;
@@ -23,39 +23,39 @@ fn main() -> Result<(), Box<dyn Error>> {
     let worker = thread::current();
     let wake = Arc::new(move || worker.unpark());
     let options = Options { wake, segment_bytes: 4 << 20, ..Options::default() };
-    let (mut store, _) = Store::open_with(dir.path(), "sync_cost", options)?;
+    let (mut disk, _) = Disk::open_with(dir.path(), "sync_cost", options)?;
     let shard = ShardId(0);
     for round in 0..ROUNDS {
         let cpu_before = cpu_ns("journal");
         let mut waits = Vec::new();
         for index in 0..BATCHES_PER_ROUND {
-            let mut batch = store.spare_batch();
+            let mut batch = disk.spare_batch();
             batch.number = BatchNumber(round * BATCHES_PER_ROUND + index + 1);
             batch.bytes.resize(BATCH_BYTES, 1);
             batch.ops.extend((index == 0).then_some(Op::Checkpoint { shard, bytes: 0..0 }));
             batch.ops.push(Op::Append { shard, bytes: 0..BATCH_BYTES });
             let started = Instant::now();
-            store.submit(batch);
-            await_sync(&mut store)?;
+            disk.submit(batch);
+            await_sync(&mut disk)?;
             waits.push(started.elapsed().as_micros());
             thread::sleep(Duration::from_millis(1).saturating_sub(started.elapsed()));
         }
         waits.sort_unstable();
         let [p50, p99, max] = [50, 99, 100].map(|rank| waits[(waits.len() - 1) * rank / 100]);
-        let journal = (cpu_ns("journal") - cpu_before) / BATCHES_PER_ROUND / 1000;
-        println!("wait us: p50 {p50} p99 {p99} max {max}; CPU us: journal {journal}");
+        let cpu_us = (cpu_ns("journal") - cpu_before) / BATCHES_PER_ROUND / 1000;
+        println!("wait us: p50 {p50} p99 {p99} max {max}; CPU us: {cpu_us}");
     }
     let closing = Instant::now();
-    store.close()?;
+    disk.close()?;
     let opening = Instant::now();
-    Store::open(dir.path(), "sync_cost")?;
+    Disk::open(dir.path(), "sync_cost")?;
     println!("close {:?}, reopen {:?}", opening - closing, opening.elapsed());
     Ok(())
 }
 
-fn await_sync(store: &mut Store) -> Result<(), String> {
+fn await_sync(disk: &mut Disk) -> Result<(), String> {
     loop {
-        match store.poll() {
+        match disk.poll() {
             Some(Event::Failed(reason)) => return Err(reason),
             Some(_) => return Ok(()),
             None => thread::park(),

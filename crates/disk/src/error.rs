@@ -1,14 +1,14 @@
-//! Why a store could not be opened, or had to stop.
+//! Why a disk could not be opened, or had to stop.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 
-/// Why [`Store::open`](crate::Store::open) or [`Store::close`](crate::Store::close) failed.
+/// Why [`Disk::open`](crate::Disk::open) or [`Disk::close`](crate::Disk::close) failed.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message describes its fields")]
 pub enum Error {
-    /// Another store has the directory open.
+    /// Another disk has the directory open.
     #[error("{dir} is in use by another process")]
     InUse { dir: PathBuf },
     /// The directory holds someone else's data. It has not been touched.

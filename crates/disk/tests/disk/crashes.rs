@@ -5,8 +5,8 @@ use std::slice::from_ref;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
+use surefoot_disk::segment::{BLOCK_BYTES, FrameNumber, FrameWriter, Stamp, parse};
 use surefoot_node::disk::{Batch, Op};
-use surefoot_store::segment::{BLOCK_BYTES, FrameNumber, FrameWriter, Stamp, parse};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
 
@@ -40,8 +40,8 @@ fn tear(before: &Files, after: &Files, landed: impl Fn(usize, usize) -> bool) ->
     // The head is as it was just before the write: any segments let go, the frame not yet counted.
     let head = torn.bytes("head");
     head[16..24].copy_from_slice(&before.0["head"][16..24]);
-    let crc = crc32fast::hash(&head[..32]);
-    head[32..].copy_from_slice(&crc.to_le_bytes());
+    let crc = crc32fast::hash(&head[..24]);
+    head[24..].copy_from_slice(&crc.to_le_bytes());
     torn
 }
 
@@ -63,7 +63,7 @@ proptest! {
                 model.apply(batch);
                 rig.submit(batch);
             }
-            rig.store.close().unwrap();
+            rig.disk.close().unwrap();
         }
         assert_eq!(Rig::open(dir.path()).contents(), model.contents());
     }
@@ -88,7 +88,7 @@ proptest! {
 
             dir = torn.restore();
             let rig = Rig::open(dir.path());
-            assert!(!rig.store.counters().has_set_aside);
+            assert!(!rig.disk.counters().has_set_aside);
             let contents = rig.contents();
             if contents != model.contents() {
                 assert_eq!(contents, with_last.contents());

@@ -1,4 +1,4 @@
-//! The contract in a few lines of memory, and random scripts to hold the store to it.
+//! The contract in a few lines of memory, and random scripts to hold the disk to it.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use surefoot_node::disk::{Batch, Op, Recovered};
 use surefoot_wire::ShardId;
 
-pub const SHARDS: u16 = 3;
+const SHARDS: u16 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Model {
@@ -24,7 +24,8 @@ impl Model {
                 Op::Append { shard, bytes } => {
                     self.shards.entry(shard).and_modify(|it| it.log.extend(&batch.bytes[bytes]));
                 }
-                Op::SetAside { shard, .. } | Op::Forget { shard } => _ = self.shards.remove(&shard),
+                Op::Forget { shard } => _ = self.shards.remove(&shard),
+                Op::SetAside { .. } => {}
             }
         }
     }

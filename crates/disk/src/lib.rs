@@ -1,0 +1,13 @@
+//! One worker's disk: [`surefoot_node::disk`] on real files. It never looks inside the bytes.
+
+mod directory;
+mod disk;
+mod error;
+mod head;
+mod journal;
+mod recovery;
+pub mod segment;
+mod shared;
+
+pub use disk::{Counters, Disk, Options};
+pub use error::Error;
