@@ -23,6 +23,7 @@ pub struct Hub {
     pub me: Member,
     pub rules: Arc<dyn Rules>,
     pub coordinator: Coordinator,
+    pub store: surefoot_store::Client,
     pub workers: Vec<Handle>,
     pub secrets: RwLock<Secrets>,
     pub failovers: Failovers,

@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use subtle::ConstantTimeEq;
+use surefoot_store::Credentials;
 use surefoot_wire::{Keyring, Secret};
 
 use crate::random;
@@ -27,6 +28,8 @@ pub struct Secrets {
     pub relays: Vec<Secret>,
     /// The password of `coordinator.user`.
     pub etcd_password: Option<String>,
+    /// The password of the user in `store.url`, if the store is PostgreSQL.
+    pub store_password: Option<String>,
 }
 
 impl Secrets {
@@ -38,7 +41,7 @@ impl Secrets {
             peers: fresh(),
             admin: fresh(),
             relays: fresh(),
-            etcd_password: None,
+            ..Secrets::default()
         }
     }
 
@@ -56,7 +59,7 @@ impl Secrets {
 
     pub(crate) fn load_any(file: Option<&Path>) -> Result<Secrets> {
         let mut secrets = file.map(Secrets::read).transpose()?.unwrap_or_default();
-        let Secrets { tokens, peers, admin, relays, etcd_password } = &mut secrets;
+        let Secrets { tokens, peers, admin, relays, etcd_password, store_password } = &mut secrets;
         for (name, list) in
             [("TOKENS", tokens), ("PEERS", peers), ("ADMIN", admin), ("RELAYS", relays)]
         {
@@ -66,8 +69,10 @@ impl Secrets {
                 *list = parsed.map_err(|rule| anyhow!("SUREFOOT_SECRET_{name}: {rule}"))?;
             }
         }
-        if let Ok(password) = std::env::var("SUREFOOT_SECRET_ETCD_PASSWORD") {
-            *etcd_password = Some(password);
+        for (name, password) in [("ETCD", etcd_password), ("STORE", store_password)] {
+            if let Ok(text) = std::env::var(format!("SUREFOOT_SECRET_{name}_PASSWORD")) {
+                *password = Some(text);
+            }
         }
         Ok(secrets)
     }
@@ -80,7 +85,8 @@ impl Secrets {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             anyhow!(
                 "{name}, line {}: expected `tokens`, `peers`, `admin` and `relays`, each a list of \
-                 32-byte secrets in unpadded URL-safe base64, and perhaps `etcd_password`",
+                 32-byte secrets in unpadded URL-safe base64, and perhaps `etcd_password` and \
+                 `store_password`",
                 before.matches('\n').count() + 1
             )
         })
@@ -99,6 +105,7 @@ impl Secrets {
             table.insert(name.into(), list.iter().map(Secret::reveal).collect::<Vec<_>>().into());
         }
         table.extend(self.etcd_password.clone().map(|it| ("etcd_password".into(), it.into())));
+        table.extend(self.store_password.clone().map(|it| ("store_password".into(), it.into())));
         table.to_string()
     }
 
@@ -113,6 +120,11 @@ impl Secrets {
     /// The part that a relay may be given.
     pub fn for_relays(&self) -> Secrets {
         Secrets { relays: self.relays.clone(), ..Secrets::default() }
+    }
+
+    /// The part that opens the store of offline players.
+    pub fn for_store(&self) -> Credentials {
+        Credentials { peers: self.peers.clone(), password: self.store_password.clone() }
     }
 
     /// The keys of bundles, unless there is no such secret.

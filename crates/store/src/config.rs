@@ -1,26 +1,33 @@
-//! Where the store is.
+//! Where the store is, and how a server proves itself to it.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use surefoot_wire::Secret;
 
 /// The `[store]` table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// `surefoot://ADDRESS`.
+    /// `postgres://USER@HOST,HOST,HOST/DATABASE`, or `surefoot://ADDRESS`.
     pub url: String,
+    /// A PEM file with the certificate that signed PostgreSQL's, in place of the system's roots.
+    pub ca: Option<PathBuf>,
+}
+
+/// The secrets that open the store.
+#[derive(Clone, Default)]
+pub struct Credentials {
+    /// The cluster's `peers` secrets, for `surefoot store`.
+    pub peers: Vec<Secret>,
+    /// The password of PostgreSQL's user.
+    pub password: Option<String>,
 }
 
 impl Config {
     /// For the `surefoot store` that listens at `address`.
     pub fn embedded(address: SocketAddr) -> Config {
-        Config { url: format!("surefoot://{address}") }
-    }
-
-    /// The address in the URL.
-    pub fn address(&self) -> Result<SocketAddr, &'static str> {
-        let address = self.url.strip_prefix("surefoot://").and_then(|it| it.parse().ok());
-        address.ok_or("store.url must be surefoot://ADDRESS")
+        Config { url: format!("surefoot://{address}"), ca: None }
     }
 }

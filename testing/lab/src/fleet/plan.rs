@@ -12,7 +12,7 @@ use surefoot_node::map::ServerId;
 use surefoot_node::settings::Replies;
 use surefoot_relay::Shape;
 use surefoot_server::Config;
-use surefoot_server::config::{CoordinatorConfig, StoreConfig};
+use surefoot_server::config::CoordinatorConfig;
 use toml::{Table, Value};
 
 use super::Options;
@@ -208,7 +208,6 @@ impl Keys {
     fn configure(&self) -> Result<Config> {
         let mut config = Config::new(ServerId(0), "");
         config.coordinator = CoordinatorConfig::embedded("unused");
-        config.store = StoreConfig::embedded(([127, 0, 0, 1], 1).into());
         (config.workers, config.cluster.shards) = (self.workers, self.shards);
         (config.node.mtu, config.node.founding_servers) = (self.mtu, self.servers.into());
         config.node.replies = self.replies;

@@ -1,0 +1,114 @@
+//! A server's handle on the store, and each worker's port to it.
+
+use std::sync::{Arc, mpsc};
+
+use anyhow::{Context, Result};
+use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request};
+use tokio::runtime::{Builder, Handle};
+
+use crate::connection::{Connector, within};
+use crate::lane::{Debt, Lane, Queue, READ_LIMIT, WRITE_LIMIT};
+use crate::{Config, Credentials};
+
+/// A handle on the store. Its clones share one thread, which ends with the last of them.
+#[derive(Clone)]
+pub struct Client {
+    connector: Arc<Connector>,
+    runtime: Handle,
+    reads: Queue,
+    writes: Queue,
+}
+
+/// One worker's requests and their answers. No call waits for the store.
+pub struct Port {
+    client: Client,
+    answers: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
+}
+
+/// Why [`Client::describe`] or [`Client::assign`] failed.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}")]
+pub struct Error {
+    /// What the contract calls it.
+    pub failure: Failure,
+    cause: String,
+}
+
+impl Client {
+    /// Checks the configuration. The store need not be up: connections are made when needed.
+    pub fn new(config: &Config, credentials: Credentials) -> Result<Client> {
+        let connector = Arc::new(Connector::new(config, credentials)?);
+        let [(reads, read_lane), (writes, write_lane)] = Lane::pair(&connector);
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let run =
+            move || runtime.block_on(async { _ = tokio::join!(read_lane.run(), write_lane.run()) });
+        let thread = std::thread::Builder::new().name("store".into());
+        thread.spawn(run).context("cannot start the store's client")?;
+        Ok(Client { connector, runtime: handle, reads, writes })
+    }
+
+    /// Whether the store is a `surefoot store`, which is one copy.
+    pub fn is_embedded(&self) -> bool {
+        self.connector.is_embedded()
+    }
+
+    /// Uses these for every later connection.
+    pub fn set_credentials(&self, credentials: Credentials) {
+        *self.connector.credentials.lock() = credentials;
+    }
+
+    /// A new port, for one worker.
+    pub fn port(&self) -> Port {
+        Port { client: self.clone(), answers: mpsc::channel() }
+    }
+
+    /// What the store says of itself, or `None` if it is empty. It blocks for 2 s at most.
+    pub fn describe(&self) -> Result<Option<Description>, Error> {
+        let connector = self.connector.clone();
+        self.wait_for(
+            async move { within(READ_LIMIT, connector.connect().await?.describe()).await },
+        )
+    }
+
+    /// Carries out an assignment. It blocks for 6 s at most.
+    pub fn assign(&self, assignment: &Assignment) -> Result<(), Error> {
+        let (connector, assignment) = (self.connector.clone(), assignment.clone());
+        let outcome = self.wait_for(async move {
+            within(WRITE_LIMIT, connector.connect().await?.assign(&assignment)).await
+        })?;
+        outcome.map_err(|failure| {
+            let state = if failure == Failure::Empty { "is empty" } else { "is another cluster's" };
+            Error { failure, cause: format!("the store {state}") }
+        })
+    }
+
+    /// These calls are rare, so each has a connection of its own and holds up no lane.
+    fn wait_for<T: Send + 'static>(
+        &self,
+        call: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (sender, outcome) = mpsc::channel();
+        self.runtime.spawn(async move { sender.send(call.await).ok() });
+        outcome.recv().context("its client has stopped").flatten().map_err(|error| Error {
+            failure: Failure::Unavailable,
+            cause: format!("cannot use the store: {error:#}"),
+        })
+    }
+}
+
+impl Port {
+    /// Queues a request, which will get exactly one answer.
+    pub fn submit(&self, request: Request) {
+        let debt = Debt::new(&request, self.answers.0.clone());
+        let is_write = matches!(request.op, Op::Write(_));
+        let queue = if is_write { &self.client.writes } else { &self.client.reads };
+        // A full queue drops the debt, and that answers the request.
+        queue.try_send((request, debt)).ok();
+    }
+
+    /// The next answer, if one is ready.
+    pub fn poll(&self) -> Option<Answer> {
+        self.answers.1.try_recv().ok()
+    }
+}

@@ -1,0 +1,106 @@
+//! One connection to either kind of store. It carries one call at a time.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use surefoot_node::store::{Assignment, Description, Failure, Request};
+use tokio::time::timeout;
+
+use crate::rules::Outcome;
+use crate::{Config, Credentials, embedded, postgres};
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+
+/// Makes connections.
+pub struct Connector {
+    target: Target,
+    pub credentials: Mutex<Credentials>,
+}
+
+enum Target {
+    Embedded(String),
+    Postgres(Box<postgres::Hosts>),
+}
+
+/// After an error, or a call that was given up, it must be dropped.
+pub enum Connection {
+    Embedded(embedded::Connection),
+    Postgres(postgres::Connection),
+}
+
+impl Connector {
+    /// No error quotes the URL, in case somebody has put a password in it.
+    pub fn new(config: &Config, credentials: Credentials) -> Result<Connector> {
+        let target = match config.url.split_once("://") {
+            Some(("surefoot", address)) => {
+                let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+                ensure!(port.is_some(), "store.url must be surefoot://HOST:PORT");
+                ensure!(config.ca.is_none(), "store.ca is only for PostgreSQL");
+                Target::Embedded(address.into())
+            }
+            Some(("postgres" | "postgresql", _)) => {
+                Target::Postgres(Box::new(postgres::Hosts::new(config)?))
+            }
+            _ => bail!(
+                "store.url must say where offline players are kept: postgres://USER@HOSTS/DATABASE, \
+                 or surefoot://ADDRESS for a `surefoot store`"
+            ),
+        };
+        Ok(Connector { target, credentials: credentials.into() })
+    }
+
+    pub fn is_embedded(&self) -> bool {
+        matches!(self.target, Target::Embedded(_))
+    }
+
+    pub async fn connect(&self) -> Result<Connection> {
+        let Credentials { peers, password } = self.credentials.lock().clone();
+        match &self.target {
+            Target::Embedded(address) => {
+                let opening = within(CONNECT_LIMIT, embedded::Connection::open(address, &peers));
+                Ok(Connection::Embedded(opening.await.with_context(|| address.clone())?))
+            }
+            Target::Postgres(hosts) => {
+                let primary = hosts.find_primary(password.as_deref(), CONNECT_LIMIT).await?;
+                Ok(Connection::Postgres(postgres::Connection::new(primary)))
+            }
+        }
+    }
+}
+
+impl Connection {
+    /// Gives one outcome for each request, in order.
+    pub async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        match self {
+            Connection::Embedded(it) => it.read(requests).await,
+            Connection::Postgres(it) => it.read(requests).await,
+        }
+    }
+
+    /// Gives one outcome for each request, in order, once all are durable.
+    pub async fn write(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        match self {
+            Connection::Embedded(it) => it.write(requests).await,
+            Connection::Postgres(it) => it.write(requests).await,
+        }
+    }
+
+    pub async fn describe(&mut self) -> Result<Option<Description>> {
+        match self {
+            Connection::Embedded(it) => it.describe().await,
+            Connection::Postgres(it) => it.describe().await,
+        }
+    }
+
+    pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
+        match self {
+            Connection::Embedded(it) => it.assign(assignment).await,
+            Connection::Postgres(it) => it.assign(assignment).await,
+        }
+    }
+}
+
+pub async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(limit, work).await.ok().with_context(|| format!("no answer within {limit:?}"))?
+}

@@ -1,0 +1,38 @@
+//! A server's end of a connection to `surefoot store`.
+
+use anyhow::Result;
+use serde::de::DeserializeOwned;
+use surefoot_node::store::{Assignment, Description, Failure, Request};
+use surefoot_wire::Secret;
+
+use super::channel::{Call, Channel, keyring};
+use crate::rules::Outcome;
+
+pub struct Connection(Channel);
+
+impl Connection {
+    pub async fn open(address: &str, peers: &[Secret]) -> Result<Connection> {
+        Channel::connect(address, &keyring(peers)?).await.map(Connection)
+    }
+
+    pub async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        self.call(Call::Read(requests.into())).await
+    }
+
+    pub async fn write(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        self.call(Call::Write(requests.into())).await
+    }
+
+    pub async fn describe(&mut self) -> Result<Option<Description>> {
+        self.call(Call::Describe).await
+    }
+
+    pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
+        self.call(Call::Assign(assignment.clone())).await
+    }
+
+    async fn call<T: DeserializeOwned>(&mut self, call: Call<'_>) -> Result<T> {
+        self.0.send(&call).await?;
+        self.0.receive().await
+    }
+}

@@ -1,0 +1,175 @@
+//! The one file of `surefoot store`: a redb database with three tables.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
+use surefoot_game::Era;
+use surefoot_node::map::Cluster;
+use surefoot_node::store::{Assignment, Description, Failure, Request, Row, Serial};
+use surefoot_wire::Epoch;
+
+use super::channel::MAX_MESSAGE_BYTES;
+use crate::rules::{Outcome, Span, admit, check_owner, written};
+
+const FILE_NAME: &str = "players.redb";
+const FORMAT: u32 = 1;
+const CACHE_BYTES: usize = 64 << 20;
+
+/// One entry: the file's format, to the record of the cluster as JSON.
+const CLUSTER: TableDefinition<u32, &str> = TableDefinition::new("cluster");
+/// Each shard, to the era, epoch and number of its serial.
+const SHARDS: TableDefinition<u16, (u32, u32, u64)> = TableDefinition::new("shards");
+/// A shard and an ID, to a row and its checksum. The library checks its own checksums only on
+/// opening, so ours guards against a page that goes bad afterwards.
+const PLAYERS: TableDefinition<(u16, u64), &[u8]> = TableDefinition::new("players");
+
+pub struct File(Database);
+
+/// The tables, inside a transaction that changes them.
+pub struct Changes<'a> {
+    cluster: Table<'a, u32, &'static str>,
+    shards: Table<'a, u16, (u32, u32, u64)>,
+    players: Table<'a, (u16, u64), &'static [u8]>,
+}
+
+impl File {
+    /// Verifies every page, because a damaged key would make a player look new.
+    pub fn open(dir: &Path) -> Result<File> {
+        fs::create_dir_all(dir)?;
+        let mut builder = Database::builder();
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let file = File(builder.create(dir.join(FILE_NAME))?);
+        file.change(|tables| read_cluster(&tables.cluster))?;
+        fs::File::open(dir)?.sync_all()?;
+        Ok(file)
+    }
+
+    /// Runs `work` in one transaction, and returns once that is durable. No reader sees it sooner.
+    pub fn change<T>(&self, work: impl FnOnce(&mut Changes) -> Result<T>) -> Result<T> {
+        let transaction = self.0.begin_write()?;
+        let outcome = work(&mut Changes::open(&transaction)?)?;
+        transaction.commit()?;
+        Ok(outcome)
+    }
+
+    pub fn read(&self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        let snapshot = self.0.begin_read()?;
+        let owner = read_cluster(&snapshot.open_table(CLUSTER)?)?.map(|cluster| cluster.id);
+        let (shards, players) = (snapshot.open_table(SHARDS)?, snapshot.open_table(PLAYERS)?);
+        let mut bytes = 0;
+        let read = |request: &Request| {
+            let (shard, span) = (request.shard.0, Span::of(&request.op));
+            if let Err(failure) = admit(request, owner, read_serial(&shards, shard)?) {
+                return Ok(Err(failure));
+            }
+            let mut rows = Vec::new();
+            for entry in players.range((shard, span.first)..=(shard, span.last))?.take(span.limit) {
+                let (key, value) = entry?;
+                bytes += value.value().len();
+                ensure!(bytes <= MAX_MESSAGE_BYTES, "the answer would be too long");
+                let Some(row) = decode(key.value(), value.value()) else {
+                    return Ok(Err(Failure::Unavailable));
+                };
+                rows.push(row);
+            }
+            Ok(Ok(rows))
+        };
+        requests.iter().map(read).collect()
+    }
+
+    pub fn describe(&self) -> Result<Option<Description>> {
+        let snapshot = self.0.begin_read()?;
+        let Some(cluster) = read_cluster(&snapshot.open_table(CLUSTER)?)? else { return Ok(None) };
+        let shards = snapshot.open_table(SHARDS)?;
+        let serial = |shard| read_serial(&shards, shard)?.context("a shard has no serial");
+        let serials = (0..cluster.shards).map(serial).collect::<Result<_>>()?;
+        Ok(Some(Description { cluster, serials }))
+    }
+}
+
+impl<'a> Changes<'a> {
+    fn open(transaction: &'a WriteTransaction) -> Result<Self> {
+        Ok(Changes {
+            cluster: transaction.open_table(CLUSTER)?,
+            shards: transaction.open_table(SHARDS)?,
+            players: transaction.open_table(PLAYERS)?,
+        })
+    }
+
+    pub fn write(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        let owner = read_cluster(&self.cluster)?.map(|cluster| cluster.id);
+        let write = |request: &Request| {
+            let shard = request.shard.0;
+            if let Err(failure) = admit(request, owner, read_serial(&self.shards, shard)?) {
+                return Ok(Err(failure));
+            }
+            self.set_serial(shard, request.serial)?;
+            for row in written(request) {
+                let key = (shard, row.session.0);
+                let held = self.players.get(key)?.map(|it| decode(key, it.value()));
+                // A damaged row may be the newer one, so it is never replaced.
+                if held.is_none_or(|held| held.is_some_and(|it| it.version() < row.version())) {
+                    self.players.insert(key, &*encode(row)?)?;
+                }
+            }
+            Ok(Ok(Vec::new()))
+        };
+        requests.iter().map(write).collect()
+    }
+
+    pub fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
+        let Assignment { from, to, shards, era } = assignment;
+        let owner = read_cluster(&self.cluster)?.map(|cluster| cluster.id);
+        if let Err(failure) = check_owner(*from, owner) {
+            return Ok(Err(failure));
+        }
+        self.cluster.insert(FORMAT, &*serde_json::to_string(to)?)?;
+        if from.is_none() {
+            (0..to.shards).try_for_each(|shard| self.set_serial(shard, Serial::default()))?;
+        }
+        for shard in shards {
+            if let Some(last) = read_serial(&self.shards, shard.0)? {
+                self.set_serial(shard.0, last.max(Serial::first_of(*era)))?;
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn set_serial(&mut self, shard: u16, serial: Serial) -> Result<()> {
+        self.shards.insert(shard, (serial.era.0, serial.epoch.0, serial.number))?;
+        Ok(())
+    }
+}
+
+fn read_cluster(table: &impl ReadableTable<u32, &'static str>) -> Result<Option<Cluster>> {
+    let Some((format, record)) = table.first()? else { return Ok(None) };
+    let format = format.value();
+    ensure!(format == FORMAT, "it has format {format}, and this build reads only {FORMAT}");
+    Ok(Some(serde_json::from_str(record.value())?))
+}
+
+fn read_serial(
+    shards: &impl ReadableTable<u16, (u32, u32, u64)>,
+    shard: u16,
+) -> Result<Option<Serial>> {
+    let serial = |(era, epoch, number)| Serial { era: Era(era), epoch: Epoch(epoch), number };
+    Ok(shards.get(shard)?.map(|it| serial(it.value())))
+}
+
+fn encode(row: &Row) -> Result<Vec<u8>> {
+    let mut bytes = postcard::to_stdvec(row)?;
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    Ok(bytes)
+}
+
+fn decode((shard, id): (u16, u64), value: &[u8]) -> Option<Row> {
+    let whole = value.split_last_chunk();
+    let whole = whole.filter(|(bytes, crc)| crc32fast::hash(bytes).to_le_bytes() == **crc);
+    let row = whole.and_then(|(bytes, _)| postcard::from_bytes(bytes).ok());
+    if row.is_none() {
+        tracing::error!(shard, id, "a player's row is damaged");
+    }
+    row
+}

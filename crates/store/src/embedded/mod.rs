@@ -1,0 +1,11 @@
+//! `surefoot store`: one process that owns one file, for a cluster that must need nothing installed.
+//!
+//! It reads a whole call before it begins a transaction, so a frozen server holds no lock.
+
+mod channel;
+mod client;
+mod file;
+mod server;
+
+pub(crate) use client::Connection;
+pub use server::Server;

@@ -1,0 +1,151 @@
+//! The threads of `surefoot store`: one for all connections, one that commits, and a few that read.
+
+use std::net::TcpListener;
+use std::panic::catch_unwind;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+use surefoot_wire::{Keyring, Secret};
+use tokio::net::TcpStream;
+use tokio::runtime::Builder;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::task::spawn_blocking;
+
+use super::channel::{Call, Channel, keyring};
+use super::file::{Changes, File};
+use crate::connection::within;
+
+/// How many connections may be proving themselves at once, and for how long each.
+const STRANGERS: usize = 256;
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
+/// A connection that is silent for this long is closed, because its server may be gone.
+const IDLE_LIMIT: Duration = Duration::from_secs(600);
+const CALLS_PER_COMMIT: usize = 64;
+const READING_THREADS: usize = 4;
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(50);
+
+/// Makes one call's changes, and gives what must be done once they are durable.
+type Change = Box<dyn FnOnce(&mut Changes) -> Result<Confirm> + Send>;
+type Confirm = Box<dyn FnOnce()>;
+
+/// An open file, and the keys of those who may use it.
+pub struct Server {
+    file: File,
+    keys: Mutex<Keyring>,
+}
+
+impl Server {
+    /// Opens the file in `dir`, or creates it. A damaged file is refused, and is not deleted.
+    pub fn open(dir: &Path, peers: &[Secret]) -> Result<Arc<Server>> {
+        let keys = keyring(peers)?.into();
+        let file = catch_unwind(|| File::open(dir)).unwrap_or(Err(anyhow!("it is damaged")));
+        let file = file.with_context(|| format!("cannot open the store in {}", dir.display()))?;
+        Ok(Arc::new(Server { file, keys }))
+    }
+
+    /// Lets later connections in by these secrets.
+    pub fn set_secrets(&self, peers: &[Secret]) -> Result<()> {
+        *self.keys.lock() = keyring(peers)?;
+        Ok(())
+    }
+
+    /// Answers until a commit fails. After that, nobody can say what the file holds.
+    pub fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
+        listener.set_nonblocking(true)?;
+        let mut builder = Builder::new_current_thread();
+        let runtime = builder.enable_all().max_blocking_threads(1 + READING_THREADS).build()?;
+        runtime.block_on(async {
+            let listener = tokio::net::TcpListener::from_std(listener)?;
+            let (changes, queue) = mpsc::channel(CALLS_PER_COMMIT);
+            let committer = self.clone();
+            tokio::select! {
+                failed = spawn_blocking(move || committer.commit_in_groups(queue)) => {
+                    failed?.context("cannot write to the store's file")
+                }
+                failed = self.accept(listener, changes) => failed,
+            }
+        })
+    }
+
+    /// All the calls that came during one sync share the next.
+    fn commit_in_groups(&self, mut queue: mpsc::Receiver<Change>) -> Result<()> {
+        let mut group = Vec::new();
+        while queue.blocking_recv_many(&mut group, CALLS_PER_COMMIT) > 0 {
+            let confirms: Vec<_> = self
+                .file
+                .change(|tables| group.drain(..).map(|change| change(tables)).collect())?;
+            confirms.into_iter().for_each(|confirm| confirm());
+        }
+        Ok(())
+    }
+
+    async fn accept(
+        self: Arc<Self>,
+        listener: tokio::net::TcpListener,
+        changes: mpsc::Sender<Change>,
+    ) -> Result<()> {
+        let strangers = Arc::new(Semaphore::new(STRANGERS));
+        loop {
+            let place = strangers.clone().acquire_owned().await?;
+            // Accepting fails while the process has no file descriptor left.
+            let Ok((stream, from)) = listener.accept().await else {
+                tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
+                continue;
+            };
+            let talk = self.clone().talk(stream, place, changes.clone());
+            tokio::spawn(async move {
+                talk.await.inspect_err(|error| tracing::debug!(%from, "{error:#}")).ok()
+            });
+        }
+    }
+
+    async fn talk(
+        self: Arc<Self>,
+        stream: TcpStream,
+        place: OwnedSemaphorePermit,
+        changes: mpsc::Sender<Change>,
+    ) -> Result<()> {
+        let keys = self.keys.lock().clone();
+        let mut channel = within(HANDSHAKE_LIMIT, Channel::accept(stream, &keys)).await?;
+        drop(place);
+        loop {
+            within(IDLE_LIMIT, self.clone().answer(&mut channel, &changes)).await?;
+        }
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        channel: &mut Channel,
+        changes: &mpsc::Sender<Change>,
+    ) -> Result<()> {
+        match channel.receive().await? {
+            Call::Read(it) => {
+                channel.send(&spawn_blocking(move || self.file.read(&it)).await??).await
+            }
+            Call::Describe => {
+                channel.send(&spawn_blocking(move || self.file.describe()).await??).await
+            }
+            Call::Write(it) => channel.send(&commit(changes, move |to| to.write(&it)).await?).await,
+            Call::Assign(it) => {
+                channel.send(&commit(changes, move |to| to.assign(&it)).await?).await
+            }
+        }
+    }
+}
+
+/// Gives what `work` returned, once its changes are durable.
+async fn commit<T: Send + 'static>(
+    changes: &mpsc::Sender<Change>,
+    work: impl FnOnce(&mut Changes) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (sender, durable) = oneshot::channel();
+    let change: Change = Box::new(move |tables| {
+        let outcome = work(tables)?;
+        Ok(Box::new(move || drop(sender.send(outcome))))
+    });
+    changes.send(change).await.ok().context("nothing more is committed")?;
+    Ok(durable.await?)
+}

@@ -1,0 +1,168 @@
+//! A queue of requests with one connection behind it. Whatever gathers while one batch is under
+//! way becomes the next, so batches grow with the load and no timer is needed.
+//!
+//! Reads and writes have a lane each, so that a login never waits for a commit.
+
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use surefoot_node::store::{Answer, Failure, Request, Serial};
+use surefoot_wire::ShardId;
+use tokio::sync::{mpsc as queue, watch};
+
+use crate::connection::{Connection, Connector, within};
+use crate::rules::{Outcome, Span, written};
+
+pub const READ_LIMIT: Duration = Duration::from_secs(1);
+/// A slow disk may hold up a commit, and giving up on it would only add work. A store that is
+/// silent is noticed sooner, by the reads.
+pub const WRITE_LIMIT: Duration = Duration::from_secs(5);
+/// Keeps a store that refuses connections from being flooded with them.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// A connection that is younger than this leads to the present primary.
+const FRESH_FOR: Duration = Duration::from_secs(1);
+/// A batch takes no more requests once it reads or writes this many rows.
+const BATCH_ROWS: usize = 1_024;
+/// Requests beyond this many are answered [`Failure::Unavailable`] at once.
+const QUEUED_REQUESTS: usize = 65_536;
+
+/// The duty to answer one request. If it is dropped, the answer is [`Failure::Unavailable`], so
+/// no path can lose a request or answer it twice.
+pub struct Debt {
+    shard: ShardId,
+    serial: Serial,
+    outcome: Outcome,
+    to: mpsc::Sender<Answer>,
+}
+
+pub type Queue = queue::Sender<(Request, Debt)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Reads,
+    Writes,
+}
+
+pub struct Lane {
+    kind: Kind,
+    queue: queue::Receiver<(Request, Debt)>,
+    connector: Arc<Connector>,
+    connection: Option<(Instant, Connection)>,
+    /// When one lane fails, the other's connection is suspect too: it may lead to a primary that
+    /// is frozen, or to a deposed one that still answers reads.
+    tell_other: watch::Sender<()>,
+    other_failed: watch::Receiver<()>,
+    is_failing: bool,
+}
+
+impl Debt {
+    pub fn new(request: &Request, to: mpsc::Sender<Answer>) -> Debt {
+        let Request { shard, serial, .. } = *request;
+        Debt { shard, serial, outcome: Err(Failure::Unavailable), to }
+    }
+}
+
+impl Drop for Debt {
+    fn drop(&mut self) {
+        let outcome = std::mem::replace(&mut self.outcome, Err(Failure::Unavailable));
+        self.to.send(Answer { shard: self.shard, serial: self.serial, outcome }).ok();
+    }
+}
+
+impl Lane {
+    /// The lanes of reads and of writes, in that order, each with the way into it.
+    pub fn pair(connector: &Arc<Connector>) -> [(Queue, Lane); 2] {
+        let (reads, writes) = (watch::channel(()), watch::channel(()));
+        let ends = [(Kind::Reads, reads.0, writes.1), (Kind::Writes, writes.0, reads.1)];
+        ends.map(|(kind, tell_other, other_failed)| {
+            let (way_in, queue) = queue::channel(QUEUED_REQUESTS);
+            let (connector, connection, is_failing) = (connector.clone(), None, false);
+            let lane =
+                Lane { kind, queue, connector, connection, tell_other, other_failed, is_failing };
+            (way_in, lane)
+        })
+    }
+
+    /// Runs until nobody can send it a request.
+    pub async fn run(mut self) {
+        while let Some((requests, debts)) = self.next_batch().await {
+            if self.other_failed.borrow_and_update().has_changed() {
+                self.connection = None;
+            }
+            let outcomes = match self.kind {
+                Kind::Reads => self.read(&requests).await,
+                Kind::Writes => self.write(&requests).await,
+            };
+            self.log_change(outcomes.as_ref().err());
+            if let Ok(outcomes) = outcomes {
+                debts.into_iter().zip(outcomes).for_each(|(mut debt, it)| debt.outcome = it);
+                continue;
+            }
+            self.connection = None;
+            self.tell_other.send_replace(());
+            // Those in the queue have waited as long as this batch, and their senders will retry.
+            drop(debts);
+            (0..self.queue.len()).for_each(|_| drop(self.queue.try_recv()));
+            tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+        }
+    }
+
+    async fn next_batch(&mut self) -> Option<(Vec<Request>, Vec<Debt>)> {
+        let (mut batch, mut rows) = ((Vec::new(), Vec::new()), 0usize);
+        let mut next = Some(self.queue.recv().await?);
+        while let Some((request, debt)) = next {
+            let own_rows = written(&request).len().max(Span::of(&request.op).limit).max(1);
+            rows = rows.saturating_add(own_rows);
+            batch.0.push(request);
+            batch.1.push(debt);
+            next = (rows < BATCH_ROWS).then(|| self.queue.try_recv().ok()).flatten();
+        }
+        Some(batch)
+    }
+
+    /// A deposed primary lacks the writes that its successor has confirmed. That is no loss, so
+    /// [`Failure::Behind`] is believed only of a primary that has just been looked for.
+    async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        let mut is_fresh = self.connection.as_ref().is_none_or(|it| it.0.elapsed() < FRESH_FOR);
+        loop {
+            let outcomes = within(READ_LIMIT, self.connected().await?.read(requests)).await?;
+            ensure!(outcomes.len() == requests.len(), "the answer does not fit the question");
+            if is_fresh || !outcomes.contains(&Err(Failure::Behind)) {
+                return Ok(outcomes);
+            }
+            (self.connection, is_fresh) = (None, true);
+        }
+    }
+
+    async fn write(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        let mut reads_failed = self.other_failed.clone();
+        let connection = self.connected().await?;
+        reads_failed.mark_unchanged();
+        let outcomes = tokio::select! {
+            outcomes = within(WRITE_LIMIT, connection.write(requests)) => outcomes?,
+            Ok(()) = reads_failed.changed() => return Err(anyhow!("reads have failed")),
+        };
+        ensure!(outcomes.len() == requests.len(), "the answer does not fit the question");
+        Ok(outcomes)
+    }
+
+    async fn connected(&mut self) -> Result<&mut Connection> {
+        let connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.connector.connect().await.map(|it| (Instant::now(), it))?,
+        };
+        Ok(&mut self.connection.insert(connection).1)
+    }
+
+    fn log_change(&mut self, error: Option<&anyhow::Error>) {
+        let (lane, was_failing) = (self.kind, self.is_failing);
+        self.is_failing = error.is_some();
+        match error {
+            Some(error) if !was_failing => tracing::warn!(?lane, "the store is away: {error:#}"),
+            Some(error) => tracing::debug!(?lane, "the store is still away: {error:#}"),
+            None if was_failing => tracing::info!(?lane, "the store answers again"),
+            None => {}
+        }
+    }
+}

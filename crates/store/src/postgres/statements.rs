@@ -1,0 +1,218 @@
+//! The statements that a server sends to PostgreSQL. Each is a whole transaction.
+
+use anyhow::{Context, Result, bail, ensure};
+use surefoot_game::{Era, SessionId, Tick};
+use surefoot_node::map::Cluster;
+use surefoot_node::store::{Assignment, Description, Failure, Request, Row, Serial};
+use surefoot_wire::Epoch;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{Row as Record, Statement};
+
+use super::primary::{Session, unless_missing};
+use crate::rules::{Outcome, Span, admit, written};
+
+/// One statement has one snapshot, so each row is as new as the serial that it is checked by.
+/// Each request gets one record at least. `pg_restore` makes the index after it has loaded the
+/// rows, so while the index is missing, a player that has no row may not be new.
+const READ: &str = "select asked.n, (select id from surefoot.cluster), era, epoch, number,
+        id::text, tick, revision, game_version, x_mm, y_mm, z_mm, state, rest
+    from unnest($1::integer[], $2::bigint[], $3::bigint[], $4::bigint[])
+        with ordinality as asked(shard, first, last, most, n)
+    left join surefoot.shards using (shard)
+    left join lateral (
+        select * from surefoot.players
+        where shard = asked.shard and id between surefoot.unsigned(first) and surefoot.unsigned(last)
+        order by id limit most
+    ) as found on true
+    where 'surefoot.players_pkey'::regclass is not null";
+
+const WRITE: &str = "call surefoot.write(
+    $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, null)";
+
+const DESCRIBE: &str = "select (select record::text from surefoot.cluster),
+    array_agg(era order by shard), array_agg(epoch order by shard), array_agg(number order by shard)
+    from surefoot.shards where 'surefoot.players_pkey'::regclass is not null";
+
+const ASSIGN: &str = "call surefoot.assign($1, $2, $3, $4, $5, $6, null)";
+
+/// A session on the primary, with the statements that it has prepared.
+pub struct Connection {
+    session: Session,
+    prepared: Vec<(&'static str, Statement)>,
+}
+
+impl Connection {
+    pub fn new(session: Session) -> Connection {
+        Connection { session, prepared: Vec::new() }
+    }
+
+    pub async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        let shards = column(requests, |it| i32::from(it.shard.0));
+        let spans = column(requests, |it| Span::of(&it.op));
+        let firsts = column(&spans, |it| it.first.cast_signed());
+        let lasts = column(&spans, |it| it.last.cast_signed());
+        let limits = column(&spans, |it| capped(it.limit as u64));
+        let Some(records) = self.run(READ, &[&shards, &firsts, &lasts, &limits]).await? else {
+            return Ok(vec![Err(Failure::Empty); requests.len()]);
+        };
+        let mut outcomes: Vec<Option<Outcome>> = vec![None; requests.len()];
+        for record in &records {
+            let index = usize::try_from(record.try_get::<_, i64>(0)? - 1)?;
+            let request = requests.get(index).context("a record answers no request")?;
+            let owner = record.try_get::<_, Option<i64>>(1)?.map(i64::cast_unsigned);
+            let last = optional_triple(record, 2)?.map(serial).transpose()?;
+            let admitted = || admit(request, owner, last).map(|()| Vec::new());
+            if let Ok(rows) = outcomes[index].get_or_insert_with(admitted) {
+                rows.extend(player(record).context("a row of surefoot.players is out of range")?);
+            }
+        }
+        let finish = |outcome: Option<Outcome>| {
+            let mut outcome = outcome.context("a request has no record")?;
+            outcome.iter_mut().for_each(|rows| rows.sort_by_key(|row| row.session));
+            Ok(outcome)
+        };
+        outcomes.into_iter().map(finish).collect()
+    }
+
+    pub async fn write(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        let (mut rows, mut firsts, mut lasts) = (Vec::<&Row>::new(), Vec::new(), Vec::new());
+        for request in requests {
+            firsts.push(i32::try_from(rows.len() + 1)?);
+            rows.extend(written(request));
+            lasts.push(i32::try_from(rows.len())?);
+        }
+        let [xs, ys, zs] = [0, 1, 2].map(|axis| column(&rows, |it| it.position.map(|it| it[axis])));
+        let parameters: [&(dyn ToSql + Sync); 19] = [
+            &column(requests, |it| it.cluster.cast_signed()),
+            &column(requests, |it| i32::from(it.shard.0)),
+            &column(requests, |it| i64::from(it.serial.era.0)),
+            &column(requests, |it| i64::from(it.serial.epoch.0)),
+            &column(requests, |it| capped(it.serial.number)),
+            &column(requests, |it| i64::from(it.after.era.0)),
+            &column(requests, |it| i64::from(it.after.epoch.0)),
+            &column(requests, |it| capped(it.after.number)),
+            &firsts,
+            &lasts,
+            &column(&rows, |it| it.session.0.cast_signed()),
+            &column(&rows, |it| capped(it.tick.0)),
+            &column(&rows, |it| i64::from(it.revision)),
+            &xs,
+            &ys,
+            &zs,
+            &column(&rows, |it| i64::from(it.game_version)),
+            &column(&rows, |it| it.state.as_deref()),
+            &column(&rows, |it| &it.rest[..]),
+        ];
+        let Some(records) = self.run(WRITE, &parameters).await? else {
+            return Ok(vec![Err(Failure::Empty); requests.len()]);
+        };
+        let outcomes: Vec<&str> = only(&records)?.try_get(0)?;
+        outcomes.into_iter().map(|it| Ok(verdict(it)?.map(|()| Vec::new()))).collect()
+    }
+
+    pub async fn describe(&mut self) -> Result<Option<Description>> {
+        let Some(records) = self.run(DESCRIBE, &[]).await? else { return Ok(None) };
+        let record = only(&records)?;
+        let Some(cluster) = record.try_get(0)? else { return Ok(None) };
+        let cluster: Cluster = serde_json::from_str(cluster).context("bad surefoot.cluster")?;
+        let part = |at| record.try_get::<_, Option<Vec<i64>>>(at).map(Option::unwrap_or_default);
+        let parts = part(1)?.into_iter().zip(part(2)?).zip(part(3)?);
+        let serials = parts.map(|((era, epoch), number)| serial([era, epoch, number]));
+        let serials = serials.collect::<Result<Vec<_>>>()?;
+        let (found, needed) = (serials.len(), usize::from(cluster.shards));
+        ensure!(found == needed, "surefoot.shards has {found} rows, and should have {needed}");
+        Ok(Some(Description { cluster, serials }))
+    }
+
+    pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
+        let Assignment { from, to, shards, era } = assignment;
+        if from.is_none() {
+            match self.session.client.batch_execute(include_str!("schema.sql")).await {
+                Err(error) if error.code() == Some(&SqlState::DUPLICATE_TABLE) => {}
+                created => created.context("cannot create the schema")?,
+            }
+        }
+        let parameters: [&(dyn ToSql + Sync); 6] = [
+            &from.map(u64::cast_signed),
+            &to.id.cast_signed(),
+            &serde_json::to_string(to)?,
+            &i32::from(to.shards),
+            &column(shards, |it| i32::from(it.0)),
+            &i64::from(era.0),
+        ];
+        match self.run(ASSIGN, &parameters).await? {
+            Some(records) => verdict(only(&records)?.try_get(0)?),
+            None if from.is_some() => Ok(Err(Failure::Empty)),
+            None => bail!("the schema `surefoot` is incomplete: restore all of it, or drop it"),
+        }
+    }
+
+    /// `None` if the database lacks our schema.
+    async fn run(
+        &mut self,
+        text: &'static str,
+        parameters: &[&(dyn ToSql + Sync)],
+    ) -> Result<Option<Vec<Record>>> {
+        let client = &self.session.client;
+        let statement = match self.prepared.iter().find(|(it, _)| *it == text) {
+            Some((_, statement)) => statement.clone(),
+            None => {
+                let Some(new) = unless_missing(client.prepare(text).await)? else {
+                    return Ok(None);
+                };
+                self.prepared.push((text, new.clone()));
+                new
+            }
+        };
+        unless_missing(self.session.unless_warned(client.query(&statement, parameters)).await?)
+    }
+}
+
+fn column<'a, T, C>(items: &'a [T], cell: impl Fn(&'a T) -> C) -> Vec<C> {
+    items.iter().map(cell).collect()
+}
+
+/// The contract keeps ticks and serials below 2^63.
+fn capped(number: u64) -> i64 {
+    number.try_into().unwrap_or(i64::MAX)
+}
+
+fn only(records: &[Record]) -> Result<&Record> {
+    records.first().context("a statement gave no record")
+}
+
+fn verdict(word: &str) -> Result<Result<(), Failure>> {
+    Ok(match word {
+        "done" => Ok(()),
+        "empty" => Err(Failure::Empty),
+        "foreign" => Err(Failure::Foreign),
+        "behind" => Err(Failure::Behind),
+        "superseded" => Err(Failure::Superseded),
+        _ => bail!("a procedure gave the outcome `{word}`"),
+    })
+}
+
+fn optional_triple(record: &Record, first: usize) -> Result<Option<[i64; 3]>> {
+    let cell = |offset| record.try_get::<_, Option<i64>>(first + offset);
+    Ok(cell(0)?.zip(cell(1)?).zip(cell(2)?).map(|((a, b), c)| [a, b, c]))
+}
+
+fn serial([era, epoch, number]: [i64; 3]) -> Result<Serial> {
+    let (era, epoch) = (Era(era.try_into()?), Epoch(epoch.try_into()?));
+    Ok(Serial { era, epoch, number: number.try_into()? })
+}
+
+/// The player in a record of [`READ`], if it has one.
+fn player(record: &Record) -> Result<Option<Row>> {
+    let Some(id) = record.try_get::<_, Option<&str>>(5)? else { return Ok(None) };
+    Ok(Some(Row {
+        session: SessionId(id.parse()?),
+        tick: Tick(record.try_get::<_, i64>(6)?.try_into()?),
+        revision: record.try_get::<_, i64>(7)?.try_into()?,
+        game_version: record.try_get::<_, i64>(8)?.try_into()?,
+        position: optional_triple(record, 9)?,
+        state: record.try_get(12)?,
+        rest: record.try_get(13)?,
+    }))
+}

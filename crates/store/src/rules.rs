@@ -1,0 +1,52 @@
+//! When a store refuses a request. `postgres/schema.sql` says the same of writes, in SQL.
+
+use surefoot_node::store::{Failure, Op, Request, Row, Serial};
+
+/// What came of one request.
+pub type Outcome = Result<Vec<Row>, Failure>;
+
+/// Checks a request against the ID of the store's cluster and the serial of the request's shard.
+pub fn admit(request: &Request, owner: Option<u64>, last: Option<Serial>) -> Result<(), Failure> {
+    check_owner(Some(request.cluster), owner)?;
+    let (last, serial) = (last.ok_or(Failure::Empty)?, request.serial);
+    match request.op {
+        _ if last < request.after => Err(Failure::Behind),
+        _ if (last.era, last.epoch) > (serial.era, serial.epoch) => Err(Failure::Superseded),
+        Op::Write(_) if last >= serial => Err(Failure::Superseded),
+        _ => Ok(()),
+    }
+}
+
+pub fn check_owner(expected: Option<u64>, owner: Option<u64>) -> Result<(), Failure> {
+    match owner {
+        _ if owner == expected => Ok(()),
+        None => Err(Failure::Empty),
+        Some(_) => Err(Failure::Foreign),
+    }
+}
+
+/// The rows that a read asks for: the first `limit` whose IDs are from `first` to `last`.
+pub struct Span {
+    pub first: u64,
+    pub last: u64,
+    pub limit: usize,
+}
+
+impl Span {
+    pub fn of(op: &Op) -> Span {
+        let nothing = Span { first: 0, last: 0, limit: 0 };
+        match *op {
+            Op::Fetch(session) => Span { first: session.0, last: session.0, limit: 1 },
+            Op::Scan { after, limit } => {
+                let first = after.map_or(Some(0), |after| after.0.checked_add(1));
+                first.map_or(nothing, |first| Span { first, last: u64::MAX, limit })
+            }
+            Op::Write(_) => nothing,
+        }
+    }
+}
+
+/// The rows that a request writes.
+pub fn written(request: &Request) -> &[Row] {
+    if let Op::Write(rows) = &request.op { rows } else { &[] }
+}
