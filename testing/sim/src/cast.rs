@@ -89,7 +89,7 @@ fn steady(rng: &mut Rng) -> Population {
     }
 }
 
-/// Players who fall silent and get fillers, or leave for the cold store and come back from it.
+/// Players who fall silent and get fillers, or leave for the player store and come back from it.
 fn restless(duration_s: f64, rng: &mut Rng) -> Population {
     let mut players = steady(rng);
     let moment_s = rng.within(1.0..duration_s / 2.0);

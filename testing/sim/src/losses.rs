@@ -18,7 +18,7 @@ pub(crate) const OFFLINE_IDS: Range<u64> = 0x0ff1 << 48..(0x0ff1 << 48) + 100;
 #[derive(Default)]
 pub(crate) struct Losses {
     created: u64,
-    /// The reads, exports, creations and imports that are under way, and when each was sent.
+    /// The reads, exports, creations, deletions and imports that are under way, and when each was sent.
     asked: BTreeMap<RequestId, (Time, Request)>,
     /// The offline players whose creation has been confirmed, and when.
     offline: BTreeMap<SessionId, Time>,
@@ -27,7 +27,7 @@ pub(crate) struct Losses {
     /// Each player as it was first exported.
     backup: BTreeMap<SessionId, Player>,
     /// Imports bring players back, and may be repeated until the faults end.
-    restored: bool,
+    pub restored: bool,
 }
 
 /// A command is the cheapest way to make a player that has never played. It is never applied.
@@ -38,7 +38,10 @@ pub(crate) fn creation_of(session: SessionId) -> Request {
 impl Losses {
     pub fn note_request(&mut self, id: RequestId, now: Time, request: &Request) {
         use Request::*;
-        if matches!(request, Read { .. } | Export { .. } | Command { .. } | Import { .. }) {
+        if matches!(
+            request,
+            Read { .. } | Export { .. } | Command { .. } | Import { .. } | Delete { .. }
+        ) {
             self.asked.insert(id, (now, request.clone()));
         }
     }
@@ -99,6 +102,7 @@ impl<G: Playtest> World<G> {
     pub fn judge_offline_players(&mut self, id: RequestId, response: &Response) {
         let Some((asked_at, request)) = self.losses.asked.remove(&id) else { return };
         self.judge_dormant_players(&request, response);
+        self.judge_deletions(asked_at, &request, response);
         match (request, response) {
             (Request::Command { session, .. }, Response::Commanded(_))
                 if OFFLINE_IDS.contains(&session.0) =>

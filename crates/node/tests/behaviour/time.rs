@@ -183,7 +183,7 @@ fn clocks_that_were_behind_at_the_start_need_no_restart() {
 
 #[test]
 fn a_client_back_from_a_long_silence_is_in_at_once_and_loses_no_input() {
-    // Just closed, closed, in the cold store with its login backed off, and long gone.
+    // Just closed, closed, in the store with its login backed off, and long gone.
     for passes in [510, 605, 1_000, 3_000] {
         let mut cluster = alone();
         let away = cluster.players.pop().unwrap();

@@ -1,0 +1,72 @@
+//! Players who are made and then deleted. None may come back, unless an operator restores it or
+//! accepts a loss that came before its tombstone was safe.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use surefoot_game::{Playtest, SessionId, Time};
+use surefoot_node::admin::{Request, Response};
+
+use crate::losses::creation_of;
+use crate::world::World;
+
+/// The crowd has none of these.
+const IDS: Range<u64> = 0x0ff2 << 48..(0x0ff2 << 48) + 20;
+
+#[derive(Default)]
+pub(crate) struct Deletions {
+    begun: u64,
+    created: Vec<SessionId>,
+    deleted_at: BTreeMap<SessionId, Time>,
+    /// When the store took each tombstone.
+    stored_at: BTreeMap<SessionId, Time>,
+}
+
+impl Deletions {
+    pub fn note_stored(&mut self, session: SessionId, now: Time) {
+        self.stored_at.entry(session).or_insert(now);
+    }
+}
+
+impl<G: Playtest> World<G> {
+    /// Called at each inspection.
+    pub fn tend_deletions(&mut self) {
+        let next = SessionId(IDS.start + self.deletions.begun);
+        let (created, rng) = (&mut self.deletions.created, &mut self.rng);
+        let request = match rng.within(0..10) {
+            0 if IDS.contains(&next.0) => {
+                self.deletions.begun += 1;
+                creation_of(next)
+            }
+            1 if !created.is_empty() => {
+                Request::Delete { session: created.swap_remove(rng.within(0..created.len())) }
+            }
+            _ => return,
+        };
+        self.ask(request.shard(&self.cluster), request, None);
+    }
+
+    pub fn judge_deletions(&mut self, asked_at: Time, request: &Request, response: &Response) {
+        let Deletions { created, deleted_at, stored_at, .. } = &mut self.deletions;
+        match (request, response) {
+            (Request::Command { session, .. }, Response::Commanded(_))
+                if IDS.contains(&session.0) =>
+            {
+                created.push(*session);
+            }
+            (Request::Delete { session }, Response::Done) => {
+                _ = deleted_at.insert(*session, self.now)
+            }
+            (_, Response::Players(players))
+                if !self.store.was_rolled_back && !self.losses.restored =>
+            {
+                let safe_at = if self.outcome.losses_accepted > 0 { stored_at } else { deleted_at };
+                let is_gone = |id: &SessionId| safe_at.get(id).is_some_and(|at| *at < asked_at);
+                if let Some(id) = players.iter().map(|it| it.session).find(is_gone) {
+                    self.breach("S1", format!("deleted player {id} has come back"));
+                }
+            }
+            _ => {}
+        }
+    }
+}
