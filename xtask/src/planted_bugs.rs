@@ -6,18 +6,47 @@ use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
 const PATCHES: &str = "testing/sim/planted-bugs";
-/// Begins the line of a patch that gives the simulator the options which that bug needs.
-const OPTIONS: &str = "Options: ";
 const SCRATCH: &str = "target/planted-bugs";
+/// A hunt ends once this many seeds have broken other promises than the bug's own.
+const MOST_OTHER_FAILURES: usize = 50;
+/// Each bug needs a build, and few seeds. So a quick build counts for more than a quick program.
+const QUICK_BUILD: [(&str, &str); 5] = [
+    ("CARGO_PROFILE_RELEASE_INCREMENTAL", "true"),
+    ("CARGO_PROFILE_RELEASE_LTO", "off"),
+    ("CARGO_PROFILE_RELEASE_DEBUG", "false"),
+    ("CARGO_PROFILE_RELEASE_OPT_LEVEL", "1"),
+    ("RUSTFLAGS", "--allow warnings"),
+];
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Plant only the bugs whose names contain this.
     #[arg(default_value = "")]
     only: String,
-    /// The seeds in which each bug must be found. All of them must pass without it.
-    #[arg(long, default_value = "0..20000")]
-    seeds: String,
+    /// How many seeds to try for each bug, from the one that its patch names.
+    #[arg(long, default_value_t = 20_000)]
+    seeds: u64,
+}
+
+/// What the lines at the top of a patch say.
+struct Header {
+    /// `Breaks:` the promise that the simulator must name.
+    promise: String,
+    /// `Seed:` the one that last found the bug. The hunt starts there.
+    seed: u64,
+    /// `Options:` what the simulator needs to find this bug.
+    options: Vec<String>,
+}
+
+impl Header {
+    fn parse(patch: &str) -> Result<Header> {
+        let field = |name| patch.lines().find_map(|line| line.strip_prefix(name));
+        Ok(Header {
+            promise: field("Breaks: ").context("it has no line `Breaks: PROMISE`")?.into(),
+            seed: field("Seed: ").map_or(Ok(0), str::parse).context("its seed is no number")?,
+            options: field("Options: ").unwrap_or("").split_whitespace().map(Into::into).collect(),
+        })
+    }
 }
 
 pub fn run(shell: &Shell, args: &Args) -> Result<()> {
@@ -26,42 +55,82 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     patches.retain(|patch| name(patch).contains(&args.only));
     ensure!(!patches.is_empty(), "no patch in {PATCHES} has `{}` in its name", args.only);
     let tree = copy_sources(shell)?;
+    let sound = Path::new(SCRATCH).join("without-a-bug");
+    shell.copy_file(build(shell, &tree)?, &sound)?;
     let mut missed = 0;
     for patch in &patches {
-        let apply = || cmd!(shell, "git apply --unidiff-zero --directory {tree} {patch}").quiet();
-        apply().run().with_context(|| format!("{} no longer applies", patch.display()))?;
-        let text = shell.read_file(patch)?;
-        let options = text.lines().find_map(|line| line.strip_prefix(OPTIONS)).unwrap_or_default();
-        let catch = first_failure(shell, &tree, &args.seeds, options)?;
-        apply().arg("--reverse").run()?;
-        missed += usize::from(catch.is_none());
-        println!("{}: {}", name(patch), catch.as_deref().unwrap_or("NOT FOUND"));
+        let catch = plant_and_hunt(shell, &tree, patch, &sound, args.seeds);
+        missed += usize::from(catch.is_err());
+        println!("{}: {}", name(patch), catch.unwrap_or_else(|why| format!("MISSED: {why:#}")));
     }
     ensure!(missed == 0, "{missed} of {} bugs were not found", patches.len());
     Ok(())
 }
 
+/// The simulator's verdict on a seed that breaks the bug's promise, and passes without the bug.
+fn plant_and_hunt(
+    shell: &Shell,
+    tree: &Path,
+    patch: &Path,
+    sound: &Path,
+    seeds: u64,
+) -> Result<String> {
+    let header = Header::parse(&shell.read_file(patch)?)?;
+    let apply = || cmd!(shell, "git apply --unidiff-zero --directory {tree} {patch}").quiet();
+    apply().run().context("it no longer applies")?;
+    let buggy = build(shell, tree);
+    apply().arg("--reverse").run()?;
+    let (buggy, end, mut others) = (buggy?, header.seed + seeds, Vec::new());
+    let mut from = header.seed;
+    while from < end && others.len() < MOST_OTHER_FAILURES {
+        let Some((seed, verdict)) = first_failure(shell, &buggy, from, end, &header)? else {
+            break;
+        };
+        if verdict.starts_with(&format!("seed {seed} broke {} at ", header.promise)) {
+            let innocent = first_failure(shell, sound, seed, seed + 1, &header)?;
+            ensure!(innocent.is_none(), "seed {seed} fails without the bug too");
+            return Ok(verdict);
+        }
+        from = seed + 1;
+        others.push(verdict);
+    }
+    anyhow::bail!("no seed broke {}. Other failures:\n  {}", header.promise, others.join("\n  "))
+}
+
+/// Leaves a file that has not changed as it is, so that it is not built again.
 fn copy_sources(shell: &Shell) -> Result<PathBuf> {
     let tree = Path::new(SCRATCH).join("tree");
-    shell.remove_path(&tree)?;
     for file in cmd!(shell, "git ls-files --cached --others --exclude-standard").read()?.lines() {
-        if shell.path_exists(file) {
-            shell.write_file(tree.join(file), shell.read_binary_file(file)?)?;
+        let copy = tree.join(file);
+        match shell.read_binary_file(file) {
+            Ok(bytes) if shell.read_binary_file(&copy).is_ok_and(|old| old == bytes) => {}
+            Ok(bytes) => shell.write_file(copy, bytes)?,
+            Err(_) => shell.remove_path(copy)?,
         }
     }
     Ok(tree)
 }
 
-/// The simulator's verdict on the lowest seed that fails.
-fn first_failure(shell: &Shell, tree: &Path, seeds: &str, options: &str) -> Result<Option<String>> {
-    let manifest = tree.join("Cargo.toml");
+fn build(shell: &Shell, tree: &Path) -> Result<PathBuf> {
     let build = cmd!(shell, "cargo build --quiet --release -p surefoot-sim --example simulate")
         .args(["--target-dir", SCRATCH, "--manifest-path"])
-        .arg(manifest);
-    build.env("RUSTFLAGS", "--allow warnings").quiet().run()?;
-    let simulate = Path::new(SCRATCH).join("release/examples/simulate");
-    let hunt = cmd!(shell, "{simulate} --seeds {seeds} --most-failures 1")
-        .args(options.split_whitespace());
-    let printed = hunt.ignore_status().read()?;
-    Ok(printed.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
+        .arg(tree.join("Cargo.toml"));
+    build.envs(QUICK_BUILD).quiet().run()?;
+    Ok(Path::new(SCRATCH).join("release/examples/simulate"))
+}
+
+/// The lowest seed in `from..end` that fails, and the verdict on it.
+fn first_failure(
+    shell: &Shell,
+    simulate: &Path,
+    from: u64,
+    end: u64,
+    header: &Header,
+) -> Result<Option<(u64, String)>> {
+    let (seeds, options) = (format!("{from}..{end}"), &header.options);
+    let hunt = cmd!(shell, "{simulate} --seeds {seeds} --most-failures 1 {options...}");
+    let printed = hunt.ignore_status().ignore_stderr().read()?;
+    ensure!(printed.contains("seeds that failed"), "the simulator did not run to its end");
+    let seed = |line: &str| line.strip_prefix("seed ")?.split(' ').next()?.parse().ok();
+    Ok(printed.lines().find_map(|line| Some((seed(line)?, line.to_owned()))))
 }
