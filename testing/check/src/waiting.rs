@@ -1,10 +1,7 @@
-//! Putting off the judgment of a state until the receipts of its commands have come.
+//! Putting off the judgment of a state until a leader has said which commands it has.
 //!
-//! A reply lists only the newest few commands, a cheat may confirm marks unseen, and a read has no
-//! marks at all. Then only a receipt says where a command was applied, and the receipt can come
-//! long after the state. So from such a state on, all that the session's checker is told waits in
-//! order, and is judged once the receipts are in. At an era's first step, a read's list of applied
-//! commands stands for the receipts of those that the last era left pending.
+//! A reply lists only the newest few commands, and a cheat may confirm marks unseen. The harness
+//! must then read the player. Meanwhile all that clients send and receive waits in order.
 
 use std::net::SocketAddr;
 
@@ -27,34 +24,21 @@ pub(crate) enum Call<I> {
     Read(Time, Time, Option<Player>),
 }
 
-/// Whether a state may wait for a receipt.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Patience {
-    Wait,
-    /// A loss has been accepted since it arrived, so a receipt may now tell of another history.
-    EndedByLoss,
-    EndedWithTheRun,
-}
-
 pub(crate) struct Waiting<I> {
     /// Each with the number of losses that had been accepted when it was made.
     calls: Vec<(u32, Call<I>)>,
-    pub patience: Patience,
+    /// Whether the run is over, so that nothing more will be told.
+    pub is_over: bool,
 }
 
 impl<I> Waiting<I> {
     pub fn new() -> Self {
-        Waiting { calls: Vec::new(), patience: Patience::Wait }
+        Waiting { calls: Vec::new(), is_over: false }
     }
 
     #[inline]
     pub fn has_begun(&self) -> bool {
         !self.calls.is_empty()
-    }
-
-    /// Whether the state that waits first arrived before the last of so many accepted `losses`.
-    pub fn began_before(&self, losses: u32) -> bool {
-        self.calls.first().is_some_and(|(then, _)| *then < losses)
     }
 
     #[cold]
@@ -85,16 +69,30 @@ impl<I> Call<I> {
 }
 
 impl<G: Playtest> Checker<G> {
-    /// The run is over. Judges the states that still wait for a receipt, as far as that can be done.
-    pub fn finish(&mut self, audit: &mut Audit<G>) {
-        self.resume(audit, Patience::EndedWithTheRun);
+    /// Whether a state cannot be judged until a read of the player says which commands it has.
+    #[inline]
+    pub fn awaits_commands(&self) -> bool {
+        self.waiting.has_begun()
     }
 
-    /// Makes the waiting calls again. Those from a state that still lacks a receipt wait anew.
-    pub(crate) fn resume(&mut self, audit: &mut Audit<G>, patience: Patience) {
-        for (losses, call) in std::mem::take(&mut self.waiting.calls) {
-            self.waiting.patience =
-                if losses < audit.losses_accepted { Patience::EndedByLoss } else { patience };
+    /// Whether a receipt has proved false of its era, and no read has accounted for that yet.
+    pub fn doubts_a_receipt(&self) -> bool {
+        self.check_doubted().is_err()
+    }
+
+    /// The run is over. A state whose commands are still untold now fails it.
+    pub fn finish(&mut self, audit: &mut Audit<G>) {
+        self.waiting.is_over = true;
+        self.resume(audit);
+        audit.judge(self.session(), self.saved().map_or(Tick(0), |it| it.0), self.check_doubted());
+    }
+
+    /// Makes the waiting calls again. Those from a state whose commands are still untold wait anew.
+    pub(crate) fn resume(&mut self, audit: &mut Audit<G>) {
+        let losses_now = audit.losses_accepted;
+        for (losses_then, call) in std::mem::take(&mut self.waiting.calls) {
+            // A loss excuses nothing that arrived before it was accepted.
+            audit.losses_accepted = losses_then;
             match call {
                 Call::Started(now, client) => self.client_started(audit, now, client),
                 Call::Left(now, client, how) => self.client_left(audit, now, client, &how),
@@ -115,10 +113,10 @@ impl<G: Playtest> Checker<G> {
                 }
                 Call::Predicted(client, tick) => self.predicted(audit, client, tick),
                 Call::Read(asked, now, player) => {
-                    self.read_back(audit, asked, now, player.as_ref());
+                    self.judge_read_back(audit, asked, now, player.as_ref());
                 }
             }
         }
-        self.waiting.patience = Patience::Wait;
+        audit.losses_accepted = losses_now;
     }
 }

@@ -92,7 +92,12 @@ impl Report {
     pub fn read(file: &Path) -> Report {
         let report = Report(serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap());
         assert_eq!(report.0["passed"], true);
-        assert_eq!(report.get("/violations") + report.get("/sessions_lost"), 0.0);
+        assert_eq!(
+            report.get("/violations")
+                + report.get("/sessions_lost")
+                + report.get("/sessions_unanswered"),
+            0.0
+        );
         assert!(report.get("/states_checked") > 0.0);
         report
     }

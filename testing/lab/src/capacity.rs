@@ -33,6 +33,7 @@ pub fn run<G: Playtest>(sandbox: &Sandbox, options: &Capacity) -> Result<bool> {
             seed: None,
             record,
             rigour: Rigour::Full,
+            replay: options.replay,
             quiet: true,
         };
         let scenario = Scenario { seed, ..scenario.clone() };

@@ -20,7 +20,7 @@ mod wheel;
 
 pub use crowd::{Crowd, DeviceAddress, Hit, Setup};
 pub use offline::OfflinePlayers;
-pub use report::{Report, Rigour, ServerSide};
+pub use report::{Replay, Report, Rigour, ServerSide};
 pub use scenario::{Scenario, ScenarioError};
 pub use tally::Tally;
 

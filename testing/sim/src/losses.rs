@@ -68,7 +68,6 @@ impl<G: Playtest> World<G> {
         let shards = self.coordinator.shards().collect();
         self.begin_eras(shards, |placement, unix_s| placement.in_era(placement.era.next(unix_s)));
         self.losses.restored = true;
-        self.tell_players_of_restore();
         for Player { session, state, commands, .. } in self.losses.backup.clone().into_values() {
             self.outcome.players_restored += 1;
             let import = Request::Import { session, state, commands: commands.unwrap_or_default() };

@@ -116,6 +116,9 @@ impl<G: Playtest> World<G> {
     pub fn judge_shortage(&mut self, report: &Report) {
         let Some(shortage) = self.plan.shortage else { return };
         let players = &report.players;
+        if players.sessions_joined < players.sessions_offered {
+            self.breach("T5", "a cluster with room kept players out, which lightens the shortage");
+        }
         let dropped = players.inputs_scheduled - players.inputs_applied;
         let pause_ms = players.pause_max_ms_outside_faults;
         if shortage.is_promised() {

@@ -157,3 +157,10 @@ impl From<&Commands> for CommandLog {
         }
     }
 }
+
+/// What stands for an idempotency key inside the cluster, and in its lists of commands.
+pub fn hash_key(key: &str) -> u128 {
+    let mut hash = [0; 16];
+    hash.copy_from_slice(&blake3::hash(key.as_bytes()).as_bytes()[..16]);
+    u128::from_le_bytes(hash)
+}

@@ -59,7 +59,7 @@ fn headlines(report: &Report) -> Markup {
             div { b { (report.violations) } "violations in " (players.states_checked) " states" }
             div { b { (format!("{pause_ms:.0} ms")) } "longest pause of any session" }
             div { b { (percent(players.on_time_share)) } "of healthy inputs on time" }
-            div { b { (joined) " of " (offered) } "sessions joined; " (players.sessions_lost) " lost" }
+            div { b { (joined) " of " (offered) } "sessions joined; " (players.sessions_lost) " lost, " (players.sessions_unanswered) " unanswered" }
         }
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use surefoot_load::scenario::{Action, Fault, Target};
-use surefoot_load::{Rigour, Scenario};
+use surefoot_load::{Replay, Rigour, Scenario};
 use surefoot_node::map::ServerId;
 use surefoot_node::settings::Replies;
 use surefoot_relay::Shape;
@@ -57,6 +57,7 @@ pub struct Keys {
     pub outside: Option<Outside>,
     pub floor: bool,
     pub rigour: Rigour,
+    pub replay: Replay,
     pub world: Option<PathBuf>,
     pub set: Vec<String>,
 }
@@ -111,6 +112,7 @@ impl Default for Keys {
             outside: None,
             floor: true,
             rigour: Rigour::Full,
+            replay: Replay::Own,
             world: None,
             set: Vec::new(),
         }

@@ -1,13 +1,14 @@
 //! Takes the crowd's commands and reads to the HTTP API, as a studio's backend would, on threads that may
 //! block.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use surefoot_game::{Game, SessionId};
 use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
-use surefoot_node::commands::Receipt;
+use surefoot_node::commands::{CommandLog, Receipt};
 use surefoot_server::api::{self, Release};
 use surefoot_server::{AdminClient, AdminError};
 
@@ -17,6 +18,9 @@ const COURIERS: usize = 16;
 /// After this, the crowd repeats the command under the same key, to a server that is well.
 const PATIENCE: Duration = Duration::from_secs(1);
 const READS_PER_REQUEST: usize = 512;
+
+/// The crowd's idempotency keys, by the hashes under which the API lists them.
+type Keys = Mutex<HashMap<u128, u128>>;
 
 /// One request, and who wants the answer.
 pub struct AdminCall {
@@ -50,20 +54,21 @@ pub struct Couriers {
 impl Couriers {
     pub fn start<G: Game>(admin: AdminClient) -> Couriers {
         let (commands, queue) = crossbeam_channel::unbounded::<AdminCall>();
-        let admin = Arc::new(Mutex::new(admin));
+        let (admin, keys) = (Arc::new(Mutex::new(admin)), Arc::<Keys>::default());
         for _ in 0..COURIERS {
-            let (queue, admin) = (queue.clone(), admin.clone());
+            let (queue, admin, keys) = (queue.clone(), admin.clone(), keys.clone());
             std::thread::spawn(move || {
                 for admin_call in queue {
                     let admin = admin.lock().unwrap_or_else(PoisonError::into_inner).clone();
-                    let response = carry::<G>(&admin.with_command_patience(PATIENCE), &admin_call);
+                    let response =
+                        carry::<G>(&admin.with_command_patience(PATIENCE), &admin_call, &keys);
                     let _ = admin_call.answer_to.send(News::Response(admin_call.id, response));
                 }
             });
         }
         let (reads, queue) = crossbeam_channel::unbounded();
         let reader = admin.clone();
-        std::thread::spawn(move || read_in_bulk(&queue, &reader));
+        std::thread::spawn(move || read_in_bulk(&queue, &reader, &keys));
         Couriers { admin_calls: AdminCalls { commands, reads }, admin }
     }
 
@@ -73,7 +78,7 @@ impl Couriers {
     }
 }
 
-fn read_in_bulk(queue: &Receiver<AdminCall>, admin: &Mutex<AdminClient>) {
+fn read_in_bulk(queue: &Receiver<AdminCall>, admin: &Mutex<AdminClient>, keys: &Keys) {
     let answer = |admin_call: AdminCall, it| {
         drop(admin_call.answer_to.send(News::Response(admin_call.id, it)))
     };
@@ -90,18 +95,24 @@ fn read_in_bulk(queue: &Receiver<AdminCall>, admin: &Mutex<AdminClient>) {
         };
         let mut found = found.into_iter().peekable();
         for admin_call in batch {
-            let player = found.next_if(|player| player.session == admin_call.session).map(saved);
+            let player = found.next_if(|player| player.session == admin_call.session);
+            let player = player.map(|it| saved(it, keys));
             answer(admin_call, Response::Players(player.into_iter().collect()));
         }
     }
 }
 
-fn saved(player: api::Player) -> Player {
+fn saved(player: api::Player, keys: &Keys) -> Player {
+    let mut commands = player.commands.as_ref().map(CommandLog::from);
+    let keys = keys.lock().unwrap_or_else(PoisonError::into_inner);
+    for (hash, _) in commands.iter_mut().flat_map(|log| &mut log.applied) {
+        *hash = keys.get(hash).copied().unwrap_or(*hash);
+    }
     let api::Player { session, tick, fillers, online, quarantined, strikes, state, .. } = player;
-    Player { session, tick, fillers, online, quarantined, strikes, state, commands: None }
+    Player { session, tick, fillers, online, quarantined, strikes, state, commands }
 }
 
-fn carry<G: Game>(admin: &AdminClient, admin_call: &AdminCall) -> Response {
+fn carry<G: Game>(admin: &AdminClient, admin_call: &AdminCall, keys: &Keys) -> Response {
     if let Request::Release { session, drop_commands } = admin_call.request {
         let released = admin.release(session, Release { drop_commands });
         return released.map_or(Response::Failed(Failure::Busy), |()| Response::Done);
@@ -109,8 +120,9 @@ fn carry<G: Game>(admin: &AdminClient, admin_call: &AdminCall) -> Response {
     let Request::Command { key, bytes, .. } = &admin_call.request else {
         return Response::Failed(Failure::Busy);
     };
-    match admin.command(admin_call.session, &format!("{key:x}"), &bytes[..size_of::<G::Command>()])
-    {
+    let text = format!("{key:x}");
+    keys.lock().unwrap_or_else(PoisonError::into_inner).insert(api::hash_key(&text), *key);
+    match admin.command(admin_call.session, &text, &bytes[..size_of::<G::Command>()]) {
         Ok(done) => Response::Commanded(Receipt { tick: done.tick, number: done.number }),
         Err(AdminError::Refused(status, _)) if status == 409 => {
             Response::Failed(Failure::TooManyCommands)

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use crossbeam_channel::{Sender, bounded, unbounded};
 use surefoot_game::{Loaded, Playtest};
-use surefoot_load::{Crowd, Hit, OfflinePlayers, Scenario, Setup, Tally};
+use surefoot_load::{Crowd, Hit, OfflinePlayers, Replay, Scenario, Setup, Tally};
 use surefoot_net::thread::pin_to_cores;
 use surefoot_node::status::Status;
 use surefoot_server::api::ClusterStatus;
@@ -96,14 +96,16 @@ impl Generators {
             let (ready, signal, admin_calls) =
                 (ready.clone(), signal.clone(), all.couriers.admin_calls.clone());
             let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
-            let start_at = plan.start_at;
+            let (start_at, replay) = (plan.start_at, plan.play.replay);
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
                     let mut crowd = Crowd::new(game, setup, &status);
                     record.into_iter().for_each(|sink| crowd.record_to(Box::new(sink)));
                     crowd.expect_offline_players(offline);
                     crowd.read_through_api();
-                    crowd.reuse_predictions();
+                    if replay == Replay::Predicted {
+                        crowd.reuse_predictions();
+                    }
                     if returning {
                         crowd.allow_returning_sessions();
                     }

@@ -17,7 +17,7 @@ use crate::{NEVER, OfflinePlayers};
 const READ_BACK_AFTER: Duration = Duration::from_millis(250);
 /// And then each virtual user starts this much after the one before.
 const READ_BACK_SPACING: Duration = Duration::from_micros(250);
-/// A session that no login has brought back by then is lost.
+/// A session that no login has brought back by then is unanswered.
 const READ_PATIENCE: Duration = Duration::from_secs(15);
 /// A cluster that says it is full has not lost the session, and is emptying.
 const READ_PATIENCE_IF_REFUSED: Duration = Duration::from_secs(60);
@@ -112,6 +112,9 @@ impl<G: Playtest> VirtualUser<G> {
     /// The run is over, ready or not.
     pub fn finish(&mut self, now: Time, stage: &mut Stage<G>) {
         self.sessions.iter_mut().for_each(|session| session.checker.finish(&mut stage.audit));
+        let lost = self.sessions.iter().filter(|session| stage.audit.has_lost(session.id));
+        stage.books.tally.populations[self.device.meter.population()].sessions_lost +=
+            lost.count() as u64;
         let first_unread = match self.phase {
             Phase::Done => return,
             Phase::Reading { .. } => self.current + usize::from(!self.device.is_joining()),
@@ -176,7 +179,13 @@ impl<G: Playtest> VirtualUser<G> {
         stage.books.tally.populations[population].sessions_offered += 1;
         self.current = self.sessions.len();
         self.sessions.reserve_exact(1);
-        self.sessions.push(Session { checker, id, clients: 0, has_joined: false });
+        self.sessions.push(Session {
+            checker,
+            id,
+            clients: 0,
+            has_joined: false,
+            is_being_read: false,
+        });
     }
 
     fn log_in(&mut self, at: Time, stage: &mut Stage<G>) {
@@ -312,7 +321,7 @@ impl<G: Playtest> VirtualUser<G> {
         let players = &mut stage.books.tally.populations[self.device.meter.population()];
         match stage.may_stay_stalled {
             true => players.sessions_stalled += sessions,
-            false => players.sessions_lost += sessions,
+            false => players.sessions_unanswered += sessions,
         }
     }
 }

@@ -5,7 +5,7 @@ use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{MAX_COMMAND_BYTES, Playtest, SessionId, Time};
 use surefoot_node::admin::{Failure, Request, Response};
 
-use super::VirtualUser;
+use super::{VirtualUser, reading};
 use crate::stage::{AdminCall, Stage};
 
 impl<G: Playtest> VirtualUser<G> {
@@ -40,6 +40,7 @@ impl<G: Playtest> VirtualUser<G> {
     /// Returns whether the response settles the admin call.
     pub fn command_answered(
         &mut self,
+        now: Time,
         admin_call: &AdminCall,
         response: &Response,
         stage: &mut Stage<G>,
@@ -50,7 +51,10 @@ impl<G: Playtest> VirtualUser<G> {
         };
         match *response {
             Response::Commanded(receipt) => {
-                session.checker.command_promised(&mut stage.audit, key, receipt)
+                session.checker.command_promised(&mut stage.audit, key, receipt);
+                if session.checker.doubts_a_receipt() {
+                    reading::ask(self.number, session.id, now, stage);
+                }
             }
             Response::Failed(Failure::TooManyCommands) => {
                 session.checker.command_refused(&mut stage.audit, key);

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use surefoot_game::{Playtest, SessionId, Time};
 use surefoot_node::admin::{Player, Request};
+use surefoot_node::outbox::CommandList;
 
 use super::VirtualUser;
 use super::device::Session;
@@ -22,16 +23,35 @@ impl<G: Playtest> VirtualUser<G> {
     /// A player who has no saved state yet may rightly be missing, so it is not asked for.
     fn read(&self, now: Time, session: &Session<G>, stage: &mut Stage<G>) {
         if session.checker.saved().is_some() {
-            let (user, session) = (self.number as usize, session.id);
-            let request = Request::Read { session };
-            stage.admin_calls.push_front(AdminCall {
-                user,
-                session,
-                request,
-                not_before: now,
-                is_repeat: false,
-            });
-            stage.reads_awaited += 1;
+            ask(self.number, session.id, now, stage);
+        }
+    }
+
+    /// Reads the present player, if its checker has to be told of its commands.
+    #[inline]
+    pub(super) fn read_if_awaited(&mut self, now: Time, stage: &mut Stage<G>) {
+        if let Some(session) = self.sessions.get_mut(self.current)
+            && session.checker.awaits_commands()
+            && !std::mem::replace(&mut session.is_being_read, true)
+        {
+            ask(self.number, session.id, now, stage);
+        }
+    }
+
+    /// A read has been answered, or has failed. If the checker still waits, it is made `again`.
+    pub fn read_ended(&mut self, id: SessionId, again: Option<Time>, stage: &mut Stage<G>) {
+        if let Some(session) = self.sessions.iter_mut().find(|session| session.id == id) {
+            let again = again.filter(|_| session.checker.awaits_commands());
+            session.is_being_read = again.is_some();
+            stage.reads_awaited += usize::from(again.is_some());
+            stage.admin_calls.extend(again.map(|at| read_of(self.number, id, at)));
+        }
+    }
+
+    pub fn commands_listed(&mut self, list: &CommandList, stage: &mut Stage<G>) {
+        if let Some(session) = self.sessions.iter_mut().find(|it| it.id == list.session) {
+            let ticks = (list.log.forgotten_until(), list.tick);
+            session.checker.commands_listed(&mut stage.audit, ticks, &list.log.applied);
         }
     }
 
@@ -50,4 +70,15 @@ impl<G: Playtest> VirtualUser<G> {
             session.checker.read_back(&mut stage.audit, during.start, during.end, found);
         }
     }
+}
+
+/// Has a player read at once.
+pub(super) fn ask<G: Playtest>(user: u32, session: SessionId, now: Time, stage: &mut Stage<G>) {
+    stage.admin_calls.push_front(read_of(user, session, now));
+    stage.reads_awaited += 1;
+}
+
+fn read_of(user: u32, session: SessionId, not_before: Time) -> AdminCall {
+    let (user, request) = (user as usize, Request::Read { session });
+    AdminCall { user, session, request, not_before, is_repeat: false }
 }

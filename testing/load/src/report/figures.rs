@@ -1,8 +1,8 @@
 //! From a [`Tally`]'s counts to a [`Report`]'s figures.
 
 use super::{
-    BytesPerInput, FaultFigures, JoinWait, Latency, OfflineFigures, PlayerFigures, Report, Rigour,
-    SecondFigures, ServerSide, StrangerFigures, verdicts,
+    BytesPerInput, FaultFigures, JoinWait, Latency, OfflineFigures, PlayerFigures, Replay, Report,
+    Rigour, SecondFigures, ServerSide, StrangerFigures, verdicts,
 };
 use crate::Tally;
 use crate::tally::{Merge, Plan, Players, Spread, Timely};
@@ -24,6 +24,11 @@ impl Tally {
             scenario: plan.name.clone(),
             seed: plan.seed,
             rigour,
+            replay: if self.crowds_trusting_predictions > 0 {
+                Replay::Predicted
+            } else {
+                Replay::Own
+            },
             violations: self.violations,
             violation_examples: self.violation_examples.clone(),
             states_undecided: self.undecided.values().sum(),
@@ -41,6 +46,7 @@ impl Tally {
             worst_second_on_time_share: worst(self.seconds.iter().map(|it| &it.timely)),
             path: servers.path.clone(),
             replies: everyone.traffic.replies(),
+            digest_share: ratio(everyone.traffic.digests_down, everyone.traffic.datagrams_down),
             server_cores: servers.server_cores,
             relay_cores: servers.relay_cores,
             relay_cpu_s: servers.relay_cpu_s,
@@ -136,6 +142,7 @@ fn player_figures(everyone: &Players, timed: &Players) -> PlayerFigures {
         sessions_offered: everyone.sessions_offered,
         sessions_joined: everyone.sessions_joined,
         sessions_lost: everyone.sessions_lost,
+        sessions_unanswered: everyone.sessions_unanswered,
         sessions_stalled: everyone.sessions_stalled,
         states_checked: everyone.states_checked,
         inputs_scheduled: timed.inputs_scheduled,

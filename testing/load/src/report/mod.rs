@@ -27,6 +27,17 @@ pub enum Rigour {
     Safety,
 }
 
+/// Whose steps a state is held against.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Replay {
+    /// The checker's own, made with the inputs that the players gave their clients.
+    #[default]
+    Own,
+    /// An honest client's, if it predicted every byte. That is cheaper, and trusts the client.
+    Predicted,
+}
+
 /// What only the harness can measure.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ServerSide {
@@ -70,6 +81,8 @@ pub struct Report {
     pub warnings: Vec<String>,
     /// Which verdicts count.
     pub rigour: Rigour,
+    /// `predicted` if any part of the load trusted its clients' predictions.
+    pub replay: Replay,
     /// One for each part of each promise that the scenario tested.
     pub verdicts: Vec<Verdict>,
     /// How many times a safety promise was broken.
@@ -80,7 +93,7 @@ pub struct Report {
     pub states_undecided: u64,
     /// The same, by reason.
     pub states_undecided_by_reason: BTreeMap<Undecided, u64>,
-    /// Those of honest players, but for what an accepted loss can cause. Any fails the run.
+    /// Those of honest players, and anyone's whose commands no server told. Any fails the run.
     pub honest_states_undecided: u64,
     /// The admin API's answers that the checker judged.
     pub reads_checked: u64,
@@ -97,8 +110,10 @@ pub struct Report {
     pub worst_second_on_time_share: f64,
     /// See [`ServerSide::path`].
     pub path: String,
-    /// What the replies told their states by: `delta`, `digest` or `whole`.
+    /// What most replies told their states by: `delta`, `digest` or `whole`.
     pub replies: Replies,
+    /// The share of datagrams to players that were digests, as a slowed session's replies are.
+    pub digest_share: f64,
     /// See [`ServerSide::server_cores`].
     pub server_cores: u32,
     /// See [`ServerSide::relay_cores`].
@@ -140,7 +155,7 @@ pub struct Report {
 /// One part of one promise.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Verdict {
-    /// `S1-S11`, `S12`, or `T1` to `T6`.
+    /// `S1-S11`, `S12`, `T1` to `T6`, or `read-back`.
     pub promise: String,
     /// Whether it was kept.
     pub held: bool,
@@ -157,8 +172,10 @@ pub struct PlayerFigures {
     pub sessions_offered: u64,
     /// Those that ever got a state.
     pub sessions_joined: u64,
-    /// Those of them that could not be read back.
+    /// Those of them that were gone, or had a saved state undone.
     pub sessions_lost: u64,
+    /// Those whose read-back got no answer. They fail the run, but are not known to be lost.
+    pub sessions_unanswered: u64,
     /// The same, after a fault that is allowed to stall sessions.
     pub sessions_stalled: u64,
     /// Every state that arrived, repeats included.

@@ -1,7 +1,7 @@
 //! The promises, and whether a run kept them.
 
 use super::figures::ratio;
-use super::{FaultFigures, OfflineFigures, Report, Rigour, Verdict};
+use super::{FaultFigures, OfflineFigures, Replay, Report, Rigour, Verdict};
 use crate::scenario::{CRASH_SPACING, Throttle};
 use crate::tally::{Plan, Players};
 
@@ -51,6 +51,17 @@ fn warnings(report: &Report) -> Vec<String> {
             report.states_undecided > 0,
             format!("states that could not be replayed: {:?}", report.states_undecided_by_reason),
         ),
+        (
+            report.replay == Replay::Predicted,
+            "the clients' predictions stood for the replay, so a client's bug could pass".into(),
+        ),
+        (
+            report.digest_share > 0.0,
+            format!(
+                "{} of replies were digests, which carry no state",
+                percent(report.digest_share)
+            ),
+        ),
         (report.reads_failed > 0, format!("the API did not answer {} reads", report.reads_failed)),
         (
             report.commands_saved < report.commands_issued,
@@ -93,9 +104,9 @@ impl Judge {
         let finding =
             format!("{} violations in {} states{first}", report.violations, players.states_checked);
         self.rule("S1-S11", Rigour::Safety, report.violations == 0, finding);
-        let (lost, joined) = (players.sessions_lost, players.sessions_joined);
-        let finding = format!("{lost} of {joined} sessions could not be read back");
-        self.rule("S1", Rigour::Safety, lost == 0, finding);
+        let (unanswered, joined) = (players.sessions_unanswered, players.sessions_joined);
+        let finding = format!("{unanswered} of {joined} sessions got no answer when read back");
+        self.rule("read-back", Rigour::Safety, unanswered == 0, finding);
         let (poisoners, told) = (players.poisoners, players.poisoners_told);
         let innocents = players.innocents_quarantined;
         if poisoners + innocents > 0 {
@@ -108,7 +119,7 @@ impl Judge {
             (report.honest_states_undecided, &report.states_undecided_by_reason);
         if undecided > 0 {
             let finding = format!(
-                "{undecided} states of honest players could not be replayed (everyone's: {reasons:?})"
+                "{undecided} states that must be replayed could not be (all reasons: {reasons:?})"
             );
             self.rule("S5", Rigour::Safety, false, finding);
         }

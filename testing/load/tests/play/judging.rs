@@ -160,10 +160,12 @@ fn a_full_cluster_may_refuse_and_the_refused_are_counted() {
 }
 
 #[test]
-fn a_session_that_cannot_be_read_back_is_lost() {
+fn a_session_that_cannot_be_read_back_fails_the_run_and_is_not_called_lost() {
     let cut = |it: &Passing| (it.device_address.user != 5 || it.at_s < 6.1).then_some(0);
     let outcome = Rig::new(STEADY).meddling(cut).play();
-    assert_eq!((outcome.broken(), outcome.report.players.sessions_lost), (vec!["S1"], 1));
+    let players = &outcome.report.players;
+    assert_eq!((players.sessions_unanswered, players.sessions_lost), (1, 0));
+    assert_eq!(outcome.broken(), ["read-back"]);
 }
 
 #[test]
@@ -172,7 +174,7 @@ fn beyond_a_single_crash_sessions_may_stall() {
     let report = Rig::new(&format!("{STEADY}{kills}")).play().passed();
     assert!(report.players.sessions_stalled > 0 && report.faults[0].may_stall);
     let promised_more = Rig::new(&format!("{STEADY}{kills}expect = 'resume'")).play();
-    assert_eq!(promised_more.broken(), ["S1"]);
+    assert_eq!(promised_more.broken(), ["read-back"]);
 }
 
 #[test]

@@ -121,7 +121,7 @@ impl Rig {
             meddle: Box::new(|_| Some(0)),
             generator_freezes_s: (0.0, 0.0),
             records: false,
-            reuses_predictions: true,
+            reuses_predictions: false,
             planted: Planted::Nothing,
             scenario: scenario.parse().unwrap(),
         }

@@ -100,6 +100,10 @@ impl<'a> History<'a> {
                 || self.commands.range(after + 1..=up_to).next().is_some())
     }
 
+    pub fn has_cheat(&self) -> bool {
+        self.events.iter().any(|event| matches!(event, Event::Start { honest: false, .. }))
+    }
+
     /// The highest tick in the era of `tick` that a client heard of. Marks go no further.
     pub fn last_heard(&self, tick: u64) -> Option<u64> {
         let heard = |state: &&&State| state.client.is_some() && era(state.tick) == era(tick);

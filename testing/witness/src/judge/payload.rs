@@ -1,4 +1,4 @@
-//! Deltas and step codes, read as `docs/protocol.md` describes them and not with the client's code.
+//! Deltas, step codes and digests, read as `docs/protocol.md` describes them and not with the client's code.
 
 use surefoot_game::{Coder, Field, Game};
 
@@ -31,6 +31,18 @@ pub fn undo_delta(delta: &[u8], state: &mut [u8]) -> Option<()> {
         }
     }
     bytes.next().is_none().then_some(())
+}
+
+/// The digest of `docs/protocol.md`, as its bytes are sent.
+pub fn digest(state: &[u8]) -> [u8; 8] {
+    let hash = |(word, nth): (&[u8], u64)| {
+        let word = word.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte));
+        let mut mixed = word.wrapping_add(nth.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ mixed >> 31
+    };
+    state.chunks(8).zip(0..).map(hash).fold(0, u64::wrapping_add).to_le_bytes()
 }
 
 /// Applies all but the first `skipped` codes.
