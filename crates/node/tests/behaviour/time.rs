@@ -1,5 +1,6 @@
 //! Stopping a player's time, tokens and servers whose clocks are wrong, and long silences.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use surefoot_client::{Refusal, Status};
@@ -264,4 +265,24 @@ fn a_follower_that_lacks_the_session_does_not_stop_a_client_that_probes() {
     assert!(cluster.players[0].client.next_input_at(cluster.now).is_some());
     cluster.run(50);
     assert_eq!(cluster.count(Count::Logins), logins);
+}
+
+#[test]
+fn a_player_on_a_long_link_loses_none_of_its_first_inputs() {
+    // The rig's own round trip is 20 ms.
+    for delay_passes in [18, 38, 43] {
+        let mut cluster = alone();
+        cluster.players[0].client.leave();
+        (0..3).for_each(|_| cluster.run(200));
+        let fillers = cluster.count(Count::Fillers);
+        cluster.players[0].log_in_again(cluster.now);
+        let mut on_the_way = VecDeque::from(vec![Vec::new(); delay_passes]);
+        for _ in 0..800 {
+            on_the_way.push_back(std::mem::take(&mut cluster.from_players));
+            cluster.from_players = on_the_way.pop_front().unwrap();
+            cluster.run(1);
+        }
+        assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+        assert_eq!(cluster.count(Count::Fillers), fillers, "{delay_passes}0 ms");
+    }
 }
