@@ -109,13 +109,14 @@ fn apply_to_shards(shards: &mut BTreeMap<ShardId, Recovered>, op: &Op, source: &
     match *op {
         Op::Checkpoint { shard, ref bytes } => {
             let checkpoint = source[bytes.clone()].to_vec();
-            shards.insert(shard, Recovered { shard, checkpoint, log: Vec::new() });
+            shards.insert(shard, Recovered { shard, checkpoint, log: Vec::new(), sealed_by: None });
         }
         // With no checkpoint, this followed one that has been replaced and whose segment is gone.
         Op::Append { shard, ref bytes } => {
             shards.entry(shard).and_modify(|held| held.log.extend(&source[bytes.clone()]));
         }
         Op::Forget { shard } => _ = shards.remove(&shard),
+        Op::Seal { by } => shards.values_mut().for_each(|held| held.sealed_by = Some(by)),
         Op::SetAside { .. } => {}
     }
 }

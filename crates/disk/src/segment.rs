@@ -12,6 +12,7 @@
 use std::io::{self, Read};
 
 use surefoot_node::disk::{Batch, Op};
+use surefoot_node::map::Incarnation;
 use surefoot_wire::ShardId;
 
 /// Frames start at multiples of this.
@@ -22,6 +23,8 @@ const CHECKPOINT: u8 = 1;
 const APPEND: u8 = 2;
 const FORGET: u8 = 3;
 const SET_ASIDE: u8 = 5;
+/// It has no shard, and its bytes are the incarnation.
+const SEAL: u8 = 6;
 
 /// Drawn at random when a directory is created. It ties the files together, and keeps bytes that
 /// a player chose from passing for a frame.
@@ -101,6 +104,7 @@ fn decode(bytes: &[u8], start: usize) -> Option<Vec<Op>> {
             APPEND => Op::Append { shard, bytes: body(&mut rest)? },
             FORGET => Op::Forget { shard },
             SET_ASIDE => Op::SetAside { shard, bytes: body(&mut rest)? },
+            SEAL => Op::Seal { by: Incarnation(u32::from_le_bytes(take(&mut rest)?)) },
             _ => return None,
         });
     }
@@ -211,6 +215,7 @@ fn for_each_field(
                 Op::Append { shard, bytes } => (APPEND, shard, &source[bytes.clone()]),
                 Op::Forget { shard } => (FORGET, shard, &[][..]),
                 Op::SetAside { shard, bytes } => (SET_ASIDE, shard, &source[bytes.clone()]),
+                Op::Seal { by } => (SEAL, &ShardId(0), &by.0.to_le_bytes()[..]),
             };
             visit(&[kind])?;
             visit(&shard.0.to_le_bytes())?;

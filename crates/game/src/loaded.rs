@@ -29,7 +29,7 @@ impl<G: Game> Loaded<G> {
         Loaded::load_under(Arc::new(Portable), world_seed, world_file)
     }
 
-    /// Like [`Loaded::load`], for a program that can end a call of the game's that has failed.
+    /// Like [`Loaded::load`], for a program that outlives a crash in the game's code.
     pub fn load_under(
         supervisor: Arc<dyn Supervisor>,
         world_seed: u64,

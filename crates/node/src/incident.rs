@@ -18,6 +18,7 @@ pub struct Incident {
     /// The panic's message, or what the watchdog saw.
     pub message: String,
     /// For a [`Call::Step`], the inputs after the committed state. The last one failed.
+    /// For a [`Call::Replay`], all of the saved inputs that were to be replayed.
     pub inputs: Vec<(Tick, Vec<u8>)>,
 }
 
@@ -32,6 +33,8 @@ pub enum Cause {
     Loop,
     /// It ended the process: by a bad pointer, a stack overflow, `abort` or `exit`.
     Crash,
+    /// It returned another state than the server that first made the steps had.
+    Mismatch,
 }
 
 /// What the game was asked to do.
@@ -49,6 +52,8 @@ pub enum Call {
     Position,
     /// To give a state's footprint.
     Footprint,
+    /// To repeat the saved steps of a server that it was taking over from.
+    Replay,
 }
 
 impl Incident {

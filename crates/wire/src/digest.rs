@@ -42,6 +42,26 @@ impl StateDigest {
     }
 }
 
+/// The low half of a [`StateDigest`], which is logged with every step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ShortDigest(pub u32);
+
+impl ShortDigest {
+    /// Reads all of `state`.
+    #[inline]
+    pub fn of(state: &[u8]) -> ShortDigest {
+        ShortDigest(StateDigest::of(state).0 as u32)
+    }
+
+    /// As [`StateDigest::update`]. The low half of a sum depends only on the low halves of its terms.
+    #[inline]
+    pub fn update(&mut self, blocks: Blocks, before: &[u8], after: &[u8]) {
+        let mut digest = StateDigest(self.0.into());
+        digest.update(blocks, before, after);
+        self.0 = digest.0 as u32;
+    }
+}
+
 /// The state is padded with zeros.
 #[inline(always)]
 fn word(state: &[u8], nth: usize) -> u64 {

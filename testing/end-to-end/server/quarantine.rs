@@ -1,7 +1,7 @@
 //! What a studio sees and does when its game's code fails on one player.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use skyreach::{Command, Input};
@@ -134,4 +134,28 @@ fn a_step_that_sleeps_for_ever_is_reported_like_a_loop() {
     alice.send(Bug::Hang.trigger());
     assert!(!rig.wait(first).success());
     assert_eq!(the_incident(&admin, &alice).cause, Cause::Loop);
+}
+
+#[test]
+fn no_shard_stalls_when_players_end_every_server_at_once() {
+    let mut rig = buggy(3);
+    let admin = rig.admin(0);
+    let on_server = |id| (2..).map(SessionId).find(|session| rig.owner(*session) == id).unwrap();
+    let poisoners = [0, 1, 2].map(|id| Player::playing(&admin, on_server(id)));
+    let alice = Player::playing(&admin, ALICE);
+    for (poisoner, bug) in poisoners.iter().zip([Bug::Loop, Bug::Crash, Bug::Hang]) {
+        poisoner.send(bug.trigger());
+    }
+    let is_told = |it: &Player| it.seen().status == Status::Ended(Ending::Quarantined);
+    let (mut restarts, deadline) = (0, Instant::now() + Duration::from_secs(20));
+    while !poisoners.iter().all(is_told) {
+        assert!(Instant::now() < deadline, "a shard has stalled");
+        for id in rig.ended() {
+            restarts += 1;
+            rig.start(id);
+        }
+        sleep(Duration::from_millis(10));
+    }
+    assert!((2..=3).contains(&restarts), "{restarts} servers ended");
+    alice.plays_on();
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use surefoot_node::disk::{Batch, Op, Recovered};
+use surefoot_node::map::Incarnation;
 use surefoot_wire::ShardId;
 
 const SHARDS: u16 = 3;
@@ -19,12 +20,16 @@ impl Model {
             match op {
                 Op::Checkpoint { shard, bytes } => {
                     let checkpoint = batch.bytes[bytes].to_vec();
-                    self.shards.insert(shard, Recovered { shard, checkpoint, log: vec![] });
+                    self.shards.insert(
+                        shard,
+                        Recovered { shard, checkpoint, log: vec![], sealed_by: None },
+                    );
                 }
                 Op::Append { shard, bytes } => {
                     self.shards.entry(shard).and_modify(|it| it.log.extend(&batch.bytes[bytes]));
                 }
                 Op::Forget { shard } => _ = self.shards.remove(&shard),
+                Op::Seal { by } => self.shards.values_mut().for_each(|it| it.sealed_by = Some(by)),
                 Op::SetAside { .. } => {}
             }
         }
@@ -43,12 +48,13 @@ pub fn batch(ops: Vec<Op>, length: usize, seed: u8) -> Batch {
 /// Few shards, so that ops often meet.
 pub fn any_batches(most: usize) -> impl Strategy<Value = Vec<Batch>> {
     const LENGTH: usize = 9000;
-    let op = (0..7u8, 0..SHARDS, 0..LENGTH).prop_map(|(kind, shard, start)| {
+    let op = (0..8u8, 0..SHARDS, 0..LENGTH).prop_map(|(kind, shard, start)| {
         let (shard, bytes) = (ShardId(shard), start..LENGTH);
         match kind {
             0..3 => Op::Checkpoint { shard, bytes },
             3..6 => Op::Append { shard, bytes },
-            _ => Op::Forget { shard },
+            6 => Op::Forget { shard },
+            _ => Op::Seal { by: Incarnation(start as u32) },
         }
     });
     let one = (prop::collection::vec(op, 0..5), any::<u8>());

@@ -6,7 +6,7 @@ use surefoot_game::{Game, SessionId};
 use surefoot_wire::Slot;
 
 use super::login::Login;
-use crate::admin::{Player, Request, RequestId};
+use crate::admin::{Failure, Player, Request, RequestId};
 use crate::state::session::Session;
 use crate::store::Serial;
 
@@ -20,7 +20,7 @@ pub(super) enum PendingOperation {
 }
 
 /// Part of an export. A deleted player is `None`.
-pub(super) type Page = BTreeMap<SessionId, Option<Player>>;
+pub(super) type Page = BTreeMap<SessionId, Result<Option<Player>, Failure>>;
 
 #[derive(Default)]
 pub(super) struct Reads {

@@ -1,15 +1,9 @@
-//! Ends the fingerprint's run if the game's code loops or crashes in it, so that the server starts.
+//! Leaves the fingerprint's run behind if the game's code loops or crashes in it, so that the server starts.
 
 use std::sync::OnceLock;
-use std::time::Duration;
 
 use surefoot_game::Supervisor;
-use surefoot_net::thread::{Watched, run_abandonable};
-
-/// The whole run is one call that can be abandoned.
-const CALL: u64 = 1;
-/// A thread that is inside the C library has to be asked again, and one that sleeps there stays.
-const ATTEMPTS_TO_ABANDON: u32 = 100;
+use surefoot_net::thread::Watched;
 
 #[derive(Default)]
 pub struct FingerprintSupervisor {
@@ -22,7 +16,7 @@ impl Supervisor for FingerprintSupervisor {
         if let Ok(thread) = Watched::this_thread() {
             self.thread.get_or_init(|| thread);
         }
-        run_abandonable(CALL, run);
+        run();
     }
 
     fn has_crashed(&self) -> bool {
@@ -31,12 +25,10 @@ impl Supervisor for FingerprintSupervisor {
 
     fn give_up(&self, why: &str) {
         tracing::error!("{why} A player who sends the same will be quarantined.");
-        let Some(thread) = self.thread.get() else { return };
-        for _ in 0..ATTEMPTS_TO_ABANDON {
-            if thread.user_time().is_err() || !thread.abandon(CALL) {
-                return;
-            }
-            std::thread::sleep(Duration::from_millis(1));
+        if let Some(Err(error)) = self.thread.get().map(Watched::sideline) {
+            tracing::warn!(
+                "the thread that is stuck in that call keeps its share of time: {error}"
+            );
         }
     }
 }
@@ -90,10 +82,7 @@ mod tests {
     fn a_game_that_crashes_or_loops_on_common_inputs_has_a_fingerprint_of_the_steps_before() {
         let [sound, crashing, looping] = [0, 1, 2].map(|seed| {
             let supervisor = Arc::new(FingerprintSupervisor::default());
-            let game = Loaded::<Fragile>::load_under(supervisor.clone(), seed, &[]).unwrap();
-            while supervisor.thread.get().unwrap().user_time().is_ok() {
-                std::thread::yield_now();
-            }
+            let game = Loaded::<Fragile>::load_under(supervisor, seed, &[]).unwrap();
             game.identity().rules
         });
         assert_eq!(crashing, looping);
