@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use surefoot_game::Bug;
 use surefoot_load::Scenario;
 use surefoot_load::scenario::{
     Action, Behaviour, Event, EventAction, Fault, Intrusion, Moments, Network, Outsider,
@@ -19,13 +20,19 @@ pub(crate) const ACCEPT_LOSS: usize = 0;
 const AFTERMATH: Duration = Duration::from_secs(3);
 
 /// `witnesses` are all honest and always there.
-pub(crate) fn draw(story: Story, trouble: Duration, witnesses: bool, rng: &mut Rng) -> Scenario {
+pub(crate) fn draw(
+    story: Story,
+    trouble: Duration,
+    witnesses: bool,
+    bug: Bug,
+    rng: &mut Rng,
+) -> Scenario {
     let duration = trouble + AFTERMATH;
     let duration_s = duration.as_secs_f64();
     let mut populations = vec![steady(rng)];
     populations.extend((!witnesses && rng.chance(0.6)).then(|| restless(duration_s, rng)));
     populations.extend((!witnesses && rng.chance(0.3)).then(|| cheats(rng)));
-    populations.extend((!witnesses && rng.chance(0.2)).then(|| poisoners(trouble)));
+    populations.extend((!witnesses && rng.chance(0.2)).then(|| poisoners(bug, trouble)));
     let share = 1.0 / populations.len() as f64;
     populations.iter_mut().for_each(|population| population.share = share);
     let accept_loss = Fault::new("accept-loss", duration, Action::AcceptLoss, Target::All);
@@ -37,6 +44,19 @@ pub(crate) fn draw(story: Story, trouble: Duration, witnesses: bool, rng: &mut R
         outsiders: rng.chance(0.15).then(|| outsider(rng)).into_iter().collect(),
         events: events(trouble, witnesses, rng),
         faults: (story == Story::Beyond).then_some(accept_loss).into_iter().collect(),
+        ..Scenario::default()
+    }
+}
+
+/// Half of the players make the game loop, at one moment or close together.
+pub(crate) fn conspirators(trouble: Duration, rng: &mut Rng) -> Scenario {
+    let act_at_s = Moments(vec![Span::between(1.0, 1.0 + rng.one_of([0.0, 0.1, 1.0]))]);
+    let poisoners = Population { act_at_s, ..poisoners(Bug::Loop, trouble) };
+    Scenario {
+        seed: rng.number(),
+        duration_s: (trouble + AFTERMATH).as_secs_f64(),
+        networks: [("home".into(), home(rng))].into(),
+        populations: [steady(rng), poisoners].map(|it| Population { share: 0.5, ..it }).into(),
         ..Scenario::default()
     }
 }
@@ -153,12 +173,13 @@ fn cheats(rng: &mut Rng) -> Population {
     }
 }
 
-/// Players on whose inputs the servers' step panics, at any moment of the trouble.
-fn poisoners(trouble: Duration) -> Population {
+/// Players on whose inputs the servers' step fails, at any moment of the trouble.
+fn poisoners(bug: Bug, trouble: Duration) -> Population {
     Population {
         name: "poisoners".into(),
         honest: false,
         behaviour: Some(Behaviour::Poison),
+        bug,
         act_at_s: Moments(vec![Span::between(0.5, (trouble.as_secs_f64() - 1.0).max(0.5))]),
         ..Population::default()
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use surefoot_game::{Era, MAX_COMMAND_BYTES, Playtest, SessionId, Time};
 use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
-use surefoot_node::map::{Placement, Proposal};
+use surefoot_node::map::{Placement, Proposal, ReplicaSet, ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
 use crate::fault::Fault;
@@ -28,6 +28,10 @@ pub(crate) struct Losses {
     backup: BTreeMap<SessionId, Player>,
     /// Imports bring players back, and may be repeated until the faults end.
     pub restored: bool,
+    /// The leaders that were cut off when their shards' loss was accepted, and the new eras.
+    old_leaders: BTreeMap<ShardId, (WorkerId, Era)>,
+    /// The era that had begun when each question to one of those was asked.
+    eras_asked: BTreeMap<RequestId, Era>,
 }
 
 /// A command is the cheapest way to make a player that has never played. It is never applied.
@@ -58,6 +62,43 @@ impl<G: Playtest> World<G> {
         };
         let shards = self.coordinator.shards().filter(is_stalled).collect();
         self.begin_eras(shards, Placement::with_loss_accepted);
+    }
+
+    /// Gives up on each shard whose leader is on the island with a follower, without stopping them.
+    pub fn accept_loss_of(&mut self, island: &[ServerId]) {
+        for shard in self.coordinator.shards() {
+            let active = self.coordinator.placement(shard).active.clone();
+            let Some(ReplicaSet { leader, followers, .. }) = active else { continue };
+            if island.contains(&leader.worker.server)
+                && followers.iter().any(|it| island.contains(&it.worker.server))
+            {
+                self.begin_eras(vec![shard], Placement::with_loss_accepted);
+                let era = self.coordinator.placement(shard).era;
+                self.losses.old_leaders.insert(shard, (leader.worker, era));
+            }
+        }
+    }
+
+    /// Called at each inspection. Once a new era has another leader, the old one must confirm nothing.
+    pub fn ask_old_leaders(&mut self) {
+        for (shard, (worker, era)) in self.losses.old_leaders.clone() {
+            let Placement { active, loss_accepted, .. } = self.coordinator.placement(shard);
+            if !loss_accepted && active.as_ref().is_some_and(|it| it.leader.worker != worker) {
+                let id = self.ask_worker(worker, Request::Era { shard }, None);
+                self.losses.eras_asked.insert(id, era);
+            }
+        }
+    }
+
+    pub fn judge_era(&mut self, id: RequestId, response: &Response) {
+        if let (Some(begun), &Response::Era(era)) = (self.losses.eras_asked.remove(&id), response)
+            && era < begun
+        {
+            self.breach(
+                "S1",
+                format!("a leader answered in era {}, after {} began", era.0, begun.0),
+            );
+        }
     }
 
     pub fn accept_every_loss(&mut self) {

@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng as _, SeedableRng};
 
+#[derive(Clone)]
 pub(crate) struct Rng(SmallRng);
 
 impl Rng {

@@ -102,3 +102,18 @@ fn a_cluster_that_is_short_of_cpu_or_network_slows_down_and_does_not_stop() {
 fn no_offline_player_is_lost_to_a_fault_of_the_servers_or_the_store() {
     check(Fixed { offline_players: 1_000, ..Fixed::default() }, 0..60);
 }
+
+#[test]
+fn servers_that_are_cut_off_together_stop_before_a_new_era_begins() {
+    for servers in [4, 5, 7] {
+        let (story, faults) = (Some(Story::Beyond), Some(vec![Fault::Island]));
+        let fixed =
+            Fixed { story, faults, servers: Some(servers), seconds: Some(10), ..Fixed::default() };
+        check(fixed, 0..30);
+    }
+}
+
+#[test]
+fn no_shard_stalls_however_many_players_end_servers_at_once() {
+    check(Fixed { story: Some(Story::Poison), ..Fixed::default() }, 0..100);
+}
