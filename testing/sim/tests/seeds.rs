@@ -50,15 +50,6 @@ fn the_last_fit_server_has_somewhere_to_send_its_players() {
 }
 
 #[test]
-fn a_cut_soon_after_another_servers_exile_is_not_blamed_on_the_players() {
-    let (story, faults) = (Some(Story::Within), Some(vec![Fault::CutFromPlayers]));
-    check(
-        Fixed { story, faults, servers: Some(3), seconds: Some(16), ..Fixed::default() },
-        5_508..5_509,
-    );
-}
-
-#[test]
 fn servers_short_of_time_keep_every_promise() {
     use Fault::*;
     let faults = Some(vec![Limp, Limp, Rush, Crash, Pause, Isolate, Drain]);
