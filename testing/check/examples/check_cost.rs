@@ -39,7 +39,7 @@ fn main() {
         for (checker, (input, payload)) in checkers.iter_mut().zip(&played) {
             checker.input_sent(
                 &mut audit,
-                Sent { tick, scheduled: now, sent: now, client: 0, tag: 0 },
+                Sent { tick, scheduled: now, sent: now, client: 0 },
                 input,
             );
             let (account, since) = (Account { tick, ..Account::default() }, Some(Tick(tick.0 - 1)));
@@ -53,7 +53,7 @@ fn main() {
                 payload,
             };
             for event in [Event::Heard(&reply, None), Event::Confirmed { tick, corrected: false }] {
-                checker.client_event(&mut audit, now, 0, server, &event, drop);
+                checker.client_event(&mut audit, now, 0, server, &event);
             }
             checker.predicted(&mut audit, 0, tick);
         }

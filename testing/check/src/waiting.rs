@@ -96,20 +96,13 @@ impl<G: Playtest> Checker<G> {
             match call {
                 Call::Started(now, client) => self.client_started(audit, now, client),
                 Call::Left(now, client, how) => self.client_left(audit, now, client, &how),
-                Call::Input(sent, input) => _ = self.input_sent(audit, sent, &input),
+                Call::Input(sent, input) => self.input_sent(audit, sent, &input),
                 Call::Reply(now, client, server, reply, payload) => {
                     let reply = Reply { payload: &payload, ..reply };
-                    self.client_event(
-                        audit,
-                        now,
-                        client,
-                        server,
-                        &Event::Heard(&reply, None),
-                        drop,
-                    );
+                    self.client_event(audit, now, client, server, &Event::Heard(&reply, None));
                 }
                 Call::Event(now, client, server, event) => {
-                    self.client_event(audit, now, client, server, &event, drop);
+                    self.client_event(audit, now, client, server, &event);
                 }
                 Call::Predicted(client, tick) => self.predicted(audit, client, tick),
                 Call::Read(asked, now, player) => {

@@ -19,6 +19,21 @@ fn commands_that_race_a_kill_are_applied_once() {
 }
 
 #[test]
+fn bursts_of_commands_and_those_for_cheats_are_told_by_reads_even_across_a_kill() {
+    let scenario = r#"
+        duration_s = 7
+        population = [
+            { name = "honest", share = 0.7 },
+            { name = "cheats", share = 0.3, honest = false, behaviour = "bad_sequence" },
+        ]
+        event = [{ at_s = [2.8, 3.4], action = "command", count = 12 }]
+        fault = [{ at_s = 3, action = "kill" }]"#;
+    let report = trial("", scenario);
+    assert_eq!(report.get("/commands_saved"), 12.0 * 60.0);
+    assert_eq!(report.get("/states_undecided"), 0.0);
+}
+
+#[test]
 fn cheaters_and_strangers_gain_nothing_even_across_a_kill() {
     let cheats = [
         "fast_clock",

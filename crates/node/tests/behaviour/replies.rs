@@ -6,7 +6,8 @@ use surefoot_node::settings::{Replies, Settings};
 use surefoot_wire::input::Header;
 use surefoot_wire::state::Form;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, SERVERS};
+use crate::overload::press;
 
 fn playing(replies: Replies) -> Cluster {
     let mut cluster = Cluster::playing_with(Settings { replies, ..Settings::default() });
@@ -75,4 +76,17 @@ fn a_client_that_drifts_is_sent_states_until_it_agrees_again() {
     assert!(findings.violation_count > 0);
     assert!(findings.violations.iter().all(|violation| violation.promise == Promise::S9));
     assert_eq!(findings.honest_states_undecided, 0);
+}
+
+#[test]
+fn a_slowed_session_is_sent_digests_until_the_overload_ends() {
+    let mut cluster = playing(Replies::Delta);
+    (0..SERVERS).for_each(|server| press(&mut cluster, server, 100, true));
+    cluster.run(200);
+    assert!(progress(&mut cluster, 100) >= 90);
+    assert_eq!(Form::of_short(&cluster.players[0].heard), Some(Form::Digest));
+    (0..SERVERS).for_each(|server| press(&mut cluster, server, 10, false));
+    (0..5).for_each(|_| cluster.run(200));
+    assert_steady(&mut cluster, Form::Delta);
+    assert_eq!(cluster.players[0].audit.findings().violations, []);
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use skyreach::Skyreach;
-use surefoot_check::{Profile, Shown, check_directory, record};
+use surefoot_check::{Profile, check_directory, record};
 use surefoot_client::Event;
 use surefoot_game::{Era, TICK};
 use surefoot_wire::state::Account;
@@ -11,16 +11,11 @@ use surefoot_wire::state::Account;
 use crate::rig::{CHEATER, HONEST, Rig, rough_run};
 
 #[test]
-fn rough_runs_pass_and_every_step_is_shown_once() {
+fn rough_runs_pass_and_the_replay_reaches_their_end() {
     for seed in 0..20 {
         let mut rig = rough_run(seed);
         rig.answer();
-        let ticks = rig.shown.iter().filter_map(|shown| match shown {
-            Shown::Applied(sent) => Some(sent.tick.0),
-            Shown::Filler(tick) => Some(tick.0),
-            Shown::Dropped(_) => None,
-        });
-        assert!(ticks.eq(1..=rig.owner.account.tick.0));
+        assert_eq!(rig.checker.saved().map(|it| it.0), Some(rig.owner.account.tick));
         rig.passes();
     }
 }

@@ -60,11 +60,7 @@ fn s5_an_input_or_a_filler_that_breaks_the_limits() {
         let mut audit = Audit::new(Arc::new(Careless));
         audit.reuse_predictions();
         let mut checker = Checker::new(&mut audit, SESSION, HONEST);
-        checker.input_sent(
-            &mut audit,
-            Sent { tick, scheduled: now, sent: now, client: 0, tag: 0 },
-            &11,
-        );
+        checker.input_sent(&mut audit, Sent { tick, scheduled: now, sent: now, client: 0 }, &11);
         let account = Account { tick, fillers: marks.len() as u64, ..Account::default() };
         let reply = whole(account, marks, &[11]);
         checker.client_event(
@@ -73,7 +69,6 @@ fn s5_an_input_or_a_filler_that_breaks_the_limits() {
             0,
             ([0; 4], 0).into(),
             &Event::Heard(&reply, predicted),
-            drop,
         );
         let first = &audit.findings().violations[0];
         assert_eq!((first.promise, first.detail.as_str()), (Promise::S5, "too fast"));
@@ -89,13 +84,13 @@ fn s5_a_client_that_changes_an_input_is_caught_unless_its_prediction_is_trusted(
         }
         let mut checker = Checker::new(&mut audit, SESSION, HONEST);
         let (tick, now) = (Tick(1), Time(0));
-        let sent = Sent { tick, scheduled: now, sent: now, client: 0, tag: 0 };
+        let sent = Sent { tick, scheduled: now, sent: now, client: 0 };
         // The game gave 5. The client cleared a bit, and both it and the server stepped with 4.
         checker.input_sent(&mut audit, sent, &5);
         let predicted = AsPredicted { from: Tick(0), state: &[4], changed: Blocks::ALL };
         let reply = whole(Account { tick, ..Account::default() }, Vec::new(), &[4]);
         let event = Event::Heard(&reply, Some(predicted));
-        checker.client_event(&mut audit, now, 0, ([0; 4], 0).into(), &event, drop);
+        checker.client_event(&mut audit, now, 0, ([0; 4], 0).into(), &event);
         let found = audit.findings().violations.first().map(|it| it.promise);
         assert_eq!(found, (!is_trusted).then_some(Promise::S5));
     }

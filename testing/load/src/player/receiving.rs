@@ -60,7 +60,7 @@ impl<G: Playtest> Device<G> {
         let (mut adopted, mut refusal) = (false, None);
         // A packet that does not open is an old connection's, or a stray.
         _ = client.handle_datagram(self.rhythm.local(now), from, packet, |event| {
-            session.checker.client_event(&mut stage.audit, now, id, from, &event, |_| {});
+            session.checker.client_event(&mut stage.audit, now, id, from, &event);
             match event {
                 Event::Heard(reply, _) => meter.heard(now, reply, &mut stage.books),
                 Event::Confirmed { corrected, .. } => {

@@ -96,3 +96,14 @@ impl Coder for StepCode<'_> {
         field.wrap(value)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use surefoot_wire::digest::StateDigest;
+
+    #[test]
+    fn the_digest_is_the_one_that_servers_send() {
+        let state = Vec::from_iter((0..=250).map(|byte: u8| byte.wrapping_mul(37)));
+        assert_eq!(super::digest(&state), StateDigest::of(&state).0.to_le_bytes());
+    }
+}

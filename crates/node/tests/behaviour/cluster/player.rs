@@ -51,7 +51,7 @@ impl Player {
             && let Some(input) = self.client.predicted().map(|(_, state)| Toy.play(&mut (), state))
             && let Some(tick) = self.client.push_input(now, input)
         {
-            let sent = Sent { tick, scheduled, sent: now, client: self.id, tag: 0 };
+            let sent = Sent { tick, scheduled, sent: now, client: self.id };
             self.checker.input_sent(&mut self.audit, sent, &input);
         }
         DRIFTS.set(false);
@@ -66,7 +66,7 @@ impl Player {
         DRIFTS.set(self.drifts);
         let _ = self.client.handle_datagram(now, from, &mut packet.to_vec(), |event| {
             DRIFTS.set(false);
-            self.checker.client_event(&mut self.audit, now, self.id, from, &event, drop);
+            self.checker.client_event(&mut self.audit, now, self.id, from, &event);
             DRIFTS.set(self.drifts);
         });
         DRIFTS.set(false);
