@@ -56,6 +56,8 @@ fn rival_payloads_across_lost_and_late_replies_are_told_apart() {
 #[test]
 fn a_search_that_runs_out_is_counted_and_not_blamed() {
     let mut rig = Rig::new(CHEATER);
+    rig.step_next();
+    let late = rig.reply();
     for _ in 0..100 {
         let rival = rig.rng.any();
         let payloads = [rig.send_next(), rig.send(rival)];
@@ -63,8 +65,10 @@ fn a_search_that_runs_out_is_counted_and_not_blamed() {
         rig.step(payloads[usize::from(second)]);
     }
     rig.play(10);
+    assert_eq!(rig.audit.findings().states_undecided, 1);
+    rig.deliver(late);
     let (findings, _) = rig.finish();
-    assert_eq!((findings.violation_count, findings.states_undecided), (0, 1));
+    assert_eq!((findings.violation_count, findings.states_undecided), (0, 2));
 }
 
 #[test]
