@@ -119,6 +119,42 @@ tests:
         eval_time: 15m
         exp_samples: [{ value: 0 }]
 
+  - name: SurefootStoreAway fires
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_store_health{health="unavailable"}', values: 1x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootStoreAway", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootStoreAway is quiet
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_store_health{health="ready"}', values: 1x58 0 0 }
+      - { series: 'surefoot_store_health{health="unavailable"}', values: 0x58 1 1 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootStoreAway", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]
+
+  - name: SurefootStoreRefused fires
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_store_health{health="behind"}', values: 1x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootStoreRefused", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootStoreRefused is quiet
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_store_health{health="ready"}', values: 1x60 }
+      - { series: 'surefoot_store_health{health="behind"}', values: 0x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootStoreRefused", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]
+
   - name: SurefootWorkerUnfit fires
     interval: 15s
     input_series:

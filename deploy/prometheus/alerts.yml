@@ -54,6 +54,24 @@ groups:
           summary: A server cannot reach etcd, so it can take over no shard.
           runbook: docs/runbook.md#surefootcoordinatorunreachable
 
+      - alert: SurefootStoreAway
+        expr: surefoot_store_health{health=~"unavailable|not_saving"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A server cannot read or write the player store.
+          description: Players in memory play on. Logins of all others wait until the store is back.
+          runbook: docs/runbook.md#surefootstoreaway
+
+      - alert: SurefootStoreRefused
+        expr: surefoot_store_health{health=~"behind|empty|foreign"} == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: The player store has lost writes, is empty, or is another cluster's.
+          description: It will not be used until an operator acts. `surefoot status` names the remedy.
+          runbook: docs/runbook.md#surefootstorerefused
+
       - alert: SurefootWorkerUnfit
         expr: surefoot_worker_condition{condition!~"fit|draining"} == 1
         for: 1m

@@ -168,6 +168,11 @@ impl AdminClient {
         self.send(Method::POST, &format!("/v1/players/{session}/kick"), |it| it).map(drop)
     }
 
+    /// Deletes a player.
+    pub fn delete(&self, session: SessionId) -> Result<(), AdminError> {
+        self.send(Method::DELETE, &format!("/v1/players/{session}"), |it| it).map(drop)
+    }
+
     /// What has become of up to [`MAX_BULK`] confirmed commands.
     pub fn command_outcomes(
         &self,
@@ -205,6 +210,11 @@ impl AdminClient {
     /// What accepting the loss of each stalled shard would keep. It changes nothing.
     pub fn preview_loss(&self) -> Result<Vec<LossPreview>, AdminError> {
         self.get("/v1/loss-preview")
+    }
+
+    /// Which shards the player store has lost writes of. It changes nothing.
+    pub fn preview_store_loss(&self) -> Result<StoreLoss, AdminError> {
+        self.get("/v1/store-loss")
     }
 
     /// Moves shards to a new era, and returns them.

@@ -14,6 +14,7 @@ pub mod api;
 mod cli;
 pub mod config;
 mod failovers;
+mod founding;
 mod http;
 mod hub;
 mod relay;

@@ -2,13 +2,14 @@
 
 use serde_json::json;
 use surefoot_game::Identity;
-use surefoot_server::api::ClusterStatus;
+use surefoot_server::api::{ClusterStatus, StoreStatus};
 
 /// From each server's last report of its sessions and shards, and each shard's leader and health.
 fn status(reports: [(u32, u16); 2], shards: [(u16, &str); 3]) -> ClusterStatus {
     let servers = (1..).zip(reports).map(|(id, (sessions, shards))| {
         let load = json!({"condition": "fit", "sessions": sessions, "shards": shards, "session_limit": 0,
-            "capacity": 0, "mean_sessions": 0, "level": 0, "calm": true, "busy_percent": 0});
+            "capacity": 0, "mean_sessions": 0, "level": 0, "calm": true, "busy_percent": 0,
+            "store": "ready", "unsaved": 0});
         json!({"id": id, "incarnation": 1, "zone": "", "admin": "127.0.0.1:1", "workers": [], "loads": [load]})
     });
     let shards = (0..).zip(shards).map(|(id, (server, health))| {
@@ -17,7 +18,7 @@ fn status(reports: [(u32, u16); 2], shards: [(u16, &str); 3]) -> ClusterStatus {
     });
     let status = json!({
         "game": "", "game_version": 1, "world_seed": 0, "seen_by": 1, "coordinator_reachable": true,
-        "identity": Identity::default(), "state_bytes": 0,
+        "identity": Identity::default(), "state_bytes": 0, "store": StoreStatus::default(),
         "servers": servers.collect::<Vec<_>>(), "shards": shards.collect::<Vec<_>>(), "failovers": [],
     });
     serde_json::from_value(status).unwrap()

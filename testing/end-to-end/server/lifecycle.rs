@@ -94,10 +94,12 @@ fn a_backup_restores_in_place_and_into_a_new_cluster() {
     assert!(restored.iter().zip(&later).all(|(restored, later)| restored.tick > later.tick));
 
     rig.stop_all();
-    for name in ["coordinator", "data-0", "data-1", "data-2"] {
+    rig.kill_store();
+    for name in ["coordinator", "store", "data-0", "data-1", "data-2"] {
         fs::remove_dir_all(rig.file(name)).unwrap();
     }
     rig.configs.iter_mut().for_each(|config| config.cluster.shards = 7);
+    rig.start_store();
     rig.start_all();
     rig.cli(&["restore", "saved"]).unwrap();
     assert_eq!(states(&rig.admin(2).players(&sessions(8)).unwrap()), states(&saved));
@@ -106,18 +108,30 @@ fn a_backup_restores_in_place_and_into_a_new_cluster() {
 
 #[test]
 fn a_backup_from_before_backups_had_an_identity_restores() {
+    let printed = restore_sample(include_str!("samples/backup-087c4b6.jsonl"));
+    assert!(printed.contains("not checked") && printed.contains("4 of 4 players"), "{printed}");
+}
+
+#[test]
+fn a_backup_from_before_the_shared_store_restores() {
+    let printed = restore_sample(include_str!("samples/backup-34221ac.jsonl"));
+    assert!(!printed.contains("not checked") && printed.contains("4 of 4 players"), "{printed}");
+}
+
+/// Returns what the command printed, having checked that each player is as saved, and can play.
+fn restore_sample(sample: &str) -> String {
     let rig = Rig::started(2);
-    let sample = include_str!("samples/backup-087c4b6.jsonl");
     fs::write(rig.file("sample"), sample).unwrap();
     let printed = rig.cli(&["restore", "sample"]).unwrap();
-    assert!(printed.contains("not checked") && printed.contains("4 of 4 players"), "{printed}");
     for line in sample.lines().filter(|line| line.starts_with("{\"player\"")) {
         let saved = &serde_json::from_str::<serde_json::Value>(line).unwrap()["player"];
         let session = SessionId(saved["session"].as_str().unwrap().parse().unwrap());
         let restored = serde_json::to_value(rig.admin(0).player(session).unwrap()).unwrap();
         assert_eq!(restored["state"], saved["state"]);
+        assert_eq!(restored["commands"]["pending"], saved["commands"]["pending"]);
         Player::playing(&rig.admin(0), session);
     }
+    printed
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod player;
 mod quarantine;
 mod relays;
 mod rig;
+mod store;
 
 use std::time::{Duration, Instant};
 

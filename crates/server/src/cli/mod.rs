@@ -1,5 +1,6 @@
 //! The `surefoot` command line.
 
+mod adopt;
 mod backup;
 mod remote;
 mod store;
@@ -83,6 +84,16 @@ enum Command {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Go on with a player store that has lost writes. Some offline players go back in time
+    AcceptStoreLoss {
+        /// Do it. Without this, only list the shards
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// Open a new cluster on the player store of one that is gone
+    AdoptStore(adopt::Adopt),
     /// Write every player's saved state to a file, while play goes on
     Backup {
         /// Where to write it
@@ -193,6 +204,10 @@ fn run<G: Served>(command: Command) -> Result<()> {
         }
         Command::Drain { server, remote } => remote::drain(&remote.client()?, ServerId(server)),
         Command::AcceptLoss { yes, remote } => remote::accept_loss(&remote.client()?, yes),
+        Command::AcceptStoreLoss { yes, remote } => {
+            remote::accept_store_loss(&remote.client()?, yes)
+        }
+        Command::AdoptStore(adopt) => adopt.run(),
         Command::Backup { file, skip_unreadable, remote } => {
             backup::backup(&remote.client()?, &file, skip_unreadable)
         }

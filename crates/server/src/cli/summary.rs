@@ -4,7 +4,7 @@ use comfy_table::presets::NOTHING;
 use comfy_table::{CellAlignment, Table};
 use surefoot_node::status::{Load, ServerStatus};
 
-use crate::api::{ClusterStatus, HEALTH_NAMES, condition_name, health_name};
+use crate::api::{ClusterStatus, HEALTH_NAMES, StoreStatus, condition_name, health_name};
 use crate::{stalls, unix_ms};
 
 const FAILOVERS_SHOWN: usize = 5;
@@ -17,6 +17,7 @@ pub fn describe(status: &ClusterStatus) -> String {
     if !status.coordinator_reachable {
         lines.push("The coordinator is out of reach: play goes on, but no shard can move.".into());
     }
+    lines.extend(store(&status.store));
     if status.is_stalled() {
         lines.extend(stalls::describe(&status.shards));
         lines.push(stalls::REMEDY.into());
@@ -38,6 +39,21 @@ pub fn headline(status: &ClusterStatus) -> String {
         (count > 0).then(|| format!("{count} {name}"))
     });
     format!("{} sessions; shards: {}", status.sessions(), counts.collect::<Vec<_>>().join(", "))
+}
+
+fn store(store: &StoreStatus) -> Vec<String> {
+    let mut lines = vec![match &store.advice {
+        None => format!("The player store is ready. {} players wait to be saved.", store.unsaved),
+        Some(advice) => {
+            let servers: Vec<_> = store.found_by.iter().map(|it| it.0.to_string()).collect();
+            let (servers, unsaved) = (servers.join(", "), store.unsaved);
+            format!("For servers {servers}, {advice}. {unsaved} players wait to be saved.")
+        }
+    }];
+    if store.embedded {
+        lines.push("It is the embedded store, which is one copy and not for production.".into());
+    }
+    lines
 }
 
 fn servers(status: &ClusterStatus) -> String {

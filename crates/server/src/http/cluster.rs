@@ -10,7 +10,7 @@ use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::status::Condition;
 
 use super::{Answer, Refusal, Shared};
-use crate::api::{ClusterStatus, Readiness, ReadinessCheck};
+use crate::api::{ClusterStatus, Readiness, ReadinessCheck, StoreStatus};
 
 /// Whether every worker's loop is turning.
 #[utoipa::path(get, path = "/healthz", tag = "health", security(()), responses(
@@ -54,6 +54,7 @@ pub async fn status(State(hub): Shared) -> Answer<Json<ClusterStatus>> {
         world_seed: hub.cluster.world_seed,
         seen_by: hub.me.id,
         coordinator_reachable: hub.coordinator.is_reachable(),
+        store: StoreStatus::new(hub.store.is_embedded(), &seen.servers),
         servers: seen.servers,
         shards: seen.shards,
         failovers: hub.failovers.recent(),

@@ -1,6 +1,8 @@
-//! Moving shards to a new era: the stalled ones with a loss, or all of them for a restore.
+//! Moving shards to a new era: the stalled ones with a loss, those of which the player store has
+//! lost writes, or all of them for a restore.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -11,11 +13,12 @@ use surefoot_game::Era;
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::map::Proposal;
 use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus, Status};
+use surefoot_node::store::Assignment;
 use surefoot_wire::ShardId;
 use tokio::time::{Instant, sleep};
 
-use super::{Answer, Refusal, Shared};
-use crate::api::{AcceptLoss, LossAccepted};
+use super::{Answer, Refusal, Shared, store_loss};
+use crate::api::{AcceptLoss, LossAccepted, StoreLoss};
 use crate::hub::Hub;
 use crate::route::PATIENCE;
 use crate::unix_ms;
@@ -27,16 +30,18 @@ const HIGHEST_PLAUSIBLE_ERA: Era = Era(3 << 28);
 /// Move shards to a new era.
 ///
 /// The stalled ones resume from whatever replica of each can be found, so saved progress may be
-/// lost. The shards' clients are told of a loss. It returns once the shards are served again.
+/// lost. Those of which the player store has lost writes go on with what it has now. The shards'
+/// clients are told of a loss. It returns once the shards are served again.
 #[utoipa::path(post, path = "/v1/accept-loss", tag = "operate", request_body = AcceptLoss,
     responses((status = 200, body = LossAccepted),
-        (status = 409, description = "All shards were asked for, and some are stalled")))]
+        (status = 409, description = "Stalled shards are in the way, or the store is not this cluster's")))]
 pub async fn accept_loss(
     State(hub): Shared,
     Json(which): Json<AcceptLoss>,
 ) -> Answer<Json<LossAccepted>> {
     let shards = match which {
         AcceptLoss::Stalled => resume_stalled(&hub).await?,
+        AcceptLoss::Store => give_up_writes(&hub).await?,
         AcceptLoss::All { after } => move_all(&hub, after).await?,
     };
     Ok(Json(LossAccepted { shards }))
@@ -48,30 +53,42 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
     } else if let Some(stall) = crate::stalls::headline(&status(hub).await?.shards) {
         return Err(Refusal::new(StatusCode::CONFLICT, stall));
     }
-    let deadline = Instant::now() + PATIENCE;
-    let highest = hub
-        .coordinator
-        .read(|map| map.placements.values().map(|(_, it)| it.era).fold(after, Era::max));
-    let era = highest.next(unix_ms() / 1_000);
+    let era = hub.coordinator.read(Map::highest_era).max(after).next(unix_ms() / 1_000);
     tracing::warn!(era = era.0, "an operator is starting a new era, for a restore");
     let shards: Vec<_> = (0..hub.cluster.shards).map(ShardId).collect();
+    enter_era(hub, &shards, era).await?;
+    Ok(shards)
+}
+
+/// The store is changed last. Until then it refuses these shards as it did before, so a request
+/// that is cut short leaves the same trouble in the status, and can simply be repeated.
+async fn give_up_writes(hub: &Arc<Hub>) -> Answer<Vec<ShardId>> {
+    let (StoreLoss { behind: shards, .. }, store) = store_loss::assess(hub).await?;
+    if shards.is_empty() {
+        return Ok(shards);
+    }
+    let highest = hub.coordinator.read(Map::highest_era).max(store.highest_era());
+    let era = highest.next(unix_ms() / 1_000);
+    tracing::warn!(era = era.0, shards = shards.len(), "an operator is accepting the store's loss");
+    enter_era(hub, &shards, era).await?;
+    let (from, to) = (Some(hub.cluster.id), hub.cluster.clone());
+    let assignment = Assignment { from, to, shards: shards.clone(), era };
+    store_loss::with_store(hub, move |hub| hub.store.assign(&assignment)).await?;
+    Ok(shards)
+}
+
+async fn enter_era(hub: &Hub, shards: &[ShardId], era: Era) -> Answer<()> {
+    let deadline = Instant::now() + PATIENCE;
     let requests: Vec<_> = shards.iter().map(|&shard| Request::Era { shard }).collect();
     loop {
-        let map = hub.coordinator.read(Map::clone);
-        for &shard in &shards {
-            let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
-            if placement.era < era {
-                let placement = placement.in_era(era);
-                hub.coordinator.propose(&Proposal { shard, expected, placement });
-            }
-        }
+        hub.coordinator.propose_era(shards, era);
         sleep(CHECK_EVERY).await;
         // The map is not enough: a leader that has yet to see it would import into the old era.
         let entered = |it: &&Response| matches!(it, Response::Era(entered) if *entered >= era);
         let answers = hub.ask(&requests, 10 * CHECK_EVERY).await;
         let waiting = shards.len() - answers.iter().filter(entered).count();
         if waiting == 0 {
-            return Ok(shards);
+            return Ok(());
         } else if Instant::now() > deadline {
             let why = format!("{waiting} shards have not entered the new era: see the status");
             return Err(Refusal::unavailable(why));

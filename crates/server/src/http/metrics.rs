@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use prometheus::proto::{self, MetricFamily, MetricType};
 use prometheus::{TEXT_FORMAT, TextEncoder};
 use surefoot_node::counters::Durations;
-use surefoot_node::status::Condition;
+use surefoot_node::status::{Condition, StoreHealth};
 
 use super::{Answer, Refusal, Shared};
 use crate::api::{HEALTH_NAMES, condition_name, health_name};
@@ -86,8 +86,13 @@ impl Scrape {
             ("session_capacity", "Sessions that would take all its time.", load.capacity),
             ("overload_level", "0 while it has no standing queue.", load.level.into()),
             ("led_shards", "Shards that the worker leads.", load.shards.into()),
+            ("unsaved_players", "Players that wait to be written to the store.", load.unsaved),
         ] {
             self.add(name, help, &[], value.into());
+        }
+        for health in (0..).map_while(StoreHealth::from_repr) {
+            let (help, is) = ("1 for how it finds the store.", f64::from(health == load.store));
+            self.add("store_health", help, &[("health", health.into())], is);
         }
         for condition in (0..).map_while(Condition::from_repr) {
             let (name, is) = (condition_name(condition), f64::from(condition == load.condition));

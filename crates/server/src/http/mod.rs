@@ -10,6 +10,7 @@ mod metrics;
 mod players;
 pub mod problem;
 mod quarantine;
+mod store_loss;
 
 use std::future::ready;
 use std::net::{SocketAddr, TcpListener};
@@ -75,10 +76,11 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(cluster::constants))
         .routes(routes!(cluster::drain))
         .routes(routes!(loss::preview))
+        .routes(routes!(store_loss::preview))
         .routes(routes!(eras::accept_loss))
         .routes(routes!(players::token))
         .routes(routes!(players::locate))
-        .routes(routes!(players::read_one))
+        .routes(routes!(players::read_one, players::delete))
         .routes(routes!(players::read_many))
         .routes(routes!(players::command))
         .routes(routes!(players::command_outcomes))

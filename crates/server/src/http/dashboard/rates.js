@@ -16,7 +16,7 @@ const holds = (held, boundsUs) => ({ p50: percentile(0.5, held, boundsUs), p99: 
 
 /** Counts as `ClusterStatus::sessions` does: a dead worker's last report outlives the takeover of its shards. */
 function sessions(server, shards) {
-  const served = shards.filter((shard) => ['protected', 'copying', 'unprotected'].includes(shard.health.is));
+  const served = shards.filter((shard) => ['protected', 'unprotected'].includes(shard.health.is));
   const counts = server.loads.map((load, index) => {
     const owned = served.filter((shard) => shard.leader?.index === index).length;
     return load.shards && Math.floor(load.sessions * Math.min(1, owned / load.shards));

@@ -87,13 +87,17 @@ function showShards(status, servers) {
   const stall = (reason) => make('li', {}, `${plural(reasons.filter((it) => it === reason).length, 'shard')} stalled: ${reason}`);
   $('stalls').replaceChildren(...[...new Set(reasons)].slice(0, 5).map(stall));
   $('remedy').hidden = !reasons.length;
+
+  const { advice, found_by, unsaved } = status.store;
+  const textContent = `For servers ${found_by.join(', ')}, ${advice}. Waiting to be saved: ${plural(unsaved, 'player')}.`;
+  Object.assign($('store'), { textContent, hidden: !advice });
 }
 
 function verdict(status, { fit, servers }) {
   const count = (health) => status.shards.filter((shard) => shard.health.is === health).length;
   if (count('stalled')) return [`${plural(count('stalled'), 'shard')} stalled: players there cannot move`, 'bad'];
   if (!status.coordinator_reachable) return ['The coordinator is out of reach: no shard can fail over', 'bad'];
-  if (count('copying') && !count('unprotected')) return [`${plural(count('copying'), 'shard')} copying offline players`, 'warn'];
+  if (status.store.advice) return [`The player store is ${status.store.health.replace('_', ' ')}: logins may wait`, 'bad'];
   if (count('unprotected')) return [`${plural(count('unprotected'), 'shard')} unprotected: another crash could stall play`, 'warn'];
   if (count('moving')) return [`${plural(count('moving'), 'shard')} changing leader`, 'info'];
   if (fit < servers.length) return [`Every shard is protected, with ${plural(servers.length - fit, 'server')} out`, 'warn'];
@@ -110,7 +114,7 @@ export function show(status, history, failovers) {
   const [textContent, className] = verdict(status, now);
   Object.assign($('verdict'), { textContent, className });
   Object.assign(document.querySelector('main'), { hidden: false, className: '' });
-  $('about').textContent = `${status.game} v${status.game_version} · as server ${status.seen_by} sees it`;
+  $('about').textContent = `${status.game} v${status.game_version} · as server ${status.seen_by} sees it${status.store.embedded ? ' · embedded store: one copy, not for production' : ''}`;
   showTiles(status, history);
   $('servers').replaceChildren(...now.servers.map(serverRow));
   showShards(status, now.servers);

@@ -1,0 +1,42 @@
+//! A player store that answers at once, unless a test spoils it.
+
+use surefoot_node::MemoryStore;
+use surefoot_node::map::Cluster;
+use surefoot_node::store::{Answer, Failure, Op, Request};
+
+use super::SERVERS;
+
+#[derive(Default)]
+pub struct Store {
+    pub contents: MemoryStore,
+    /// The requests of these servers time out, and are kept in `late_requests`.
+    pub is_away_for: [bool; SERVERS],
+    /// The same happens to every write.
+    pub takes_no_writes: bool,
+    pub late_requests: Vec<Request>,
+    /// Requests are carried out, but their answers wait until this is false again.
+    pub holds_answers: bool,
+    answers: [Vec<Answer>; SERVERS],
+}
+
+impl Store {
+    pub fn new(cluster: &Cluster) -> Store {
+        Store { contents: MemoryStore::founded_by(cluster), ..Store::default() }
+    }
+
+    /// Takes one server's requests, and returns the answers that are due to it.
+    pub fn serve(&mut self, server: usize, requests: Vec<Request>) -> Vec<Answer> {
+        for request in requests {
+            let Request { shard, serial, .. } = request;
+            let is_write = matches!(request.op, Op::Write(_));
+            let outcome = if self.is_away_for[server] || (is_write && self.takes_no_writes) {
+                self.late_requests.push(request);
+                Err(Failure::Unavailable)
+            } else {
+                self.contents.apply(request)
+            };
+            self.answers[server].push(Answer { shard, serial, outcome });
+        }
+        if self.holds_answers { Vec::new() } else { std::mem::take(&mut self.answers[server]) }
+    }
+}

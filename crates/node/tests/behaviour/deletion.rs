@@ -1,0 +1,64 @@
+//! Deleted players, and their tombstones.
+
+use surefoot_client::{Ending, Status};
+use surefoot_game::SessionId;
+use surefoot_node::admin::{Player, Request, Response};
+use surefoot_wire::ShardId;
+
+use crate::cluster::Cluster;
+use crate::damage::answer;
+use crate::store::{OFFLINE, command, commands, salvage};
+
+fn players(cluster: &mut Cluster, request: Request) -> Vec<Player> {
+    match answer(cluster, request) {
+        Response::Players(players) => players,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn delete(cluster: &mut Cluster, session: SessionId) {
+    assert_eq!(answer(cluster, Request::Delete { session }), Response::Done);
+}
+
+#[test]
+fn a_deleted_player_is_kicked_and_starts_anew_at_a_later_tick() {
+    let (mut cluster, session) = (Cluster::playing(), SessionId(1));
+    cluster.run(50);
+    delete(&mut cluster, session);
+    cluster.run(250);
+    assert_eq!(cluster.players[1].client.status(cluster.now), Status::Ended(Ending::Kicked));
+    assert_eq!(players(&mut cluster, Request::Read { session }), []);
+    assert!(cluster.store.contents.rows().all(|row| row.state.is_none() && row.position.is_none()));
+
+    answer(&mut cluster, Request::Command { session, key: 1, bytes: [0; _] });
+    let anew = players(&mut cluster, Request::Read { session }).remove(0);
+    assert_eq!(anew.state, [1; 70]);
+    assert!(anew.tick > cluster.confirmed(1).unwrap());
+}
+
+#[test]
+fn a_salvaged_replica_does_not_bring_a_deleted_player_back() {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1);
+    cluster.run(20);
+    let old_disks = cluster.servers.each_ref().map(|it| it.disk.clone());
+    delete(&mut cluster, OFFLINE);
+    cluster.run(250);
+    salvage(&mut cluster, old_disks);
+    assert_eq!(commands(&mut cluster), Some(0));
+}
+
+#[test]
+fn an_export_goes_on_past_whole_pages_of_tombstones() {
+    let mut cluster = Cluster::playing();
+    for session in (100..=700).map(SessionId) {
+        answer(&mut cluster, Request::Command { session, key: 1, bytes: [0; _] });
+        (session.0 < 700).then(|| delete(&mut cluster, session));
+    }
+    for _ in ["some in memory", "all in the store"] {
+        let export = Request::Export { shard: ShardId(0), after: Some(SessionId(1)) };
+        let ids: Vec<_> = players(&mut cluster, export).iter().map(|it| it.session.0).collect();
+        assert_eq!(ids, [700]);
+        cluster.run(250);
+    }
+}

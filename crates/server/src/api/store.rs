@@ -1,0 +1,49 @@
+//! What the API says of the player store.
+
+use serde::{Deserialize, Serialize};
+use surefoot_node::map::ServerId;
+use surefoot_node::status::{ServerStatus, StoreHealth};
+use surefoot_wire::ShardId;
+use utoipa::ToSchema;
+
+/// The store of offline players.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct StoreStatus {
+    /// Whether it is `surefoot store`, which is one copy and not for production.
+    pub embedded: bool,
+    /// The worst that any worker finds: `ready`, `not_saving`, `unavailable`, `behind`, `empty` or
+    /// `foreign`.
+    #[schema(value_type = String)]
+    pub health: StoreHealth,
+    /// The servers that find it so, unless it is ready.
+    #[schema(value_type = Vec<u16>)]
+    pub found_by: Vec<ServerId>,
+    /// What that means and what to do, unless it is ready.
+    pub advice: Option<String>,
+    /// How many players wait in memory to be written to it.
+    pub unsaved: u64,
+}
+
+/// The shards of which the player store has lost writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoreLoss {
+    /// Those that rely on a write which the store lacks.
+    #[schema(value_type = Vec<u16>)]
+    pub behind: Vec<ShardId>,
+    /// Those that could not be judged, because no leader answered.
+    #[schema(value_type = Vec<u16>)]
+    pub unanswered: Vec<ShardId>,
+}
+
+impl StoreStatus {
+    pub(crate) fn new(embedded: bool, servers: &[ServerStatus]) -> StoreStatus {
+        let loads = || servers.iter().flat_map(|server| &server.loads);
+        let health = loads().map(|load| load.store).max().unwrap_or_default();
+        let advice = health.advice().map(String::from);
+        let finds_it = |it: &&ServerStatus| it.loads.iter().any(|load| load.store == health);
+        let found_by = servers.iter().filter(|it| advice.is_some() && finds_it(it));
+        let found_by = found_by.map(|server| server.member.id).collect();
+        let unsaved = loads().map(|load| u64::from(load.unsaved)).sum();
+        StoreStatus { embedded, health, found_by, advice, unsaved }
+    }
+}

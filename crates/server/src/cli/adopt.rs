@@ -1,0 +1,102 @@
+//! `surefoot adopt-store`: makes a player store this cluster's, when it is not.
+//!
+//! It talks to the coordinator and the store themselves, since no server starts until it has run.
+//! The store is changed last, so a run that is cut short can simply be repeated.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use surefoot_coordinator::{Coordinator, Map};
+use surefoot_node::map::Cluster;
+use surefoot_node::store::{Assignment, Description};
+use surefoot_wire::ShardId;
+
+use super::say;
+use crate::{Config, Secrets, random, unix_ms};
+
+const WRITTEN_WITHIN: Duration = Duration::from_secs(60);
+
+#[derive(Args)]
+pub struct Adopt {
+    /// The TOML file of any of the cluster's servers, which names the coordinator and the store
+    #[arg(long, short, env = "SUREFOOT_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The file of secrets, unless the configuration names it
+    #[arg(long, env = "SUREFOOT_SECRETS", value_name = "FILE")]
+    secrets: Option<PathBuf>,
+    /// Override any key, such as store.url=postgres://...
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Accept an empty store, and so the loss of every offline player
+    #[arg(long)]
+    empty: bool,
+    /// Do it. Without this, only say what would happen
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Adopt {
+    pub fn run(self) -> Result<()> {
+        let config = Config::load(self.config.as_deref(), &self.set)?;
+        let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
+        let password = secrets.etcd_password.as_deref();
+        let coordinator = Coordinator::connect(&config.coordinator, password)?;
+        let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
+        let found = store.describe()?;
+        let ours = match (coordinator.read(|map| map.cluster.clone()), &found) {
+            (Some(ours), Some(found)) if ours.id == found.cluster.id => {
+                return say("The player store is this cluster's already. Nothing was done.");
+            }
+            (None, None) => {
+                bail!("the store and the coordinator are empty: just start the servers")
+            }
+            (_, None) if !self.empty => bail!(
+                "the player store is empty: correct `store.url` or restore the database, or add \
+                 --empty to give up every offline player"
+            ),
+            (_, Some(_)) if self.empty => bail!("the player store is not empty: leave --empty out"),
+            (Some(ours), _) => ours,
+            (None, Some(found)) => {
+                Cluster { id: u64::from_le_bytes(random()), ..found.cluster.clone() }
+            }
+        };
+        check_fit(&ours, found.as_ref())?;
+        say(match found {
+            Some(_) => {
+                "The store is another cluster's, which will be shut out of it. Every player goes \
+                 on from its last save there, in a new era, and is told so."
+            }
+            None => {
+                "EVERY OFFLINE PLAYER will start anew. Those in memory are logged out, and kept."
+            }
+        })?;
+        ensure!(self.yes, "nothing was done: add --yes to go on");
+
+        let to = coordinator.found(&ours)?;
+        check_fit(&to, found.as_ref())?;
+        let stored_era = found.as_ref().map(Description::highest_era).unwrap_or_default();
+        let era = coordinator.read(Map::highest_era).max(stored_era).next(unix_ms() / 1_000);
+        let shards: Vec<_> = (0..to.shards).map(ShardId).collect();
+        let deadline = Instant::now() + WRITTEN_WITHIN;
+        while !coordinator.propose_era(&shards, era) {
+            ensure!(Instant::now() < deadline, "the coordinator takes no writes: run this again");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        let from = found.map(|found| found.cluster.id);
+        let assigned = store.assign(&Assignment { from, to, shards, era });
+        assigned.context("the player store may not have been changed: run this again")?;
+        say("The player store is this cluster's now. Start the servers, if they do not run.")
+    }
+}
+
+/// A row's shard follows from the shard key, so only a cluster with the same key can find it.
+fn check_fit(ours: &Cluster, found: Option<&Description>) -> Result<()> {
+    ensure!(
+        found.is_none_or(|it| Cluster { id: ours.id, ..it.cluster.clone() } == *ours),
+        "the coordinator holds a cluster that was founded on another store. To open a cluster on \
+         this one, use an empty coordinator, or another `coordinator.prefix`"
+    );
+    Ok(())
+}
