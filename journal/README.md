@@ -9,7 +9,8 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Stopped time](stopped-time.md) | How a player hovered by logging in, a token from the future, and the way back from a long silence |
 | [What "saved" means](saved.md) | Memory against disk, and what each survives |
 | [Takeover](takeover.md) | The owner, or every follower; why one disk is never proof |
-| [Accepting a loss](accepting-a-loss.md) | Each history of a shard has its own vault, so that old copies cannot leak into new ones |
+| [Accepting a loss](accepting-a-loss.md) | Each history of a shard has its own vault, so that old copies cannot leak into new ones. Until `34221ac` |
+| [One shared store](shared-store.md) | Offline players move to a database, and our own replicated copy of them goes. Its ten rules, and the ways back from a disaster |
 | [Placement without a planner](no-planner.md) | Gossip, circles of followers, and the receiver's last word |
 | [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
 | [overload.md](overload.md) | One controller in place of 35 mechanisms. It replaces limping and shedding |
@@ -31,7 +32,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [What the load costs](generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
-| [Copying in the background](background-copy.md) | A failover does not wait for offline players, and how none is lost or taken for new |
+| [Copying in the background](background-copy.md) | A failover does not wait for offline players, and how none is lost or taken for new. Until `34221ac` |
 | [A smaller log](smaller-log.md) | Bit-packed batches of inputs, why no compressor pays, and what a heavy game costs |
 | [How often to log a state](snapshot-interval.md) | Bytes in steady play against steps in a takeover |
 | [Trade-offs](trade-offs.md) | Snapshots or replay, one follower or two, deltas, how long to gather |

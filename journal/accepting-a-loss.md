@@ -1,5 +1,7 @@
 # Accepting a loss
 
+The vaults described here ended with `34221ac`. Offline players are now in [one shared store](shared-store.md).
+
 ## The problem
 
 An outside client found it, on three servers and 24 players. Kill server 1, and let everybody play again. Kill 2 and 3, start 1 and a new server,

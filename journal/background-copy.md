@@ -1,5 +1,7 @@
 # Copying offline players in the background
 
+This design ended with `34221ac`. [One shared store](shared-store.md) replaced it, and says why.
+
 ## The problem
 
 A new follower used to count only once it had a snapshot *and* the shard's whole cold store, which holds its offline players. A persistent world has

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
 const PATCHES: &str = "testing/sim/planted-bugs";
+/// Begins the line of a patch that names one of the node's tests, for a bug that no seed meets.
+const TEST: &str = "Test: ";
 const SCRATCH: &str = "target/planted-bugs";
 /// A hunt ends once this many seeds have broken other promises than the bug's own.
 const MOST_OTHER_FAILURES: usize = 50;
@@ -59,7 +61,10 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     shell.copy_file(build(shell, &tree)?, &sound)?;
     let mut missed = 0;
     for patch in &patches {
-        let catch = plant_and_hunt(shell, &tree, patch, &sound, args.seeds);
+        let catch = match shell.read_file(patch)?.lines().find_map(|it| it.strip_prefix(TEST)) {
+            Some(test) => plant_and_test(shell, &tree, patch, test),
+            None => plant_and_hunt(shell, &tree, patch, &sound, args.seeds),
+        };
         missed += usize::from(catch.is_err());
         println!("{}: {}", name(patch), catch.unwrap_or_else(|why| format!("MISSED: {why:#}")));
     }
@@ -76,11 +81,8 @@ fn plant_and_hunt(
     seeds: u64,
 ) -> Result<String> {
     let header = Header::parse(&shell.read_file(patch)?)?;
-    let apply = || cmd!(shell, "git apply --unidiff-zero --directory {tree} {patch}").quiet();
-    apply().run().context("it no longer applies")?;
-    let buggy = build(shell, tree);
-    apply().arg("--reverse").run()?;
-    let (buggy, end, mut others) = (buggy?, header.seed + seeds, Vec::new());
+    let buggy = while_planted(shell, tree, patch, || build(shell, tree))?;
+    let (end, mut others) = (header.seed + seeds, Vec::new());
     let mut from = header.seed;
     while from < end && others.len() < MOST_OTHER_FAILURES {
         let Some((seed, verdict)) = first_failure(shell, &buggy, from, end, &header)? else {
@@ -95,6 +97,32 @@ fn plant_and_hunt(
         others.push(verdict);
     }
     anyhow::bail!("no seed broke {}. Other failures:\n  {}", header.promise, others.join("\n  "))
+}
+
+/// The test has to pass without the bug, but that is for the test suite to show.
+fn plant_and_test(shell: &Shell, tree: &Path, patch: &Path, test: &str) -> Result<String> {
+    let run = cmd!(shell, "cargo test --release -p surefoot-node --test behaviour")
+        .args(["--target-dir", SCRATCH, "--manifest-path"])
+        .arg(tree.join("Cargo.toml"))
+        .args(["--", "--exact", test])
+        .envs(QUICK_BUILD);
+    let printed =
+        while_planted(shell, tree, patch, || Ok(run.ignore_status().ignore_stderr().read()?))?;
+    ensure!(printed.contains(&format!("test {test} ... FAILED")), "{test} did not fail");
+    Ok(format!("{test} failed"))
+}
+
+fn while_planted<T>(
+    shell: &Shell,
+    tree: &Path,
+    patch: &Path,
+    act: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let apply = || cmd!(shell, "git apply --unidiff-zero --directory {tree} {patch}").quiet();
+    apply().run().context("it no longer applies")?;
+    let outcome = act();
+    apply().arg("--reverse").run()?;
+    outcome
 }
 
 /// Leaves a file that has not changed as it is, so that it is not built again.
