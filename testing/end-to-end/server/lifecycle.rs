@@ -93,13 +93,8 @@ fn a_backup_restores_in_place_and_into_a_new_cluster() {
     assert_eq!(states(&restored), states(&saved));
     assert!(restored.iter().zip(&later).all(|(restored, later)| restored.tick > later.tick));
 
-    rig.stop_all();
-    rig.kill_store();
-    for name in ["coordinator", "store", "data-0", "data-1", "data-2"] {
-        fs::remove_dir_all(rig.file(name)).unwrap();
-    }
+    rig.stop_and_erase_all();
     rig.configs.iter_mut().for_each(|config| config.cluster.shards = 7);
-    rig.start_store();
     rig.start_all();
     rig.cli(&["restore", "saved"]).unwrap();
     assert_eq!(states(&rig.admin(2).players(&sessions(8)).unwrap()), states(&saved));
@@ -213,12 +208,16 @@ fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
     wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
     play_and_leave(&rig, &everyone[..16]);
     std::thread::sleep(UNTIL_EVICTED);
-    let first_visit = admin.players(&everyone).unwrap();
+    // The store never hears of this one, so only a replica can bring it through.
+    let online = Player::playing(&admin, SessionId(100));
+    std::thread::sleep(Duration::from_millis(500));
     rig.kill(2);
     play_and_leave(&rig, &everyone);
     std::thread::sleep(UNTIL_EVICTED);
+    let second_visit = rig.admin(0).players(&everyone).unwrap();
     [0, 1].into_iter().for_each(|server| rig.signal(server, Signal::STOP));
     [0, 1].into_iter().for_each(|server| rig.kill(server));
+    drop(online);
     [2, 3].into_iter().for_each(|server| rig.start(server));
     wait_until("all have stalled, and both new servers are up", || {
         let is_both =
@@ -231,7 +230,8 @@ fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
         said.contains("the best copy is on server 2") && said.contains("likely hold more: 0, 1")
     );
     let salvaged = admin.players(&everyone).unwrap();
-    assert_eq!(states(&salvaged), states(&first_visit));
+    assert_eq!(states(&salvaged), states(&second_visit));
+    assert!(admin.player(SessionId(100)).unwrap().is_some());
 
     [0, 1].into_iter().for_each(|server| rig.start(server));
     wait_until("all are back", || admin.status().is_ok_and(|it| it.endpoints().len() == 8));

@@ -155,6 +155,17 @@ impl Rig {
         (0..self.configs.len()).for_each(|server| assert!(self.wait(server).success()));
     }
 
+    /// Leaves an empty coordinator, an empty store and empty disks, for a new cluster.
+    pub fn stop_and_erase_all(&mut self) {
+        self.stop_all();
+        self.kill_store();
+        let disks = self.configs.iter().map(|config| config.data.clone());
+        for dir in disks.chain(["coordinator", "store"].map(|name| self.file(name))) {
+            fs::remove_dir_all(dir).unwrap();
+        }
+        self.start_store();
+    }
+
     pub fn log(&self, server: usize) -> String {
         fs::read_to_string(self.log_file(server)).unwrap_or_default()
     }

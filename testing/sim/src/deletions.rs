@@ -16,6 +16,9 @@ const IDS: Range<u64> = 0x0ff2 << 48..(0x0ff2 << 48) + 20;
 #[derive(Default)]
 pub(crate) struct Deletions {
     begun: u64,
+    /// Their creation has failed, and is to be repeated. That puts S11 to the test for a player
+    /// who is not in memory.
+    refused: Vec<SessionId>,
     created: Vec<SessionId>,
     deleted_at: BTreeMap<SessionId, Time>,
     /// When the store took each tombstone.
@@ -31,6 +34,9 @@ impl Deletions {
 impl<G: Playtest> World<G> {
     /// Called at each inspection.
     pub fn tend_deletions(&mut self) {
+        for session in std::mem::take(&mut self.deletions.refused) {
+            self.ask(self.cluster.shard_of(session), creation_of(session), None);
+        }
         let next = SessionId(IDS.start + self.deletions.begun);
         let (created, rng) = (&mut self.deletions.created, &mut self.rng);
         let request = match rng.within(0..10) {
@@ -47,12 +53,15 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn judge_deletions(&mut self, asked_at: Time, request: &Request, response: &Response) {
-        let Deletions { created, deleted_at, stored_at, .. } = &mut self.deletions;
+        let Deletions { refused, created, deleted_at, stored_at, .. } = &mut self.deletions;
         match (request, response) {
             (Request::Command { session, .. }, Response::Commanded(_))
                 if IDS.contains(&session.0) =>
             {
                 created.push(*session);
+            }
+            (Request::Command { session, .. }, _) if IDS.contains(&session.0) => {
+                refused.push(*session)
             }
             (Request::Delete { session }, Response::Done) => {
                 _ = deleted_at.insert(*session, self.now)
