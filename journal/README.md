@@ -15,6 +15,10 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
 | [overload.md](overload.md) | One controller in place of 35 mechanisms. It replaces limping and shedding |
 | [Quarantine](quarantine.md) | A bug in the game costs one player, and one server at most |
+| [Checked replays](checked-replays.md) | A digest with every step, so that a build with other rules cannot change history |
+| [Sealed disks](sealed-disks.md) | Why a server that the game ends no longer jumps out of the call, and why its restart is proof |
+| [The lease](lease.md) | How servers that are cut off together stop before a new era begins |
+| [Long links](long-links.md) | Why a player 400 ms away lost its first inputs |
 | [The coordinator](coordinator.md) | etcd, and a file that needs no lock |
 | [The disk](disk-format.md) | A journal of our own, and a library for offline players |
 | [Identity](identity.md) | Refusing other rules, layouts and worlds; never deleting what cannot be read |

@@ -60,6 +60,8 @@ The simulator draws panics only. It runs in one thread, so it cannot play a loop
 
 ## What remains
 
+The jump out of a call, which the first line below led to, has [since been removed](sealed-disks.md).
+
 - The report raced the takeover, and rules that block without running were not noticed. [A later search](search-in-rare-paths.md) mended both.
 - A loop in a game's own `Serialize` is not noticed.
 - Rules that corrupt memory and fail later may blame the wrong player, or nobody.

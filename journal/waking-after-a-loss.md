@@ -25,7 +25,7 @@ If no answer comes in 1 s, it asks its peers for the sum of their shards' eras, 
 The coordinator is asked first because servers that started during the absence may have carried the loss out, and the worker does not know them.
 
 **What remains.** Servers that keep running and reach each other, but neither the coordinator nor those that took over, cannot tell that from an outage of
-etcd, in which they must play on. No design has both, so `accept-loss` tells the operator to stop them. A machine whose monotonic clock stands still while it is suspended
+etcd, in which they must play on. We wrote that no design has both, which was [wrong](lease.md). So `accept-loss` tells the operator to stop them. A machine whose monotonic clock stands still while it is suspended
 does not notice its absence. And a worker that wakes while etcd and another server are both down now waits for one of them.
 
 ## Which commands were lost

@@ -23,10 +23,7 @@ impl std::fmt::Display for SessionId {
     }
 }
 
-/// A world and its rules of movement. The owner, its followers and the client all run them.
-///
-/// A call that loops may be abandoned at any instruction. So take no lock, and do not allocate if
-/// your server replaces the system's allocator.
+/// A world and its rules of movement. The owner and the client both run them.
 ///
 /// Every method must be pure and give the same bytes on every processor: integers only, no
 /// clock, no random source but the state itself. None should fail, whatever the bytes of an input

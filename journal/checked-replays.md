@@ -1,0 +1,51 @@
+# Checked replays
+
+## The problem, and how we knew
+
+Followers keep a player's inputs and step them only at a takeover. We relied on the fingerprint of the rules to keep other builds out, but that is a sample
+of a few thousand steps. Two trials from outside, against `34221ac`, showed what follows:
+
+- A build that differed only above a height of 319.9 m took over, replayed its deferred steps, and changed saved history for good, in 7 runs of 7. Nothing noticed.
+- Followers ran the game unguarded for each filler and command. While the fix for a game's bug was rolled out, the mended leader saved a step on which
+  its followers failed. Both ended, and one restarted 200 times in 5 s, since it met the same step on its disk.
+
+No sample can show that two builds are equal, and a studio must be able to roll out a fix. So the replay itself has to be checked.
+
+## Options
+
+We built only the last. The others were argued.
+
+| Option | Cost | Why not |
+| --- | --- | --- |
+| Log what each step changed, and never replay | About 10 bytes a step with a game's extrapolation, and about 35 without | The extrapolation is the game's code too, and could differ in the same way |
+| One digest for each batch of inputs | 1 to 3 bytes a step | It cannot say whose state is wrong, so one player would stall a shard |
+| 16 bits for each step, with the last four steps checked | 2 bytes | A difference in the very last step would pass once in 65,536 |
+| **32 bits for each step, with the last checked** | 4 bytes, to each follower | Chosen |
+
+Every step needs its digest, because any step may be the last that a successor finds. Replication grows by 8 bytes an input. The digest is a sum over the state's
+words, so a step updates it from the words that changed, and it fits in padding that the session already had.
+
+## A follower no longer runs the game
+
+This removed the second bug, in place of guarding it. A filler is logged with the input that the game made up. A step with commands, and one in every few hundred, is logged
+by its result. That result is one entry with the step, and not an entry after it: otherwise the log could end between the two, and the room for deferred inputs would need a second rule.
+Applying the log is now the engine's code alone, so recovery from a disk cannot fail on a game's bug either. A player who is not heard also costs one step a tick, and not three.
+
+## When a replay fails
+
+| Option | Why not |
+| --- | --- |
+| The candidate stands down, and the other follower tries | The whole shard waits 1.2 s more for one player. A drain could never end |
+| Quarantine the player at once | A planned handover to a mended build would quarantine everybody whom the fix touches, though the old leader has their states |
+| **Ask the followers for the state, and quarantine only if none has it** | Chosen. The digest shows whether an answer is right, so it does not matter who gives it |
+
+A player whom nobody can replay stays in memory with its last whole state and its inputs. It is neither shown nor stored. `release` tries the replay again, on whatever build the owner then has,
+and a new era gives the steps up.
+
+A server whose replay differs stays in the cluster, because it cannot know which build is the right one. It logs an error and counts `failed_replays`.
+
+## What it showed
+
+The simulator gives one server other rules in three of ten harsh runs: its replay drifts, panics or never returns. 600 seeds had 148 failed replays and no violation.
+
+**A risk that we took.** The leader updates the digest only within the step's footprint. A game whose footprint is too small now fails its replays, where before it only had wrong replies. The determinism test checks the footprint.

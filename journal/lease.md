@@ -1,0 +1,33 @@
+# A lease that does not need the coordinator
+
+## The problem, and how we knew
+
+Two servers of five were cut off together from the others and from etcd, and their loss was accepted. Both histories then went on, and each confirmed its own third command (5 runs of 5, against `34221ac`).
+We had [written this down](waking-after-a-loss.md) as something that no design could prevent, since such servers cannot tell their case from an outage of etcd, through which they must play on.
+
+They can tell. In an outage of etcd they still hear the other servers.
+
+## Options
+
+| Option | Stops an island of | Play stops if |
+| --- | --- | --- |
+| A lease from the coordinator alone | any size | etcd is away |
+| Or else news from most members | a minority only. Two servers can accept a loss, so three of five go on | etcd is away, and half of all servers that ever started are gone |
+| Or else news from every server | any size | etcd is away, and one server is down |
+| **Or else news from all servers but one** | all but two, and a takeover needs two | etcd is away, and two servers are down |
+
+The lease lasts 2 s. In ordinary play gossip renews it, so it costs the coordinator nothing. A worker that has lost two servers asks the coordinator after 1 s, offers its shards to others after 1.5 s,
+and confirms nothing after 2 s. Gossip also carries the sum of each worker's eras, since an island may hear a server that does not hear it. A takeover without proof waits 3.2 s: the lease, and the time for which old gossip may be passed on.
+
+## Which servers count
+
+Members are never removed, so two retired servers must not count for ever. A heartbeat in etcd would tell the dead from the cut off, but would write millions of revisions a day.
+The map already tells: a dead server leaves every replica set within seconds, and one that reaches the coordinator does not.
+
+**Our wrong guess** was that this is enough. With few shards a live server may hold none, and the simulator's new fault `island` failed 24 of its first 86 seeds, the first that we read in that way. A server now also counts if it was
+heard of just before the last renewal. 600 seeds on four, five and seven servers then passed.
+
+## What remains
+
+The island cannot count servers that it has never heard of. If fewer than two of the servers that take over were in the cluster before the cut, it may play on, and only the operator can stop it.
+The lease also trusts clocks to run at nearly the same rate, and a machine whose clock stands still while it is suspended does not notice its absence.
