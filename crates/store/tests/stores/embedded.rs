@@ -1,0 +1,147 @@
+//! `surefoot store`'s server: whom it lets in, and what it does with rubbish and with damage.
+//! The lab's trials kill it.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use surefoot_node::store::Failure::Unavailable;
+use surefoot_store::embedded::Server;
+use surefoot_store::{Client, Config, Credentials};
+use surefoot_wire::{Keyring, Secret};
+use tempfile::TempDir;
+
+use crate::subject::*;
+
+const SECRET: Secret = Secret([1; 32]);
+
+pub struct Embedded {
+    address: SocketAddr,
+    server: Arc<Server>,
+    dir: TempDir,
+}
+
+impl Embedded {
+    pub fn start() -> Embedded {
+        Embedded::open(TempDir::new().unwrap()).unwrap()
+    }
+
+    fn open(dir: TempDir) -> anyhow::Result<Embedded> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let (address, server) = (listener.local_addr()?, Server::open(dir.path(), &[SECRET])?);
+        let serving = server.clone();
+        std::thread::spawn(move || serving.serve(listener));
+        Ok(Embedded { address, server, dir })
+    }
+
+    pub fn client(&self) -> Client {
+        client_of(self.address, SECRET)
+    }
+
+    /// Another store, on the file as a crash would leave it now, after `change`.
+    fn reopen(&self, change: impl FnOnce(&mut Vec<u8>)) -> anyhow::Result<Embedded> {
+        let (dir, mut bytes) =
+            (TempDir::new()?, std::fs::read(self.dir.path().join("players.redb"))?);
+        change(&mut bytes);
+        std::fs::write(dir.path().join("players.redb"), bytes)?;
+        Embedded::open(dir)
+    }
+}
+
+fn client_of(address: SocketAddr, secret: Secret) -> Client {
+    let credentials = Credentials { peers: vec![secret], password: None };
+    Client::new(&Config::embedded(address), credentials).unwrap()
+}
+
+#[test]
+fn only_the_clusters_secrets_open_it_and_they_can_be_rotated() {
+    let (store, other) = (Embedded::start(), Secret([2; 32]));
+    let stranger = client_of(store.address, other.clone());
+    assert!(stranger.assign(&founding(1)).unwrap_err().to_string().contains("`peers` secrets"));
+    store.server.set_secrets(&[SECRET, other]).unwrap();
+    stranger.found();
+    store.server.set_secrets(&[Secret([3; 32])]).unwrap();
+    assert_eq!(store.client().ask(fetch(1)), Err(Unavailable));
+    stranger.set_credentials(Credentials { peers: vec![Secret([3; 32])], password: None });
+    assert_eq!(stranger.ask(fetch(1)), Ok(Vec::new()));
+}
+
+#[test]
+fn what_is_overheard_shows_nothing_and_cannot_be_replayed() {
+    let (store, tap) = (Embedded::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let client = client_of(tap.local_addr().unwrap(), SECRET);
+    let founder = std::thread::spawn(move || client.found());
+    let (mut near, mut far) = (tap.accept().unwrap().0, TcpStream::connect(store.address).unwrap());
+    let (mut near_too, mut far_too) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+    std::thread::spawn(move || std::io::copy(&mut far_too, &mut near_too));
+    let (mut heard, mut buffer) = (Vec::new(), [0; 4_096]);
+    while let Ok(length @ 1..) = near.read(&mut buffer) {
+        heard.extend(&buffer[..length]);
+        far.write_all(&buffer[..length]).unwrap();
+    }
+    founder.join().unwrap();
+    assert!(!heard.windows(16).any(|it| it == cluster(CLUSTER).shard_key));
+
+    let empty = Embedded::start();
+    assert_eq!(send_and_read_all(empty.address, &heard).len(), 16);
+    assert_eq!(empty.client().describe().unwrap(), None);
+}
+
+/// Returns once the store has hung up.
+fn send_and_read_all(to: SocketAddr, bytes: &[u8]) -> Vec<u8> {
+    let (mut stream, mut answer) = (TcpStream::connect(to).unwrap(), Vec::new());
+    stream.write_all(bytes).and_then(|()| stream.read_to_end(&mut answer)).ok();
+    answer
+}
+
+#[test]
+fn rubbish_and_silence_cost_only_their_own_connections() {
+    let (store, rng) = (Embedded::start(), &mut SmallRng::seed_from_u64(1));
+    let id = Keyring::new("surefoot 1 store", &[SECRET]).unwrap().current().0;
+    let greeting = [&b"surefoo\x01"[..], &id, &[0; 16]].concat();
+    let silent: Vec<_> = (0..50).map(|_| TcpStream::connect(store.address).unwrap()).collect();
+    for round in 0..200 {
+        let length = [0, 1, 16, 17, u32::MAX][round % 5].to_le_bytes();
+        let rubbish: [u8; 32] = rng.random();
+        let bytes = [&greeting[..round % 40 * greeting.len() / 39], &length, &rubbish, &rubbish];
+        assert!(send_and_read_all(store.address, &bytes.concat()).len() <= 16);
+    }
+    store.client().found();
+    silent.into_iter().for_each(|mut it| assert_eq!(it.read(&mut [0]).unwrap(), 0));
+}
+
+#[test]
+fn a_crash_loses_nothing_and_damage_never_gives_a_wrong_answer() {
+    let (store, rng) = (Embedded::start(), &mut SmallRng::seed_from_u64(1));
+    let (client, rows) = (store.client(), Vec::from_iter((0..50).map(|id| row(id, id + 1))));
+    client.found();
+    client.ask(write(1, &rows)).unwrap();
+    let everyone = surefoot_node::store::Request { after: serial(0, 1, 1), ..scan(None, 99) };
+    assert_eq!(store.reopen(|_| {}).unwrap().client().ask(everyone.clone()).unwrap(), rows);
+    for _ in 0..30 {
+        let damaged = store.reopen(|bytes| {
+            let used: Vec<_> = (0..bytes.len()).filter(|at| bytes[*at] != 0).collect();
+            bytes[used[rng.random_range(0..used.len())]] ^= 0x10;
+        });
+        let outcome = damaged.map(|it| it.client().ask(everyone.clone()));
+        assert!(outcome.ok().and_then(Result::ok).is_none_or(|found| found == rows));
+    }
+}
+
+#[test]
+fn a_silent_store_never_blocks_a_worker_and_each_request_is_answered_once() {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (port, started) = (client_of(silent.local_addr().unwrap(), SECRET).port(), Instant::now());
+    // More than the queues hold.
+    (0..150_000).for_each(|it| port.submit(if it % 2 == 0 { fetch(it) } else { write(it, &[]) }));
+    let mut answers: Vec<_> = (0..150_000).map(|_| next_answer(&port)).collect();
+    assert!(started.elapsed() < Duration::from_secs(2) && port.poll().is_none());
+    answers.sort_by_key(|answer| answer.serial);
+    let fits = |(it, number): (&surefoot_node::store::Answer, u64)| {
+        it.serial.number == number && it.outcome == Err(Unavailable)
+    };
+    assert!(answers.iter().zip(0..).all(fits));
+}
