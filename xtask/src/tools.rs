@@ -4,8 +4,10 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Debian packages, each with a shell test for whether the machine has what it provides.
-const PACKAGES: [(&str, &str); 9] = [
+const PACKAGES: [(&str, &str); 11] = [
     ("etcd-server", "command -v etcd"),
+    ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
+    ("patroni", "command -v patroni"),
     ("nftables", "command -v nft"),
     ("iproute2", "command -v ip"),
     ("util-linux", "command -v unshare && command -v setpriv && command -v fsfreeze"),

@@ -55,6 +55,8 @@ pub(crate) struct Books {
     pub measure_from: Time,
     /// In order of time.
     pub strikes: Vec<Strike>,
+    /// In order of time. None overlaps another.
+    pub store_outages: Vec<StoreOutage>,
 }
 
 impl Books {
@@ -63,6 +65,15 @@ impl Books {
     pub fn throttles(&self, from: Time, to: Time) -> impl Iterator<Item = &Strike> {
         overlapping(&self.strikes, from, to).filter(|strike| strike.is_throttle)
     }
+}
+
+/// From a fault in the player store, until the harness saw the store work again.
+#[derive(Clone, Copy)]
+pub(crate) struct StoreOutage {
+    /// The place in the scenario of the fault that began it.
+    pub fault: usize,
+    pub from: Time,
+    pub until: Time,
 }
 
 /// A fault that has struck.

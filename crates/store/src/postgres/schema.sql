@@ -55,7 +55,7 @@ as 'select case when id < 0 then id + 18446744073709551616 else id::numeric end'
 
 -- Carries out many shards' writes. Request `n` has the rows from `firsts[n]` to `lasts[n]`.
 create or replace procedure surefoot.write(
-    clusters bigint[], shards integer[], eras bigint[], epochs bigint[], numbers bigint[],
+    clusters bigint[], shard_ids integer[], eras bigint[], epochs bigint[], numbers bigint[],
     after_eras bigint[], after_epochs bigint[], after_numbers bigint[],
     firsts integer[], lasts integer[],
     ids bigint[], ticks bigint[], revisions bigint[], xs bigint[], ys bigint[], zs bigint[],
@@ -70,10 +70,10 @@ declare
 begin
     -- Everybody locks shards in the same order, so nobody deadlocks. Each later statement takes a
     -- new snapshot, and so sees whatever the last holder of these locks did.
-    perform from surefoot.shards where shard = any(shards) order by shard for update;
+    perform from surefoot.shards where shard = any(shard_ids) order by shard for update;
     select id into owner from surefoot.cluster;
-    for n in 1 .. cardinality(shards) loop
-        select * into last from surefoot.shards where shard = shards[n] for update;
+    for n in 1 .. cardinality(shard_ids) loop
+        select * into last from surefoot.shards where shard = shard_ids[n] for update;
         outcomes[n] := case
             when owner <> clusters[n] then 'foreign'
             when owner is null or last.shard is null then 'empty'
@@ -84,12 +84,12 @@ begin
             else 'done' end;
         continue when outcomes[n] <> 'done';
         update surefoot.shards set (era, epoch, number) = (eras[n], epochs[n], numbers[n])
-            where shard = shards[n];
+            where shard = shard_ids[n];
         a := firsts[n];
         z := lasts[n];
         insert into surefoot.players as held
             (shard, id, tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, saved_at)
-        select shards[n], surefoot.unsigned(id), tick, revision, x_mm, y_mm, z_mm, game_version,
+        select shard_ids[n], surefoot.unsigned(id), tick, revision, x_mm, y_mm, z_mm, game_version,
             state, rest, now()
         from unnest(ids[a:z], ticks[a:z], revisions[a:z], xs[a:z], ys[a:z], zs[a:z],
             game_versions[a:z], states[a:z], rests[a:z])

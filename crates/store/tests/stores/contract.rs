@@ -73,7 +73,7 @@ fn rows_come_back_whole_and_only_newer_ones_replace_them(store: &impl Subject) {
         revision: u32::MAX,
         game_version: u32::MAX,
         position: Some([i64::MIN, 0, i64::MAX]),
-        state: Some((0..100_000u32).map(|it| (it * it % 251) as u8).collect()),
+        state: Some((0..100_000u64).map(|it| (it * it % 251) as u8).collect()),
         ..row(1 << 63, 0)
     };
     let tombstone = Row { position: None, state: None, rest: Vec::new(), ..row(u64::MAX, 9) };

@@ -15,6 +15,7 @@ mod server;
 mod silence;
 mod skeleton;
 mod stage;
+mod store;
 mod strikes;
 mod watch;
 

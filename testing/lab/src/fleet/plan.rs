@@ -16,7 +16,7 @@ use surefoot_server::config::CoordinatorConfig;
 use toml::{Table, Value};
 
 use super::Options;
-use crate::cli::{Io, Route};
+use crate::cli::{Io, Route, StoreKind};
 
 /// The runs that were chosen, in the file's order.
 pub struct Plan {
@@ -54,6 +54,7 @@ pub struct Keys {
     pub relay_io: Io,
     pub etcd_members: u8,
     pub etcd_on: EtcdOn,
+    pub store: StoreKind,
     pub outside: Option<Outside>,
     pub floor: bool,
     pub rigour: Rigour,
@@ -109,6 +110,7 @@ impl Default for Keys {
             relay_io: Io::Sockets,
             etcd_members: 3,
             etcd_on: EtcdOn::OwnMachines,
+            store: StoreKind::Embedded,
             outside: None,
             floor: true,
             rigour: Rigour::Full,
@@ -199,6 +201,10 @@ impl Keys {
             (!self.scenario.as_os_str().is_empty(), "`scenario` is needed"),
             ((1..=10_000_000).contains(&self.sessions), "`sessions` must be from 1 to 10000000"),
             ([1, 3, 5].contains(&self.etcd_members), "`etcd_members` must be 1, 3 or 5"),
+            (
+                self.store == StoreKind::Embedded || self.etcd_members > 1,
+                "PostgreSQL runs beside etcd, so it needs 3 or 5 `etcd_members`",
+            ),
             ((1..255).contains(&self.relays), "`relays` must be from 1 to 254"),
             (self.generators != Some(0), "`generators` must be at least 1"),
             (self.generator_threads != Some(0), "`generator_threads` must be at least 1"),

@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 use surefoot_load::scenario::{Action, Fault};
 use surefoot_net::thread::allowed_cores;
 use surefoot_node::map::ServerId;
-use surefoot_server::config::{CoordinatorConfig, StoreConfig};
+use surefoot_server::config::CoordinatorConfig;
 use surefoot_server::{AdminClient, Secrets};
 
 use super::silence::Silence;
 use super::strikes::Targets;
-use super::{Stage, etcd};
+use super::{Stage, etcd, store};
 use crate::rig::{self, Disk, Medium, Process, Server, Shaper, Spent, WallClock};
 use crate::trial::throttle::{self, MEASURED_FOR};
 use crate::wait;
@@ -75,7 +75,7 @@ impl<'a> ServerPart<'a> {
         let members = stage.addresses_of(&stage.roles.etcd);
         config.coordinator =
             CoordinatorConfig::etcd(members.into_iter().map(etcd::client_url).collect::<Vec<_>>());
-        config.store = StoreConfig::embedded((stage.addresses[&0], rig::STORE_PORT).into());
+        config.store = store::config(stage);
         config.write(&file)?;
         let mut command = Process::command(rig::program(None)?, &allowed_cores()?);
         command.args(["serve", "--config"]).arg(file);

@@ -20,7 +20,7 @@ use super::roles::Roles;
 use super::server::{self, ServerPart};
 use super::skeleton::{self, Count, Skeleton, Traffic};
 use super::strikes::{self, Strikes, Targets};
-use super::{Options, etcd, watch};
+use super::{Options, etcd, store, watch};
 use crate::rig::{self, Process, Workspace};
 use crate::wait;
 
@@ -42,8 +42,8 @@ pub struct Stage<'a> {
 /// A new cluster, and what this machine runs of it.
 struct Cluster<'a> {
     server: Option<ServerPart<'a>>,
+    _store: Option<rig::store::Machine>,
     _etcd: Option<Process>,
-    _store: Option<Process>,
     secrets: Secrets,
     targets: Targets,
 }
@@ -122,7 +122,7 @@ impl Stage<'_> {
     }
 
     fn found(&self, barrier: &mut Barrier) -> Result<Cluster<'_>> {
-        let fresh = || Ok(Secrets::generate().reveal());
+        let fresh = || Ok(rig::secrets().reveal());
         let secrets = self.announce(barrier, "making secrets", Duration::ZERO, fresh)?;
         let secrets: Secrets = toml::from_str(&secrets)?;
         let members = self.addresses_of(&self.roles.etcd);
@@ -130,13 +130,8 @@ impl Stage<'_> {
             .place_among(&self.roles.etcd)
             .map(|_| etcd::start(&self.options.etcd, self.own_address(), &members, self.workspace));
         let etcd = self.step(barrier, "starting etcd", etcd::READY_LIMIT, etcd.transpose())?;
-        let store = self.is_first().then(|| {
-            secrets.write(&self.workspace.root().join("secrets.toml"))?;
-            let bind = SocketAddr::from(([0, 0, 0, 0], rig::STORE_PORT));
-            let cores = surefoot_net::thread::allowed_cores()?;
-            rig::start_store(&rig::program(None)?, bind, &cores, self.workspace)
-        });
-        let store = self.step(barrier, "starting the store", Duration::ZERO, store.transpose())?;
+        let store = store::start(self, &secrets);
+        let store = self.step(barrier, "starting the store", rig::store::READY_LIMIT, store)?;
         let id = self.roles.server_on(self.options.index);
         let server = id.map(|id| ServerPart::start(self, id, &secrets)).transpose();
         let server = self.step(barrier, "starting the servers", server::READY_LIMIT, server)?;

@@ -153,6 +153,11 @@ impl Generators {
         self.tell(&News::Fault { at: at.into(), index, hit });
     }
 
+    /// Says that the store has worked since `at`.
+    pub fn store_returned(&self, at: Instant) {
+        self.tell(&News::StoreReturned(self.elapsed().saturating_sub(at.elapsed()).into()));
+    }
+
     /// Whether every session has been played and read back.
     pub fn is_finished(&self) -> bool {
         self.threads.iter().all(|(_, thread)| thread.is_finished())

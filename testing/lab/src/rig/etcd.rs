@@ -1,7 +1,7 @@
 //! Three real etcd members, tuned so that losing their leader fits inside the 2 s limit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -70,7 +70,12 @@ impl Etcd {
 
     /// The members' URLs for one server to use.
     pub fn endpoints(&self, server: u8) -> Vec<String> {
-        MEMBERS.map(|member| format!("http://{}", self.client_address(member, Some(server)))).into()
+        self.endpoints_at(self.sandbox.address(Role::EtcdFromServer, server))
+    }
+
+    /// The members' URLs for a caller that a filter must know by `alias`.
+    pub fn endpoints_at(&self, alias: Ipv4Addr) -> Vec<String> {
+        MEMBERS.map(|member| format!("http://{}", self.client_address(member, Some(alias)))).into()
     }
 
     /// The member that leads, if one says that it does.
@@ -99,10 +104,10 @@ impl Etcd {
         self.dead.insert(member);
     }
 
-    fn client_address(&self, member: u8, from_server: Option<u8>) -> SocketAddr {
-        let ip = match (&self.sandbox, from_server) {
+    fn client_address(&self, member: u8, alias: Option<Ipv4Addr>) -> SocketAddr {
+        let ip = match (&self.sandbox, alias) {
             (Sandbox::Shared(_), _) | (_, None) => self.sandbox.address(Role::Etcd, member),
-            (_, Some(server)) => self.sandbox.address(Role::EtcdFromServer, server),
+            (_, Some(alias)) => alias,
         };
         (ip, 12_378 + u16::from(member)).into()
     }

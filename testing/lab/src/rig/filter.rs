@@ -32,6 +32,10 @@ pub enum Cut {
     From(Ipv4Addr),
     /// Everything that is sent to this address.
     To(Ipv4Addr),
+    /// What is sent from this TCP port, at any of the cluster's addresses.
+    FromPort(u16),
+    /// What is sent to it.
+    ToPort(u16),
 }
 
 /// Why traffic is cut. Each cause is lifted on its own.
@@ -39,6 +43,8 @@ pub enum Cut {
 pub enum Cause {
     /// The machine at this address is dead.
     Dead(Ipv4Addr),
+    /// This machine of the store is dead.
+    DeadStore(usize),
     /// The scenario's fault with this index.
     Partition(usize),
 }
@@ -100,6 +106,8 @@ impl Cut {
             }
             Cut::From(address) => format!("ip saddr {address}"),
             Cut::To(address) => format!("ip daddr {address}"),
+            Cut::FromPort(port) => format!("tcp sport {port}"),
+            Cut::ToPort(port) => format!("tcp dport {port}"),
         }
     }
 }

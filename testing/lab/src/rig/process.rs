@@ -52,6 +52,18 @@ impl Process {
         }
     }
 
+    /// Sends a signal to it and all its descendants. Parents come first, so that a stop cannot be
+    /// escaped by a fork.
+    pub fn signal_family(&mut self, signal: Signal) {
+        let mut generation: Vec<_> = self.pid().into_iter().collect();
+        while !generation.is_empty() {
+            // A killed parent's children would no longer be known as its own.
+            let orphans = children_of(&generation);
+            generation.iter().for_each(|pid| _ = kill_process(*pid, signal));
+            generation = if signal == Signal::KILL { orphans } else { children_of(&generation) };
+        }
+    }
+
     /// Its ID, unless it has been seen to end and the ID may be another's by now.
     pub fn pid(&mut self) -> Option<Pid> {
         self.exit_status().is_none().then(|| Pid::from_child(&self.child))
@@ -87,6 +99,16 @@ impl Drop for Process {
         super::WallClock::tidy_after(self.child.id());
         let _ = self.child.wait();
     }
+}
+
+fn children_of(parents: &[Pid]) -> Vec<Pid> {
+    let child = |entry: fs::DirEntry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let stat = fs::read_to_string(entry.path().join("stat")).ok()?;
+        let parent = stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?;
+        parents.contains(&Pid::from_raw(parent)?).then_some(pid)
+    };
+    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(child).collect()
 }
 
 /// Runs a short command to its end, and fails with its complaint.

@@ -12,9 +12,10 @@ use surefoot_node::map::ServerId;
 use surefoot_server::api::{AcceptLoss, ClusterStatus};
 
 use super::aim::{self, Struck};
+use super::store_faults;
 use super::throttle::{self, MEASURED_FOR, Reading};
 use crate::generator::Generators;
-use crate::rig::{Cause, Cut, End, Life, Rig, Server};
+use crate::rig::{Cause, Cut, End, Life, Rig};
 
 /// How soon to look again at a server that must finish stopping or dying before it can start.
 const RETRY: Duration = Duration::from_millis(2);
@@ -31,6 +32,8 @@ enum Step {
     /// Note what the servers have used so far, for a later throttle.
     Measure(usize),
     Undo(usize),
+    /// End a fault in this machine of the store.
+    MendStore(usize, usize),
     /// Stop or wake a server that is being starved.
     Stutter(usize, bool),
     /// Start a server again, with the disk that this fault calls for.
@@ -47,9 +50,12 @@ pub struct Strike {
 
 /// What is still to be done, and what has been.
 pub struct Faults<'a> {
+    scenario: &'a Scenario,
     list: &'a [Fault],
     timetable: BTreeSet<(Duration, Step)>,
     struck: BTreeMap<usize, Struck>,
+    /// The machine of the store that a fault hit, by the fault's ID.
+    struck_in_store: BTreeMap<&'a str, usize>,
     readings: BTreeMap<usize, Reading>,
     random: StdRng,
     can_filter: bool,
@@ -68,9 +74,11 @@ impl<'a> Faults<'a> {
         }
         let random = StdRng::seed_from_u64(scenario.seed);
         Faults {
+            scenario,
             list,
             timetable,
             struck: BTreeMap::new(),
+            struck_in_store: BTreeMap::new(),
             readings: BTreeMap::new(),
             random,
             can_filter,
@@ -91,7 +99,12 @@ impl<'a> Faults<'a> {
     ) -> Result<Option<Strike>> {
         let Some((_, step)) = self.timetable.pop_first() else { return Ok(None) };
         match step {
-            Step::RememberDisks => rig.servers.iter().try_for_each(|it| it.disk.remember())?,
+            Step::RememberDisks => self.remember_disks(rig)?,
+            Step::MendStore(index, machine) => {
+                if !store_faults::undo(index, &self.list[index], machine, rig, &mut self.random)? {
+                    self.timetable.insert((generators.elapsed() + RETRY, step));
+                }
+            }
             Step::Measure(index) => {
                 let reading = self.list[index].resource.map(|it| Reading::take(it, rig));
                 self.readings.extend(reading.transpose()?.map(|reading| (index, reading)));
@@ -120,6 +133,9 @@ impl<'a> Faults<'a> {
         if let Some(hit) = rig.relays.strike(fault, generators.elapsed()) {
             generators.fault_hit(index, hit);
             return Ok(Strike { index, at: generators.elapsed(), servers: Vec::new() });
+        }
+        if self.scenario.hits_store(fault) {
+            return self.strike_store(index, rig, generators);
         }
         let struck = self.aim(fault, rig, status)?;
         let (ids, etcd_member) = (struck.servers.clone(), struck.etcd_member);
@@ -161,6 +177,24 @@ impl<'a> Faults<'a> {
             }
         }
         Ok(Strike { index, at: now, servers: ids })
+    }
+
+    fn strike_store(&mut self, index: usize, rig: &mut Rig, crowd: &Generators) -> Result<Strike> {
+        let (fault, at) = (&self.list[index], crowd.elapsed());
+        let same = fault.target.earlier_fault().and_then(|id| self.struck_in_store.get(id));
+        crowd.fault_hit(index, Hit::default());
+        let machine = store_faults::strike(index, fault, same.copied(), rig, self.can_filter)?;
+        self.struck_in_store.insert(&fault.id, machine);
+        let lasts = fault.lasts().or((fault.action == Action::Restart).then_some(Duration::ZERO));
+        self.timetable.extend(lasts.map(|lasts| (at + lasts, Step::MendStore(index, machine))));
+        Ok(Strike { index, at, servers: Vec::new() })
+    }
+
+    fn remember_disks(&self, rig: &Rig) -> Result<()> {
+        let for_store = |it: &Fault| it.disk == Disk::Old && self.scenario.hits_store(it);
+        let store = rig.store.iter().filter(|_| self.list.iter().any(for_store));
+        let of_store = store.flat_map(|store| &store.machines).map(|it| &it.disk);
+        rig.servers.iter().map(|it| &it.disk).chain(of_store).try_for_each(|it| it.remember())
     }
 
     fn aim(&mut self, fault: &Fault, rig: &mut Rig, status: &ClusterStatus) -> Result<Struck> {
@@ -243,7 +277,7 @@ impl<'a> Faults<'a> {
         let life = rig.server(id).life;
         match life {
             Life::Down if rig.server(id).bury()? => {
-                self.prepare_disk(self.list[index].disk, rig.server(id))?;
+                rig.server(id).disk.prepare(self.list[index].disk, &mut self.random)?;
                 rig.revive(id)?;
             }
             Life::Down | Life::Stopping(_) => {
@@ -252,15 +286,6 @@ impl<'a> Faults<'a> {
             Life::Starting | Life::Running => {}
         }
         Ok(())
-    }
-
-    fn prepare_disk(&mut self, disk: Disk, server: &mut Server) -> Result<()> {
-        match disk {
-            Disk::Kept => Ok(()),
-            Disk::Empty => server.disk.wipe(),
-            Disk::Old => server.disk.roll_back(),
-            Disk::Damaged => server.disk.damage(&mut self.random),
-        }
     }
 }
 
@@ -284,7 +309,7 @@ fn cuts_off_from_cluster(drop: scenario::Cut) -> bool {
     matches!(drop, ClusterBothWays | TargetToCluster | ClusterToTarget)
 }
 
-/// "The cluster" is the other servers and etcd. The HTTP API stays reachable, as it would on a
+/// "The cluster" is the other servers, etcd and the store. The HTTP API stays reachable, as it would on a
 /// management network.
 fn partition(drop: scenario::Cut, struck: &Struck, rig: &Rig) -> Vec<Cut> {
     let peer = aim::closest_peer(struck, rig).map(|peer| End::Host(rig.address(peer)));

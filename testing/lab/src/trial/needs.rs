@@ -6,7 +6,7 @@ use surefoot_load::scenario::{Action, Target};
 use surefoot_net::thread::allowed_cores;
 
 use super::throttle;
-use crate::cli::{self, Coordinator, Io};
+use crate::cli::{self, Coordinator, Io, StoreKind};
 use crate::cores::Cores;
 use crate::rig::{self, Blueprint, Direction, Filter, Medium, Relays, Sandbox, WallClock};
 
@@ -34,7 +34,9 @@ impl Needs {
         Relays::check(&options.fleet.route, scenario)?;
 
         let needs_etcd = aims_at(Target::Coordinator) || has(Action::CoordinatorOutage);
-        let fitting = if needs_etcd { Coordinator::Etcd } else { Coordinator::Embedded };
+        let has_patroni = options.store == StoreKind::Postgres;
+        let fitting =
+            if needs_etcd || has_patroni { Coordinator::Etcd } else { Coordinator::Embedded };
         let coordinator = options.coordinator.unwrap_or(fitting);
         let is_embedded = coordinator == Coordinator::Embedded;
         ensure!(

@@ -49,6 +49,7 @@ impl<G: Playtest> VirtualUser<G> {
                 self.vanish(now, stage);
                 self.token = None;
                 self.log_in(at, stage);
+                self.device.joining.iter_mut().for_each(|it| it.is_resident = true);
             }
             Act::ChangePort if is_playing && !self.device.is_joining() => {
                 self.device.change_port();

@@ -100,6 +100,15 @@ impl Tally {
             protected_after_ms: servers.protected_after_ms.get(index).copied().flatten(),
             bystanders_on_time_share: impact.bystanders.share(),
             recovered_on_time_share: impact.recovery.share(),
+            store: (impact.store_away.0.is_some() || impact.held_logins.healthy > 0).then(|| {
+                super::StoreFigures {
+                    away_ms: impact.store_away.0.map(|away| away.as_secs_f64() * 1e3),
+                    logins_held: impact.held_logins.healthy,
+                    logins_prompt: impact.held_logins.on_time,
+                    login_wait_max_ms: impact.login_wait_max.ms(),
+                    login_wait_after_return_max_ms: impact.login_wait_after_store_max.ms(),
+                }
+            }),
         });
         figures.collect()
     }

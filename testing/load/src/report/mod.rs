@@ -302,6 +302,24 @@ pub struct FaultFigures {
     /// The victims' share on time, from 3 s to 10 s after it. For a throttle, everyone's, in the
     /// 2 s after its time to recover is up.
     pub recovered_on_time_share: Option<f64>,
+    /// What it did to logins, if it sent the player store away.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<StoreFigures>,
+}
+
+/// One outage of the player store.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StoreFigures {
+    /// Until the harness saw the store work again. `None` if it never did.
+    pub away_ms: Option<f64>,
+    /// The logins that needed it meanwhile, and were not given up too soon to tell.
+    pub logins_held: u64,
+    /// Those that were answered within 2 s of its return.
+    pub logins_prompt: u64,
+    /// The longest that one of them waited in all.
+    pub login_wait_max_ms: f64,
+    /// The longest that one waited after its return.
+    pub login_wait_after_return_max_ms: f64,
 }
 
 /// One second of the run.

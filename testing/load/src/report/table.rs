@@ -19,6 +19,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "scenario {}, seed {}\n", self.scenario, self.seed)?;
         write!(f, "{}{}", self.players_table(), self.faults_table())?;
+        self.write_store_outages(f)?;
         self.write_costs(f)?;
         for verdict in &self.verdicts {
             writeln!(f, "{:<7}{:<7}{}", verdict.outcome(), verdict.promise, verdict.finding)?;
@@ -71,6 +72,20 @@ impl Report {
             ]
         });
         Table::new(head, rows.collect())
+    }
+
+    fn write_store_outages(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for (id, store) in self.faults.iter().filter_map(|it| Some((&it.id, it.store?))) {
+            writeln!(
+                f,
+                "the store was away {} after `{id}`: {} logins waited up to {:.0} ms, {:.0} ms of it after its return",
+                store.away_ms.map_or("for good".into(), |ms| format!("for {ms:.0} ms")),
+                store.logins_held,
+                store.login_wait_max_ms,
+                store.login_wait_after_return_max_ms,
+            )?;
+        }
+        Ok(())
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -189,6 +189,15 @@ impl Judge {
         if let Some(share) = fault.bystanders_on_time_share {
             self.on_time("T4", share, &format!("for those whom `{id}` did not hit"));
         }
+        if let Some(store) = fault.store.filter(|store| store.logins_held > 0) {
+            let (held, share) = (store.logins_held, ratio(store.logins_prompt, store.logins_held));
+            let finding = format!(
+                "{} of the {held} logins that `{id}` held up were answered within 2 s of the \
+                 store's return (at least 99%)",
+                percent(share)
+            );
+            self.rule("T5", Rigour::SafetyAndPause, share >= PROMPT_JOIN_SHARE, finding);
+        }
     }
 
     fn throttle(&mut self, fault: &FaultFigures, throttle: Throttle) {

@@ -134,6 +134,8 @@ pub enum Target {
     Relay,
     /// The machine with the coordinator's leader, and the server on it.
     Coordinator,
+    /// The player store's process, or PostgreSQL's primary.
+    Store,
     /// Whatever the fault with this ID hit.
     Same(String),
     /// The server that took over the most from the target of the fault with this ID.
@@ -258,13 +260,14 @@ impl TryFrom<String> for Target {
             ("all", _) => Target::All,
             ("relay", _) => Target::Relay,
             ("coordinator", _) => Target::Coordinator,
+            ("store", _) => Target::Store,
             (_, Some(("same", id))) => Target::Same(id.into()),
             (_, Some(("heir", id))) => Target::Heir(id.into()),
             (_, Some(("peer", id))) => Target::Peer(id.into()),
             _ => {
                 return Err(format!(
                     "unknown target `{text}`, expected busiest, random, all, relay, coordinator, \
-                     same:ID, heir:ID or peer:ID"
+                     store, same:ID, heir:ID or peer:ID"
                 ));
             }
         })

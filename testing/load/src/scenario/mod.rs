@@ -112,6 +112,14 @@ impl Scenario {
         self.populations.iter().map(size).collect()
     }
 
+    /// Whether `fault` is aimed at the player store.
+    pub fn hits_store(&self, fault: &Fault) -> bool {
+        match &fault.target {
+            Target::Same(id) => self.faults.iter().any(|it| it.id == *id && self.hits_store(it)),
+            target => *target == Target::Store,
+        }
+    }
+
     /// Whether `fault` is beyond a single crash, so that only safety is promised across it.
     /// Unless its `expect` says, it is if it takes every server away, accepts a loss, comes within
     /// [`CRASH_SPACING`] after another machine's crash or 3 s before it, is a crash while the
@@ -124,13 +132,15 @@ impl Scenario {
             Target::Same(id) => *id == earlier.id && later.id != earlier.id,
             _ => false,
         };
+        // Those who are playing are promised everything, whatever the store does meanwhile.
+        let is_crash = |fault: &Fault| fault.is_crash() && !self.hits_store(fault);
         let compounds = |other: &Fault| match other.action {
             Action::CoordinatorOutage => {
                 let end = other.lasts().map_or(Duration::MAX, |lasts| other.at() + lasts);
                 (other.at()..end).contains(&fault.at())
             }
             _ => {
-                other.is_crash()
+                is_crash(other)
                     && fault.at() < other.at() + CRASH_SPACING
                     && other.at() < fault.at() + RECOVERY
                     && !(other.id == fault.id || follows(fault, other) || follows(other, fault))
@@ -143,7 +153,7 @@ impl Scenario {
         fault.target == Target::All && !spares_servers
             || fault.action == Action::AcceptLoss
             || self.faults.iter().any(|it| follows(fault, it) && self.may_stall(it))
-            || fault.is_crash() && self.faults.iter().any(compounds)
+            || is_crash(fault) && self.faults.iter().any(compounds)
     }
 
     /// Whether sessions need not come back, once the faults up to number `last` have struck.

@@ -121,6 +121,13 @@ fn check_references(scenario: &Scenario, source: &Source) -> Result<(), Scenario
             return Err(source.error("fault", index, "target", problem));
         }
     }
+    let for_store = [Action::Kill, Action::Pause, Action::Partition, Action::Restart];
+    for (index, fault) in scenario.faults.iter().enumerate() {
+        if scenario.hits_store(fault) && !for_store.contains(&fault.action) {
+            let problem = "the store can be hit by kill, pause, partition and restart";
+            return Err(source.error("fault", index, "action", problem.into()));
+        }
+    }
     Ok(())
 }
 

@@ -1,0 +1,53 @@
+//! One machine's part of the store. It runs where etcd does, so no fault reaches it.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use anyhow::{Context, Result};
+use surefoot_net::thread::allowed_cores;
+use surefoot_server::Secrets;
+use surefoot_server::config::StoreConfig;
+
+use super::{Stage, etcd};
+use crate::cli::StoreKind;
+use crate::rig;
+use crate::rig::store::{EMBEDDED_PORT, Machine, Patroni};
+
+/// PostgreSQL's and patroni's. They are not the usual ones, which a package's own server may hold.
+const PORTS: (u16, u16) = (5441, 8441);
+
+/// What the servers are told.
+pub fn config(stage: &Stage) -> StoreConfig {
+    let hosts = stage.addresses_of(&stage.roles.etcd).into_iter();
+    match stage.run.keys.store {
+        StoreKind::Embedded => StoreConfig::embedded((stage.addresses[&0], EMBEDDED_PORT).into()),
+        StoreKind::Postgres => Patroni::config(hosts.map(|host| SocketAddr::new(host, PORTS.0))),
+    }
+}
+
+/// Starts this machine's part, if it has one: PostgreSQL beside each member of etcd, or
+/// `surefoot store` on the first machine.
+pub fn start(stage: &Stage, secrets: &Secrets) -> Result<Option<Machine>> {
+    let (cores, listen) = (allowed_cores()?, Ipv4Addr::UNSPECIFIED.into());
+    let place = stage.roles.etcd.iter().position(|machine| *machine == stage.options.index);
+    match (stage.run.keys.store, place) {
+        (StoreKind::Embedded, _) if stage.options.index == 0 => {
+            secrets.write(&stage.workspace.root().join("secrets.toml"))?;
+            let bind = SocketAddr::new(listen, EMBEDDED_PORT);
+            Machine::embedded(&rig::program(None)?, bind, &cores, stage.workspace).map(Some)
+        }
+        (StoreKind::Postgres, Some(place)) => {
+            let members = stage.addresses_of(&stage.roles.etcd);
+            let member = Patroni {
+                number: place as u8 + 1,
+                host: stage.own_address(),
+                listen,
+                ports: PORTS,
+                etcd: members.into_iter().map(etcd::client_url).collect(),
+                password: secrets.store_password.clone().context("there is no password")?,
+            };
+            let mut machine = Machine::patroni(&member, &cores, stage.workspace)?;
+            machine.until(|| member.is_ready()).map(|()| Some(machine))
+        }
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,191 @@
+//! The store of offline players: `surefoot store`, or three machines of PostgreSQL.
+
+mod patroni;
+mod watch;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::Signal;
+use surefoot_server::Secrets;
+use surefoot_server::config::StoreConfig;
+
+pub use self::patroni::Patroni;
+use self::watch::Watch;
+use super::disk::{Disk, Medium};
+use super::etcd::Etcd;
+use super::filter::Cut;
+use super::process::Process;
+use super::sandbox::{Role, Sandbox};
+use super::workspace::Workspace;
+use crate::cli::StoreKind;
+use crate::wait;
+
+pub const EMBEDDED_PORT: u16 = 7800;
+pub const READY_LIMIT: Duration = Duration::from_secs(90);
+const POSTGRES_PORTS: [u16; 3] = [5441, 5442, 5443];
+const PATRONI_PORTS: [u16; 3] = [8441, 8442, 8443];
+
+/// The store's machines in one trial. They share an address, and are told apart by their ports.
+pub struct Store {
+    pub machines: Vec<Machine>,
+    kind: StoreKind,
+    watch: Watch,
+}
+
+/// One machine of the store, over all its starts.
+pub struct Machine {
+    process: Option<Process>,
+    pub disk: Disk,
+    /// What takes it off the network.
+    pub cuts: Vec<Cut>,
+    /// How many faults now keep it from working.
+    pub faults: u32,
+    command: Command,
+    log: PathBuf,
+}
+
+/// What a trial's store is started with.
+pub struct StorePlan<'a> {
+    pub kind: StoreKind,
+    pub program: &'a Path,
+    pub cores: &'a [usize],
+    pub secrets: &'a Secrets,
+    pub etcd: Option<&'a Etcd>,
+    pub sandbox: &'a Sandbox,
+    pub workspace: &'a Workspace,
+}
+
+impl Store {
+    /// Returns once it could lose a machine, or for `surefoot store`, once it answers.
+    pub fn start(plan: &StorePlan) -> Result<Store> {
+        let StorePlan { kind, sandbox, workspace, cores, .. } = *plan;
+        let host = sandbox.store_address(None);
+        let listen = if let Sandbox::Shared(_) = sandbox { host } else { Ipv4Addr::UNSPECIFIED };
+        if kind == StoreKind::Embedded {
+            let bind = (listen, EMBEDDED_PORT).into();
+            let mut machine = Machine::embedded(plan.program, bind, cores, workspace)?;
+            let watch = Watch::embedded((host, EMBEDDED_PORT).into())?;
+            machine.until(|| watch.primary().is_some())?;
+            return Ok(Store { machines: vec![machine], kind, watch });
+        }
+        let etcd = plan.etcd.context("--store postgres needs --coordinator etcd, for patroni")?;
+        let password = plan.secrets.store_password.clone().context("there is no password")?;
+        let (mut machines, mut members) = (Vec::new(), Vec::new());
+        for (ports, number) in POSTGRES_PORTS.into_iter().zip(PATRONI_PORTS).zip(1..) {
+            let alias = sandbox.address(Role::Etcd, 10 + number);
+            let (host, listen, password) = (host.into(), listen.into(), password.clone());
+            let etcd = etcd.endpoints_at(alias);
+            let member = Patroni { number, host, listen, ports, etcd, password };
+            let mut machine = Machine::patroni(&member, cores, workspace)?;
+            machine.cuts.extend([Cut::To(alias), Cut::From(alias)]);
+            machines.push(machine);
+            members.push(member);
+        }
+        for (machine, member) in machines.iter_mut().zip(&members) {
+            machine.until(|| member.is_ready())?;
+        }
+        let watch = Watch::postgres(members.iter().map(Patroni::superuser).collect())?;
+        machines[0].until(|| watch.primary().is_some())?;
+        Ok(Store { machines, kind, watch })
+    }
+
+    /// What a server is told, if it reaches the store at `host`.
+    pub fn config(&self, host: Ipv4Addr) -> StoreConfig {
+        match self.kind {
+            StoreKind::Embedded => StoreConfig::embedded((host, EMBEDDED_PORT).into()),
+            StoreKind::Postgres => Patroni::config(POSTGRES_PORTS.map(|it| (host, it).into())),
+        }
+    }
+
+    /// The primary, or during a failover, a machine that may become it.
+    pub fn aim(&self) -> Result<usize> {
+        let candidates = self.watch.primary().into_iter().chain(0..self.machines.len());
+        let mut well = candidates.filter(|index| self.machines[*index].faults == 0);
+        well.next().context("no machine of the store is left to aim at")
+    }
+
+    /// Starts to look for the store's return from a fault that has just struck.
+    pub fn expect_return(&self) {
+        self.watch.expect_return();
+    }
+
+    /// When it was first seen to work again. Each return is given once.
+    pub fn take_return(&self) -> Option<Instant> {
+        self.watch.take_return()
+    }
+}
+
+impl Machine {
+    /// Starts `surefoot store`, with the workspace's secrets.
+    pub fn embedded(
+        program: &Path,
+        bind: SocketAddr,
+        cores: &[usize],
+        workspace: &Workspace,
+    ) -> Result<Machine> {
+        let disk = Disk::create(workspace.disk("store"), Medium::Directory)?;
+        let mut command = Process::command(program, cores);
+        command.args(["store", "--bind", &bind.to_string(), "--data"]).arg(disk.data());
+        command.arg("--secrets").arg(workspace.root().join("secrets.toml"));
+        Machine::new(command, disk, &[bind.port()], workspace.log("store"))
+    }
+
+    /// Starts patroni, which starts PostgreSQL.
+    pub fn patroni(member: &Patroni, cores: &[usize], workspace: &Workspace) -> Result<Machine> {
+        let name = member.name();
+        let disk = Disk::create(workspace.disk(&name), Medium::Directory)?;
+        let command = member.command(&disk.data(), cores)?;
+        Machine::new(command, disk, &[member.ports.0, member.ports.1], workspace.log(&name))
+    }
+
+    fn new(command: Command, disk: Disk, ports: &[u16], log: PathBuf) -> Result<Machine> {
+        let cuts = ports.iter().flat_map(|port| [Cut::ToPort(*port), Cut::FromPort(*port)]);
+        let mut machine =
+            Machine { process: None, disk, cuts: cuts.collect(), faults: 0, command, log };
+        machine.start().map(|()| machine)
+    }
+
+    /// Starts a new process. The last one must have been buried.
+    pub fn start(&mut self) -> Result<()> {
+        self.process = Some(Process::start(&mut self.command, &self.log)?);
+        Ok(())
+    }
+
+    /// Waits for something of the store, and fails at once if this machine's process ends.
+    pub fn until(&mut self, holds: impl Fn() -> bool) -> Result<()> {
+        wait::until("the store", READY_LIMIT, || match self.complaint() {
+            Some(complaint) => bail!(complaint),
+            None => Ok(holds().then_some(())),
+        })
+    }
+
+    /// Says, once, that its process has ended unasked.
+    pub fn complaint(&mut self) -> Option<String> {
+        let ending = self.process.as_mut().filter(|_| self.faults == 0)?.exit_status()?;
+        self.process = None;
+        let log = std::fs::read_to_string(&self.log).unwrap_or_default();
+        Some(format!("the store ended unasked ({ending}): {}", log.lines().last().unwrap_or("")))
+    }
+
+    /// Signals its process, and all that this has started.
+    pub fn signal(&mut self, signal: Signal) {
+        self.process.iter_mut().for_each(|process| process.signal_family(signal));
+    }
+
+    /// Ends the last process, and says whether it is gone.
+    pub fn bury(&mut self) -> bool {
+        self.signal(Signal::KILL);
+        self.process.take_if(|process| process.exit_status().is_some());
+        self.process.is_none()
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+    }
+}

@@ -1,0 +1,140 @@
+//! One machine of PostgreSQL, under patroni: a primary or one of its two synchronous standbys.
+
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use surefoot_server::config::StoreConfig;
+
+use crate::rig::process::{Process, run_tool};
+
+/// How long a primary may be silent before another is promoted. Production should allow more, and
+/// patroni from version 3.2 on raises this to 20 s.
+const LEASE_S: u32 = 6;
+
+/// PostgreSQL refuses to run as root, so it gets a namespace in which we are `nobody`. The others
+/// make sure that none of its processes, and none of its shared memory, outlives the lab.
+const UNSHARE: &str =
+    "--map-user=65534 --map-group=65534 --ipc --pid --mount-proc --fork --kill-child";
+
+pub struct Patroni {
+    /// From 1.
+    pub number: u8,
+    /// Where the others reach it.
+    pub host: IpAddr,
+    pub listen: IpAddr,
+    /// PostgreSQL's, and patroni's own.
+    pub ports: (u16, u16),
+    /// The URLs of etcd's members.
+    pub etcd: Vec<String>,
+    /// Of every user.
+    pub password: String,
+}
+
+impl Patroni {
+    /// What a server is told of these machines.
+    pub fn config(hosts: impl IntoIterator<Item = SocketAddr>) -> StoreConfig {
+        let hosts: Vec<_> = hosts.into_iter().map(|it| it.to_string()).collect();
+        let url = format!("postgres://surefoot@{}/surefoot?sslmode=disable", hosts.join(","));
+        StoreConfig { url, ca: None }
+    }
+
+    pub fn name(&self) -> String {
+        format!("postgres-{}", self.number)
+    }
+
+    /// Writes its settings beside `data`.
+    pub(super) fn command(&self, data: &Path, cores: &[usize]) -> Result<Command> {
+        let installed = run_tool(Command::new("patroni").arg("--version"), "").is_ok();
+        ensure!(installed, "patroni is not installed: `cargo xtask install` gets it");
+        let (file, script) = (data.with_file_name("patroni.yml"), data.with_file_name("found.sh"));
+        let role = format!("create role surefoot login password '{}'", self.password);
+        let database = "create database surefoot owner surefoot";
+        // No standby exists yet, so these commits must wait for none.
+        let psql = "psql -X -v ON_ERROR_STOP=1 -c 'set synchronous_commit = local'";
+        fs::write(&script, format!("#!/bin/sh\n{psql} -c \"{role}\" -c '{database}' \"$1\"\n"))?;
+        fs::set_permissions(&script, fs::Permissions::from_mode(0o700))?;
+        fs::write(&file, self.settings(data, &script).to_string())?;
+        let mut command = Process::command("unshare", cores);
+        command.args(UNSHARE.split(' ')).arg("patroni").arg(file);
+        Ok(command)
+    }
+
+    /// `deploy/postgres/patroni.yml` is the same for production, and explains each setting.
+    fn settings(&self, data: &Path, script: &Path) -> Value {
+        let at = |ip, port| SocketAddr::new(ip, port).to_string();
+        let etcd: Vec<_> = self.etcd.iter().map(|it| it.trim_start_matches("http://")).collect();
+        let user = |name| json!({ "username": name, "password": self.password });
+        json!({
+            "scope": "surefoot",
+            "name": self.name(),
+            "restapi": {
+                "listen": at(self.listen, self.ports.1),
+                "connect_address": at(self.host, self.ports.1),
+            },
+            "etcd3": { "hosts": etcd, "use_proxies": true },
+            "watchdog": { "mode": "off" },
+            "bootstrap": {
+                "dcs": {
+                    "ttl": LEASE_S,
+                    "loop_wait": 1,
+                    "retry_timeout": 2,
+                    "synchronous_mode": true,
+                    "synchronous_mode_strict": true,
+                    "synchronous_node_count": 2,
+                    "postgresql": { "use_pg_rewind": true },
+                },
+                "initdb": ["data-checksums", "no-sync", { "locale": "C" }, { "encoding": "UTF8" }],
+                "post_bootstrap": script,
+            },
+            "postgresql": {
+                "listen": at(self.listen, self.ports.0),
+                "connect_address": at(self.host, self.ports.0),
+                "data_dir": data,
+                "bin_dir": programs(),
+                "pgpass": data.with_file_name("pgpass"),
+                "authentication": { "superuser": user("postgres"), "replication": user("standby") },
+                "pg_hba": ["host all all all scram-sha-256", "host replication all all scram-sha-256"],
+                "basebackup": { "checkpoint": "fast" },
+                "remove_data_directory_on_rewind_failure": true,
+                "parameters": {
+                    "unix_socket_directories": "",
+                    "dynamic_shared_memory_type": "sysv",
+                    "shared_buffers": "512MB",
+                    "wal_sender_timeout": "5s",
+                    "wal_receiver_timeout": "5s",
+                    "wal_retrieve_retry_interval": "500ms",
+                },
+            },
+        })
+    }
+
+    /// Whether this machine knows of a primary with two synchronous standbys.
+    pub fn is_ready(&self) -> bool {
+        let look = || -> Result<usize> {
+            let http = reqwest::blocking::Client::builder().no_proxy();
+            let url = format!("http://{}/cluster", SocketAddr::new(self.host, self.ports.1));
+            let text = http.timeout(Duration::from_secs(1)).build()?.get(url).send()?.text()?;
+            Ok(text.matches("\"sync_standby\"").count())
+        };
+        look().is_ok_and(|standbys| standbys == 2)
+    }
+
+    pub(super) fn superuser(&self) -> tokio_postgres::Config {
+        let mut config = tokio_postgres::Config::new();
+        config.host(self.host.to_string()).port(self.ports.0);
+        config.user("postgres").password(&self.password).clone()
+    }
+}
+
+/// Debian keeps PostgreSQL's programs out of the path. Elsewhere, patroni looks there.
+fn programs() -> PathBuf {
+    let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
+    let directories = versions.map(|version| version.path().join("bin"));
+    directories.filter(|it| it.join("postgres").exists()).max().unwrap_or_default()
+}
