@@ -11,4 +11,5 @@ mod operations;
 mod players;
 mod poison;
 mod relays;
+mod store;
 mod xdp;

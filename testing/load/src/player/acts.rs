@@ -124,7 +124,8 @@ impl<G: Playtest> VirtualUser<G> {
         if let Some(session) = self.sessions.get_mut(self.current) {
             self.device.stop(now, true, session, stage);
         }
-        let unread = self.sessions.iter().skip(first_unread).filter(|session| session.has_joined);
+        let unread =
+            self.sessions.iter().skip(first_unread).filter(|session| session.exists(stage));
         self.count_unread(unread.count() as u64, stage);
     }
 
@@ -307,7 +308,7 @@ impl<G: Playtest> VirtualUser<G> {
     /// A new client's first state goes to the session's checker like any other, and must extend
     /// all that the checker has seen.
     fn read_from(&mut self, first: usize, now: Time, stage: &mut Stage<G>) {
-        let next = (first..self.sessions.len()).find(|index| self.sessions[*index].has_joined);
+        let next = (first..self.sessions.len()).find(|index| self.sessions[*index].exists(stage));
         let Some(next) = next else {
             self.phase = Phase::Done;
             return;
