@@ -2,9 +2,10 @@
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: surefoot
-resources: [etcd.yaml, servers.yaml, relays.yaml, network.yaml]
+resources: [etcd.yaml, postgres.yaml, servers.yaml, relays.yaml, network.yaml]
 images:
   - { name: surefoot, newName: registry.example.com/surefoot, newTag: 0.1.0 }
+  - { name: surefoot-postgres, newName: registry.example.com/surefoot-postgres, newTag: 0.1.0 }
 # Its name ends in a hash of the file, so a change restarts the servers one at a time.
 configMapGenerator:
   - { name: surefoot, files: [server.toml] }

@@ -10,7 +10,20 @@ spec:
     - from:
         - podSelector:
             matchExpressions:
-              - { key: app.kubernetes.io/name, operator: In, values: [etcd, surefoot] }
+              - { key: app.kubernetes.io/name, operator: In, values: [etcd, postgres, surefoot] }
+---
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: postgres
+spec:
+  podSelector:
+    matchLabels: { app.kubernetes.io/name: postgres }
+  ingress:
+    - from:
+        - podSelector:
+            matchExpressions:
+              - { key: app.kubernetes.io/name, operator: In, values: [postgres, surefoot] }
 ---
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy

@@ -4,10 +4,12 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Debian packages, each with a shell test for whether the machine has what it provides.
-const PACKAGES: [(&str, &str); 11] = [
+const PACKAGES: [(&str, &str); 12] = [
     ("etcd-server", "command -v etcd"),
     ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
     ("patroni", "command -v patroni"),
+    // Patroni needs this library for etcd, but its package accepts that of any coordinator.
+    ("python3-etcd", "/usr/bin/python3 -c 'import etcd'"),
     ("nftables", "command -v nft"),
     ("iproute2", "command -v ip"),
     ("util-linux", "command -v unshare && command -v setpriv && command -v fsfreeze"),

@@ -1,13 +1,16 @@
 //! Stands in for Kubernetes: runs each manifest's own arguments and settings as plain processes.
 //!
 //! A pod gets a loopback address, and a directory for its root. Names in DNS become addresses.
+//! A `surefoot store` stands in for PostgreSQL.
 
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 
 use rustix::process::{Pid, Signal, kill_process};
-use surefoot_server::{AdminClient, Secrets};
+use surefoot_server::config::StoreConfig;
+use surefoot_server::{AdminClient, Config, Secrets};
 use tempfile::TempDir;
 
 use crate::{SUREFOOT, get, list, parse, read, text, wait_until};
@@ -17,6 +20,7 @@ const SERVERS: u8 = 4;
 const ETCD_HOSTS: u8 = 160;
 const SERVER_HOSTS: u8 = 170;
 const RELAY_HOSTS: u8 = 180;
+const STORE_HOST: u8 = 190;
 
 pub struct Pods {
     pub servers: Vec<Pod>,
@@ -42,6 +46,10 @@ pub fn address(host: u8) -> String {
     format!("127.{host}.{high}.{low}")
 }
 
+fn store_address() -> SocketAddr {
+    format!("{}:7800", address(STORE_HOST)).parse().unwrap()
+}
+
 impl Pods {
     /// Returns once every probe passes.
     pub fn start() -> Pods {
@@ -53,7 +61,7 @@ impl Pods {
         secrets.write(&directory.path().join("secrets.toml")).unwrap();
         let mut store = Command::new(SUREFOOT);
         store.args(["store", "--data=store", "--secrets=secrets.toml"]).current_dir(&directory);
-        let store = Process(store.arg(format!("--bind={}:7800", address(190))).spawn().unwrap());
+        let store = Process(store.arg(format!("--bind={}", store_address())).spawn().unwrap());
         let servers: Vec<_> = (0..SERVERS).map(|it| start("servers", SERVER_HOSTS, it)).collect();
         let relay = start("relays", RELAY_HOSTS, 0);
         servers.iter().chain([&relay]).for_each(Pod::wait_for_probes);
@@ -98,7 +106,6 @@ impl Pod {
         }
         meanings.extend((0..3).map(|it| (format!("etcd-{it}.etcd"), address(ETCD_HOSTS + it))));
         meanings.push(("=surefoot:".into(), format!("={}:", address(SERVER_HOSTS))));
-        meanings.push(("127.0.0.1:7800".into(), format!("{}:7800", address(190))));
         for mount in list(&container["volumeMounts"]).map(|mount| text(&mount["mountPath"])) {
             let path = format!("{}{mount}", root.display());
             fs::create_dir_all(&path).unwrap();
@@ -109,8 +116,11 @@ impl Pod {
         };
         let file = |path| root.join("etc/surefoot").join(path);
         if manifest == "servers" {
-            fs::write(file("config/server.toml"), resolve(&read("kubernetes/server.toml")))
-                .unwrap();
+            let settings = file("config/server.toml");
+            fs::write(&settings, resolve(&read("kubernetes/server.toml"))).unwrap();
+            let config = Config::load(Some(&settings), &["id=0".into()]).unwrap();
+            let store = StoreConfig::embedded(store_address());
+            Config { store, ..config }.write(&settings).unwrap();
             secrets.write(&file("secrets/secrets.toml")).unwrap();
         } else if manifest == "relays" {
             secrets.for_relays().write(&file("secrets/relay.toml")).unwrap();

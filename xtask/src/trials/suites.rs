@@ -6,7 +6,9 @@ const FAULTS: &str = "rolling-restart three-heirs two-at-once accept-loss kill-a
     partition-outbound partition-inbound partition-to-clients partition-from-clients \
     partition-one-link disk-stall disk-full kill kill-coordinator coordinator-outage \
     starve forget-at-kill clock-step stop drain poison-loop poison-crash poison-panic";
+const STORE_FAULTS: &str = "store-kill store-pause store-partition";
 const FAULTS_ON_DISK: &str = "two-at-once kill-all disk-stall kill";
+const ON_POSTGRES: &str = "--sessions 1500 --offline-players 20000 --store postgres";
 const ABUSE: &str = "home-networks churn cheaters lossy storm-reconnect storm-random \
     storm-sequential storm-strided storm-clustered";
 const TRADE_OFFS: [(&str, &str, &str); 8] = [
@@ -57,6 +59,9 @@ impl Suite {
                 each(FAULTS_ON_DISK, "+disk", "--sessions 3000 --saved disk"),
                 each("two-kills", "+large-shards", "--sessions 24000 --shards 6"),
                 each("two-kills", "+offline", "--sessions 3000 --offline-players 2000000"),
+                each(STORE_FAULTS, "", "--sessions 1500 --offline-players 20000"),
+                each(STORE_FAULTS, "+postgres", ON_POSTGRES),
+                each("store-two-disks", "", ON_POSTGRES),
                 each("kill-relay", "", "--sessions 3000 --relays 4"),
             ],
             Suite::Abuse => vec![
