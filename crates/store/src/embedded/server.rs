@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
+use rustix::net::sockopt;
 use surefoot_wire::{Keyring, Secret};
 use tokio::net::TcpStream;
 use tokio::runtime::Builder;
@@ -21,8 +22,8 @@ use crate::connection::within;
 /// How many connections may be proving themselves at once, and for how long each.
 const STRANGERS: usize = 256;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
-/// A connection that is silent for this long is closed, because its server may be gone.
-const IDLE_LIMIT: Duration = Duration::from_secs(600);
+/// The kernel asks whether a server that has been silent for this long is still there.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
 const CALLS_PER_COMMIT: usize = 64;
 const READING_THREADS: usize = 4;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(50);
@@ -108,11 +109,13 @@ impl Server {
         place: OwnedSemaphorePermit,
         changes: mpsc::Sender<Change>,
     ) -> Result<()> {
+        sockopt::set_socket_keepalive(&stream, true)?;
+        sockopt::set_tcp_keepidle(&stream, KEEPALIVE_AFTER)?;
         let keys = self.keys.lock().clone();
         let mut channel = within(HANDSHAKE_LIMIT, Channel::accept(stream, &keys)).await?;
         drop(place);
         loop {
-            within(IDLE_LIMIT, self.clone().answer(&mut channel, &changes)).await?;
+            self.clone().answer(&mut channel, &changes).await?;
         }
     }
 

@@ -31,13 +31,14 @@ const ASK_STANDBY_EVERY: Duration = Duration::from_millis(50);
 const WAIT_FOR_RIVALS: Duration = Duration::from_millis(30);
 
 /// These override whatever the database is set to, for our sessions alone.
-const SETTINGS: [&str; 11] = [
+const SETTINGS: [&str; 12] = [
     // A commit waits for the disks of the primary and of its synchronous standbys.
     "synchronous_commit=on",
     // A wait for the standbys that is cut short is reported only by a warning.
     "client_min_messages=warning",
     // A statement that its server has given up must not keep its locks and its connection.
     "statement_timeout=4s",
+    "client_connection_check_interval=500ms",
     r"default_transaction_isolation=read\ committed",
     // A plan that was made while the table was empty must still use the index when it is large.
     "enable_seqscan=off",

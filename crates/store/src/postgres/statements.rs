@@ -63,8 +63,15 @@ impl Connection {
             let owner = record.try_get::<_, Option<i64>>(1)?.map(i64::cast_unsigned);
             let last = optional_triple(record, 2)?.map(serial).transpose()?;
             let admitted = || admit(request, owner, last).map(|()| Vec::new());
-            if let Ok(rows) = outcomes[index].get_or_insert_with(admitted) {
-                rows.extend(player(record).context("a row of surefoot.players is out of range")?);
+            let outcome = outcomes[index].get_or_insert_with(admitted);
+            match (&mut *outcome, player(record)) {
+                (Ok(rows), Ok(row)) => rows.extend(row),
+                // A row that was changed by hand must not hold up the others in its batch.
+                (Ok(_), Err(error)) => {
+                    tracing::error!(op = ?request.op, "a row of surefoot.players is bad: {error}");
+                    *outcome = Err(Failure::Unavailable);
+                }
+                (Err(_), _) => {}
             }
         }
         let finish = |outcome: Option<Outcome>| {

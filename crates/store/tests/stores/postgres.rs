@@ -56,7 +56,7 @@ fn the_certificate_the_password_and_the_schemas_version_are_checked() {
 }
 
 #[test]
-fn a_studio_can_read_the_table() {
+fn a_studio_can_read_the_table_and_a_bad_row_costs_one_player() {
     let database = Database::start();
     let store = database.client();
     store.found();
@@ -65,6 +65,10 @@ fn a_studio_can_read_the_table() {
         length(state) from surefoot.players join surefoot.shards using (shard)
         where id = 18446744073709551615";
     assert_eq!(database.sql(query), "18446744073709551615|2|-1|2|3|t|3|1200");
+
+    store.ask(write(2, &[row(1, 1), row(2, 1)])).unwrap();
+    database.sql("update surefoot.players set tick = -1 where id = 1");
+    assert_eq!(store.ask_all(vec![fetch(1), fetch(2)]), [Err(Unavailable), Ok(vec![row(2, 1)])]);
 }
 
 #[test]
