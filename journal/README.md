@@ -64,6 +64,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Five findings left open](open-findings.md) | A stalled disk, many commands in flight, and the slow hover: which were the system's fault, and which the checker's |
 | [A stale clock, and guessed commands](stale-clock-and-guessed-commands.md) | How a stalled follower made credit, and why the checker saw forks after a loss that were none |
 | [Waking after a loss](waking-after-a-loss.md) | Why a frozen leader waits before it answers, and how a backend learns of lost commands |
+| [A checker that is told](told-commands.md) | How the checker learns where commands were applied, what it verifies, and why slowed sessions get digests |
 | [Replaced fault tests](replaced-tests.md) | Which had become weaker, and whether the jump out of a call is sound |
 
 | For studios | |

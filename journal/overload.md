@@ -85,3 +85,6 @@ Steps can fit several rivals, so such a reply is now checked, and settles nothin
 
 Readers who did not write the change found that the first versions allowed a gap to any session, which was then narrowed. Three of their findings are open. Neither checker has a test with a forged gap.
 The witness does not count gaps that no later reply covers. And the wait before a repeat grows faster than the clock while a client is stuck, so in practice it is always the longest.
+
+All of this has since gone. A slowed session [is sent digests](told-commands.md#digests-for-slowed-sessions), no reply has a gap, and the witness has a test with a forged one.
+Simulated overloads use the real admission again.
