@@ -73,12 +73,17 @@ impl Client {
 
     /// Carries out an assignment. It blocks for 6 s at most.
     pub fn assign(&self, assignment: &Assignment) -> Result<(), Error> {
-        let (connector, assignment) = (self.connector.clone(), assignment.clone());
+        let (connector, from, assignment) =
+            (self.connector.clone(), assignment.from, assignment.clone());
         let outcome = self.wait_for(async move {
             within(WRITE_LIMIT, connector.connect().await?.assign(&assignment)).await
         })?;
         outcome.map_err(|failure| {
-            let state = if failure == Failure::Empty { "is empty" } else { "is another cluster's" };
+            let state = match (failure, from) {
+                (Failure::Empty, _) => "is empty",
+                (_, None) => "has been founded already",
+                (_, Some(_)) => "is another cluster's",
+            };
             Error { failure, cause: format!("the store {state}") }
         })
     }
