@@ -212,7 +212,8 @@ fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
     let online = Player::playing(&admin, SessionId(100));
     std::thread::sleep(Duration::from_millis(500));
     rig.kill(2);
-    play_and_leave(&rig, &everyone);
+    let players: Vec<_> = everyone.iter().map(|it| Player::playing(&rig.admin(0), *it)).collect();
+    players.into_iter().for_each(Player::leave);
     std::thread::sleep(UNTIL_EVICTED);
     let second_visit = rig.admin(0).players(&everyone).unwrap();
     [0, 1].into_iter().for_each(|server| rig.signal(server, Signal::STOP));
