@@ -240,7 +240,7 @@ fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
         rig.cli(&["drain", server]).unwrap();
         assert_eq!(rig.admin(0).players(&everyone).unwrap(), salvaged);
     }
-    assert!(rig.log(0).contains("keeping the players of a copy from before an accepted loss"));
+    assert!(rig.log(0).contains("keeping a copy from an earlier era"));
 }
 
 #[test]
