@@ -67,6 +67,22 @@ a time-out apart, so the last would give its shards away for nothing. It now tak
 The prototype failed five seeds of 2,000 when the store's outages were added to single faults. In four a command was kept out for over 2 s, and in one a player who had been evicted could not return.
 That is the design's price, and the promises now state it. The referee excuses a player only if a read of that very player was lost to an outage, and only until the outage ends. A cut between one server and the store excuses 2 s at most.
 
+Of 17 planted bugs, the simulator finds 11, and a named test of the node finds each of the others. It never met an uncommitted write that did harm (rule 5) in 2,100 seeds, nor a read that outlived its era (rule 9) in 600.
+The two bugs in fencing need a write that lands after a salvage, and take some hundreds of seeds. With no handover (rule 10), the simulator at first passed, because nobody repeated a command for a player who was not in memory. Now somebody does.
+
+## On PostgreSQL, by hand
+
+One run, with three servers, etcd and one PostgreSQL 15, followed [the guide](../docs/store-failures.md). It had 2,000 offline players in 256 shards, of whom 40 changed after a `pg_dump`.
+
+| Done | Seen |
+| --- | --- |
+| `pg_restore` of that dump, with the servers running | `behind` at the first look, 3 s later. A read of a changed player got 503. `accept-store-loss` moved 36 shards, and a second run none |
+| The schema dropped | `empty`, and a new server refused to start. All resumed by itself when a current dump was restored |
+| A server pointed at another cluster's database | It refused to start, and `adopt-store` refused too, since the shard keys differ |
+| etcd and all servers killed, and their files removed | A new server refused to start. After `adopt-store` the new cluster opened |
+
+After each recovery a backup had the 2,000 players of the dump, equal in all but what a new era changes.
+
 ## What remains
 
 - A player who was offline during a loss has no client to tell. It can only see that its tick is from a new era.
