@@ -1,0 +1,52 @@
+//! The players who were online a moment ago, and have since left memory.
+//!
+//! Admission takes them back ahead of newcomers. It must know them without the store, which a crowd
+//! at the door would otherwise read again and again.
+
+use std::collections::BTreeMap;
+
+use surefoot_game::SessionId;
+use surefoot_wire::Rejected;
+use surefoot_wire::codec::{Reader, Writer};
+
+/// A minute, and a little for the time that a session rests before it is evicted.
+const REMEMBERED_TICKS: u64 = 6_300;
+
+/// Each player with the reading of the shard's clock at its last step.
+#[derive(Default)]
+pub(crate) struct Departures(BTreeMap<SessionId, u64>);
+
+/// Whether a step at this reading of the shard's clock was within the last minute.
+pub(super) fn is_recent(stepped_at: u64, clock: u64) -> bool {
+    stepped_at > 0 && clock.saturating_sub(stepped_at) < REMEMBERED_TICKS
+}
+
+impl Departures {
+    pub fn add(&mut self, id: SessionId, stepped_at: u64, clock: u64) {
+        if is_recent(stepped_at, clock) {
+            self.0.insert(id, stepped_at);
+        }
+    }
+
+    pub fn holds(&self, id: SessionId, clock: u64) -> bool {
+        self.0.get(&id).is_some_and(|stepped_at| is_recent(*stepped_at, clock))
+    }
+
+    pub fn forget_old(&mut self, clock: u64) {
+        self.0.retain(|_, stepped_at| is_recent(*stepped_at, clock));
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.0.len() as u64);
+        for (id, stepped_at) in &self.0 {
+            out.put_u64(id.0);
+            out.put_varint(*stepped_at);
+        }
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Departures, Rejected> {
+        let count: u64 = reader.varint()?;
+        let departures = (0..count).map(|_| Ok((SessionId(reader.u64()?), reader.varint()?)));
+        departures.collect::<Result<_, _>>().map(Departures)
+    }
+}
