@@ -66,6 +66,9 @@ enum Command {
         /// Never apply the commands that wait for the player's next step
         #[arg(long)]
         drop_commands: bool,
+        /// Give up saved steps that this build cannot replay. The shard's players must log in again
+        #[arg(long)]
+        accept_loss: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -198,8 +201,8 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::Quarantine { remote } => {
             say(&serde_json::to_string_pretty(&remote.client()?.quarantine()?)?)
         }
-        Command::Release { session, drop_commands, remote } => {
-            remote.client()?.release(SessionId(session), Release { drop_commands })?;
+        Command::Release { session, drop_commands, accept_loss, remote } => {
+            remote.client()?.release(SessionId(session), Release { drop_commands, accept_loss })?;
             say(&format!("Player {session} is not in quarantine now."))
         }
         Command::Drain { server, remote } => remote::drain(&remote.client()?, ServerId(server)),

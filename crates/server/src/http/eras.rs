@@ -60,6 +60,13 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
     Ok(shards)
 }
 
+/// A leader that enters an era takes each player whom it cannot replay back to its last whole state.
+pub(super) async fn give_up_steps(hub: &Hub, shard: ShardId) -> Answer<()> {
+    let era = hub.coordinator.read(Map::highest_era).next(unix_ms() / 1_000);
+    tracing::warn!(era = era.0, shard = shard.0, "an operator is giving up unreplayed steps");
+    enter_era(hub, &[shard], era).await
+}
+
 /// The store is changed last. Until then it refuses these shards as it did before, so a request
 /// that is cut short leaves the same trouble in the status, and can simply be repeated.
 async fn give_up_writes(hub: &Arc<Hub>) -> Answer<Vec<ShardId>> {

@@ -114,7 +114,7 @@ fn saved(player: api::Player, keys: &Keys) -> Player {
 
 fn carry<G: Game>(admin: &AdminClient, admin_call: &AdminCall, keys: &Keys) -> Response {
     if let Request::Release { session, drop_commands } = admin_call.request {
-        let released = admin.release(session, Release { drop_commands });
+        let released = admin.release(session, Release { drop_commands, accept_loss: false });
         return released.map_or(Response::Failed(Failure::Busy), |()| Response::Done);
     }
     let Request::Command { key, bytes, .. } = &admin_call.request else {
