@@ -42,6 +42,8 @@ pub fn page(findings: &Findings) -> Result<String> {
         (promises(report))
         h2 { "Players" }
         (table(&report.players_table()))
+        h2 { "Servers" }
+        (table(&report.servers_table()))
         h2 { "Second by second" }
         (other_plots(findings, &timeline)?)
         details { summary { "The report as text, with its costs" } pre { (findings) } }

@@ -92,6 +92,9 @@ impl RunReport {
         let played = || shares.values().filter_map(|it| it.played.as_ref());
         let spent = served().map(|it| it.spent.clone()).fold(Spent::default(), Spent::plus);
         let (route, generators) = (stage.run.route(), roles.generators.len() as u32);
+        let cpu_s = |(machine, share): (&usize, &Share)| {
+            Some((roles.server_on(*machine)?.0, share.served.as_ref()?.spent.cpu_s))
+        };
         let servers = ServerSide {
             path: route.name().into(),
             server_cores: u32::from(keys.servers) * u32::from(keys.workers),
@@ -104,6 +107,8 @@ impl RunReport {
             disk_bytes: spent.disk_bytes as u64,
             moves: spent.moves,
             protected_after_ms: watched.protected_after_ms,
+            cpu_s_by_server: shares.iter().filter_map(cpu_s).collect(),
+            ..ServerSide::default()
         };
         let mut tally = Tally::default();
         played().for_each(|it| tally.merge(&it.tally));

@@ -81,10 +81,7 @@ impl Process {
 
     /// `None` once it has ended.
     pub fn usage(&self) -> Option<Usage> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.id())).ok()?;
-        // Fields are numbered as in proc(5). The second is the name, which may hold spaces.
-        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
-        let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+        let field = stat_of(Pid::from_child(&self.child))?;
         Some(Usage {
             cpu_s: (field(14)? + field(15)?) as f64
                 / rustix::param::clock_ticks_per_second() as f64,
@@ -101,11 +98,24 @@ impl Drop for Process {
     }
 }
 
+/// A process's figures, numbered as in proc(5).
+fn stat_of(pid: Pid) -> Option<impl Fn(usize) -> Option<u64>> {
+    let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_pid())).ok()?;
+    // The second is the name, which may hold spaces.
+    Some(move |number: usize| stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.parse().ok())
+}
+
+/// The CPU time of a process and of all its descendants, those that have ended too, in clock ticks.
+pub fn ticks_of_family(root: Pid) -> u64 {
+    let next = |parents: &Vec<Pid>| Some(children_of(parents)).filter(|it| !it.is_empty());
+    let family = std::iter::successors(Some(vec![root]), next).flatten();
+    family.filter_map(stat_of).flat_map(|field| (14..=17).filter_map(field)).sum()
+}
+
 fn children_of(parents: &[Pid]) -> Vec<Pid> {
     let child = |entry: fs::DirEntry| {
         let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let stat = fs::read_to_string(entry.path().join("stat")).ok()?;
-        let parent = stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?;
+        let parent = stat_of(pid)?(4)?.try_into().ok()?;
         parents.contains(&Pid::from_raw(parent)?).then_some(pid)
     };
     fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(child).collect()

@@ -185,6 +185,7 @@ impl<G: Playtest> VirtualUser<G> {
             checker,
             id,
             clients: 0,
+            played_at: None,
             has_joined: false,
             is_being_read: false,
         });

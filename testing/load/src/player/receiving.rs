@@ -1,6 +1,7 @@
 //! From the wire to a device's client, its checker and its meter.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use surefoot_client::{Client, Ending, Event, Refusal};
 use surefoot_game::{Playtest, Time};
@@ -12,6 +13,9 @@ use crate::link::Way;
 use crate::scenario::Behaviour;
 use crate::stage::{RECOVERY, Stage, overlapping};
 use crate::tally::{grown_to, second_of};
+
+/// T5: whoever was online within this is never refused to keep a reserve.
+const RETURNING_WITHIN: Duration = Duration::from_secs(60);
 
 impl<G: Playtest> Device<G> {
     /// A datagram is at the real socket.
@@ -91,7 +95,7 @@ impl<G: Playtest> Device<G> {
             self.admitted(now, session, stage);
         }
         if let Some(why) = refusal {
-            self.refused(now, why, stage);
+            self.refused(now, why, session, stage);
         }
     }
 
@@ -108,7 +112,15 @@ impl<G: Playtest> Device<G> {
     }
 
     /// Notes which server answers, and counts the session there once a second.
-    fn locate(&mut self, now: Time, from: SocketAddr, session: &Session<G>, stage: &mut Stage<G>) {
+    fn locate(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        session: &mut Session<G>,
+        stage: &mut Stage<G>,
+    ) {
+        session.played_at = Some(now);
+        self.meter.credit_server(self.heard.map_or(second_of(now), |it| it.1), &mut stage.books);
         let (fleet, second) = (&stage.fleet, second_of(now));
         self.meter.server = fleet.server_at(from).or_else(|| fleet.owner_of(session.id));
         if self.heard.replace((from, second)).is_none_or(|(_, last)| last != second) {
@@ -138,7 +150,16 @@ impl<G: Playtest> Device<G> {
         }
     }
 
-    fn refused(&mut self, now: Time, why: Refusal, stage: &mut Stage<G>) {
+    fn refused(&mut self, now: Time, why: Refusal, session: &mut Session<G>, stage: &mut Stage<G>) {
+        // A cap on sessions is no reserve, and holds for everyone.
+        if why == Refusal::Full
+            && session.played_at.take().is_some_and(|at| now - at < RETURNING_WITHIN)
+        {
+            let joins = &mut stage.books.tally.populations[self.meter.population()].joins;
+            joins.refused_returning += u64::from(stage.scenario.seats.is_none());
+            // A client that logs in again by itself has no login of the harness's to be judged by.
+            joins.refused += u64::from(self.joining.is_none());
+        }
         let deserved = why == Refusal::Full && !stage.fleet.surely_has_room_for(stage.users_in_run);
         self.count_join(now, Answered::WithRefusal { deserved }, stage);
         self.joining.iter_mut().for_each(|joining| joining.was_refused = true);

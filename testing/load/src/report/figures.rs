@@ -2,7 +2,7 @@
 
 use super::{
     BytesPerInput, FaultFigures, JoinWait, Latency, OfflineFigures, PlayerFigures, Replay, Report,
-    Rigour, SecondFigures, ServerSide, StrangerFigures, verdicts,
+    Rigour, SecondFigures, ServerFigures, ServerSide, StrangerFigures, verdicts,
 };
 use crate::Tally;
 use crate::tally::{Merge, Plan, Players, Spread, Timely};
@@ -36,11 +36,7 @@ impl Tally {
             honest_states_undecided: self.honest_states_undecided,
             reads_checked: self.reads_checked,
             reads_failed: self.reads_failed,
-            offline_players: OfflineFigures {
-                total: self.offline_players,
-                logged_in: self.offline_logins.len() as u64,
-                read_back: self.offline_read_back,
-            },
+            offline_players: self.offline_figures(),
             players: player_figures(&everyone, &honest),
             worst_server_on_time_share: worst(self.servers.values().map(|it| &it.timely)),
             worst_second_on_time_share: worst(self.seconds.iter().map(|it| &it.timely)),
@@ -54,6 +50,7 @@ impl Tally {
             generator_cpu_s: self.generator_cpu_us as f64 / 1e6,
             moves: servers.moves.clone(),
             server_cpu_s: servers.server_cpu_s,
+            foreign_cpu_share: servers.foreign_cpu_share,
             server_rss_mb: servers.server_rss_mb,
             busiest_over_mean_sessions: self.busiest_over_mean(last_second),
             bytes_per_input: BytesPerInput {
@@ -75,11 +72,17 @@ impl Tally {
             populations: named
                 .map(|((name, _), it)| (name.clone(), player_figures(it, it)))
                 .collect(),
+            servers: self.server_figures(servers, last_second),
             seconds: self.second_figures(plan.duration_s.ceil() as usize),
             ..Report::default()
         };
         verdicts::judge(&mut report, &honest, &plan, &self.record_errors);
         report
+    }
+
+    fn offline_figures(&self) -> OfflineFigures {
+        let (total, logged_in) = (self.offline_players, self.offline_logins.len() as u64);
+        OfflineFigures { total, logged_in, read_back: self.offline_read_back }
     }
 
     fn fault_figures(&self, plan: &Plan, servers: &ServerSide) -> Vec<FaultFigures> {
@@ -98,6 +101,7 @@ impl Tally {
             inputs_dropped: impact.inputs_dropped,
             corrections: impact.corrections,
             protected_after_ms: servers.protected_after_ms.get(index).copied().flatten(),
+            moves_while_all_were_short: servers.moves_while_all_were_short.get(&index).copied(),
             bystanders_on_time_share: impact.bystanders.share(),
             recovered_on_time_share: impact.recovery.share(),
             store: (impact.store_away.0.is_some() || impact.held_logins.healthy > 0).then(|| {
@@ -109,6 +113,18 @@ impl Tally {
                     login_wait_after_return_max_ms: impact.login_wait_after_store_max.ms(),
                 }
             }),
+        });
+        figures.collect()
+    }
+
+    fn server_figures(&self, servers: &ServerSide, last_second: usize) -> Vec<ServerFigures> {
+        let figures = self.servers.iter().map(|(&id, row)| ServerFigures {
+            id,
+            sessions: row.sessions.get(last_second).copied().unwrap_or(0),
+            on_time_share: row.timely.share(),
+            pause_max_ms: row.pause_max.ms(),
+            cpu_s: servers.cpu_s_by_server.get(&id).copied(),
+            inputs_applied: row.applied.clone(),
         });
         figures.collect()
     }

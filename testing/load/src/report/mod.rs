@@ -53,6 +53,10 @@ pub struct ServerSide {
     pub generator_cores: u32,
     /// User and kernel time of all servers.
     pub server_cpu_s: f64,
+    /// The same, by the server's ID.
+    pub cpu_s_by_server: BTreeMap<u16, f64>,
+    /// The share of the run's cores that other processes or the host took, if it was measured.
+    pub foreign_cpu_share: Option<f64>,
     /// Resident memory of all servers.
     pub server_rss_mb: f64,
     /// Sent between servers, over the whole run.
@@ -64,6 +68,9 @@ pub struct ServerSide {
     /// For each of the scenario's faults, how long until every shard could survive another
     /// crash. `None` if it was not measured; if it never happened, how long the harness waited.
     pub protected_after_ms: Vec<Option<f64>>,
+    /// For each throttle that left every server short but playing, by the fault's index: how many
+    /// shards left a live server meanwhile.
+    pub moves_while_all_were_short: BTreeMap<usize, u64>,
 }
 
 /// The outcome of a run. It serializes to the report's JSON, and displays as a table.
@@ -128,6 +135,8 @@ pub struct Report {
     pub moves: BTreeMap<String, u64>,
     /// See [`ServerSide::server_cpu_s`].
     pub server_cpu_s: f64,
+    /// See [`ServerSide::foreign_cpu_share`].
+    pub foreign_cpu_share: Option<f64>,
     /// See [`ServerSide::server_rss_mb`].
     pub server_rss_mb: f64,
     /// How uneven the servers were in the last second of play.
@@ -148,6 +157,8 @@ pub struct Report {
     pub faults: Vec<FaultFigures>,
     /// By name.
     pub populations: BTreeMap<String, PlayerFigures>,
+    /// By ID.
+    pub servers: Vec<ServerFigures>,
     /// One row a second.
     pub seconds: Vec<SecondFigures>,
 }
@@ -212,6 +223,23 @@ pub struct PlayerFigures {
     pub join_ms: JoinWait,
     /// Logins that were refused at least once.
     pub joins_refused: u64,
+}
+
+/// What one server did.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerFigures {
+    /// Which server.
+    pub id: u16,
+    /// Those that it answered in the last second of play.
+    pub sessions: u64,
+    /// `None` if no input of its sessions was timed.
+    pub on_time_share: Option<f64>,
+    /// The longest gap of a healthy session of its own.
+    pub pause_max_ms: f64,
+    /// Its user and kernel time, if that was measured.
+    pub cpu_s: Option<f64>,
+    /// For each second, how many inputs its replies first showed as applied.
+    pub inputs_applied: Vec<u64>,
 }
 
 /// Percentiles, in milliseconds.
@@ -297,6 +325,9 @@ pub struct FaultFigures {
     pub logouts: u64,
     /// See [`ServerSide::protected_after_ms`].
     pub protected_after_ms: Option<f64>,
+    /// See [`ServerSide::moves_while_all_were_short`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moves_while_all_were_short: Option<u64>,
     /// Everyone else's share on time, while it lasted.
     pub bystanders_on_time_share: Option<f64>,
     /// The victims' share on time, from 3 s to 10 s after it. For a throttle, everyone's, in the

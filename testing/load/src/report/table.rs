@@ -18,7 +18,7 @@ pub struct Table {
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "scenario {}, seed {}\n", self.scenario, self.seed)?;
-        write!(f, "{}{}", self.players_table(), self.faults_table())?;
+        write!(f, "{}{}{}", self.players_table(), self.servers_table(), self.faults_table())?;
         self.write_store_outages(f)?;
         self.write_costs(f)?;
         for verdict in &self.verdicts {
@@ -54,6 +54,20 @@ impl Report {
             rows.push(row("overall", &self.players));
         }
         Table::new(head, rows)
+    }
+
+    /// A row for each server.
+    pub fn servers_table(&self) -> Table {
+        let rows = self.servers.iter().map(|server| {
+            vec![
+                server.id.to_string(),
+                server.sessions.to_string(),
+                server.on_time_share.map_or("-".into(), percent),
+                format!("{:.0}", server.pause_max_ms),
+                server.cpu_s.map_or("-".into(), |cpu_s| format!("{cpu_s:.1}")),
+            ]
+        });
+        Table::new("server|sessions|on time|pause ms|CPU s", rows.collect())
     }
 
     /// A row for each fault.

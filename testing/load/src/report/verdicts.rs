@@ -11,6 +11,7 @@ const PROMPT_JOIN_SHARE: f64 = 0.99;
 const MAX_SILENCE_MS: f64 = 250.0;
 const MAX_PAUSE_MS: f64 = 2_000.0;
 const LATE_GENERATOR_SHARE: f64 = 0.001;
+const NOTABLE_FOREIGN_SHARE: f64 = 0.03;
 
 struct Judge {
     rigour: Rigour,
@@ -42,10 +43,15 @@ fn warnings(report: &Report) -> Vec<String> {
     let players = &report.players;
     let absent = players.sessions_offered.saturating_sub(players.sessions_joined);
     let late = percent(report.generator_late_share);
+    let foreign = report.foreign_cpu_share.unwrap_or(0.0);
     let warnings = [
         (
             report.generator_late_share > LATE_GENERATOR_SHARE,
             format!("{late} of inputs left the generator over 2 ms late; that counts as latency"),
+        ),
+        (
+            foreign > NOTABLE_FOREIGN_SHARE,
+            format!("other work took {} of the run's cores", percent(foreign)),
         ),
         (
             report.states_undecided > 0,
@@ -210,12 +216,21 @@ impl Judge {
             let finding = format!("{logouts} players logged out across `{id}`");
             self.rule("T6", Rigour::SafetyAndPause, *logouts == 0, finding);
         }
+        if let Some(moves) = fault.moves_while_all_were_short {
+            let finding = format!("{moves} shards left a live server while `{id}` kept all short");
+            self.rule("T6", Rigour::Full, moves == 0, finding);
+        }
         let when = format!("{} s after `{id}` ended", throttle.recovery().as_secs());
         self.on_time("T6", fault.recovered_on_time_share.unwrap_or(0.0), &when);
     }
 
     fn joins(&mut self, honest: &Players) {
         let joins = &honest.joins;
+        if joins.refused_returning > 0 {
+            let count = joins.refused_returning;
+            let finding = format!("{count} players were refused within a minute of playing");
+            self.rule("T5", Rigour::SafetyAndPause, false, finding);
+        }
         if joins.judged > 0 {
             let share = ratio(joins.prompt, joins.judged);
             let finding = format!(
