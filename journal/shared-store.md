@@ -67,6 +67,18 @@ a time-out apart, so the last would give its shards away for nothing. It now tak
 The prototype failed five seeds of 2,000 when the store's outages were added to single faults. In four a command was kept out for over 2 s, and in one a player who had been evicted could not return.
 That is the design's price, and the promises now state it. The referee excuses a player only if a read of that very player was lost to an outage, and only until the outage ends. A cut between one server and the store excuses 2 s at most.
 
+| Sweep, at `de64f4a` | Seeds | Failed |
+| --- | --- | --- |
+| The default, with 9,757 outages and 3,104 rollbacks | 15,000 | 0 |
+| `--story beyond --store rollbacks --offline-players 100` | 3,000 | 0 |
+| `--story within --store outages` | 3,000 | 0 |
+| `--offline-players 1000` | 500 | 0 |
+| `--story beyond --faults disaster,restore,needless-loss --store outages --offline-players 200` | 1,500 | **4** |
+
+Some commits later, the last sweep failed seeds 182 and 1436, and the default failed seed 19744 of 15000 to 19999. None of these broke a promise of safety. In each, the shards were not all protected within 10 s, on links that lose 10% of all datagrams.
+Those in the last sweep have one shard, whose 200 players are in memory together. Their snapshot seems to be too much for such a link, and the simulator used to give such runs a fifth or a twentieth of the players.
+In 19744, two healthy followers were taken for stuck, one after the other, and each was then avoided for 5 s. **Neither is mended.**
+
 Of 17 planted bugs, the simulator finds 11, and a named test of the node finds each of the others. It never met an uncommitted write that did harm (rule 5) in 2,100 seeds, nor a read that outlived its era (rule 9) in 600.
 The two bugs in fencing need a write that lands after a salvage, and take some hundreds of seeds. With no handover (rule 10), the simulator at first passed, because nobody repeated a command for a player who was not in memory. Now somebody does.
 
