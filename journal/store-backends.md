@@ -51,6 +51,10 @@ and the planner might choose it for a shard's scan. A join on `surefoot.shards` 
 
 `synchronous_node_count` is 2. With 1, a commit is on two machines, and those may be the two that lose their disks. `synchronous_mode_strict` makes the last machine wait for a standby, and not confirm alone.
 
+We expected patroni to get through the loss of two disks by itself. In the first such trial, the second loss came two seconds after the promotion, before the third machine had become the new primary's synchronous standby.
+Patroni then rightly promoted nobody, the store stayed away, and the trial failed its read-back. `patronictl failover` made that machine the primary. The guide now has that step,
+and the scenario has an operator who takes it, 16 s after the second loss.
+
 Logins come back before writes do. A promoted standby answers reads at once, but commits only when the other has found it, which took 1.4 s more in the first trial. The lab counts the store as away until it commits.
 
 ## `surefoot store`

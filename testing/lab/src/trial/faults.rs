@@ -166,6 +166,7 @@ impl<'a> Faults<'a> {
                 }
             }
             Action::Add => {}
+            Action::Promote => rig.store.as_ref().context("there is no store")?.promote()?,
             Action::Starve => self.stutter(index, true, rig, now),
             Action::AcceptLoss => {
                 let (admin, _) = rig.status().context("no server answers")?;
@@ -201,7 +202,7 @@ impl<'a> Faults<'a> {
         let servers = match fault.action {
             Action::Add => vec![rig.add()?],
             Action::AwaitCrash => vec![await_crash(rig)?],
-            Action::AcceptLoss | Action::CoordinatorOutage => Vec::new(),
+            Action::AcceptLoss | Action::CoordinatorOutage | Action::Promote => Vec::new(),
             _ => {
                 let id = fault.target.earlier_fault();
                 let earlier = self.list.iter().position(|other| Some(other.id.as_str()) == id);

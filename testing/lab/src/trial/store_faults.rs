@@ -19,7 +19,7 @@ pub fn strike(
     let store = rig.store.as_mut().context("there is no store")?;
     let number = same.map_or_else(|| store.aim(), Ok)?;
     let machine = &mut store.machines[number];
-    machine.faults += 1;
+    (machine.faults, machine.was_hit) = (machine.faults + 1, true);
     if fault.action != Action::Partition {
         machine.signal(Signal::STOP);
     }

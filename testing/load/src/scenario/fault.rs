@@ -70,6 +70,8 @@ pub enum Action {
     Partition,
     /// An operator gives up on every stalled shard.
     AcceptLoss,
+    /// If PostgreSQL has no primary, an operator promotes a machine that no fault has hit.
+    Promote,
     /// An operator empties the server.
     Drain,
     /// The server's disk has no room.

@@ -123,6 +123,9 @@ fn check_references(scenario: &Scenario, source: &Source) -> Result<(), Scenario
     }
     let for_store = [Action::Kill, Action::Pause, Action::Partition, Action::Restart];
     for (index, fault) in scenario.faults.iter().enumerate() {
+        if fault.action == Action::Promote && fault.target != super::Target::default() {
+            return Err(source.error("fault", index, "target", "`promote` takes none".into()));
+        }
         if scenario.hits_store(fault) && !for_store.contains(&fault.action) {
             let problem = "the store can be hit by kill, pause, partition and restart";
             return Err(source.error("fault", index, "action", problem.into()));

@@ -32,6 +32,8 @@ const PATRONI_PORTS: [u16; 3] = [8441, 8442, 8443];
 /// The store's machines in one trial. They share an address, and are told apart by their ports.
 pub struct Store {
     pub machines: Vec<Machine>,
+    /// For each machine, if the store is PostgreSQL.
+    members: Vec<Patroni>,
     kind: StoreKind,
     watch: Watch,
 }
@@ -44,6 +46,7 @@ pub struct Machine {
     pub cuts: Vec<Cut>,
     /// How many faults now keep it from working.
     pub faults: u32,
+    pub was_hit: bool,
     command: Command,
     log: PathBuf,
 }
@@ -70,7 +73,7 @@ impl Store {
             let mut machine = Machine::embedded(plan.program, bind, cores, workspace)?;
             let watch = Watch::embedded((host, EMBEDDED_PORT).into())?;
             machine.until(|| watch.primary().is_some())?;
-            return Ok(Store { machines: vec![machine], kind, watch });
+            return Ok(Store { machines: vec![machine], members: Vec::new(), kind, watch });
         }
         let etcd = plan.etcd.context("--store postgres needs --coordinator etcd, for patroni")?;
         let password = plan.secrets.store_password.clone().context("there is no password")?;
@@ -90,7 +93,7 @@ impl Store {
         }
         let watch = Watch::postgres(members.iter().map(Patroni::superuser).collect())?;
         machines[0].until(|| watch.primary().is_some())?;
-        Ok(Store { machines, kind, watch })
+        Ok(Store { machines, members, kind, watch })
     }
 
     /// What a server is told, if it reaches the store at `host`.
@@ -106,6 +109,12 @@ impl Store {
         let candidates = self.watch.primary().into_iter().chain(0..self.machines.len());
         let mut well = candidates.filter(|index| self.machines[*index].faults == 0);
         well.next().context("no machine of the store is left to aim at")
+    }
+
+    /// Does what `docs/store.md` tells an operator to, if patroni has promoted nobody.
+    pub fn promote(&self) -> Result<()> {
+        let spared = self.machines.iter().zip(&self.members).find(|(it, _)| !it.was_hit);
+        spared.context("no machine of PostgreSQL has been spared")?.1.promote_unless_led()
     }
 
     /// Starts to look for the store's return from a fault that has just struck.
@@ -144,8 +153,15 @@ impl Machine {
 
     fn new(command: Command, disk: Disk, ports: &[u16], log: PathBuf) -> Result<Machine> {
         let cuts = ports.iter().flat_map(|port| [Cut::ToPort(*port), Cut::FromPort(*port)]);
-        let mut machine =
-            Machine { process: None, disk, cuts: cuts.collect(), faults: 0, command, log };
+        let mut machine = Machine {
+            process: None,
+            disk,
+            cuts: cuts.collect(),
+            faults: 0,
+            was_hit: false,
+            command,
+            log,
+        };
         machine.start().map(|()| machine)
     }
 

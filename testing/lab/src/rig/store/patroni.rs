@@ -116,13 +116,27 @@ impl Patroni {
 
     /// Whether this machine knows of a primary with two synchronous standbys.
     pub fn is_ready(&self) -> bool {
-        let look = || -> Result<usize> {
-            let http = reqwest::blocking::Client::builder().no_proxy();
-            let url = format!("http://{}/cluster", SocketAddr::new(self.host, self.ports.1));
-            let text = http.timeout(Duration::from_secs(1)).build()?.get(url).send()?.text()?;
-            Ok(text.matches("\"sync_standby\"").count())
-        };
-        look().is_ok_and(|standbys| standbys == 2)
+        self.members().is_ok_and(|members| members.matches("\"sync_standby\"").count() == 2)
+    }
+
+    /// The same as `patronictl failover --candidate`, unless there is a primary.
+    pub(super) fn promote_unless_led(&self) -> Result<()> {
+        if !self.members()?.contains("\"leader\"") {
+            let order = http()?.post(self.url("failover"));
+            let order = order.body(json!({ "candidate": self.name() }).to_string());
+            // Patroni answers only when it is done, and the lab cannot wait for that.
+            std::thread::spawn(move || order.timeout(super::READY_LIMIT).send());
+        }
+        Ok(())
+    }
+
+    /// As JSON, with each one's role.
+    fn members(&self) -> Result<String> {
+        Ok(http()?.get(self.url("cluster")).send()?.text()?)
+    }
+
+    fn url(&self, path: &str) -> String {
+        format!("http://{}/{path}", SocketAddr::new(self.host, self.ports.1))
     }
 
     pub(super) fn superuser(&self) -> tokio_postgres::Config {
@@ -130,6 +144,10 @@ impl Patroni {
         config.host(self.host.to_string()).port(self.ports.0);
         config.user("postgres").password(&self.password).clone()
     }
+}
+
+fn http() -> Result<reqwest::blocking::Client> {
+    Ok(reqwest::blocking::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?)
 }
 
 /// Debian keeps PostgreSQL's programs out of the path. Elsewhere, patroni looks there.
