@@ -22,7 +22,7 @@ impl Display for Report {
         self.write_store_outages(f)?;
         self.write_costs(f)?;
         for verdict in &self.verdicts {
-            writeln!(f, "{:10}{:<7}{}", verdict.outcome(), verdict.promise, verdict.finding)?;
+            writeln!(f, "{:<7}{:<10}{}", verdict.outcome(), verdict.promise, verdict.finding)?;
         }
         self.violation_examples.iter().try_for_each(|it| writeln!(f, "violation: {it}"))?;
         self.warnings.iter().try_for_each(|it| writeln!(f, "note: {it}"))?;
