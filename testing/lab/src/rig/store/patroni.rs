@@ -77,7 +77,7 @@ impl Patroni {
                 "listen": at(self.listen, self.ports.1),
                 "connect_address": at(self.host, self.ports.1),
             },
-            "etcd3": { "hosts": etcd, "use_proxies": true },
+            "etcd": { "hosts": etcd, "use_proxies": true },
             "watchdog": { "mode": "off" },
             "bootstrap": {
                 "dcs": {
