@@ -124,3 +124,22 @@ fn a_command_that_is_issued_while_a_state_waits_is_not_that_states() {
     rig.read_back();
     rig.breaks(Promise::S6);
 }
+
+#[test]
+fn a_command_that_is_applied_before_its_promised_tick_is_caught_though_that_never_comes() {
+    for receipt_comes_first in [false, true] {
+        let mut rig = played(10);
+        let mut receipt = rig.issue(1);
+        receipt.tick = receipt.tick + 100;
+        if receipt_comes_first {
+            rig.checker.command_promised(&mut rig.audit, 1, receipt);
+        }
+        rig.apply_command(1);
+        rig.step_next();
+        rig.read_back();
+        if !receipt_comes_first {
+            rig.checker.command_promised(&mut rig.audit, 1, receipt);
+        }
+        rig.breaks(Promise::S10);
+    }
+}
