@@ -55,9 +55,9 @@ impl<G: Playtest> World<G> {
         }
     }
 
-    /// Whether some player may rightly have been quarantined for no bug of its own.
-    pub fn has_replay_differed(&self) -> bool {
+    /// How many players may rightly have been quarantined for no bug of their own.
+    pub fn players_replayed_wrongly(&self) -> u64 {
         let rules = self.other_rules.iter().map(|(_, rules)| rules);
-        rules.flat_map(|it| it.struck.lock()).any(|struck| !struck.is_empty())
+        rules.flat_map(|it| it.struck.lock()).map(|struck| struck.len() as u64).sum()
     }
 }

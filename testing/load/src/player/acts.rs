@@ -188,6 +188,7 @@ impl<G: Playtest> VirtualUser<G> {
             played_at: None,
             has_joined: false,
             is_being_read: false,
+            was_wronged: false,
         });
     }
 

@@ -36,7 +36,11 @@ impl<G: Playtest> VirtualUser<G> {
             // A poisoner drops its cheat for the read-back.
             None if stage.scenario.populations[population].behaviour == Some(Behaviour::Poison) => {
             }
-            _ => players.innocents_quarantined += 1,
+            _ => {
+                let session = &mut self.sessions[self.current];
+                players.innocents_quarantined += u64::from(!session.was_wronged);
+                session.was_wronged = true;
+            }
         }
     }
 
