@@ -7,7 +7,7 @@ use surefoot_wire::ShardId;
 
 use crate::cluster::Cluster;
 use crate::damage::answer;
-use crate::store::{OFFLINE, command, commands, salvage};
+use crate::store::{OFFLINE, command, commands, depose_with_two_commands, salvage};
 
 fn players(cluster: &mut Cluster, request: Request) -> Vec<Player> {
     match answer(cluster, request) {
@@ -45,6 +45,17 @@ fn a_salvaged_replica_does_not_bring_a_deleted_player_back() {
     delete(&mut cluster, OFFLINE);
     cluster.run(250);
     salvage(&mut cluster, old_disks);
+    assert_eq!(commands(&mut cluster), Some(0));
+}
+
+#[test]
+fn what_a_deposed_leader_never_committed_does_not_bring_a_deleted_player_back() {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1);
+    let its_disk = depose_with_two_commands(&mut cluster);
+    delete(&mut cluster, OFFLINE);
+    cluster.run(250);
+    salvage(&mut cluster, its_disk);
     assert_eq!(commands(&mut cluster), Some(0));
 }
 

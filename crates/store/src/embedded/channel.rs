@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 /// Its last byte is the version of the protocol.
-const MAGIC: [u8; 8] = *b"surefoo\x01";
+const MAGIC: [u8; 8] = *b"surefoo\x02";
 const LENGTH_BYTES: usize = 4;
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 

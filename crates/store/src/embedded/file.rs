@@ -14,7 +14,7 @@ use super::channel::MAX_MESSAGE_BYTES;
 use crate::rules::{Outcome, Span, admit, check_owner, written};
 
 const FILE_NAME: &str = "players.redb";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const CACHE_BYTES: usize = 64 << 20;
 
 /// One entry: the file's format, to the record of the cluster as JSON.
@@ -110,7 +110,7 @@ impl<'a> Changes<'a> {
                 let key = (shard, row.session.0);
                 let held = self.players.get(key)?.map(|it| decode(key, it.value()));
                 // A damaged row may be the newer one, so it is never replaced.
-                if held.is_none_or(|held| held.is_some_and(|it| it.version() < row.version())) {
+                if held.is_none_or(|held| held.is_some_and(|it| row.supersedes(&it))) {
                     self.players.insert(key, &*encode(row)?)?;
                 }
             }

@@ -24,7 +24,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::Config;
 
-const SCHEMA_VERSION: i32 = 1;
+const SCHEMA_VERSION: i32 = 2;
 const DEFAULT_PORT: u16 = 5432;
 const ASK_STANDBY_EVERY: Duration = Duration::from_millis(50);
 /// Once one host says that it is the primary, the others have this long to say so too.

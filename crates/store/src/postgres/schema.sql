@@ -11,7 +11,7 @@ do $$ begin
     end if;
 end $$;
 
-create table surefoot.schema as select 1 as version;
+create table surefoot.schema as select 2 as version;
 
 -- The one cluster that this store belongs to. The record holds its game and its shard key.
 create table surefoot.cluster (
@@ -33,6 +33,8 @@ create table surefoot.players (
     id numeric(20) not null,
     tick bigint not null,
     revision bigint not null,
+    -- Of the last leader that served the player. No row is replaced by one of a lower term.
+    term bigint not null,
     x_mm bigint,
     y_mm bigint,
     z_mm bigint,
@@ -59,7 +61,7 @@ create or replace procedure surefoot.write(
     after_eras bigint[], after_epochs bigint[], after_numbers bigint[],
     firsts integer[], lasts integer[],
     ids bigint[], ticks bigint[], revisions bigint[], xs bigint[], ys bigint[], zs bigint[],
-    game_versions bigint[], states bytea[], rests bytea[],
+    game_versions bigint[], states bytea[], rests bytea[], terms bigint[],
     inout outcomes text[]
 ) language plpgsql as $$
 declare
@@ -88,17 +90,18 @@ begin
         a := firsts[n];
         z := lasts[n];
         insert into surefoot.players as held
-            (shard, id, tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, saved_at)
+            (shard, id, tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, term, saved_at)
         select shard_ids[n], surefoot.unsigned(id), tick, revision, x_mm, y_mm, z_mm, game_version,
-            state, rest, now()
+            state, rest, term, now()
         from unnest(ids[a:z], ticks[a:z], revisions[a:z], xs[a:z], ys[a:z], zs[a:z],
-            game_versions[a:z], states[a:z], rests[a:z])
-            as given(id, tick, revision, x_mm, y_mm, z_mm, game_version, state, rest)
+            game_versions[a:z], states[a:z], rests[a:z], terms[a:z])
+            as given(id, tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, term)
         on conflict on constraint players_pkey do update
-        set (tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, saved_at) = (
+        set (tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, term, saved_at) = (
             excluded.tick, excluded.revision, excluded.x_mm, excluded.y_mm, excluded.z_mm,
-            excluded.game_version, excluded.state, excluded.rest, excluded.saved_at)
-        where (held.tick, held.revision) < (excluded.tick, excluded.revision);
+            excluded.game_version, excluded.state, excluded.rest, excluded.term, excluded.saved_at)
+        where (held.tick, held.revision) < (excluded.tick, excluded.revision)
+            and held.term <= excluded.term;
     end loop;
     commit;
 end $$;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::map::Cluster;
-use surefoot_node::store::{Assignment, Description, Failure, Request, Row, Serial};
+use surefoot_node::store::{Assignment, Description, Failure, Request, Row, Serial, Term};
 use surefoot_wire::Epoch;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::ToSql;
@@ -16,7 +16,7 @@ use crate::rules::{Outcome, Span, admit, written};
 /// Each request gets one record at least. `pg_restore` makes the index after it has loaded the
 /// rows, so while the index is missing, a player that has no row may not be new.
 const READ: &str = "select asked.n, (select id from surefoot.cluster), era, epoch, number,
-        id::text, tick, revision, game_version, x_mm, y_mm, z_mm, state, rest
+        id::text, tick, revision, game_version, x_mm, y_mm, z_mm, state, rest, term
     from unnest($1::integer[], $2::bigint[], $3::bigint[], $4::bigint[])
         with ordinality as asked(shard, first, last, most, n)
     left join surefoot.shards using (shard)
@@ -27,8 +27,8 @@ const READ: &str = "select asked.n, (select id from surefoot.cluster), era, epoc
     ) as found on true
     where 'surefoot.players_pkey'::regclass is not null";
 
-const WRITE: &str = "call surefoot.write(
-    $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, null)";
+const WRITE: &str = "call surefoot.write($1, $2, $3, $4, $5, $6, $7, $8, $9, $10,
+    $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, null)";
 
 const DESCRIBE: &str = "select (select record::text from surefoot.cluster),
     array_agg(era order by shard), array_agg(epoch order by shard), array_agg(number order by shard)
@@ -90,7 +90,7 @@ impl Connection {
             lasts.push(i32::try_from(rows.len())?);
         }
         let [xs, ys, zs] = [0, 1, 2].map(|axis| column(&rows, |it| it.position.map(|it| it[axis])));
-        let parameters: [&(dyn ToSql + Sync); 19] = [
+        let parameters: [&(dyn ToSql + Sync); 20] = [
             &column(requests, |it| it.cluster.cast_signed()),
             &column(requests, |it| i32::from(it.shard.0)),
             &column(requests, |it| i64::from(it.serial.era.0)),
@@ -110,6 +110,7 @@ impl Connection {
             &column(&rows, |it| i64::from(it.game_version)),
             &column(&rows, |it| it.state.as_deref()),
             &column(&rows, |it| &it.rest[..]),
+            &column(&rows, |it| capped(it.term.0)),
         ];
         let Some(records) = self.run(WRITE, &parameters).await? else {
             return Ok(vec![Err(Failure::Empty); requests.len()]);
@@ -180,7 +181,7 @@ fn column<'a, T, C>(items: &'a [T], cell: impl Fn(&'a T) -> C) -> Vec<C> {
     items.iter().map(cell).collect()
 }
 
-/// The contract keeps ticks and serials below 2^63.
+/// The contract keeps ticks, terms and serials below 2^63.
 fn capped(number: u64) -> i64 {
     number.try_into().unwrap_or(i64::MAX)
 }
@@ -217,6 +218,7 @@ fn player(record: &Record) -> Result<Option<Row>> {
         session: SessionId(id.parse()?),
         tick: Tick(record.try_get::<_, i64>(6)?.try_into()?),
         revision: record.try_get::<_, i64>(7)?.try_into()?,
+        term: Term(record.try_get::<_, i64>(14)?.try_into()?),
         game_version: record.try_get::<_, i64>(8)?.try_into()?,
         position: optional_triple(record, 9)?,
         state: record.try_get(12)?,

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::MemoryStore;
 use surefoot_node::store::Failure::{Behind, Empty, Foreign, Superseded};
-use surefoot_node::store::{Assignment, Op, Request, Row, Serial};
+use surefoot_node::store::{Assignment, Op, Request, Row, Serial, Term};
 use surefoot_wire::ShardId;
 
 use crate::database::Database;
@@ -89,7 +89,9 @@ fn rows_come_back_whole_and_only_newer_ones_replace_them(store: &impl Subject) {
     let revised = Row { revision: 1, ..row(7, 5) };
     let same_version = Row { rest: vec![1], ..revised.clone() };
     let older = Row { revision: 9, ..row(7, 4) };
-    let cases = [(&revised, &revised), (&same_version, &revised), (&older, &revised)];
+    let uncommitted = Row { term: Term(4), ..row(7, 9) };
+    let rewound = Row { term: Term(6), ..row(7, 4) };
+    let cases = [&revised, &same_version, &older, &uncommitted, &rewound].map(|it| (it, &revised));
     for ((written, held), number) in cases.into_iter().chain([(&row(7, 6), &row(7, 6))]).zip(2..) {
         assert_eq!(store.ask(write(number, std::slice::from_ref(written))), DONE);
         assert_eq!(store.ask(fetch(7)), Ok(vec![held.clone()]));

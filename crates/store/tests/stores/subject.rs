@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use surefoot_game::{Era, Identity, SessionId, Tick};
 use surefoot_node::MemoryStore;
 use surefoot_node::map::Cluster;
-use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request, Row, Serial};
+use surefoot_node::store::{
+    Answer, Assignment, Description, Failure, Op, Request, Row, Serial, Term,
+};
 use surefoot_store::{Client, Port};
 use surefoot_wire::{Epoch, ShardId};
 
@@ -124,6 +126,7 @@ pub fn row(id: u64, tick: u64) -> Row {
         session: SessionId(id),
         tick: Tick(tick),
         revision: 0,
+        term: Term(5),
         game_version: 3,
         position: Some([-1, tick.cast_signed(), 3]),
         state: Some(vec![tick as u8; 1_200]),
