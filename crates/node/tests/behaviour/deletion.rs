@@ -36,6 +36,22 @@ fn a_deleted_player_is_kicked_and_starts_anew_at_a_later_tick() {
     assert!(anew.tick > cluster.confirmed(1).unwrap());
 }
 
+/// A frozen server may pass a request on long after its repeat at another server has succeeded.
+#[test]
+fn a_late_copy_of_a_command_neither_brings_a_deleted_player_back_nor_reaches_its_successor() {
+    let mut cluster = Cluster::playing();
+    let request = Request::Command { session: OFFLINE, key: 1, bytes: [0; _] };
+    let receipt = answer(&mut cluster, request.clone());
+    delete(&mut cluster, OFFLINE);
+    cluster.run(250);
+    assert_eq!(answer(&mut cluster, request.clone()), receipt);
+    assert_eq!(players(&mut cluster, Request::Read { session: OFFLINE }), []);
+
+    command(&mut cluster, 2);
+    assert_eq!(answer(&mut cluster, request), receipt);
+    assert_eq!(commands(&mut cluster), Some(1));
+}
+
 #[test]
 fn a_salvaged_replica_does_not_bring_a_deleted_player_back() {
     let mut cluster = Cluster::playing();
