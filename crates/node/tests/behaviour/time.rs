@@ -243,7 +243,7 @@ fn a_reset_is_smaller_than_a_short_input_for_an_empty_slot() {
     let (from, to) = (([10, 6, 6, 6], 1).into(), ports(cluster.leader()).players);
     let mut bytes = Vec::new();
     uplink.slot = Slot(99);
-    uplink.write_short(Tick(0), [], &mut bytes);
+    uplink.write_short(Tick(0), 0, [], &mut bytes);
     let sent = bytes.len();
     cluster.to_strangers.clear();
     cluster.from_players.push(Datagram { from, to, bytes });
