@@ -88,6 +88,8 @@ pub(crate) struct Strike {
     pub may_stall: bool,
     /// A throttle can slow anyone, through a follower too, so nobody is healthy before `until`.
     pub is_throttle: bool,
+    /// It gives every server less than it needs, so the fleet has no room for another player.
+    pub leaves_no_room: bool,
     pub servers: Vec<ServerId>,
 }
 

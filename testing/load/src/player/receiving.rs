@@ -160,7 +160,9 @@ impl<G: Playtest> Device<G> {
             // A client that logs in again by itself has no login of the harness's to be judged by.
             joins.refused += u64::from(self.joining.is_none());
         }
-        let deserved = why == Refusal::Full && !stage.fleet.surely_has_room_for(stage.users_in_run);
+        let is_short = stage.books.throttles(now, now).any(|it| it.leaves_no_room);
+        let has_room = !is_short && stage.fleet.surely_has_room_for(stage.users_in_run);
+        let deserved = why == Refusal::Full && !has_room;
         self.count_join(now, Answered::WithRefusal { deserved }, stage);
         self.joining.iter_mut().for_each(|joining| joining.was_refused = true);
     }
