@@ -25,7 +25,7 @@ A command whose whole effect a later one overwrites, before any state is seen, c
 A receipt can be false of its era for two honest reasons. Neither is taken on the strength of a loss alone.
 
 - **A salvaged copy** ended the era in a way that was never committed, and its successor repeats that copy's receipt. A loss must lie between the command and the receipt, a later era
-  must list that very receipt, and that era must not have begun with a state which the checker had seen without the command.
+  must list that very receipt, and that era must not have begun with a state which the checker had seen without the command, or which a few inputs and fillers lead to from one.
 - **An import** puts an era's first step off by a tick. The player's first reply must show that tick, and the command must then be at the next one, or come with the backup.
 
 A command that a new era dropped stays known as dropped through a second loss, if the next era begins with any state that was seen, or that the sent inputs lead to.
