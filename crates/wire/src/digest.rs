@@ -1,4 +1,4 @@
-//! A 64-bit digest of a state, by which a client can tell that it has predicted every byte.
+//! A 32-bit digest of a state, by which a client or a replica can tell that it has every byte right.
 //!
 //! It is a sum over the state's words, so a step costs only the words that it changes. It guards
 //! against drift, not against forgery: the packet's seal does that.
@@ -13,8 +13,8 @@ const WORD_BYTES: usize = 8;
 const POSITION: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The digest of one state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StateDigest(pub u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StateDigest(pub u32);
 
 impl StateDigest {
     /// Reads all of `state`.
@@ -23,7 +23,7 @@ impl StateDigest {
         let (words, rest) = state.as_chunks();
         let last = if rest.is_empty() { 0 } else { hash(words.len(), word(rest, 0)) };
         let hashes = words.iter().enumerate().map(|(nth, it)| hash(nth, u64::from_le_bytes(*it)));
-        StateDigest(hashes.fold(last, u64::wrapping_add))
+        StateDigest(hashes.fold(last, u32::wrapping_add))
     }
 
     /// Turns the digest of `before` into that of `after`. They may differ only within `blocks`,
@@ -42,26 +42,6 @@ impl StateDigest {
     }
 }
 
-/// The low half of a [`StateDigest`], which is logged with every step.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ShortDigest(pub u32);
-
-impl ShortDigest {
-    /// Reads all of `state`.
-    #[inline]
-    pub fn of(state: &[u8]) -> ShortDigest {
-        ShortDigest(StateDigest::of(state).0 as u32)
-    }
-
-    /// As [`StateDigest::update`]. The low half of a sum depends only on the low halves of its terms.
-    #[inline]
-    pub fn update(&mut self, blocks: Blocks, before: &[u8], after: &[u8]) {
-        let mut digest = StateDigest(self.0.into());
-        digest.update(blocks, before, after);
-        self.0 = digest.0 as u32;
-    }
-}
-
 /// The state is padded with zeros.
 #[inline(always)]
 fn word(state: &[u8], nth: usize) -> u64 {
@@ -71,6 +51,6 @@ fn word(state: &[u8], nth: usize) -> u64 {
 }
 
 #[inline(always)]
-fn hash(nth: usize, word: u64) -> u64 {
-    mix(word.wrapping_add(POSITION.wrapping_mul(nth as u64)))
+fn hash(nth: usize, word: u64) -> u32 {
+    mix(word.wrapping_add(POSITION.wrapping_mul(nth as u64))) as u32
 }

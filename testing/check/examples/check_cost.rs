@@ -51,6 +51,7 @@ fn main() {
                 form: Form::Delta,
                 since,
                 payload,
+                digest: None,
             };
             for event in [Event::Heard(&reply, None), Event::Confirmed { tick, corrected: false }] {
                 checker.client_event(&mut audit, now, 0, server, &event);

@@ -52,8 +52,7 @@ impl<I> Call<I> {
     pub fn of_event(now: Time, client: ClientId, server: SocketAddr, event: &Event) -> Self {
         let event = match *event {
             Event::Heard(reply, _) => {
-                let Reply { epoch, number, account, marks, form, since, payload } = reply.clone();
-                let reply = Reply { epoch, number, account, marks, form, since, payload: &[] };
+                let (payload, reply) = (reply.payload, reply.with_payload(&[]));
                 return Call::Reply(now, client, server, reply, payload.to_vec());
             }
             Event::Joined => Event::Joined,
@@ -98,7 +97,7 @@ impl<G: Playtest> Checker<G> {
                 Call::Left(now, client, how) => self.client_left(audit, now, client, &how),
                 Call::Input(sent, input) => self.input_sent(audit, sent, &input),
                 Call::Reply(now, client, server, reply, payload) => {
-                    let reply = Reply { payload: &payload, ..reply };
+                    let reply = reply.with_payload(&payload);
                     self.client_event(audit, now, client, server, &Event::Heard(&reply, None));
                 }
                 Call::Event(now, client, server, event) => {

@@ -94,6 +94,11 @@ impl Player {
         Ok(())
     }
 
+    /// See [`Client::set_send_rate`].
+    pub fn set_send_rate(&mut self, hz: u32) {
+        self.client.set_send_rate(hz);
+    }
+
     /// When the next input was due, if it is.
     pub fn input_due(&self, now_ms: f64) -> Option<f64> {
         let now = time(now_ms);

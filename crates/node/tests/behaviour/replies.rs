@@ -1,5 +1,7 @@
 //! Short headers and digests: each is used while it can be, and given up when it cannot.
 
+use std::collections::VecDeque;
+
 use surefoot_check::Promise;
 use surefoot_node::counters::{Count, Dropped};
 use surefoot_node::settings::{Replies, Settings};
@@ -25,7 +27,8 @@ fn progress(cluster: &mut Cluster, passes: u8) -> u64 {
 #[track_caller]
 fn assert_steady(cluster: &mut Cluster, form: Form) {
     assert!(progress(cluster, 20) >= 19);
-    assert_eq!(Form::of_short(&cluster.players[0].heard), Some(form));
+    assert!(Form::of_short(&cluster.players[0].heard).is_some());
+    assert_eq!(cluster.players[0].told_by, Some(form));
     assert!(Header::read(&cluster.from_players[0].bytes).unwrap().short.is_some());
 }
 
@@ -84,9 +87,29 @@ fn a_slowed_session_is_sent_digests_until_the_overload_ends() {
     (0..SERVERS).for_each(|server| press(&mut cluster, server, 100, true));
     cluster.run(200);
     assert!(progress(&mut cluster, 100) >= 90);
-    assert_eq!(Form::of_short(&cluster.players[0].heard), Some(Form::Digest));
+    assert_eq!(cluster.players[0].told_by, Some(Form::Digest));
     (0..SERVERS).for_each(|server| press(&mut cluster, server, 10, false));
     (0..5).for_each(|_| cluster.run(200));
     assert_steady(&mut cluster, Form::Delta);
     assert_eq!(cluster.players[0].audit.findings().violations, []);
+}
+
+#[test]
+fn packets_do_not_grow_with_the_round_trip_and_a_lost_one_costs_nothing() {
+    let sizes = [8, 16].map(|delay_passes| {
+        let mut cluster = playing(Replies::Delta);
+        let mut on_the_way = VecDeque::from(vec![Vec::new(); delay_passes]);
+        for pass in 0..2_600 {
+            on_the_way.push_back(std::mem::take(&mut cluster.from_players));
+            cluster.from_players = on_the_way.pop_front().unwrap();
+            let before = cluster.confirmed(0);
+            cluster.players[0].is_deaf = pass % 50 == 25;
+            cluster.run(1);
+            assert!(pass < 300 || cluster.players[0].is_deaf || cluster.confirmed(0) > before);
+        }
+        assert_eq!(cluster.count(Count::Fillers), 0);
+        assert_eq!(cluster.players[0].audit.findings().violations, []);
+        (cluster.from_players[0].bytes.len(), cluster.players[0].heard.len())
+    });
+    assert!(sizes[1].0 <= sizes[0].0 + 2 && sizes[1].1 <= sizes[0].1 + 2, "{sizes:?}");
 }

@@ -48,6 +48,19 @@ pub unsafe extern "C" fn surefoot_client_set_token(
     with(client, |client| client.set_token(Time(now_ns), unsafe { parse(token) }?))
 }
 
+/// Sends only about `hz` packets a second, from 10 to 100, each with several inputs. That spares the
+/// servers and the network, and delays each input by up to the time between two packets.
+#[unsafe(no_mangle)]
+pub extern "C" fn surefoot_client_set_send_rate(
+    client: Option<&mut SurefootClient>,
+    hz: u32,
+) -> SurefootResult {
+    with(client, |client| {
+        client.inner.set_send_rate(hz);
+        Ok(())
+    })
+}
+
 /// Ends the connection. Send once more, to say goodbye.
 #[unsafe(no_mangle)]
 pub extern "C" fn surefoot_client_leave(client: Option<&mut SurefootClient>) -> SurefootResult {

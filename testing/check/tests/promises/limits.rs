@@ -97,5 +97,14 @@ fn s5_a_client_that_changes_an_input_is_caught_unless_its_prediction_is_trusted(
 }
 
 fn whole(account: Account, marks: Vec<Mark>, payload: &[u8]) -> Reply<'_> {
-    Reply { epoch: Epoch(1), number: 1, account, marks, form: Form::Whole, since: None, payload }
+    Reply {
+        epoch: Epoch(1),
+        number: 1,
+        account,
+        marks,
+        form: Form::Whole,
+        since: None,
+        payload,
+        digest: None,
+    }
 }

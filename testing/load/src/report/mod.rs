@@ -119,7 +119,8 @@ pub struct Report {
     pub path: String,
     /// What most replies told their states by: `delta`, `digest` or `whole`.
     pub replies: Replies,
-    /// The share of datagrams to players that were digests, as a slowed session's replies are.
+    /// The share of replies whose states only a digest confirmed: a slowed session's, and each that
+    /// followed a lost or overtaken one.
     pub digest_share: f64,
     /// See [`ServerSide::server_cores`].
     pub server_cores: u32,

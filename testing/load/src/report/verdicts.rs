@@ -63,10 +63,7 @@ fn warnings(report: &Report) -> Vec<String> {
         ),
         (
             report.digest_share > 0.0,
-            format!(
-                "{} of replies were digests, which carry no state",
-                percent(report.digest_share)
-            ),
+            format!("{} of states were confirmed only by a digest", percent(report.digest_share)),
         ),
         (report.reads_failed > 0, format!("the API did not answer {} reads", report.reads_failed)),
         (

@@ -33,8 +33,8 @@ pub fn undo_delta(delta: &[u8], state: &mut [u8]) -> Option<()> {
     bytes.next().is_none().then_some(())
 }
 
-/// The digest of `docs/protocol.md`, as its bytes are sent.
-pub fn digest(state: &[u8]) -> [u8; 8] {
+/// The digest of `docs/protocol.md`.
+pub fn digest(state: &[u8]) -> u32 {
     let hash = |(word, nth): (&[u8], u64)| {
         let word = word.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte));
         let mut mixed = word.wrapping_add(nth.wrapping_mul(0x9e37_79b9_7f4a_7c15));
@@ -42,7 +42,7 @@ pub fn digest(state: &[u8]) -> [u8; 8] {
         mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
         mixed ^ mixed >> 31
     };
-    state.chunks(8).zip(0..).map(hash).fold(0, u64::wrapping_add).to_le_bytes()
+    state.chunks(8).zip(0..).map(hash).fold(0, u64::wrapping_add) as u32
 }
 
 /// Applies all but the first `skipped` codes.
@@ -104,6 +104,6 @@ mod tests {
     #[test]
     fn the_digest_is_the_one_that_servers_send() {
         let state = Vec::from_iter((0..=250).map(|byte: u8| byte.wrapping_mul(37)));
-        assert_eq!(super::digest(&state), StateDigest::of(&state).0.to_le_bytes());
+        assert_eq!(super::digest(&state), StateDigest::of(&state).0);
     }
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use surefoot_check::{Audit, Checker, ClientId, Profile, Sent};
 use surefoot_client::Client;
 use surefoot_game::{Playtest, SessionId, Time};
+use surefoot_wire::state::Form;
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
 
 use super::toy::{DRIFTS, TOY, Toy};
@@ -17,8 +18,12 @@ pub struct Player {
     pub audit: Audit<Toy>,
     /// Whether the client's steps come out wrong.
     pub drifts: bool,
+    /// Whether what it is sent gets lost.
+    pub is_deaf: bool,
     /// The last datagram that it was sent.
     pub heard: Vec<u8>,
+    /// What the last reply told its state by.
+    pub told_by: Option<Form>,
     checker: Checker<Toy>,
     id: ClientId,
 }
@@ -36,7 +41,18 @@ impl Player {
         checker.client_started(&mut audit, now, 0);
         let client = Client::new(now, &TOY, token.clone(), [0; 32]);
         let (address, heard) = (([10, 0, 0, number], 1).into(), Vec::new());
-        Player { address, token, client, audit, drifts: false, heard, checker, id: 0 }
+        Player {
+            address,
+            token,
+            client,
+            audit,
+            drifts: false,
+            is_deaf: false,
+            heard,
+            told_by: None,
+            checker,
+            id: 0,
+        }
     }
 
     pub fn log_in_again(&mut self, now: Time) {
@@ -62,7 +78,11 @@ impl Player {
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
+        if self.is_deaf {
+            return;
+        }
         self.heard = packet.to_vec();
+        self.told_by = self.client.open_reply(&mut packet.to_vec()).ok().map(|it| it.form);
         DRIFTS.set(self.drifts);
         let _ = self.client.handle_datagram(now, from, &mut packet.to_vec(), |event| {
             DRIFTS.set(false);
