@@ -168,9 +168,10 @@ impl AdminClient {
         self.send(Method::POST, &format!("/v1/players/{session}/kick"), |it| it).map(drop)
     }
 
-    /// Deletes a player.
-    pub fn delete(&self, session: SessionId) -> Result<(), AdminError> {
-        self.send(Method::DELETE, &format!("/v1/players/{session}"), |it| it).map(drop)
+    /// Deletes a player, unless a deletion with this key has done so already.
+    pub fn delete(&self, session: SessionId, key: &str) -> Result<(), AdminError> {
+        let path = format!("/v1/players/{session}");
+        self.send(Method::DELETE, &path, |it| it.query(&[("key", key)])).map(drop)
     }
 
     /// What has become of up to [`MAX_BULK`] confirmed commands.

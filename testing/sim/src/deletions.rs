@@ -45,7 +45,8 @@ impl<G: Playtest> World<G> {
                 creation_of(next)
             }
             1 if !created.is_empty() => {
-                Request::Delete { session: created.swap_remove(rng.within(0..created.len())) }
+                let session = created.swap_remove(rng.within(0..created.len()));
+                Request::Delete { session, key: u128::MAX }
             }
             _ => return,
         };
@@ -63,7 +64,7 @@ impl<G: Playtest> World<G> {
             (Request::Command { session, .. }, _) if IDS.contains(&session.0) => {
                 refused.push(*session)
             }
-            (Request::Delete { session }, Response::Done) => {
+            (Request::Delete { session, .. }, Response::Done) => {
                 _ = deleted_at.insert(*session, self.now)
             }
             (_, Response::Players(players))

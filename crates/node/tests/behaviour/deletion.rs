@@ -17,7 +17,7 @@ fn players(cluster: &mut Cluster, request: Request) -> Vec<Player> {
 }
 
 fn delete(cluster: &mut Cluster, session: SessionId) {
-    assert_eq!(answer(cluster, Request::Delete { session }), Response::Done);
+    assert_eq!(answer(cluster, Request::Delete { session, key: 0 }), Response::Done);
 }
 
 #[test]
@@ -50,6 +50,23 @@ fn a_late_copy_of_a_command_neither_brings_a_deleted_player_back_nor_reaches_its
     command(&mut cluster, 2);
     assert_eq!(answer(&mut cluster, request), receipt);
     assert_eq!(commands(&mut cluster), Some(1));
+}
+
+#[test]
+fn a_late_copy_of_a_deletion_spares_the_player_who_has_started_anew() {
+    for has_played in [true, false] {
+        let mut cluster = Cluster::playing();
+        has_played.then(|| command(&mut cluster, 1));
+        delete(&mut cluster, OFFLINE);
+        assert_eq!(players(&mut cluster, Request::Read { session: OFFLINE }), []);
+        command(&mut cluster, 2);
+        cluster.run(250);
+        delete(&mut cluster, OFFLINE);
+        assert_eq!(commands(&mut cluster), Some(1));
+
+        answer(&mut cluster, Request::Delete { session: OFFLINE, key: 3 });
+        assert_eq!(players(&mut cluster, Request::Read { session: OFFLINE }), []);
+    }
 }
 
 #[test]
