@@ -95,9 +95,22 @@ One run, with three servers, etcd and one PostgreSQL 15, followed [the guide](..
 
 After each recovery a backup had the 2,000 players of the dump, equal in all but what a new era changes.
 
+## What an independent search found
+
+[The report](../reports/offline-search.md) has the runs.
+
+**A higher version is not always a later one.** We had noted that a deposed leader's replica holds entries that were never committed, and had not seen that do harm. With real processes it did, at the first try:
+salvaged by `accept-loss`, it brought deleted players back and erased confirmed commands of offline ones. Versions order only committed states. So a row now names the *term*, era and epoch, of the last leader that served the history it comes from,
+and is never replaced by a row of a lower term. A leader logs its term, but one that has salvaged a replica does so only in the new era.
+Ordering by term first and version second would be wrong: a later leader may rewind a player whom it cannot replay, to before that player's row. So both must hold.
+Reading each stale player before writing it would have spared the column, but needs a second way through eviction.
+
+**A tombstone keeps its keys.** A command that timed out at a frozen server was repeated at another, and the player was then deleted. When the first server woke, it passed the command on, and the player was back.
+Now the keys outlive the deletion, and pending commands count as applied to the state that was erased. Listing them as lost would invite the backend to send them again.
+A late deletion did the reverse, and erased a player who had started anew. So a deletion has a key too, and leaves a tombstone even of somebody who has never played. The key is required, or "every request is safe to repeat" would have an exception.
+
 ## What remains
 
 - A player who was offline during a loss has no client to tell. It can only see that its tick is from a new era.
 - An old cluster that still runs after `adopt-store` goes on answering its connected clients, in the old era. It cannot be told from a cluster whose `store.url` is wrong, which must not stop.
 - If a shard loses every replica and the store goes back in time at once, nothing remembers the lost write. The shard does begin a new era.
-- A salvaged replica may be a deposed leader's, with steps that were never committed. Their tick can be higher than that of the store's row, which they then replace. We have not seen it happen.
