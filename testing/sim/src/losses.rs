@@ -169,7 +169,13 @@ impl<G: Playtest> World<G> {
     fn judge_export(&mut self, shard: ShardId, asked_at: Time, players: &[Player]) {
         let Some(era) = players.first().map(|player| player.tick.era()) else { return };
         let offline = self.losses.offline.clone().into_iter();
-        for (session, _) in offline.filter(|(_, created_at)| *created_at < asked_at) {
+        // A page ends early before a player whose steps could not be replayed.
+        let last = players.last().map(|player| player.session);
+        let struck = self.other_rules.iter().flat_map(|(_, it)| it.struck.lock());
+        let is_next = |it: &SessionId| Some(*it) > last && self.cluster.shard_of(*it) == shard;
+        let end = struck.flat_map(|struck| struck.iter().copied().find(is_next)).next();
+        let is_on_page = |session| end.is_none_or(|end| session < end);
+        for (session, _) in offline.filter(|&(it, made_at)| made_at < asked_at && is_on_page(it)) {
             let exists = players.iter().any(|player| player.session == session);
             let may_be_restored = self.losses.restored && self.losses.backup.contains_key(&session);
             if !may_be_restored
