@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use surefoot_net::thread::{allowed_cores, pin_to_cores};
 use surefoot_node::guard::Guard;
 use tokio::runtime::{Builder, Runtime};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -16,6 +17,9 @@ use crate::config::Log;
 
 /// A disk turns a panic on these threads, which a damaged file can cause, into a disk fault.
 const DISK_THREADS: [&str; 2] = [OPENING_THREAD, "journal"];
+
+/// The other threads take about a fifteenth as much time as the workers.
+const WORKERS_PER_OTHER_CORE: usize = 8;
 
 thread_local! {
     /// The guard of the worker that runs on this thread.
@@ -67,6 +71,15 @@ pub fn catch_panic<T>(code: impl FnOnce() -> T) -> Option<T> {
     let outcome = catch_unwind(AssertUnwindSafe(code));
     IS_CATCHING.set(false);
     outcome.ok()
+}
+
+/// Keeps this thread, and all that it starts, off the workers' cores, where each would make a few
+/// inputs late whenever it ran. That needs enough other cores: one for each eight workers.
+pub fn keep_off_cores(workers: &[usize]) -> io::Result<()> {
+    let mut others = allowed_cores()?;
+    others.retain(|core| !workers.contains(core));
+    let is_enough = !workers.is_empty() && others.len() * WORKERS_PER_OTHER_CORE >= workers.len();
+    if is_enough { pin_to_cores(&others) } else { Ok(()) }
 }
 
 /// Two threads, so that one large export or frame does not hold up the health checks.
