@@ -18,6 +18,10 @@ use toml::{Table, Value};
 use super::Options;
 use crate::cli::{Io, Route, StoreKind};
 
+/// Waking a thread costs a fleet's machines far more than one machine's loopback, so their workers
+/// gather for twice the usual time. `set` can replace it.
+const GATHER_US: u32 = 1_000;
+
 /// The runs that were chosen, in the file's order.
 pub struct Plan {
     pub runs: Vec<Run>,
@@ -106,7 +110,7 @@ impl Default for Keys {
             admit: None,
             generators: None,
             generator_threads: None,
-            relays: 2,
+            relays: 3,
             relay_io: Io::Sockets,
             etcd_members: 3,
             etcd_on: EtcdOn::OwnMachines,
@@ -218,7 +222,7 @@ impl Keys {
         config.coordinator = CoordinatorConfig::embedded("unused");
         (config.workers, config.cluster.shards) = (self.workers, self.shards);
         (config.node.mtu, config.node.founding_servers) = (self.mtu, self.servers.into());
-        config.node.replies = self.replies;
+        (config.node.replies, config.gather_us) = (self.replies, GATHER_US);
         let file = tempfile::NamedTempFile::new()?;
         config.write(file.path())?;
         let admit = self.admit.iter().map(|whom| format!("node.admit={whom}"));

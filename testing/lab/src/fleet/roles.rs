@@ -8,6 +8,10 @@ use surefoot_node::map::ServerId;
 use super::machine::Probe;
 use super::plan::{EtcdOn, Keys, Way};
 
+/// So many bundled players keep a generator's thread under half busy. More threads than that needs
+/// would each send smaller bundles, and a fleet pays by the packet.
+const BUNDLED_PER_THREAD: usize = 2_200;
+
 /// Machines, by their places in the list of hosts.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Roles {
@@ -56,7 +60,14 @@ impl Roles {
         // One core is left for the kernel's share of the network.
         let kept = 1 + if keys.path == Way::Relayed { usize::from(keys.relays) } else { 0 };
         let cores = generators.iter().map(|machine| probes[machine].cores).min().unwrap_or(1);
-        let threads = keys.generator_threads.map_or(cores.saturating_sub(kept).max(1), usize::from);
+        let useful = match keys.path {
+            Way::Bundled => {
+                (keys.sessions as usize).div_ceil(generators.len() * BUNDLED_PER_THREAD)
+            }
+            Way::Relayed | Way::Direct => cores,
+        };
+        let usual = useful.min(cores.saturating_sub(kept)).max(1);
+        let threads = keys.generator_threads.map_or(usual, usize::from);
         Ok(Roles { servers, generators, etcd, left_out, generator_threads: threads })
     }
 
@@ -97,7 +108,8 @@ mod tests {
 
     #[test]
     fn the_probe_leaves_out_at_most_a_tenth() {
-        let roles = Roles::assign(&Keys { servers: 20, ..Keys::default() }, &probes(60)).unwrap();
+        let keys = Keys { servers: 20, sessions: 1_000_000, ..Keys::default() };
+        let roles = Roles::assign(&keys, &probes(60)).unwrap();
         assert_eq!(roles.servers, Vec::from_iter(40..60));
         assert_eq!((roles.generators.len(), roles.generator_threads), (31, 6));
         assert_eq!((roles.etcd, roles.left_out), (vec![8, 7, 0], vec![6, 5, 4, 3, 2, 1]));
@@ -105,6 +117,12 @@ mod tests {
         let roles = Roles::assign(&few, &probes(60)).unwrap();
         assert_eq!((roles.servers, roles.left_out), (vec![7, 8, 9], vec![1]));
         assert!(Roles::assign(&few, &probes(8)).is_err());
+    }
+
+    #[test]
+    fn a_light_bundled_load_gets_fewer_threads() {
+        let keys = Keys { servers: 20, sessions: 200_000, ..Keys::default() };
+        assert_eq!(Roles::assign(&keys, &probes(60)).unwrap().generator_threads, 3);
     }
 
     #[test]
