@@ -1,14 +1,15 @@
 //! The project's chores. `cargo xtask --help` lists them.
 
 mod book;
+mod cost;
 mod failover;
+mod pgo;
 mod planted_bugs;
 mod play;
 mod plots;
 mod test;
 mod tools;
 mod trials;
-mod tuned;
 mod web;
 
 use std::path::Path;
@@ -37,8 +38,10 @@ enum Task {
     PlantedBugs(planted_bugs::Args),
     /// Runs a suite of full-size trials on real processes, and prints one line for each.
     Trials(trials::Args),
-    /// Builds a faster server and lab in target/tuned, guided by a profile of short trials.
-    Tuned,
+    /// Counts the instructions that an input takes, and fails if they have risen by over 3%.
+    Cost(cost::Args),
+    /// Builds a faster server and lab in target/pgo, guided by a profile of short trials.
+    Pgo(pgo::Args),
     /// Draws the plots of the README and of reports/ from the committed data.
     Plots,
     /// Kills a server under a few players, and draws the README's moving picture from their record.
@@ -57,7 +60,8 @@ fn main() -> Result<()> {
         Task::Plots => plots::run(&shell),
         Task::Failover(args) => failover::draw(&shell, args),
         Task::Book => book::build(&shell),
-        Task::Tuned => tuned::build(&shell),
+        Task::Cost(args) => cost::run(&shell, &args),
+        Task::Pgo(args) => pgo::build(&shell, &args),
         Task::Install => tools::install(&shell),
         Task::PlantedBugs(args) => planted_bugs::run(&shell, &args),
         Task::Trials(args) => trials::run(&shell, &args),

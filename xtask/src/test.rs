@@ -35,6 +35,7 @@ pub fn run(shell: &Shell) -> Result<()> {
             steps.run(&suite.name, program)?;
         }
         steps.run("examples in the API docs", command(shell, "cargo test --workspace --doc"))?;
+        steps.run("instructions an input", command(shell, "cargo xtask cost"))?;
         // Its output is not hidden, because it may have to ask for root to install a browser.
         let _quiet = shell.push_env("CARGO_TERM_QUIET", "true");
         match web::prepare_tests(shell) {

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Debian packages, each with a shell test for whether the machine has what it provides.
-const PACKAGES: [(&str, &str); 12] = [
+const PACKAGES: [(&str, &str); 13] = [
     ("etcd-server", "command -v etcd"),
     ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
     ("patroni", "command -v patroni"),
@@ -17,6 +17,7 @@ const PACKAGES: [(&str, &str); 12] = [
     ("g++", "command -v cc && command -v c++"),
     ("prometheus", "command -v prometheus && command -v promtool"),
     ("systemd", "command -v systemd-analyze"),
+    ("valgrind", "command -v valgrind"),
     ("libfaketime", "find /usr/lib* -maxdepth 3 -name libfaketimeMT.so.1 | grep ."),
 ];
 
