@@ -50,8 +50,6 @@ pub enum Call {
     Spawn,
     /// To give a state's position.
     Position,
-    /// To give a state's footprint.
-    Footprint,
     /// To repeat the saved steps of a server that it was taking over from.
     Replay,
 }

@@ -13,7 +13,7 @@ fn report(cluster: &mut Cluster, number: u32, player: u64) {
     let incident = Incident {
         session: SessionId(player),
         cause: Cause::Loop,
-        call: Call::Footprint,
+        call: Call::Step,
         message: String::new(),
         inputs: Vec::new(),
     };
