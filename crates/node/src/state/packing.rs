@@ -123,6 +123,10 @@ impl<'a, Row: Pod> Rows<'a, Row> {
     #[inline(always)]
     fn peek_word(&self) -> u64 {
         let rest = &self.bytes[self.next_bit / 8..];
+        // A short row lies within one word, wherever in a byte it begins.
+        if let Some(word) = rest.first_chunk().filter(|_| size_of::<Row>() < WORD_BYTES) {
+            return u64::from_le_bytes(*word) >> (self.next_bit % 8);
+        }
         let window = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
         (u128::from_le_bytes(window) >> (self.next_bit % 8)) as u64
     }

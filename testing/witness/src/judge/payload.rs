@@ -37,12 +37,16 @@ pub fn undo_delta(delta: &[u8], state: &mut [u8]) -> Option<()> {
 pub fn digest(state: &[u8]) -> u32 {
     let hash = |(word, nth): (&[u8], u64)| {
         let word = word.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte));
-        let mut mixed = word.wrapping_add(nth.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let mut mixed = nth.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        mixed ^ mixed >> 31
+        let keyed = word ^ mixed ^ mixed >> 31;
+        let product = (keyed >> 32) * (keyed & 0xffff_ffff);
+        product ^ product >> 32
     };
-    state.chunks(8).zip(0..).map(hash).fold(0, u64::wrapping_add) as u32
+    let mut padded = state.to_vec();
+    padded.resize(state.len().next_multiple_of(64), 0);
+    padded.chunks(8).zip(1..).map(hash).fold(0, u64::wrapping_add) as u32
 }
 
 /// Applies all but the first `skipped` codes.
