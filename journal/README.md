@@ -35,6 +35,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Touching less memory](footprint.md) | A step's footprint, lazier followers, and a generator that keeps up |
 | [One step for each input](one-step-client.md) | The client's prediction as the lab's replay, and where a generator's time goes |
 | [What the load costs](generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile |
+| [What an input costs](input-cost.md) | Counting instructions, a cheaper digest, and an aim that was missed |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
 | [Copying in the background](background-copy.md) | A failover does not wait for offline players, and how none is lost or taken for new. Until `34221ac` |

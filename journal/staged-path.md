@@ -69,6 +69,8 @@ and would show the connection IDs.
 
 ## Huge pages
 
+This was [taken out again](input-cost.md#direct-capacity): a move could stop a worker for 18 ms.
+
 [footprint.md](footprint.md) found a tenth to gain from mimalloc, at two thirds more memory. It would also break S12: a looping call is abandoned only outside
 the C library, so that it is never left from the middle of `malloc`. Instead a background thread asks the kernel to move the threads' heaps to huge pages
 (`MADV_COLLAPSE`, Linux 6.1), every two seconds. Trimming the heap splits those pages again, so the heap is now trimmed only when over a third of it is free.
