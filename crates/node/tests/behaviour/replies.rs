@@ -103,9 +103,10 @@ fn packets_do_not_grow_with_the_round_trip_and_a_lost_one_costs_nothing() {
             on_the_way.push_back(std::mem::take(&mut cluster.from_players));
             cluster.from_players = on_the_way.pop_front().unwrap();
             let before = cluster.confirmed(0);
-            cluster.players[0].is_deaf = pass % 50 == 25;
+            let is_lost = pass % 50 == 25;
+            cluster.players[0].held = is_lost.then(Vec::new);
             cluster.run(1);
-            assert!(pass < 300 || cluster.players[0].is_deaf || cluster.confirmed(0) > before);
+            assert!(pass < 300 || is_lost || cluster.confirmed(0) > before);
         }
         assert_eq!(cluster.count(Count::Fillers), 0);
         assert_eq!(cluster.players[0].audit.findings().violations, []);

@@ -286,3 +286,21 @@ fn a_player_on_a_long_link_loses_none_of_its_first_inputs() {
         assert_eq!(cluster.count(Count::Fillers), fillers, "{delay_passes}0 ms");
     }
 }
+
+#[test]
+fn a_first_state_that_overtakes_the_welcome_is_not_lost() {
+    let mut cluster = alone();
+    cluster.players[0].log_in_again(cluster.now);
+    let from = ports(cluster.leader()).players;
+    loop {
+        cluster.players[0].held = Some(Vec::new());
+        cluster.run(1);
+        let (now, player) = (cluster.now, &mut cluster.players[0]);
+        let held = player.held.take().unwrap();
+        held.iter().rev().for_each(|packet| player.hear(now, from, packet));
+        if player.client.endpoint().is_some() {
+            return assert_eq!(player.client.status(now), Status::Playing);
+        }
+        assert!(now < Duration::from_secs(60).into());
+    }
+}

@@ -48,7 +48,7 @@ pub unsafe extern "C" fn surefoot_client_set_token(
     with(client, |client| client.set_token(Time(now_ns), unsafe { parse(token) }?))
 }
 
-/// Sends only about `hz` packets a second, from 10 to 100, each with several inputs. That spares the
+/// Sends only about `hz` packets a second, from 25 to 100, each with several inputs. That spares the
 /// servers and the network, and delays each input by up to the time between two packets.
 #[unsafe(no_mangle)]
 pub extern "C" fn surefoot_client_set_send_rate(

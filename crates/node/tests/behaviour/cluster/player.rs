@@ -18,8 +18,8 @@ pub struct Player {
     pub audit: Audit<Toy>,
     /// Whether the client's steps come out wrong.
     pub drifts: bool,
-    /// Whether what it is sent gets lost.
-    pub is_deaf: bool,
+    /// If set, what it is sent is kept here, and not heard.
+    pub held: Option<Vec<Vec<u8>>>,
     /// The last datagram that it was sent.
     pub heard: Vec<u8>,
     /// What the last reply told its state by.
@@ -47,7 +47,7 @@ impl Player {
             client,
             audit,
             drifts: false,
-            is_deaf: false,
+            held: None,
             heard,
             told_by: None,
             checker,
@@ -78,8 +78,8 @@ impl Player {
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
-        if self.is_deaf {
-            return;
+        if let Some(held) = &mut self.held {
+            return held.push(packet.to_vec());
         }
         self.heard = packet.to_vec();
         self.told_by = self.client.open_reply(&mut packet.to_vec()).ok().map(|it| it.form);
