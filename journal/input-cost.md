@@ -60,6 +60,10 @@ Two causes of the fall were known. Moving a worker's heap to huge pages took 10 
 A server's other threads took 2 to 4% of a worker's core. A server with `cores` now keeps them on its remaining cores, if it has one for each eight workers. The lab still confines a whole server to its workers' cores,
 since a figure for each core must count all the work. So this helps a real deployment, and not that figure.
 
+The largest of those threads were the API's, and their work was the lab's own. Each generator reads 20 players a second, and all reads went to the first server. In one trial of four servers, its API took 5.6% of its core,
+the journal 1.3%, the coordinator 1.1% and the watchdog 0.5%. It used 9.0 s of CPU where the others used 8.1 and 8.2, and capacity is judged at the worst server. A trial now sends the same reads to each server in turn,
+while every shard is protected. We did not read less, or gather reads for longer, since either would weaken their check.
+
 ## A fleet's defaults
 
 On 20 servers with 200,000 bundled players, the defaults had 98.89% of inputs on time, and three generator threads a machine in place of six had 99.77%. On six servers, a gather of 1,200 µs alone took
