@@ -26,8 +26,8 @@ pub(crate) struct Stage<G: Playtest> {
     pub scenario: Arc<Scenario>,
     /// By population.
     pub ids: Vec<IdPicker>,
-    /// Over all parts.
-    pub users_in_run: u64,
+    /// The size of each population, over all parts.
+    pub sizes: Vec<u32>,
     pub sessions_may_exist: bool,
     /// The players that the world held before the run.
     pub offline: OfflinePlayers,

@@ -87,6 +87,7 @@ fn a_slowed_session_is_sent_digests_until_the_overload_ends() {
     (0..SERVERS).for_each(|server| press(&mut cluster, server, 100, true));
     cluster.run(200);
     assert!(progress(&mut cluster, 100) >= 90);
+    assert_eq!(Form::of_short(&cluster.players[0].heard), Some(Form::Digest));
     assert_eq!(cluster.players[0].told_by, Some(Form::Digest));
     (0..SERVERS).for_each(|server| press(&mut cluster, server, 10, false));
     (0..5).for_each(|_| cluster.run(200));

@@ -161,7 +161,8 @@ impl<G: Playtest> Device<G> {
             joins.refused += u64::from(self.joining.is_none());
         }
         let is_short = stage.books.throttles(now, now).any(|it| it.leaves_no_room);
-        let has_room = !is_short && stage.fleet.surely_has_room_for(stage.users_in_run);
+        let offered = stage.scenario.offered_by(now - Time(0), &stage.sizes);
+        let has_room = !is_short && stage.fleet.surely_has_room_for(offered);
         let deserved = why == Refusal::Full && !has_room;
         self.count_join(now, Answered::WithRefusal { deserved }, stage);
         self.joining.iter_mut().for_each(|joining| joining.was_refused = true);

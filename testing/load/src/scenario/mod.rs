@@ -112,6 +112,13 @@ impl Scenario {
         self.populations.iter().map(size).collect()
     }
 
+    /// How many players may have asked to join by `at`, if the populations have these `sizes`.
+    pub(crate) fn offered_by(&self, at: Duration, sizes: &[u32]) -> u64 {
+        let all = self.populations.iter().zip(sizes);
+        let begun = all.filter(|(it, _)| it.join_s.low <= at.as_secs_f64());
+        begun.map(|(_, size)| u64::from(*size)).sum()
+    }
+
     /// Whether `fault` is aimed at the player store.
     pub fn hits_store(&self, fault: &Fault) -> bool {
         match &fault.target {
