@@ -3,8 +3,9 @@
 use arbitrary::Arbitrary;
 use surefoot_game::{SessionId, Tick};
 use surefoot_node::admin::Request;
+use surefoot_node::settings::Keys;
 use surefoot_wire::input::Report;
-use surefoot_wire::{Keyring, Kind, ShardId};
+use surefoot_wire::{Kind, ShardId};
 
 use crate::cluster::{CLUSTER_ID, Cluster, Datagram, SECRET, SERVERS, ports};
 use crate::edit::{Edit, nonce};
@@ -139,8 +140,8 @@ enum PeerMove {
 
 /// Anything at the peers' port. Peers are trusted, so a lie may do harm, but never by a panic.
 pub fn peers(bytes: &[u8]) {
-    let keys = Keyring::new(&format!("surefoot 4 peers of cluster {CLUSTER_ID}"), &[SECRET]);
-    let (_, key) = keys.expect("one secret is enough").current();
+    let keys = Keys::new(CLUSTER_ID, &[SECRET], &[SECRET]);
+    let (_, key) = keys.expect("one secret is enough").peers.current();
     let mut cluster = Cluster::playing();
     for next in script(bytes, MOVES) {
         match next {
