@@ -23,8 +23,8 @@ export function toast(title, detail = '') {
 }
 
 export class Hud {
-  constructor(client, neighbours) {
-    setInterval(() => this.#update(client, neighbours.count), UPDATE_EVERY_MS);
+  constructor(client) {
+    setInterval(() => this.#update(client, client.neighbours().length), UPDATE_EVERY_MS);
   }
 
   showLocation({ shard, owner }) {

@@ -4,7 +4,6 @@ import init, { World } from '../pkg/skyreach_wasm.js';
 import * as backend from './backend.js';
 import { Controls } from './controls.js';
 import { $, Hud, toast } from './hud.js';
-import { Neighbours } from './neighbours.js';
 import { Client } from './net/client.js';
 import { Stage } from './scene/stage.js';
 import { isPredicting, wireTools } from './tools.js';
@@ -29,13 +28,12 @@ async function ticket() {
 }
 
 async function main() {
-  const [{ token, world_seed, relays, local }] = await Promise.all([ticket(), init()]);
+  const [{ token, world_seed, relays, views, local }] = await Promise.all([ticket(), init()]);
   const stage = new Stage($('view'), new World(BigInt(world_seed)), options.get('quality'));
   const controls = new Controls($('view'), (input) => client.tell('steer', input));
-  const neighbours = new Neighbours(session);
-  const hud = new Hud(client, neighbours);
+  const hud = new Hud(client);
   wireTools({ session, client, controls }, local);
-  client.tell('join', { session, token, relays, transport: options.get('transport') });
+  client.tell('join', { session, token, relays, views, transport: options.get('transport') });
   setInterval(() => backend.locate(session).then(hud.showLocation, () => {}), LOCATE_EVERY_MS);
   toast('Welcome to Skyreach', 'Run into a swirling column, then jump and hold Space to ride it up to the islands.');
 
@@ -43,9 +41,8 @@ async function main() {
     controls.advance(seconds);
     const { predicted, confirmed } = client.poses();
     if (!predicted) return;
-    neighbours.follow(confirmed.position_m);
     const me = isPredicting() ? predicted : confirmed;
-    stage.draw(seconds, { me, ghost: confirmed, others: neighbours.advance(seconds), aim: controls });
+    stage.draw(seconds, { me, ghost: confirmed, others: client.neighbours(), aim: controls });
   });
 }
 

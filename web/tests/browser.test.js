@@ -74,6 +74,43 @@ for (const transport of ['WebTransport', 'WebSocket']) {
   });
 }
 
+test('two players see each other, and one runs smoothly through the death of its server', async (t) => {
+  const [runner, watcher] = [await openTab(t, browser), await openTab(t, browser)];
+  const [player] = [await join(runner), await join(watcher)];
+  const sessionOf = (page) => page.evaluate('sessionStorage.session');
+  const sees = async (page, other) =>
+    page.evaluate(async (session) => new Map((await import('./src/main.js')).client.neighbours()).has(session), await sessionOf(other));
+  // Far from the bots, where only these two can be in view.
+  for (const [page, x] of [[runner, 5000], [watcher, 5010]]) {
+    const command = { teleport: { x, y: -1000, z: 5000 } };
+    await page.evaluate(async (command) => (await import('./src/backend.js')).command(sessionStorage.session, command), command);
+  }
+  await until('the bots are out of sight', async () => (await watcher.textContent('#near')) === '1');
+  await until('each sees the other', async () => (await sees(runner, watcher)) && sees(watcher, runner));
+
+  await watcher.evaluate(async (session) => {
+    const { client } = await import('./src/main.js');
+    globalThis.seen = [];
+    setInterval(() => seen.push([performance.now(), new Map(client.neighbours()).get(session)?.position_m]), 10);
+  }, await sessionOf(runner));
+  await run(runner, player);
+  await cluster.whole();
+  await runner.keyboard.press('Digit4');
+  await until('the page tells of the takeover', async () => /took over/.test(await runner.textContent('#toast')));
+  const after = await run(runner, player);
+  const latest = () => watcher.evaluate('seen.at(-1)[1]');
+  await until('the watcher has seen it get there', async () => distance(await latest(), (await player.read()).confirmed.position_m) < 4);
+
+  const seen = await watcher.evaluate('seen');
+  assert.ok(seen.every(([, position]) => position), 'the runner was never out of view');
+  assert.ok(distance(seen[0][1], after.confirmed.position_m) > 1);
+  // Views come ten times a second. Had they been drawn as they came, few samples would differ.
+  const places = new Set(seen.map(([, position]) => position.join())).size;
+  const seconds = (seen.at(-1)[0] - seen[0][0]) / 1000;
+  t.diagnostic(`${places} places in ${seen.length} samples over ${seconds.toFixed(1)} s`);
+  assert.ok(places > seen.length / 4);
+});
+
 test('WebTransport carries a packet that is too large for a datagram, both ways', async (t) => {
   const echo = createSocket('udp4', (packet, { port, address }) => echo.send(packet, port, address));
   await once(echo.bind(0, '127.0.0.1'), 'listening');

@@ -6,7 +6,7 @@ use bytemuck::{Pod, bytes_of, bytes_of_mut};
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
-use crate::{Blocks, Coder, Game, Layout, SessionId};
+use crate::{Appearance, Blocks, Coder, Game, Layout, Presence, SessionId};
 
 /// The rules of `G`, except that they fail on each [`Bug::trigger`]. It goes by the name of `G`,
 /// so clients that run the sound rules can play on it. Never build a real server from it.
@@ -129,5 +129,21 @@ impl<G: Game> Game for Buggy<G> {
 
     fn position(&self, state: &G::State) -> [i64; 3] {
         self.0.position(state)
+    }
+
+    fn appearance(&self, state: &G::State) -> Appearance {
+        self.0.appearance(state)
+    }
+
+    fn visibility(&self, state: &G::State) -> u64 {
+        self.0.visibility(state)
+    }
+
+    fn may_see(&self, viewer: &Presence, other: &Presence) -> bool {
+        self.0.may_see(viewer, other)
+    }
+
+    fn view_range_mm(&self) -> u32 {
+        self.0.view_range_mm()
     }
 }

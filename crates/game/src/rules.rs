@@ -4,7 +4,7 @@ use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
-use crate::{Blocks, Coder, Layout};
+use crate::{Appearance, Blocks, Coder, Layout, Presence};
 
 /// The largest state. With its headers, it still fits one datagram.
 pub const MAX_STATE_BYTES: usize = 1216;
@@ -113,8 +113,30 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// Applies a command. The engine calls it just before a step.
     fn command(&self, state: &mut Self::State, command: &Self::Command);
 
-    /// Where the player is, in millimetres, with `y` up. Used for smoothing and for the feed.
+    /// Where the player is, in millimetres, with `y` up. Used for smoothing, the feed and views.
     fn position(&self, state: &Self::State) -> [i64; 3];
+
+    /// All that other players are shown of this one, besides its ID, its tick and its position.
+    fn appearance(&self, _state: &Self::State) -> Appearance {
+        Appearance::default()
+    }
+
+    /// Whatever else [`Game::may_see`] needs to know of a player, such as a team, an instance or a
+    /// cloak. View servers are told it, and clients are not.
+    fn visibility(&self, _state: &Self::State) -> u64 {
+        0
+    }
+
+    /// Whether `viewer` may be told of `other`, who is within range. A view server asks before
+    /// every view, and sends nothing of a player who is hidden. It asks often, so keep it cheap.
+    fn may_see(&self, _viewer: &Presence, _other: &Presence) -> bool {
+        true
+    }
+
+    /// How far a player can see others, up to [`MAX_VIEW_RANGE_MM`](crate::MAX_VIEW_RANGE_MM).
+    fn view_range_mm(&self) -> u32 {
+        200_000
+    }
 }
 
 /// Fails the build, when called in a `const` block, if a game's types are too large or empty.

@@ -48,7 +48,7 @@ pub enum Call {
     Filler,
     /// To make a new player's state.
     Spawn,
-    /// To give a state's position.
+    /// To give a state's position, appearance or visibility.
     Position,
     /// To repeat the saved steps of a server that it was taking over from.
     Replay,

@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 
 use crate::failovers::Failovers;
 use crate::rules::Rules;
+use crate::view_servers::ViewServers;
 use crate::worker::{Control, Handle, Report};
 use crate::{Config, Secrets};
 
@@ -27,6 +28,7 @@ pub struct Hub {
     pub workers: Vec<Handle>,
     pub secrets: RwLock<Secrets>,
     pub failovers: Failovers,
+    pub views: ViewServers,
     pub draining: AtomicBool,
     pub recent_servers: Mutex<Option<(Instant, Arc<[ServerStatus]>)>>,
     /// The date by the first worker, and when it said so.

@@ -23,6 +23,8 @@ mod rules;
 mod secrets;
 mod serve;
 mod stalls;
+mod view;
+mod view_servers;
 mod worker;
 
 use std::time::SystemTime;

@@ -4,6 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use surefoot_game::{Game, bytemuck};
+use surefoot_wire::view::Range;
 
 use crate::serve::process::catch_panic;
 
@@ -20,6 +21,7 @@ pub(crate) trait Rules: Send + Sync {
     fn parse_command(&self, json: Value) -> serde_json::Result<Vec<u8>>;
     fn view(&self, state: &[u8]) -> Option<Value>;
     fn position_mm(&self, state: &[u8]) -> Option<[i64; 3]>;
+    fn view_range(&self) -> Range;
 }
 
 impl<G: Served> Rules for G {
@@ -50,5 +52,9 @@ impl<G: Served> Rules for G {
     fn position_mm(&self, state: &[u8]) -> Option<[i64; 3]> {
         let state = bytemuck::try_pod_read_unaligned(state).ok()?;
         catch_panic(|| self.position(&state))
+    }
+
+    fn view_range(&self) -> Range {
+        Range::new(self.view_range_mm())
     }
 }

@@ -26,6 +26,9 @@ pub struct Secrets {
     pub admin: Vec<Secret>,
     /// They seal bundles. They are all that a relay holds. Without any, no relay is heard.
     pub relays: Vec<Secret>,
+    /// Bearer tokens for the view feed, and for asking a view server who is near a point. They are
+    /// all that a view server holds.
+    pub views: Vec<Secret>,
     /// The password of `coordinator.user`.
     pub etcd_password: Option<String>,
     /// The password of the user in `store.url`, if the store is PostgreSQL.
@@ -41,6 +44,7 @@ impl Secrets {
             peers: fresh(),
             admin: fresh(),
             relays: fresh(),
+            views: fresh(),
             ..Secrets::default()
         }
     }
@@ -59,10 +63,15 @@ impl Secrets {
 
     pub(crate) fn load_any(file: Option<&Path>) -> Result<Secrets> {
         let mut secrets = file.map(Secrets::read).transpose()?.unwrap_or_default();
-        let Secrets { tokens, peers, admin, relays, etcd_password, store_password } = &mut secrets;
-        for (name, list) in
-            [("TOKENS", tokens), ("PEERS", peers), ("ADMIN", admin), ("RELAYS", relays)]
-        {
+        let Secrets { tokens, peers, admin, relays, views, etcd_password, store_password } =
+            &mut secrets;
+        for (name, list) in [
+            ("TOKENS", tokens),
+            ("PEERS", peers),
+            ("ADMIN", admin),
+            ("RELAYS", relays),
+            ("VIEWS", views),
+        ] {
             if let Ok(text) = std::env::var(format!("SUREFOOT_SECRET_{name}")) {
                 let parsed = text.split(',').map(|text| Secret::try_from(text.to_owned()));
                 let parsed: Result<_, _> = parsed.collect();
@@ -84,9 +93,9 @@ impl Secrets {
         toml::from_str(&text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             anyhow!(
-                "{name}, line {}: expected `tokens`, `peers`, `admin` and `relays`, each a list of \
-                 32-byte secrets in unpadded URL-safe base64, and perhaps `etcd_password` and \
-                 `store_password`",
+                "{name}, line {}: expected `tokens`, `peers`, `admin`, `relays` and `views`, each a \
+                 list of 32-byte secrets in unpadded URL-safe base64, and perhaps `etcd_password` \
+                 and `store_password`",
                 before.matches('\n').count() + 1
             )
         })
@@ -99,6 +108,7 @@ impl Secrets {
             ("peers", &self.peers),
             ("admin", &self.admin),
             ("relays", &self.relays),
+            ("views", &self.views),
         ];
         let mut table = toml::Table::new();
         for (name, list) in lists {
@@ -122,6 +132,11 @@ impl Secrets {
         Secrets { relays: self.relays.clone(), ..Secrets::default() }
     }
 
+    /// The part that a view server may be given.
+    pub fn for_views(&self) -> Secrets {
+        Secrets { views: self.views.clone(), ..Secrets::default() }
+    }
+
     /// The part that opens the store of offline players.
     pub fn for_store(&self) -> Credentials {
         Credentials { peers: self.peers.clone(), password: self.store_password.clone() }
@@ -133,9 +148,19 @@ impl Secrets {
         keys.transpose().map_err(|rule| anyhow!("bad `relays` secrets: {rule}"))
     }
 
-    /// Whether `bearer` is one of the admin tokens. The time taken does not say how close it is.
+    /// Whether `bearer` is one of the admin tokens.
     pub fn admits(&self, bearer: &str) -> bool {
-        Secret::try_from(bearer.to_owned())
-            .is_ok_and(|given| self.admin.iter().any(|known| known.0.ct_eq(&given.0).into()))
+        is_among(&self.admin, bearer)
     }
+
+    /// Whether `bearer` is one of the view secrets.
+    pub fn admits_view(&self, bearer: &str) -> bool {
+        is_among(&self.views, bearer)
+    }
+}
+
+/// The time taken does not say how close `bearer` is.
+fn is_among(secrets: &[Secret], bearer: &str) -> bool {
+    Secret::try_from(bearer.to_owned())
+        .is_ok_and(|given| secrets.iter().any(|known| known.0.ct_eq(&given.0).into()))
 }

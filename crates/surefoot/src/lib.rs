@@ -15,9 +15,10 @@
 //! | `c` | handing the client to an engine in C or C++ | `c::export_game!` |
 
 pub use surefoot_game::{
-    BLOCK_BYTES, Blocks, Coder, Digest, Era, Field, Game, Identity, Layout, Loaded,
-    MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, Mismatch, Movement, Playtest, Pod,
-    SessionId, TICK, Tick, Time, Zeroable, assert_deterministic, bytemuck, fixed,
+    Appearance, BLOCK_BYTES, Blocks, Coder, Digest, Era, Field, Game, Identity, Layout, Loaded,
+    MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, MAX_VIEW_RANGE_MM, Mismatch, Movement,
+    Playtest, Pod, Presence, SessionId, TICK, Tick, Time, Zeroable, assert_deterministic, bytemuck,
+    fixed,
 };
 
 #[cfg(feature = "c")]

@@ -5,6 +5,9 @@ import { Track } from '../track.js';
 /** Frames fall between ticks. Drawing this far back leaves a tick on either side. */
 const DRAW_BEHIND_MS = 16;
 
+/** The same, for the other players, whom the thread reports less often. */
+const NEIGHBOURS_BEHIND_MS = 32;
+
 export const HISTORY = 130;
 
 const sharedNow = () => performance.timeOrigin + performance.now();
@@ -13,6 +16,7 @@ export class Client {
   #worker = new Worker(new URL('worker.js', import.meta.url), { type: 'module' });
   #predicted = new Track();
   #confirmed = new Track();
+  #neighbours = new Map();
   /** The newest of the wasm `Player`'s snapshots. */
   latest = { status: 'joining' };
   /** The longest wait for a newer saved state, since this was last set to 0. */
@@ -22,7 +26,7 @@ export class Client {
   #progressAt = Infinity;
 
   constructor() {
-    this.#worker.onmessage = ({ data }) => this.#take(data);
+    this.#worker.onmessage = ({ data }) => (data.neighbours ? this.#see(data) : this.#take(data));
   }
 
   /** Calls one of the handlers in `worker.js`. */
@@ -34,6 +38,17 @@ export class Client {
   poses() {
     const at = sharedNow() - DRAW_BEHIND_MS;
     return { predicted: this.#predicted.at(at), confirmed: this.#confirmed.at(at) };
+  }
+
+  /** Each `[session, pose]` of the other players, to draw now. */
+  neighbours() {
+    const at = sharedNow() - NEIGHBOURS_BEHIND_MS;
+    return Array.from(this.#neighbours, ([session, track]) => [session, track.at(at)]);
+  }
+
+  #see({ at, neighbours }) {
+    this.#neighbours = new Map(neighbours.map(([session]) => [session, this.#neighbours.get(session) ?? new Track()]));
+    for (const [session, pose] of neighbours) this.#neighbours.get(session).add(at, pose);
   }
 
   #take(snapshot) {

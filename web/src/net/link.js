@@ -1,4 +1,4 @@
-// Datagrams to and from one relay: over WebTransport where it works, otherwise over a WebSocket.
+// Datagrams to and from one relay or view server: over WebTransport where it works, otherwise over a WebSocket.
 
 /** Where UDP is blocked, WebTransport does not fail: it hangs. */
 const CONNECT_WITHIN_MS = 3000;

@@ -7,18 +7,20 @@ import { Link } from './link.js';
 import { LinkProfile } from './link_profile.js';
 
 const PUMP_EVERY_MS = 4;
+const NEIGHBOURS_EVERY_MS = 15;
 const SPRINT = 2;
 /** The hack makes this many inputs for each that is due. */
 const HACK_RATE = 3;
 
 const [up, down] = [new LinkProfile(), new LinkProfile()];
 const links = new Map();
-let player, session, relays, transport, endpoint;
+let player, session, relays, views, transport, endpoint;
 let controls = { yaw: 0, pitch: 0, forward: 0, right: 0, buttons: 0 };
 /** Buttons pressed since the last input: a tap between two ticks still counts. */
 let tapped = 0;
 let hack = { inputsLeft: 0 };
 let reportedAt = 0;
+let neighboursAt = 0;
 
 function linkTo(endpoint) {
   if (!links.has(endpoint)) {
@@ -26,7 +28,7 @@ function linkTo(endpoint) {
       down.put(performance.now(), { endpoint, bytes });
       pump();
     };
-    links.set(endpoint, new Link(relays[endpoint], transport, receive));
+    links.set(endpoint, new Link(relays[endpoint] ?? views[endpoint], transport, receive));
   }
   return links.get(endpoint);
 }
@@ -57,7 +59,8 @@ function makeInputs(now) {
 function pump() {
   const now = performance.now();
   for (const packet of down.arrived(now)) {
-    if (player.handle_datagram(now, packet.endpoint, packet.bytes)) endpoint = packet.endpoint;
+    if (packet.endpoint in views) player.handle_view(now, packet.endpoint, packet.bytes);
+    else if (player.handle_datagram(now, packet.endpoint, packet.bytes)) endpoint = packet.endpoint;
   }
   makeInputs(now);
   for (let datagram; (datagram = player.poll_transmit(now)); datagram.free()) {
@@ -65,13 +68,18 @@ function pump() {
   }
   for (const packet of up.arrived(now)) linkTo(packet.endpoint).send(packet.bytes);
   if (now - reportedAt > 20) report(now, now);
+  if (now - neighboursAt >= NEIGHBOURS_EVERY_MS) {
+    neighboursAt = now;
+    postMessage({ at: performance.timeOrigin + now, neighbours: JSON.parse(player.neighbours(now)) });
+  }
   if (player.take_needs_token()) renewToken();
 }
 
 async function renewToken() {
   try {
     const ticket = await backend.ticket(session);
-    relays = ticket.relays;
+    ({ relays, views } = ticket);
+    player.set_view_servers(Object.keys(views));
     player.set_token(performance.now(), ticket.token);
   } catch {
     setTimeout(renewToken, 1000);
@@ -80,9 +88,10 @@ async function renewToken() {
 
 const handlers = {
   async join(joining) {
-    ({ session, relays, transport } = joining);
+    ({ session, relays, views, transport } = joining);
     await init();
-    player = new Player(performance.now(), joining.token, crypto.getRandomValues(new Uint8Array(32)));
+    player = new Player(performance.now(), joining.token, crypto.getRandomValues(new Uint8Array(64)));
+    player.set_view_servers(Object.keys(views));
     setInterval(pump, PUMP_EVERY_MS);
   },
   steer(newer) {

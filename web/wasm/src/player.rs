@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use skyreach::{Input, Skyreach, State, View};
-use surefoot::client::{Client, Ending, Event, Status, Token};
+use skyreach::{Figure, Input, Skyreach, State, View};
+use surefoot::client::{Client, Ending, Event, Neighbours, Status, Token, Watcher};
 use surefoot::{Game, Loaded, Tick, Time};
 use wasm_bindgen::prelude::{JsError, wasm_bindgen};
 
@@ -12,15 +12,17 @@ use wasm_bindgen::prelude::{JsError, wasm_bindgen};
 #[wasm_bindgen]
 pub struct Player {
     client: Client<Skyreach>,
+    watcher: Watcher,
+    neighbours: Neighbours,
     world: Loaded<Skyreach>,
     tally: Tally,
     needs_token: bool,
 }
 
-/// A packet, and the endpoint in the token that it is for.
+/// A packet, and the endpoint that it is for.
 #[wasm_bindgen(getter_with_clone)]
 pub struct Datagram {
-    /// A relay's UDP address, which names the relay.
+    /// The UDP address of a relay or a view server, which names it.
     pub endpoint: String,
     /// What to send.
     pub bytes: Vec<u8>,
@@ -58,6 +60,13 @@ struct Pose {
     view: View,
 }
 
+#[derive(Serialize)]
+struct Other {
+    #[serde(flatten)]
+    figure: Figure,
+    position_m: [f64; 3],
+}
+
 impl From<(Tick, &State)> for Pose {
     fn from((tick, state): (Tick, &State)) -> Pose {
         Pose { tick: tick.0 as u32, view: state.view() }
@@ -74,13 +83,23 @@ fn parse(token: &str) -> Result<Token, JsError> {
 
 #[wasm_bindgen]
 impl Player {
-    /// Starts to log in. `random` is 32 bytes from `crypto.getRandomValues`.
+    /// Starts to log in. `random` is 64 bytes from `crypto.getRandomValues`.
     #[wasm_bindgen(constructor)]
     pub fn new(now_ms: f64, token: &str, random: &[u8]) -> Result<Player, JsError> {
         let token = parse(token)?;
         let world = Loaded::new(token.world_seed);
-        let client = Client::new(time(now_ms), &world, token, random.try_into()?);
-        Ok(Player { client, world, tally: Tally::default(), needs_token: false })
+        let (for_client, for_watcher) = random.split_at(random.len() / 2);
+        let client = Client::new(time(now_ms), &world, token, for_client.try_into()?);
+        let watcher = Watcher::new(Vec::new(), for_watcher.try_into()?);
+        let neighbours = Neighbours::default();
+        Ok(Player {
+            client,
+            watcher,
+            neighbours,
+            world,
+            tally: Tally::default(),
+            needs_token: false,
+        })
     }
 
     /// Whether, since the last call, a login was refused that only a fresh token can mend.
@@ -97,6 +116,12 @@ impl Player {
     /// See [`Client::set_send_rate`].
     pub fn set_send_rate(&mut self, hz: u32) {
         self.client.set_send_rate(hz);
+    }
+
+    /// See [`Watcher::set_servers`].
+    pub fn set_view_servers(&mut self, servers: Vec<String>) -> Result<(), JsError> {
+        self.watcher.set_servers(servers.iter().map(|it| it.parse()).collect::<Result<_, _>>()?);
+        Ok(())
     }
 
     /// When the next input was due, if it is.
@@ -119,14 +144,18 @@ impl Player {
         self.client.push_input(time(now_ms), input);
     }
 
-    /// See [`Client::poll_transmit`].
+    /// See [`Client::poll_transmit`] and [`Watcher::poll_transmit`].
     pub fn poll_transmit(&mut self, now_ms: f64) -> Option<Datagram> {
         let mut bytes = Vec::new();
-        let endpoint = self.client.poll_transmit(time(now_ms), &mut bytes)?;
+        let now = time(now_ms);
+        let endpoint = match self.client.poll_transmit(now, &mut bytes) {
+            Some(relay) => relay,
+            None => self.watcher.poll_transmit(now, &self.client.view_pass()?, &mut bytes)?,
+        };
         Some(Datagram { endpoint: endpoint.to_string(), bytes })
     }
 
-    /// Takes in a packet from an endpoint. Returns whether it was authentic.
+    /// Takes in a packet from a relay. Returns whether it was authentic.
     pub fn handle_datagram(&mut self, now_ms: f64, endpoint: &str, mut bytes: Vec<u8>) -> bool {
         let Ok(endpoint) = endpoint.parse() else { return false };
         let before = self.predicted_mm();
@@ -147,6 +176,24 @@ impl Player {
             self.tally.corrected_m += x.hypot(y).hypot(z);
         }
         handled.is_ok()
+    }
+
+    /// Takes in a packet from a view server.
+    pub fn handle_view(&mut self, now_ms: f64, endpoint: &str, mut bytes: Vec<u8>) {
+        let (now, Ok(from)) = (time(now_ms), endpoint.parse()) else { return };
+        if let Ok(Some(view)) = self.watcher.handle_datagram(now, from, &mut bytes) {
+            self.neighbours.handle_view(now, &view, drop);
+        }
+    }
+
+    /// As JSON, each `[session, pose]` of the other players, as they should be drawn now.
+    pub fn neighbours(&mut self, now_ms: f64) -> String {
+        self.neighbours.advance(time(now_ms), drop);
+        let others = self.neighbours.iter().map(|it| {
+            let position_m = it.position_mm.map(|mm| mm / 1e3);
+            (it.session.to_string(), Other { figure: it.appearance.into(), position_m })
+        });
+        crate::json(&Vec::from_iter(others))
     }
 
     /// As JSON, all that the page shows of this player.

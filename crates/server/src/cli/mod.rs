@@ -19,7 +19,7 @@ use surefoot_node::map::ServerId;
 
 use self::remote::Remote;
 use crate::api::{Release, TokenRequest};
-use crate::{Config, Secrets, Served, relay, serve};
+use crate::{Config, Secrets, Served, relay, serve, view};
 
 /// Runs the authoritative movement of every player in one world, and keeps it through crashes.
 #[derive(Parser)]
@@ -31,6 +31,8 @@ enum Command {
     Serve(Serve),
     /// Run a relay, which bundles players' packets for the servers
     Relay(relay::Relay),
+    /// Run a view server, which tells each client who is near it
+    View(view::View),
     /// Run a store of offline players. It is one copy, so production needs PostgreSQL
     Store(store::Store),
     /// Show the servers and shards. Exits with 3 if any shard is stalled
@@ -184,6 +186,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::Up(up) => up.run(),
         Command::Serve(serve) => serve.run::<G>(),
         Command::Relay(relay) => relay.run(),
+        Command::View(view) => view.run::<G>(),
         Command::Store(store) => store.run(),
         Command::Status { json, remote } => {
             let status = remote.client()?.status()?;

@@ -64,10 +64,13 @@ pub async fn feed(
 }
 
 fn corner(text: &Option<String>, unbounded: i64) -> Answer<[i64; 3]> {
-    let Some(text) = text else { return Ok([unbounded; 3]) };
+    text.as_deref().map_or(Ok([unbounded; 3]), point)
+}
+
+pub fn point(text: &str) -> Answer<[i64; 3]> {
     let numbers: Option<Vec<i64>> = text.split(',').map(|it| it.trim().parse().ok()).collect();
-    let corner = numbers.and_then(|numbers| numbers.try_into().ok());
-    corner.ok_or_else(|| Refusal::bad_request("a corner is x,y,z in whole millimetres"))
+    let point = numbers.and_then(|numbers| numbers.try_into().ok());
+    point.ok_or_else(|| Refusal::bad_request("a point is x,y,z in whole millimetres"))
 }
 
 impl Subscriber {

@@ -11,6 +11,7 @@ mod players;
 pub mod problem;
 mod quarantine;
 mod store_loss;
+pub mod view_feed;
 
 use std::future::ready;
 use std::net::{SocketAddr, TcpListener};
@@ -38,6 +39,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::feed::point;
 pub use self::metrics::Scrape;
 use self::problem::{Answer, Refusal};
 use crate::config::Tls;
@@ -104,10 +106,19 @@ pub fn openapi() -> String {
     description.to_pretty_json().expect("a description is plain data") + "\n"
 }
 
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    headers.get(AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")
+}
+
 fn is_admitted(hub: &Hub, headers: &HeaderMap) -> bool {
-    let header = headers.get(AUTHORIZATION).and_then(|it| it.to_str().ok());
-    let bearer = header.and_then(|it| it.strip_prefix("Bearer "));
-    bearer.is_some_and(|bearer| hub.secrets.read().admits(bearer))
+    bearer(headers).is_some_and(|bearer| hub.secrets.read().admits(bearer))
+}
+
+async fn authorize_view(State(hub): Shared, request: Request, next: Next) -> Answer<Response> {
+    if !bearer(request.headers()).is_some_and(|bearer| hub.secrets.read().admits_view(bearer)) {
+        return Err(Refusal::new(StatusCode::UNAUTHORIZED, "the view secret is missing or wrong"));
+    }
+    Ok(next.run(request).await)
 }
 
 async fn authorize(State(hub): Shared, request: Request, next: Next) -> Answer<Response> {
@@ -141,7 +152,12 @@ impl Listener {
 
     pub async fn serve(self, hub: Arc<Hub>) -> Result<()> {
         let guarded = guarded_routes().route_layer(from_fn_with_state(hub.clone(), authorize));
+        let for_views = axum::Router::new()
+            .route(view_feed::FRAME_PATH, get(view_feed::frame))
+            .route(view_feed::GAME_PATH, get(view_feed::game))
+            .route_layer(from_fn_with_state(hub.clone(), authorize_view));
         let app = axum::Router::from(open_routes().merge(guarded))
+            .merge(for_views)
             .merge(dashboard::page())
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(map_response(problem::as_json))

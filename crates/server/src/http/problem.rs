@@ -43,7 +43,7 @@ impl IntoResponse for Refusal {
 /// Wraps the text of any failure, whether ours or that of axum's own parsers.
 pub async fn as_json(response: Response) -> Response {
     let status = response.status();
-    if status.is_success() {
+    if status.is_success() || status.is_redirection() {
         return response;
     }
     let text = axum::body::to_bytes(response.into_body(), 1 << 16).await.unwrap_or_default();

@@ -1,4 +1,4 @@
-//! A relay's flags for browsers. Its [`Gateway`] runs beside the HTTP port, on no relay's thread.
+//! The flags for browsers, of a relay or a view server. Its [`Gateway`] runs beside the HTTP port.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;

@@ -7,9 +7,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use axum::body::Body;
-use axum::extract::{Path, Query, Request, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, HOST, ORIGIN, X_FRAME_OPTIONS};
+use axum::extract::{Path, Request, State};
+use axum::http::header::{CACHE_CONTROL, HOST, ORIGIN, X_FRAME_OPTIONS};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::{Next, from_fn, map_response};
 use axum::response::{IntoResponse, Redirect, Response};
@@ -24,7 +23,7 @@ use surefoot_wire::Token;
 use tokio::time::{Instant, sleep};
 use tower_http::services::ServeDir;
 
-use crate::api::{ClusterStatus, CommandRequest, Commanded, Location, Subscription, TokenRequest};
+use crate::api::{ClusterStatus, CommandRequest, Commanded, Location, TokenRequest};
 use crate::http::dashboard;
 use crate::http::problem::{self, Answer, Refusal};
 use crate::serve::process;
@@ -38,6 +37,8 @@ pub struct Backend {
     pub cluster: AdminClient,
     /// Where the relay takes browsers.
     pub gateway: SocketAddr,
+    /// The view server's address, and where it takes browsers.
+    pub view: (SocketAddr, SocketAddr),
     /// To the loop that owns the processes.
     pub kills: mpsc::Sender<ServerId>,
 }
@@ -50,7 +51,6 @@ impl Backend {
             .route("/play/{session}/location", get(async |it, id| locate(it, id).await.map(Json)))
             .route("/play/{session}/command", post(command))
             .route("/play/{session}/kill-owner", post(kill_owner))
-            .route("/play/feed", get(feed))
             .route(dashboard::FIGURES_PATH, get(figures))
             .layer(map_response(problem::as_json))
             .merge(dashboard::page());
@@ -114,6 +114,7 @@ async fn ticket(State(backend): Shared, Path(session): Path<SessionId>) -> Answe
         "token": text,
         "world_seed": token.world_seed.to_string(),
         "relays": { token.endpoints[0].to_string(): format!("http://{}/", backend.gateway) },
+        "views": { backend.view.0.to_string(): format!("http://{}/", backend.view.1) },
         "local": true,
     })))
 }
@@ -149,20 +150,6 @@ async fn kill_owner(backend: Shared, session: Path<SessionId>) -> Answer<Json<Se
 fn is_whole(status: &ClusterStatus) -> bool {
     let mut loads = status.servers.iter().flat_map(|server| &server.loads);
     status.is_protected() && loads.all(|load| load.condition != Condition::Down)
-}
-
-async fn feed(
-    State(backend): Shared,
-    Query(wants): Query<Subscription>,
-) -> Answer<impl IntoResponse> {
-    let mut frames = backend.ask(move |cluster| cluster.feed(&wants)).await?;
-    let (sender, mut lines) = tokio::sync::mpsc::channel(1);
-    tokio::task::spawn_blocking(move || {
-        frames
-            .all(|it| sender.blocking_send(serde_json::to_string(&it).map(|it| it + "\n")).is_ok())
-    });
-    let lines = futures::stream::poll_fn(move |context| lines.poll_recv(context));
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
 }
 
 async fn figures(State(backend): Shared) -> Answer<Json<Value>> {

@@ -47,6 +47,8 @@ pub struct Server {
 
 pub struct Relay(Process);
 
+pub struct View(Process);
+
 pub struct Store(Process);
 
 pub struct Bots(Option<Process>);
@@ -156,6 +158,34 @@ impl Relay {
         let mut process = Process::new(command, dir.join("relay.log"))?;
         process.start()?;
         Ok(Relay(process))
+    }
+
+    pub fn supervise(&mut self) -> Result<()> {
+        self.0.supervise()
+    }
+}
+
+impl View {
+    /// Its HTTP port has the number of `endpoint`.
+    pub fn start(
+        dir: &Path,
+        (endpoint, gateway): (SocketAddr, SocketAddr),
+        cluster: &str,
+        world: Option<&Path>,
+        secrets: &Secrets,
+    ) -> Result<View> {
+        let keys: Vec<_> = secrets.views.iter().map(Secret::reveal).collect();
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["view", "--stop-with-parent", "--cluster", cluster]);
+        command.args(["--players", &endpoint.to_string(), "--admin", &endpoint.to_string()]);
+        command.args(["--browsers", &gateway.to_string()]);
+        if let Some(world) = world {
+            command.arg("--world").arg(world);
+        }
+        command.env("SUREFOOT_SECRET_VIEWS", keys.join(",")).env_remove("SUREFOOT_SECRETS");
+        let mut process = Process::new(command, dir.join("view.log"))?;
+        process.start()?;
+        Ok(View(process))
     }
 
     pub fn supervise(&mut self) -> Result<()> {

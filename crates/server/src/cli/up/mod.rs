@@ -5,6 +5,7 @@ mod children;
 mod screen;
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,7 +18,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use surefoot_node::map::ServerId;
 
 use self::backend::Backend;
-use self::children::{Bots, Relay, Server, Store};
+use self::children::{Bots, Relay, Server, Store, View};
 use self::screen::Screen;
 use super::say;
 use crate::config::{CoordinatorConfig, StoreConfig};
@@ -77,18 +78,22 @@ impl Up {
         let (gateway, site) = (free_ports(&mut next, 1)?, free_ports(&mut next, 1)?);
         let store_address = free_ports(&mut next, 1)?;
         configs.iter_mut().for_each(|it| it.store = StoreConfig::embedded(store_address));
+        let view = (free_ports(&mut next, 1)?, free_ports(&mut next, 1)?);
         let (kills, doomed) = mpsc::channel();
-        Backend { cluster: client.clone(), gateway, kills }.start(site, self.page.as_deref())?;
+        let backend = Backend { cluster: client.clone(), gateway, view, kills };
+        backend.start(site, self.page.as_deref())?;
 
         let mut bots = Bots::new(&dir, &listed, self.bots, self.world.as_deref())?;
         let mut store = Store::start(&dir, store_address)?;
         let servers = configs.iter().map(|config| Server::start(&dir, config, &self.set, token));
         let mut servers = servers.collect::<Result<Vec<_>>>()?;
         let mut relay = Relay::start(&dir, endpoint, gateway, &configs, &secrets)?;
+        let mut view = View::start(&dir, view, &listed, self.world.as_deref(), &secrets)?;
         let mut screen = Screen::new(&self.dir, site, self.page.is_some())?;
         while !interrupted.load(Relaxed) {
             servers.iter_mut().try_for_each(Server::supervise)?;
             relay.supervise()?;
+            view.supervise()?;
             store.supervise()?;
             if let Ok(status) = client.status() {
                 if status.is_served() {
@@ -101,7 +106,7 @@ impl Up {
             }
         }
         say("\nStopping.")?;
-        drop((bots, relay));
+        drop((bots, relay, view));
         servers.iter_mut().for_each(Server::ask_to_stop);
         servers.iter_mut().try_for_each(Server::wait)?;
         // The servers save their players to the store as they stop, so it goes last.
@@ -119,8 +124,14 @@ impl Up {
             earlier <= self.servers.into(),
             "its world is spread over {earlier} servers: give --servers {earlier}, or another --dir"
         );
-        if !dir.join(SECRETS_FILE).exists() {
-            Secrets::generate().write(&dir.join(SECRETS_FILE))?;
+        let file = dir.join(SECRETS_FILE);
+        if !file.exists() {
+            Secrets::generate().write(&file)?;
+        }
+        // A world that an earlier version began has no secret for its view server.
+        if Secrets::load(Some(&file))?.views.is_empty() {
+            let line = format!("\nviews = [\"{}\"]\n", Secrets::generate().views[0].reveal());
+            File::options().append(true).open(&file)?.write_all(line.as_bytes())?;
         }
         Ok(lock)
     }

@@ -1,0 +1,47 @@
+//! What view servers know of a player, which is far less than its state.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Game, SessionId, Tick};
+
+/// What other players are shown of a player besides its position, packed as the game likes.
+pub type Appearance = [u8; 8];
+
+/// The longest [`Game::view_range_mm`]. A view must fit one datagram.
+pub const MAX_VIEW_RANGE_MM: u32 = 900_000;
+
+/// One saved state, reduced to what decides who sees it and what they are shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence {
+    /// Whose state it is.
+    pub session: SessionId,
+    /// The state's tick.
+    pub tick: Tick,
+    /// From [`Game::position`].
+    pub position_mm: [i64; 3],
+    /// From [`Game::appearance`].
+    pub appearance: Appearance,
+    /// From [`Game::visibility`]. No client is ever sent it.
+    pub visibility: u64,
+}
+
+impl Presence {
+    /// Asks the game.
+    #[inline]
+    pub fn of<G: Game>(game: &G, session: SessionId, tick: Tick, state: &G::State) -> Presence {
+        Presence {
+            session,
+            tick,
+            position_mm: game.position(state),
+            appearance: game.appearance(state),
+            visibility: game.visibility(state),
+        }
+    }
+
+    /// The square of its distance from a point, in square millimetres. It saturates at 4,295 km.
+    #[inline]
+    pub fn distance_squared(&self, point_mm: [i64; 3]) -> u64 {
+        let along = |axis: usize| self.position_mm[axis].abs_diff(point_mm[axis]);
+        (0..3).fold(0, |sum, axis| sum.saturating_add(along(axis).saturating_mul(along(axis))))
+    }
+}

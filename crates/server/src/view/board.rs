@@ -1,0 +1,51 @@
+//! What a view server's threads share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use parking_lot::{Mutex, RwLock};
+use surefoot_game::Time;
+use surefoot_view::{Counters, Snapshot, ViewServer};
+
+use crate::Secrets;
+
+pub struct Board {
+    pub me: ViewServer,
+    pub secrets: RwLock<Secrets>,
+    /// The latest. Readers clone the pointer, and let go of the lock.
+    pub snapshot: Mutex<Arc<Snapshot>>,
+    pub report: Mutex<Report>,
+    pub feed_bytes: AtomicU64,
+    started_at: Instant,
+}
+
+/// The figures of the thread that serves clients.
+#[derive(Clone, Default)]
+pub struct Report {
+    pub made_at: Time,
+    pub watchers: usize,
+    pub counters: Counters,
+    pub link: surefoot_net::Counters,
+}
+
+impl Board {
+    pub fn new(me: ViewServer, secrets: Secrets) -> Board {
+        Board {
+            me,
+            secrets: secrets.into(),
+            snapshot: Mutex::default(),
+            report: Mutex::default(),
+            feed_bytes: 0.into(),
+            started_at: Instant::now(),
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.started_at.elapsed().into()
+    }
+
+    pub fn latest(&self) -> Arc<Snapshot> {
+        self.snapshot.lock().clone()
+    }
+}

@@ -1,0 +1,127 @@
+//! The view server's end of the view feed: it asks every server for frames, and makes snapshots.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use reqwest::{Certificate, Client, RequestBuilder, StatusCode};
+use surefoot_game::Time;
+use surefoot_view::{Frame, ViewServer, World};
+use tokio::sync::mpsc::{Sender, channel};
+use tokio::task::{JoinHandle, block_in_place};
+use tokio::time::{Instant, sleep};
+
+use super::board::Board;
+use crate::http::view_feed::{Asker, FRAME_PATH, GAME_PATH, ServedGame};
+
+/// A dead machine closes no connection.
+const PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// The servers' frames of one round come within about this of each other.
+const GATHER: Duration = Duration::from_millis(5);
+/// A server that no frame has named for this long has left the cluster.
+const FORGET_AFTER: Duration = Duration::from_secs(10);
+const QUEUED_FRAMES: usize = 256;
+
+#[derive(Clone)]
+pub struct Feed {
+    board: Arc<Board>,
+    seeds: Vec<String>,
+    http: Client,
+    scheme: &'static str,
+}
+
+impl Feed {
+    pub fn new(board: Arc<Board>, seeds: Vec<String>, ca: Option<&Path>) -> Result<Feed> {
+        let mut builder = Client::builder().no_proxy().timeout(PATIENCE);
+        if let Some(file) = ca {
+            let pem = std::fs::read(file).context("cannot read --ca")?;
+            builder = builder.add_root_certificate(Certificate::from_pem(&pem)?);
+        }
+        let scheme = if ca.is_some() { "https" } else { "http" };
+        Ok(Feed { board, seeds, http: builder.build()?, scheme })
+    }
+
+    /// Waits for any server to answer. Fails if one refuses the secret.
+    pub async fn served_game(&self) -> Result<ServedGame> {
+        for (attempt, seed) in self.seeds.iter().cycle().enumerate() {
+            let asked = async { self.get(seed, GAME_PATH).send().await?.error_for_status() };
+            match async { asked.await?.json().await }.await {
+                Ok(game) => return Ok(game),
+                Err(error) => {
+                    let is_refused = error.status() == Some(StatusCode::UNAUTHORIZED);
+                    ensure!(!is_refused, "{seed} does not have this `views` secret");
+                    if attempt < self.seeds.len() {
+                        tracing::warn!(seed, "waiting for the cluster: {error}");
+                    }
+                }
+            }
+            sleep(RETRY_AFTER).await;
+        }
+        anyhow::bail!("--cluster names no server")
+    }
+
+    /// Keeps the board's snapshot up to date for ever.
+    pub async fn follow(self) -> Result<()> {
+        let (sender, mut frames) = channel(QUEUED_FRAMES);
+        let mut askers = BTreeMap::<SocketAddr, (Instant, JoinHandle<()>)>::new();
+        let (mut world, mut seeds) = (World::default(), self.seeds.iter().cycle());
+        loop {
+            let patience = if askers.is_empty() { RETRY_AFTER } else { PATIENCE };
+            let first = match tokio::time::timeout(patience, frames.recv()).await {
+                Ok(frame) => frame,
+                // It knows no server yet, or all that it knew have gone.
+                Err(_) => self.ask(seeds.next().context("--cluster names no server")?).await.ok(),
+            };
+            sleep(GATHER).await;
+            let others = std::iter::from_fn(|| frames.try_recv().ok());
+            for (asked_at, frame) in first.into_iter().chain(others) {
+                for &server in &frame.servers {
+                    let start = || tokio::spawn(self.clone().keep_asking(server, sender.clone()));
+                    askers.entry(server).or_insert_with(|| (Instant::now(), start())).0 =
+                        Instant::now();
+                }
+                world.handle_frame(asked_at, frame);
+            }
+            let gone = askers.extract_if(.., |_, (named_at, _)| named_at.elapsed() > FORGET_AFTER);
+            gone.for_each(|(_, (_, asker))| asker.abort());
+            let snapshot = block_in_place(|| world.snapshot(self.board.now()));
+            *self.board.snapshot.lock() = Arc::new(snapshot);
+        }
+    }
+
+    async fn keep_asking(self, server: SocketAddr, frames: Sender<(Time, Frame)>) {
+        let (server, mut failing) = (server.to_string(), false);
+        while !frames.is_closed() {
+            let answer = self.ask(&server).await;
+            let was_failing = std::mem::replace(&mut failing, answer.is_err());
+            match answer {
+                Ok(frame) => drop(frames.send(frame).await),
+                Err(error) => {
+                    if !was_failing {
+                        tracing::warn!(server, "no frames: {error:#}");
+                    }
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+    }
+
+    /// One frame, and when it was asked for.
+    async fn ask(&self, server: &str) -> Result<(Time, Frame)> {
+        let (ViewServer { players, admin }, asked_at) = (self.board.me, self.board.now());
+        let request = self.get(server, FRAME_PATH).query(&Asker { players, admin });
+        let bytes = request.send().await?.error_for_status()?.bytes().await?;
+        self.board.feed_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        Ok((asked_at, Frame::read(&bytes).context("the frame cannot be read")?))
+    }
+
+    fn get(&self, server: &str, path: &str) -> RequestBuilder {
+        let secret = self.board.secrets.read().views[0].reveal();
+        self.http.get(format!("{}://{server}{path}", self.scheme)).bearer_auth(secret)
+    }
+}

@@ -1,0 +1,49 @@
+//! The thread that serves clients: it takes their packets, and sends the views that are due.
+
+use std::time::Duration;
+
+use surefoot_game::{Game, Presence, Time};
+use surefoot_net::{Endpoint, Inbox, UdpEndpoint, thread, wait_readable};
+use surefoot_view::Watchers;
+
+use super::board::{Board, Report};
+use crate::serve::process::catch_panic;
+
+const REPORT_EVERY: Duration = Duration::from_millis(100);
+/// The sleep after catching up. It makes batches.
+const GATHER: Duration = Duration::from_millis(1);
+/// Batches received before sending gets a turn, so that a flood cannot stop the views.
+const RECEIVE_TURN: usize = 8;
+
+pub fn run(game: &impl Game, mut watchers: Watchers, mut endpoint: UdpEndpoint, board: &Board) {
+    // Otherwise one player's state could end every view server in turn.
+    let may_see = |viewer: &Presence, other: &Presence| {
+        catch_panic(|| game.may_see(viewer, other)).unwrap_or(false)
+    };
+    let (mut inbox, mut reported_at) = (Inbox::default(), Time(0));
+    loop {
+        let (world, now) = (board.latest(), board.now());
+        let more_waiting = (0..RECEIVE_TURN).all(|_| {
+            endpoint.receive(&mut inbox);
+            for datagram in inbox.iter_mut() {
+                let answer = watchers.handle_datagram(now, &world, datagram.from, datagram.bytes);
+                answer.into_iter().for_each(|bytes| endpoint.send(datagram.from, bytes));
+            }
+            inbox.is_full()
+        });
+        watchers.advance(now, &world, may_see, |to, bytes| endpoint.send(to, bytes));
+        endpoint.flush();
+        if now - reported_at >= REPORT_EVERY {
+            reported_at = now;
+            let (counters, link) = (watchers.counters(), endpoint.counters());
+            *board.report.lock() =
+                Report { made_at: now, watchers: watchers.count(), counters, link };
+        }
+        match watchers.next_deadline() {
+            _ if more_waiting => {}
+            Some(due) if due <= now => {}
+            Some(_) => thread::sleep(GATHER),
+            None => _ = wait_readable(&[&endpoint], REPORT_EVERY),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The view feed: what one server tells one view server of its players' saved states.
+
+use std::net::SocketAddr;
+
+use foldhash::HashMap;
+use surefoot_game::{Presence, SessionId, Tick};
+use surefoot_wire::codec::{Reader, Writer};
+use surefoot_wire::view::{Range, Tile, put_position, read_position};
+use surefoot_wire::{Key, Rejected, ShardId};
+
+use crate::{ViewServer, home_of};
+
+/// Raised whenever a frame's layout changes.
+const FORMAT: u8 = 1;
+
+/// An online player, as a view server knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Its latest saved state.
+    pub presence: Presence,
+    /// Its view key. Only the server that has its tile is given that, so only that one can serve it.
+    pub key: Option<Key>,
+}
+
+/// All of one shard's players who are in a view server's tiles, or in range of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// The shard. A part replaces the last one of the same shard.
+    pub shard: ShardId,
+    /// The players.
+    pub members: Vec<Member>,
+}
+
+/// One answer of the feed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// The HTTP address of every server of the cluster.
+    pub servers: Vec<SocketAddr>,
+    /// The view servers among which the sender has divided the world.
+    pub views: Vec<ViewServer>,
+    /// One for each shard that the sender leads.
+    pub parts: Vec<Part>,
+}
+
+/// Deals the players of `shards` out. Returns the parts for each of `views`, in the same order.
+pub fn divide(
+    range: Range,
+    views: &[ViewServer],
+    shards: &[(ShardId, Vec<(Presence, Key)>)],
+) -> Vec<Vec<Part>> {
+    let mut homes = HashMap::<Tile, Option<usize>>::default();
+    let mut home = |point| {
+        let tile = range.tile_of(point);
+        *homes.entry(tile).or_insert_with(|| home_of(tile, views))
+    };
+    let empty = |(shard, _): &(ShardId, _)| Part { shard: *shard, members: Vec::new() };
+    let mut parts = vec![Vec::from_iter(shards.iter().map(empty)); views.len()];
+    let reach = range.leave_mm() as i64;
+    for (index, (_, players)) in shards.iter().enumerate() {
+        for &(presence, key) in players {
+            let [x, y, z] = presence.position_mm;
+            let own = home([x, y, z]);
+            // The corners of its range fall in every tile that can see it, its own included.
+            let corners = [[-reach, -reach], [-reach, reach], [reach, -reach], [reach, reach]];
+            let takers = corners.map(|[a, b]| home([x.saturating_add(a), y, z.saturating_add(b)]));
+            for (nth, taker) in takers.iter().enumerate() {
+                if let Some(view) = taker.filter(|_| !takers[..nth].contains(taker)) {
+                    let key = (*taker == own).then_some(key);
+                    parts[view][index].members.push(Member { presence, key });
+                }
+            }
+        }
+    }
+    parts
+}
+
+impl Frame {
+    /// Its bytes.
+    pub fn write(&self) -> Vec<u8> {
+        let mut out = vec![FORMAT];
+        out.put_list(&self.servers, Writer::put_address);
+        out.put_list(&self.views, |out, view| {
+            out.put_address(&view.players);
+            out.put_address(&view.admin);
+        });
+        out.put_list(&self.parts, |out, part| {
+            out.put_u16(part.shard.0);
+            out.put_list(&part.members, |out, Member { presence, key }| {
+                out.put_u64(presence.session.0);
+                out.put_varint(presence.tick.0);
+                put_position(out, presence.position_mm, [0; 3]);
+                out.put(&presence.appearance);
+                out.put_varint(presence.visibility);
+                out.put_option(*key, |out, key| out.put(&key.0));
+            });
+        });
+        out
+    }
+
+    /// Reads what [`Frame::write`] wrote.
+    pub fn read(bytes: &[u8]) -> Result<Frame, Rejected> {
+        let mut reader = Reader::new(bytes);
+        if reader.u8()? != FORMAT {
+            return Err(Rejected::Malformed);
+        }
+        let member = |it: &mut Reader| {
+            let presence = Presence {
+                session: SessionId(it.u64()?),
+                tick: Tick(it.varint()?),
+                position_mm: read_position(it, [0; 3])?,
+                appearance: it.array()?,
+                visibility: it.varint()?,
+            };
+            Ok(Member { presence, key: it.option(|it| it.array().map(Key))? })
+        };
+        Ok(Frame {
+            servers: reader.list(Reader::address)?,
+            views: reader
+                .list(|it| Ok(ViewServer { players: it.address()?, admin: it.address()? }))?,
+            parts: reader
+                .list(|it| Ok(Part { shard: ShardId(it.u16()?), members: it.list(member)? }))?,
+        })
+    }
+}

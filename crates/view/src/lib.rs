@@ -1,0 +1,19 @@
+//! The logic of a view server, which tells each client who is near it. It holds no authority and
+//! nothing that lasts, opens no socket and reads no clock. `docs/views.md` is its manual.
+//!
+//! ```text
+//!  owners ── Frame ──▶ World ── Snapshot ──▶ Watchers ── View ──▶ client
+//!            (divide)                    └─▶ who is near a point
+//! ```
+
+mod division;
+mod frame;
+mod snapshot;
+mod watchers;
+mod world;
+
+pub use division::{ViewServer, home_of};
+pub use frame::{Frame, Member, Part, divide};
+pub use snapshot::Snapshot;
+pub use watchers::{Count, Counters, MAX_NEAREST, Settings, Watchers};
+pub use world::World;
