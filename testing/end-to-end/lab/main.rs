@@ -12,4 +12,5 @@ mod players;
 mod poison;
 mod relays;
 mod store;
+mod views;
 mod xdp;

@@ -10,6 +10,7 @@ mod quarantine;
 mod relays;
 mod rig;
 mod store;
+mod views;
 
 use std::time::{Duration, Instant};
 

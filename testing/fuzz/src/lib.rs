@@ -10,17 +10,21 @@ mod edit;
 mod formats;
 mod relays;
 mod targets;
+#[path = "../../../crates/view/tests/views/rig.rs"]
+mod view_rig;
+mod views;
 
 pub use client::client;
 pub use formats::{journal, token};
 pub use relays::relays;
 pub use targets::{peers, players, recovery};
+pub use views::views;
 
 /// One target.
 pub type Target = fn(&[u8]);
 
 /// Every target, by the name of its fuzzer and of its folder in `fuzz/corpus`.
-pub const TARGETS: [(&str, Target); 7] = [
+pub const TARGETS: [(&str, Target); 8] = [
     ("client", client),
     ("journal", journal),
     ("peers", peers),
@@ -28,6 +32,7 @@ pub const TARGETS: [(&str, Target); 7] = [
     ("recovery", recovery),
     ("relays", relays),
     ("token", token),
+    ("views", views),
 ];
 
 /// The first few moves that `bytes` spell.

@@ -34,6 +34,7 @@ pub fn run<G: Playtest>(sandbox: &Sandbox, options: &Capacity) -> Result<bool> {
             record,
             rigour: Rigour::Full,
             replay: options.replay,
+            views: 0,
             quiet: true,
         };
         let scenario = Scenario { seed, ..scenario.clone() };

@@ -16,6 +16,7 @@ pub mod scenario;
 mod stage;
 mod stranger;
 mod tally;
+pub mod views;
 mod wheel;
 
 pub use crowd::{Crowd, DeviceAddress, Hit, Setup};

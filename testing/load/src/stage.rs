@@ -13,6 +13,7 @@ use surefoot_node::map::ServerId;
 use crate::fleet::Fleet;
 use crate::ids::IdPicker;
 use crate::stranger::Wiretap;
+use crate::views::Ledger;
 use crate::{DeviceAddress, OfflinePlayers, Scenario, Tally};
 
 /// How long after a fault its victims are not healthy.
@@ -40,6 +41,8 @@ pub(crate) struct Stage<G: Playtest> {
     pub fleet: Fleet,
     pub audit: Audit<G>,
     pub books: Books,
+    /// Where saved states are noted, if the run has views to check.
+    pub ledger: Option<Arc<Ledger>>,
     pub wiretap: Wiretap,
     /// Requests for the admin API, each with its virtual user and the time from which it may go.
     pub admin_calls: VecDeque<AdminCall>,

@@ -1,5 +1,6 @@
 //! The load: one pinned thread for each part of the crowd.
 
+mod audience;
 mod bundled;
 mod courier;
 mod thread;
@@ -8,6 +9,7 @@ mod way;
 mod xdp;
 
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -16,6 +18,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use crossbeam_channel::{Sender, bounded, unbounded};
 use surefoot_game::{Loaded, Playtest};
+use surefoot_load::views::{Audience, Ledger, ViewTally};
 use surefoot_load::{Crowd, Hit, OfflinePlayers, Replay, Scenario, Setup, Tally};
 use surefoot_net::thread::pin_to_cores;
 use surefoot_node::status::Status;
@@ -51,6 +54,8 @@ pub struct Plan<'a> {
     pub offline: OfflinePlayers,
     /// The cores of each thread.
     pub cores: &'a [Vec<usize>],
+    /// Each view server, with the cores of the thread of watchers that is started for it.
+    pub audiences: Vec<(SocketAddr, &'a Vec<usize>)>,
     pub way: Way,
     pub admin: &'a AdminClient,
     pub secrets: &'a Secrets,
@@ -63,6 +68,8 @@ pub struct Generators {
     /// The threads wait on this for the moment at which the run begins.
     go: Option<Sender<Instant>>,
     threads: Vec<(Sender<News>, JoinHandle<Option<Tally>>)>,
+    /// Each is told when the run begins, and watches until its sender is dropped.
+    audiences: Vec<(Sender<Instant>, JoinHandle<ViewTally>)>,
     couriers: Couriers,
     status: Arc<Status>,
 }
@@ -83,7 +90,10 @@ impl Generators {
         let couriers = Couriers::start::<G>(plan.admin.clone());
         let (go, signal) = bounded(plan.cores.len());
         let (start, go) = (Instant::now(), Some(go));
-        let mut all = Generators { start, go, threads: Vec::new(), couriers, status };
+        let ledger = (!plan.audiences.is_empty()).then(Arc::<Ledger>::default);
+        let audiences = ledger.as_ref().map(|ledger| plan.start_audiences(&game, ledger));
+        let audiences = audiences.transpose()?.unwrap_or_default();
+        let mut all = Generators { start, go, threads: Vec::new(), audiences, couriers, status };
         let (ready, readiness) = unbounded();
         let count = plan.cores.len() as u32;
         for (index, cores) in (0..).zip(plan.cores.iter().cloned()) {
@@ -96,11 +106,12 @@ impl Generators {
             let (ready, signal, admin_calls) =
                 (ready.clone(), signal.clone(), all.couriers.admin_calls.clone());
             let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
-            let (start_at, replay) = (plan.start_at, plan.play.replay);
+            let (start_at, replay, ledger) = (plan.start_at, plan.play.replay, ledger.clone());
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
                     let mut crowd = Crowd::new(game, setup, &status);
                     record.into_iter().for_each(|sink| crowd.record_to(Box::new(sink)));
+                    ledger.into_iter().for_each(|ledger| crowd.keep_ledger(ledger));
                     crowd.expect_offline_players(offline);
                     crowd.read_through_api();
                     if replay == Replay::Predicted {
@@ -128,6 +139,7 @@ impl Generators {
     pub fn begin(&mut self) -> Result<()> {
         let go = self.go.take().context("the run has begun already")?;
         self.start = Instant::now();
+        self.audiences.iter().try_for_each(|(run, _)| run.send(self.start))?;
         Ok(self.threads.iter().try_for_each(|_| go.send(self.start))?)
     }
 
@@ -174,6 +186,17 @@ impl Generators {
         Ok(sum)
     }
 
+    /// Stops the watchers, if there are any, and adds up what they counted.
+    pub fn finish_views(&mut self) -> Result<Option<ViewTally>> {
+        let mut sum = None::<ViewTally>;
+        for (run, thread) in self.audiences.drain(..) {
+            drop(run);
+            sum.get_or_insert_default()
+                .merge(thread.join().ok().context("a watching thread failed")?);
+        }
+        Ok(sum)
+    }
+
     fn tell(&self, news: &News) {
         for (inlet, _) in &self.threads {
             // A thread that has finished needs no news.
@@ -197,6 +220,31 @@ impl Plan<'_> {
             .check(&self.status.identity)
             .context("this lab does not match the cluster")?;
         Ok(game)
+    }
+
+    fn start_audiences<G: Playtest>(
+        &self,
+        game: &Loaded<G>,
+        ledger: &Arc<Ledger>,
+    ) -> Result<Vec<(Sender<Instant>, JoinHandle<ViewTally>)>> {
+        let servers: Vec<_> = self.audiences.iter().map(|(server, _)| *server).collect();
+        let mut threads = Vec::new();
+        for (index, (_, cores)) in self.audiences.iter().enumerate() {
+            let part = (index, servers.len());
+            let audience =
+                Audience::new(game.shared(), self.scenario, ledger.clone(), servers.clone(), part);
+            let (socket, cores, (run, start)) =
+                (audience::open_socket()?, cores.to_vec(), bounded(1));
+            let work = move || {
+                pin_to_cores(&cores).expect("these cores were allowed a moment ago");
+                audience::watch(audience, socket, &start)
+            };
+            threads.push((
+                run,
+                std::thread::Builder::new().name(format!("audience-{index}")).spawn(work)?,
+            ));
+        }
+        Ok(threads)
     }
 
     /// Players who are dealt by shard go to a machine's threads from one stretch of the shards, so

@@ -42,7 +42,7 @@ impl Way {
             let connect = Arc::new(move |_| bundled::open(setup.clone()));
             return Ok(Way { connect, relays: vec![bundled::ENDPOINT], by_shard });
         }
-        let relays = started.endpoints();
+        let relays = started.pool.endpoints();
         if let Some(street) = started.street.clone() {
             return Ok(Way {
                 connect: Arc::new(move |lane| xdp::to_relays(&street, lane)),

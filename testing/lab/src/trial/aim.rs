@@ -59,7 +59,7 @@ pub fn aim(
         }
         Target::Heir(_) => heir(earlier()?, rig, status),
         Target::Peer(_) => closest_peer(earlier()?, rig),
-        Target::Relay | Target::Store => None,
+        Target::Relay | Target::View | Target::Store => None,
     };
     let servers = vec![one.context("no server is left to aim at")?];
     Ok(Struck { servers, etcd_member, shards_before: status.shards.clone() })

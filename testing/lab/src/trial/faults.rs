@@ -130,7 +130,8 @@ impl<'a> Faults<'a> {
         generators: &Generators,
     ) -> Result<Strike> {
         let fault = &self.list[index];
-        if let Some(hit) = rig.relays.strike(fault, generators.elapsed()) {
+        let pools = [&mut rig.relays.pool, &mut rig.views];
+        if let Some(hit) = pools.into_iter().find_map(|it| it.strike(fault, generators.elapsed())) {
             generators.fault_hit(index, hit);
             return Ok(Strike { index, at: generators.elapsed(), servers: Vec::new() });
         }

@@ -7,7 +7,7 @@ use surefoot_net::thread::allowed_cores;
 
 use super::throttle;
 use crate::cli::{self, Coordinator, Io, StoreKind};
-use crate::cores::Cores;
+use crate::cores::{Cores, Demand};
 use crate::rig::{self, Blueprint, Direction, Filter, Medium, Relays, Sandbox, WallClock};
 
 /// A rig that can play the scenario.
@@ -32,6 +32,8 @@ impl Needs {
         let aims_at = |target| scenario.faults.iter().any(|it| it.target == target);
         ensure!(options.fleet.servers >= 2, "a state is saved on two servers: raise --servers");
         Relays::check(&options.fleet.route, scenario)?;
+        rig::check_views(play.views, scenario)?;
+        ensure!(play.views == 0 || options.fleet.io == Io::Sockets, "--views needs --io sockets");
 
         let needs_etcd = aims_at(Target::Coordinator) || has(Action::CoordinatorOutage);
         let has_patroni = options.store == StoreKind::Postgres;
@@ -61,7 +63,7 @@ impl Needs {
 
         let offered = scenario.sizes(play.sessions).iter().sum();
         let demand = options.fleet.demand(count(Action::Add), offered);
-        let cores = Cores::divide(&allowed_cores()?, demand);
+        let cores = Cores::divide(&allowed_cores()?, Demand { views: play.views.into(), ..demand });
         let caveats = [
             (!cores.separate, "servers and generators shared their cores"),
             (

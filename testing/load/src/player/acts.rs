@@ -189,6 +189,7 @@ impl<G: Playtest> VirtualUser<G> {
             has_joined: false,
             is_being_read: false,
             was_wronged: false,
+            page: stage.ledger.as_ref().map(|ledger| ledger.open_page(id)),
         });
     }
 

@@ -61,14 +61,14 @@ impl<G: Playtest> Device<G> {
         let (meter, id) = (&mut self.meter, self.client_id);
         let was_playing = self.joining.is_none();
         let checked_before = stage.audit.findings().states_checked;
-        let (mut adopted, mut refusal) = (false, None);
+        let (mut adopted, mut was_corrected, mut refusal) = (false, false, None);
         // A packet that does not open is an old connection's, or a stray.
         _ = client.handle_datagram(self.rhythm.local(now), from, packet, |event| {
             session.checker.client_event(&mut stage.audit, now, id, from, &event);
             match event {
                 Event::Heard(reply, _) => meter.heard(now, reply, &mut stage.books),
                 Event::Confirmed { corrected, .. } => {
-                    adopted = true;
+                    (adopted, was_corrected) = (true, corrected);
                     // Once play has ended no input is made, so fillers are bound to come.
                     if corrected && now < stage.scenario.duration().into() {
                         meter.corrected(now, &mut stage.books);
@@ -85,6 +85,9 @@ impl<G: Playtest> Device<G> {
         });
         if let Some((tick, _)) = client.predicted() {
             session.checker.predicted(&mut stage.audit, id, tick);
+        }
+        if let Some(page) = session.page.as_ref().filter(|_| adopted) {
+            page.note_saved(now, &*stage.game, (id, &*client), was_corrected);
         }
         let checked = stage.audit.findings().states_checked - checked_before;
         stage.books.tally.populations[meter.population()].states_checked += checked;

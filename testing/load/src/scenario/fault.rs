@@ -134,6 +134,8 @@ pub enum Target {
     All,
     /// A relay.
     Relay,
+    /// A view server.
+    View,
     /// The machine with the coordinator's leader, and the server on it.
     Coordinator,
     /// The player store's process, or PostgreSQL's primary.
@@ -261,6 +263,7 @@ impl TryFrom<String> for Target {
             ("random", _) => Target::Random,
             ("all", _) => Target::All,
             ("relay", _) => Target::Relay,
+            ("view", _) => Target::View,
             ("coordinator", _) => Target::Coordinator,
             ("store", _) => Target::Store,
             (_, Some(("same", id))) => Target::Same(id.into()),
@@ -268,8 +271,8 @@ impl TryFrom<String> for Target {
             (_, Some(("peer", id))) => Target::Peer(id.into()),
             _ => {
                 return Err(format!(
-                    "unknown target `{text}`, expected busiest, random, all, relay, coordinator, \
-                     store, same:ID, heir:ID or peer:ID"
+                    "unknown target `{text}`, expected busiest, random, all, relay, view, \
+                     coordinator, store, same:ID, heir:ID or peer:ID"
                 ));
             }
         })

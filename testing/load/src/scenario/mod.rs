@@ -140,7 +140,10 @@ impl Scenario {
             _ => false,
         };
         // Those who are playing are promised everything, whatever the store does meanwhile.
-        let is_crash = |fault: &Fault| fault.is_crash() && !self.hits_store(fault);
+        // Movement does not depend on a view server either.
+        let is_crash = |fault: &Fault| {
+            fault.is_crash() && !self.hits_store(fault) && fault.target != Target::View
+        };
         let compounds = |other: &Fault| match other.action {
             Action::CoordinatorOutage => {
                 let end = other.lasts().map_or(Duration::MAX, |lasts| other.at() + lasts);
