@@ -74,5 +74,6 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Commands](commands.md) | Why no client can keep one out, and what a restore does to them |
 | [Documents for a stranger](documents.md) | What moved out of the guides, and where the README's picture and table come from |
 | [Reading the guides as a studio](reading-the-docs.md) | What a first reader understood, and where the pages misled |
+| [Views](views.md) | How the world is divided with no coordinator, and why a view server holds no token secret |
 | [One crate to import](layout.md) | The facade, and what moved to `testing/` |
 | [The browser](browser.md), [the C ABI](c-abi.md), [the feed](feed.md) | |
