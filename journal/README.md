@@ -15,6 +15,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Placement without a planner](no-planner.md) | Gossip, circles of followers, and the receiver's last word |
 | [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
 | [overload.md](overload.md) | One controller in place of 35 mechanisms. It replaces limping and shedding |
+| [Near the limit](no-ejection-for-lateness.md) | Why lateness no longer ejects, how balance and admission were calmed, and what poor links lose across a throttle |
 | [Quarantine](quarantine.md) | A bug in the game costs one player, and one server at most |
 | [Checked replays](checked-replays.md) | A digest with every step, so that a build with other rules cannot change history |
 | [Sealed disks](sealed-disks.md) | Why a server that the game ends no longer jumps out of the call, and why its restart is proof |
@@ -46,6 +47,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Sockets](sockets.md), [AF_XDP](xdp.md) | The kernel's share |
 | [Memory](memory.md) | Where a session's bytes go |
 | [Fewer bytes](fewer-bytes.md), [digests](digests.md) | Short headers, and replies that carry only the errors of a guess, or only a hash |
+| [Bytes at a distance](bytes-at-a-distance.md) | Replies that tell only the news, inputs that go four times, and a send rate |
 | [Relays](relays.md) | Direct against relayed, by total cores |
 | [Many machines](fleet.md) | What a fleet showed, and what is untested |
 | [One command for a fleet](fleet-command.md) | How the machines wait for each other, make faults and measure their floor; the defaults at 20 servers |
@@ -67,6 +69,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Waking after a loss](waking-after-a-loss.md) | Why a frozen leader waits before it answers, and how a backend learns of lost commands |
 | [A checker that is told](told-commands.md) | How the checker learns where commands were applied, what it verifies, and why slowed sessions get digests |
 | [Replaced fault tests](replaced-tests.md) | Which had become weaker, and whether the jump out of a call is sound |
+| [What 100,000 seeds found](long-sweeps.md) | Two bugs in takeovers, and two false alarms |
 | [A third check of them](replaced-tests-third-check.md) | What a million random histories found in the checker, which tests had become weaker, and whether five bugs' tests bite |
 
 | For studios | |

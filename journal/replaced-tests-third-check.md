@@ -76,3 +76,5 @@ Each test was ported back to `34221ac`, with no change to the product there, and
 | Several poisoners stall shards | `no_shard_stalls_when_players_end_every_server_at_once` | Nothing | 27 of 32 shards are stalled |
 | Servers go on in an old era | `servers_that_are_cut_off_together_stop_before_a_new_era_begins` | The simulator's fault `island`, and its judgement | Seed 0 breaks S1: a leader answers in the old era |
 | A long link loses inputs | `a_player_on_a_long_link_loses_none_of_its_first_inputs` | Nothing | 21 fillers, over a round trip of 400 ms |
+
+Since this check, an ejected server may be a second follower, and [longer sweeps](long-sweeps.md) have been run.

@@ -1,0 +1,17 @@
+# What 100,000 seeds found
+
+Sweeps of a few thousand seeds were clean. Each sweep of 100,000 found something, and any change to the system changes what a seed does, so the numbers below hold only for the commit that had them.
+
+| Seeds | Symptom | Cause | Cure |
+| --- | --- | --- | --- |
+| 47949 | A new leader's assertion that its log is durable | A follower's state for a failed replay arrived after the candidate had proposed itself, and was logged | A candidate takes no state once it has proposed |
+| 20881, 64683 | A shard never came back after an accepted loss | Its candidate had been told to drop a replica that was ahead of the best one left, and refused to go back. That rule protects acks, which an accepted loss has given up | It does not apply after a loss |
+| 19744 | Not protected within 10 s on a lossy link | Both possible followers had been taken for stuck, and each was avoided for 5 s | With nobody else to pick, 2 s |
+| 61110, 75659, 33654 | Flapping | Balance moved each shard again that had been forced to move | [A small difference is left alone](no-ejection-for-lateness.md#balance) |
+| 43170 | "An offline player is gone" | A false alarm. An export's page ends before a player who cannot be replayed, and the simulator took it for the whole shard | It judges the page up to that player |
+| 5663 | "A command was kept out for 2.1 s" | Two refusals of one key, in two separate disk stalls. We take it for a false alarm, but did not confirm that the command got in between them | The wait ends when the command is taken |
+
+We first blamed the second row on a slow copy over a lossy link, because a seed with the same symptom had 10% loss. The one without any loss showed that it was stuck for ever.
+The slow copy is real too, and is not mended: `--story beyond --faults disaster,restore,needless-loss --store outages --offline-players 200 --seeds 182` takes over 10 s to copy one shard, in datagrams of 612 bytes of which a tenth are lost.
+
+Neither of the first two cures has a test of its own, since the seeds no longer reach them.
