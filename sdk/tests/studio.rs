@@ -103,12 +103,14 @@ impl Studio {
         admin
     }
 
-    /// Stops every server in good order. [`Studio::serve`] starts them again from their disks.
+    /// Stops every server in good order, and then the store. [`Studio::serve`] starts them again from their disks.
     #[allow(dead_code, reason = "not every test program that includes this file stops a cluster")]
     pub fn stop(&mut self) {
         let ids = self.servers.iter().map(|server| server.id().to_string());
         run(Command::new("sh").args(["-c", "kill \"$@\"", "kill"]).args(ids), 0);
         self.servers.drain(..).for_each(|mut server| assert!(server.wait().unwrap().success()));
+        let mut store = self.store.take().unwrap();
+        store.kill().and_then(|()| store.wait()).unwrap();
     }
 
     /// How many servers have ended by themselves.
