@@ -70,7 +70,6 @@ pub fn build(shell: &Shell, args: &Args) -> Result<()> {
         cmd!(shell, "{lab} trial {scenario} --sessions 800 --generators 1 {path...} {world...}")
             .args(["--rigour", "safety", "--quiet"])
             .env("LLVM_PROFILE_FILE", counts.join("%p-%m%c.profraw"))
-            .ignore_stdout()
             .run()?;
     }
     cmd!(shell, "{merger} merge --output {profile} {counts}").run()?;
