@@ -71,6 +71,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Replaced fault tests](replaced-tests.md) | Which had become weaker, and whether the jump out of a call is sound |
 | [What 100,000 seeds found](long-sweeps.md) | Two bugs in takeovers, and two false alarms |
 | [A third check of them](replaced-tests-third-check.md) | What a million random histories found in the checker, which tests had become weaker, and whether five bugs' tests bite |
+| [A fourth check](replaced-tests-fourth-check.md) | Which later changes to tests and verdicts were looser, with cause and without |
 
 | For studios | |
 | --- | --- |
