@@ -41,4 +41,7 @@ On a clean link no state was confirmed only by a digest. Links that lose bursts 
 ## A send rate
 
 We first allowed 10 packets a second. An independent test found that such a client could fall behind for 8 s. Its clock is trimmed after 16 replies, which took too long, and the replies
-that follow fillers kept the owner from answering it. Both are mended, and the least rate is now 25.
+that follow fillers kept the owner from answering it. The second is mended, and the least rate is now 25.
+
+We also tried trimming after 50 ticks if 16 replies had not come. That was a mistake: a slowed client then took a queue for its own lateness, leapt, and had to wait when the queue drained.
+About 1 in 200 seeds of the shortage story dropped inputs, so we took it back.

@@ -25,13 +25,14 @@ The two seeds taught us that **a worker under a CPU quota looks calm**: it has t
 ## Balance
 
 Balance compared a worker's own load with gossip from before the last move. It now waits until gossip accounts for every shard exactly once. So that a few players move nothing,
-an empty shard has a weight too. That took three tries:
+an empty shard has a weight too. That took four tries:
 
 1. A fixed weight, of 500 sessions for each worker. In the simulator a worker carries ten, so one was left 93% busy beside one at 13%.
 2. A quarter of the measured capacity. An idle worker measures that far too low, so twenty players moved shards again.
-3. The fixed weight until some worker is half full, and none after that. This stayed.
+3. The fixed weight until some worker is half full, and none after that. With the small difference below, about 1 in 200 seeds of the shortage story then moved a shard just after the shortage began.
+4. The same from a quarter full, with no such difference once the cluster is in use. This stayed. We changed both at once, so we do not know which mattered.
 
-A difference of two empty shards is also left alone. Before that, each shard that was forced to move was moved again at once, which tripped the simulator's guard against flapping in 3 of 100,000 seeds.
+On an idle cluster, a difference of two empty shards is also left alone. Before that, each shard that was forced to move was moved again at once, which tripped the simulator's guard against flapping in 3 of 100,000 seeds.
 We first tried to doubt a lone player's complaints once three workers had stepped aside. An honest player then paused for 2.26 s, so we took that back.
 **One player who is alone on its worker can still make it step aside, and then the next.** Seed 64425 did so six times in 12 s.
 
