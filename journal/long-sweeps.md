@@ -17,7 +17,7 @@ The slow copy is real too, and is not mended: `--story beyond --faults disaster,
 A later sweep, of seeds from 200,000 at `d4e3587`, found four more, which are not mended:
 
 - **288560 breaks S7, and is the checker's mistake.** The servers' own accounts never had more than 240 ticks in the bank. They stepped tick 408 two seconds before the time at which the checker believes its input was sent.
-  That session is a cheat with several payloads for one tick, so the search probably took a later payload that leads to the same state.
+  The run has a cheat who sends several payloads for one tick, so the search probably took a later payload that leads to the same state.
 - **217735 and 266154 keep a command out for just over 2 s.** In both, one server is cut off from the store within 70 ms of the end of an outage for all. It takes the cut for that outage, and waits 4 s before it hands over.
 - **248123 flaps.** We did not look into it.
 
