@@ -49,8 +49,9 @@ With fewer repeats, `throttle-in-kill` still paused 2.8 s. We guessed at the cop
 8 bytes of digests to each input's replication, which slowing down could not shrink. A batch is applied whole, so one digest for each session in it is enough. With that the pause was 480 to 530 ms,
 and `throttle-in-50` went from a pause of 12.8 s to one of 124 ms.
 
-One later run collapsed again, on a machine whose host took 28%. Its stalls had looked to the clients like bursts of loss, so they repeated everything. A slowed client now sends each input twice whatever its link has done,
-and an owner that slows its sessions waits longer before it fills.
+One later run collapsed again, on a machine whose host took 28%. Its stalls had looked to the clients like bursts of loss, so they repeated everything. We tried sending each input twice whatever the link has done (`90bdcee`).
+That was worse: `throttle-in-homes` dropped about 5,000 inputs where it had dropped 200, and `throttle-in-kill` paused over 1.1 s in 11 runs of 14, and over 2 s in three. We took it back, so **that collapse is still possible.**
+An owner that slows its sessions does now wait longer before it fills.
 
 ## The inputs that poor links lose across a throttle
 
@@ -62,3 +63,5 @@ The lab counts some inputs as dropped across any throttle on home and mobile lin
 | The first inputs after a login | Half | The first state was lost, or overtook the Welcome, and the player's time was running. The second cause is mended |
 
 So the check asks for what S11 forbids. We found no rule that excuses just these and is as strict otherwise, and a longer grace would weaken S11. **The check stands, and the `throttle-*-homes` scenarios fail it,** with 100 to 300 inputs of 9 million.
+
+An independent check found one real cause besides. A player who logs in anew during a shortage, to a session that is still playing, is left with up to 234 ticks of credit. It cannot make so many inputs at once, and loses 3 to 27. That is not mended.
