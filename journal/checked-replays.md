@@ -49,3 +49,11 @@ A server whose replay differs stays in the cluster, because it cannot know which
 The simulator gives one server other rules in three of ten harsh runs: its replay drifts, panics or never returns. 600 seeds had 148 failed replays and no violation.
 
 **A risk that we took.** The leader updates the digest only within the step's footprint. A game whose footprint is too small now fails its replays, where before it only had wrong replies. The determinism test checks the footprint.
+
+## What is still open
+
+A successor whose replay has missed its digest takes the true states from its follower, **and then leads, with its own rules.** In a test with real processes, such a server replayed 20 players differently, and no saved state changed.
+But in each of four runs, one of those players then had one wrong step. We believe that it was the new leader's own, made when the player passed again through the spot where the rules differ, but we have not confirmed that.
+
+A follower that reproduces the digest has proved the candidate's build to be the odd one. That candidate should give way and take no more shards. It cannot yet give up a claim faster than the 1.2 s after which another replica displaces it,
+and a mended build must still be able to replace a faulty one server by server.

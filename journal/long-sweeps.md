@@ -21,4 +21,6 @@ A later sweep, of seeds from 200,000 at `d4e3587`, found four more, which are no
 - **217735 and 266154 keep a command out for just over 2 s.** In both, one server is cut off from the store within 70 ms of the end of an outage for all. It takes the cut for that outage, and waits 4 s before it hands over.
 - **248123 flaps.** We did not look into it.
 
+At `065db15`, seeds 0 to 100,799 and 5009529 broke no promise. Seed 67572 tripped the guard against flapping.
+
 Neither of the first two cures has a test of its own, since the seeds no longer reach them.
