@@ -1,5 +1,7 @@
 //! What players could gain with packets of their own making.
 
+use std::time::Duration;
+
 use surefoot_game::SessionId;
 use surefoot_node::admin::Request;
 use surefoot_node::counters::Count;
@@ -104,4 +106,45 @@ fn complaining_of_each_server_in_turn_leaves_one_fit() {
     }
     let mut workers = cluster.servers.iter().flat_map(|it| &it.worker);
     assert!(workers.any(|it| it.load().condition == Condition::Fit));
+}
+
+/// When the shard changed leaders, in the two minutes in which its only player complains of each.
+/// Under each leader it waits for the last trouble to be over, playing for `plays_for` passes of that.
+/// Then it complains, and begins again if that fails.
+fn moves_by_a_lone_cheat(plays_for: u32) -> Vec<Duration> {
+    let mut cluster = Cluster::playing();
+    cluster.players.truncate(1);
+    cluster.run(250);
+    let (start, mut moves, mut passes_under_leader) = (cluster.now, Vec::new(), 0);
+    for _ in 0..12_000 {
+        let leader = cluster.leader();
+        if passes_under_leader % 150 >= 100 {
+            cluster.from_players.clear();
+            complain(&mut cluster);
+        } else if passes_under_leader % 150 >= plays_for {
+            cluster.from_players = vec![cluster.forge(0, Report::default(), 0)];
+        }
+        cluster.run(1);
+        passes_under_leader += 1;
+        if cluster.leader() != leader {
+            moves.push(cluster.now - start);
+            passes_under_leader = 0;
+        }
+    }
+    moves
+}
+
+#[test]
+fn a_lone_player_who_only_complains_moves_its_shard_once_in_ten_seconds_at_most() {
+    let moves = moves_by_a_lone_cheat(0);
+    assert!(moves.len() > 1, "it is never believed again");
+    assert!(moves.windows(2).all(|it| it[1] - it[0] >= Duration::from_secs(10)), "{moves:.1?}");
+}
+
+#[test]
+fn a_lone_player_who_plays_between_complaints_is_believed_at_first_and_then_as_seldom() {
+    let moves = moves_by_a_lone_cheat(100);
+    assert!(moves[5] < Duration::from_secs(12), "real cuts may come as fast: {moves:.1?}");
+    let in_the_second_minute = moves.iter().filter(|it| it.as_secs() >= 60).count();
+    assert!(in_the_second_minute <= 7, "{moves:.1?}");
 }
