@@ -1,0 +1,17 @@
+//! What placement is told of a shard.
+
+use surefoot_wire::ShardId;
+
+use crate::map::Peer;
+
+/// A shard that this worker leads.
+pub(crate) struct ShardSummary<'a> {
+    pub id: ShardId,
+    pub sessions: u32,
+    /// The followers that the coordinator names.
+    pub followers: &'a [Peer],
+    /// The followers that earlier plans chose for it.
+    pub target_followers: &'a [Peer],
+    /// To whom it is being handed over, if it is.
+    pub handover: Option<Peer>,
+}
