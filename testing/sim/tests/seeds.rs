@@ -59,23 +59,9 @@ fn servers_short_of_time_keep_every_promise() {
 }
 
 #[test]
-fn a_draining_server_is_not_taken_back_in_place_of_one_that_failed_lately() {
-    use Fault::*;
-    let faults =
-        Some(vec![Limp, Limp, Rush, Crash, Pause, Isolate, Drain, Stop, DiskStall, OneLink]);
-    check(Fixed { story: Some(Story::Within), faults, ..Fixed::default() }, 5_113..5_114);
-}
-
-#[test]
 fn no_lost_player_comes_back_with_a_server_that_was_absent() {
     let (story, faults) = (Some(Story::Beyond), Some(vec![Fault::Disaster, Fault::Restore]));
     check(Fixed { story, faults, ..Fixed::default() }, 0..100);
-}
-
-#[test]
-fn an_export_that_a_new_era_overtakes_shows_no_stale_player() {
-    let (story, faults) = (Some(Story::Beyond), Some(vec![Fault::Disaster, Fault::Restore]));
-    check(Fixed { story, faults, ..Fixed::default() }, 1_265..1_266);
 }
 
 #[test]

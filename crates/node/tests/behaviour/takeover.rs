@@ -4,7 +4,7 @@ use surefoot_game::Tick;
 use surefoot_node::counters::Count;
 use surefoot_wire::input::Report;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, SERVERS};
 
 /// Passes, of 10 ms each.
 const TWO_SECONDS: u8 = 200;
@@ -89,4 +89,24 @@ fn a_takeover_earns_a_player_no_credit() {
     cluster.servers[dead].worker = None;
     let gained = rush(&mut cluster, TWO_SECONDS).since(before);
     assert!((190..=202).contains(&gained), "{gained} ticks in two seconds");
+}
+
+#[test]
+fn a_draining_server_is_not_taken_back_in_place_of_one_that_failed_lately() {
+    let mut cluster = Cluster::playing();
+    let (draining, failing) = ((cluster.leader() + 1) % SERVERS, (cluster.leader() + 2) % SERVERS);
+    let follows_alone = |cluster: &Cluster, server: usize| {
+        let followers = &cluster.placement.1.active.as_ref().unwrap().followers;
+        followers.iter().map(|it| usize::from(it.worker.server.0)).eq([server])
+    };
+    cluster.servers[draining].worker.as_mut().unwrap().drain();
+    cluster.run_until(|it| follows_alone(it, failing));
+    // Any follower is better than none, so the draining one stands in.
+    let frozen = cluster.servers[failing].worker.take();
+    cluster.run_until(|it| follows_alone(it, draining));
+    cluster.servers[failing].worker = frozen;
+    cluster.run_until(|it| follows_alone(it, failing));
+    let placement = cluster.placement.clone();
+    (0..3).for_each(|_| cluster.run(200));
+    assert_eq!(cluster.placement, placement);
 }
