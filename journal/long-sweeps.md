@@ -14,13 +14,13 @@ Sweeps of a few thousand seeds were clean. Each sweep of 100,000 found something
 We first blamed the second row on a slow copy over a lossy link, because a seed with the same symptom had 10% loss. The one without any loss showed that it was stuck for ever.
 The slow copy is real too, and is not mended: `--story beyond --faults disaster,restore,needless-loss --store outages --offline-players 200 --seeds 182` takes over 10 s to copy one shard, in datagrams of 612 bytes of which a tenth are lost.
 
-A later sweep, of seeds from 200,000 at `d4e3587`, found four more, which are not mended:
+A later sweep, of seeds from 200,000 at `d4e3587`, found four more. The last three [have since been mended](flap-damping.md):
 
 - **288560 breaks S7, and is the checker's mistake.** The servers' own accounts never had more than 240 ticks in the bank. They stepped tick 408 two seconds before the time at which the checker believes its input was sent.
   The run has a cheat who sends several payloads for one tick, so the search probably took a later payload that leads to the same state.
 - **217735 and 266154 keep a command out for just over 2 s.** In both, one server is cut off from the store within 70 ms of the end of an outage for all. It takes the cut for that outage, and waits 4 s before it hands over.
-- **248123 flaps.** We did not look into it.
+- **248123 flaps.** A cheat that was alone on its worker complained of each leader in turn.
 
-At `065db15`, seeds 0 to 100,799 and 5009529 broke no promise. Seed 67572 tripped the guard against flapping.
+At `065db15`, seeds 0 to 100,799 and 5009529 broke no promise. Seed 67572 tripped the guard against flapping, for the same cause as 248123.
 
 Neither of the first two cures has a test of its own, since the seeds no longer reach them.

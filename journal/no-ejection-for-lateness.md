@@ -34,7 +34,7 @@ an empty shard has a weight too. That took four tries:
 
 On an idle cluster, a difference of two empty shards is also left alone. Before that, each shard that was forced to move was moved again at once, which tripped the simulator's guard against flapping in 3 of 100,000 seeds.
 We first tried to doubt a lone player's complaints once three workers had stepped aside. An honest player then paused for 2.26 s, so we took that back.
-**One player who is alone on its worker can still make it step aside, and then the next.** Seed 64425 did so six times in 12 s.
+One player who was alone on its worker could then still make it step aside, and then the next. Seed 64425 did so six times in 12 s. [Flap damping](flap-damping.md) has since mended that.
 
 ## Admission
 

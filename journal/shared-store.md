@@ -56,7 +56,7 @@ until its shard had failed over as often as in the old one. We found that by rea
 **A tombstone is an ordinary session with no state.** It is logged, evicted and versioned like any other, so no rule above needed a second case. An export has to go on past a page of them, since an empty page means the end.
 
 **When is a server alone?** Our first rule was: without the store for 1 s, while most others have had it for 1 s more. That keeps logins out for over 2 s. And after a failover of the database, servers reconnect
-a time-out apart, so the last would give its shards away for nothing. It now takes 1.3 s, or 4 s after an outage that was shared. These times are reasoned, and not tuned.
+a time-out apart, so the last would give its shards away for nothing. It now takes 1.3 s, or 4 s after an outage that was shared. These times are reasoned, and not tuned. The 4 s [later became 2.6 s](flap-damping.md#a-cut-from-the-store-at-the-end-of-an-outage).
 
 **Reads can work while writes do not,** as when every synchronous standby is gone. The first status called that "ready". It is now `not_saving`.
 

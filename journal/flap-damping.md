@@ -1,0 +1,29 @@
+# One player who turned out worker after worker
+
+A worker steps aside when most of its players say that they cannot reach it. A player who is alone on its worker is most of them, and its shard takes it to the next worker.
+In seed 67572 at `065db15` and seed 248123 at `d4e3587`, a cheat that sent no inputs did so to five workers in about 11 s.
+In a direct test with three servers, a cheat that played for a second between complaints moved its shard every 1.4 s, 85 times in two minutes.
+
+Nothing tells such a cheat from an honest player whose servers are cut off one after another, and T3 covers that player once in 10 s. So the aim is that rate, and not none.
+
+| Option | Why not, or why |
+| --- | --- |
+| Doubt a lone player once three workers have stepped aside | Tried [earlier](no-ejection-for-lateness.md#balance). It does not ask who caused those three, and an honest player paused for 2.26 s |
+| Believe a shard's complaints once in 10 s | Not built. The simulator cuts an honest player off as often as every 1.3 s, and demands 2 s each time |
+| Count a shard's former leaders that are still out | Not built. In a small cluster they come back as soon as the last one steps aside, so the count stays low |
+| Keep the count with the session | Not built. It changes the log and the snapshot, and a player who is alone on its worker is alone in its shard too |
+| Have the follower that hears the complaint carry the player's traffic | Not built. Nothing would move, and a minority would be served too, but every worker would become a relay |
+| **Ask for play between two moves, twice as much each time** | Chosen |
+
+After *n* recent moves for complaints, a shard's complaints count again once it has applied 2^*n* − 1 inputs. One move is forgiven every 10 s.
+A cheat that does not play gets one move in 10 s. One that plays gets about ten quick ones, and then the same. An honest player who is cut off six times running needs 0.63 s of play before the seventh.
+The count travels with the offer of the shard, so a crash can lose it, which errs towards believing.
+
+It costs this: if a shard is handed to a server that its players cannot reach either, their complaints count only when the earlier moves are forgiven, 10 s for each. That takes two faults at once.
+Both seeds now pass, with two moves each: 67572 on the present code, and 248123 with the cure applied to `d4e3587`.
+
+## A cut from the store at the end of an outage
+
+Seeds 217735 and 266154 at `d4e3587` cut one server from the store within 70 ms of the end of an outage for all. It cannot tell that from being the last to connect again, and it waited 4 s, a figure that had no ground.
+S11 gives every server 2 s to connect again, so it now waits those 2 s, and the 0.6 s that it waits for gossip before any such verdict. With the cure applied to that commit, both seeds pass, and the verdict comes 2.8 and 2.7 s after the cut.
+That is still longer than the 1.3 s of a cut on its own. A shorter wait would move shards after a failover of the database, which a test forbids for 2.5 s.
