@@ -97,6 +97,11 @@ impl<G: Game> Replay<G> {
         (!session.is_current() && session.is_leaders(state)).then_some(*state)
     }
 
+    /// Whether a replay from `since` to the session's tick has all the steps that failed here.
+    pub fn has_failed_after(&self, session: &Session<G>, since: Tick) -> bool {
+        self.failures.get(&session.id).is_some_and(|it| since <= it.from)
+    }
+
     /// The sessions whose replay has failed here, and which no later state has mended.
     pub fn failed<'a>(
         &'a self,

@@ -2,17 +2,20 @@
 
 use std::cell::Cell;
 use std::thread::LocalKey;
+use std::time::Duration;
 
 use surefoot_client::{Ending, Status};
 use surefoot_game::{Era, SessionId};
-use surefoot_node::admin::{Failure, Request, Response};
+use surefoot_node::admin::{Failure, Request, RequestId, Response};
 use surefoot_node::counters::Count;
 use surefoot_node::incident::{Call, Cause};
 use surefoot_node::map::Version;
-use surefoot_wire::ShardId;
+use surefoot_node::outbox::Outbox;
+use surefoot_node::status::{Condition, Load};
+use surefoot_wire::{Epoch, ShardId};
 
-use crate::cluster::Cluster;
 use crate::cluster::toy::{DRIFTS, PANICS};
+use crate::cluster::{Cluster, SERVERS, ports};
 use crate::damage::answer;
 
 const ALICE: SessionId = SessionId(0);
@@ -46,6 +49,121 @@ fn a_successor_with_other_rules_takes_the_true_states_from_the_other_follower() 
         assert!(cluster.players.iter().all(|it| it.client.status(cluster.now) == Status::Playing));
         assert_no_violation(&cluster);
     }
+}
+
+/// A cluster whose first follower has other rules, with its leader and its two followers.
+fn with_odd_successor(quirk: Quirk) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::playing();
+    let members = cluster.placement.1.active.iter().flat_map(|it| it.members());
+    let servers = Vec::from_iter(members.map(|it| usize::from(it.worker.server.0)));
+    cluster.servers[servers[1]].quirk = Some(quirk);
+    cluster.run(40);
+    (cluster, servers.try_into().unwrap())
+}
+
+fn load(cluster: &Cluster, server: usize) -> Load {
+    cluster.servers[server].worker.as_ref().unwrap().load()
+}
+
+fn log_position(cluster: &mut Cluster, server: usize) -> (Epoch, u64) {
+    let (request, mut out) = (Request::LogPosition { shard: ShardId(0) }, Outbox::default());
+    let worker = cluster.servers[server].worker.as_mut().unwrap();
+    worker.handle_request(cluster.now, RequestId(0), request, &mut out);
+    let Some((_, Response::LogPosition(Some(position)))) = out.responses.pop() else { panic!() };
+    position
+}
+
+fn drain(cluster: &mut Cluster, server: usize) {
+    cluster.servers[server].worker.as_mut().unwrap().drain();
+}
+
+/// Runs until `server` leads and Alice plays on, which may take 2 s.
+fn play_on_at(cluster: &mut Cluster, server: usize) {
+    let since = cluster.now;
+    cluster.run_until(|it| it.leader() == server && it.placement.1.claim.is_none());
+    let seen = cluster.confirmed(0).unwrap();
+    cluster.run_until(|it| it.confirmed(0) > Some(seen + 5));
+    assert!(cluster.now - since < Duration::from_secs(2));
+}
+
+#[test]
+fn an_outvoted_successor_gives_way_and_makes_no_step() {
+    for (quirk, is_planned) in [(&DRIFTS, false), (&PANICS, false), (&DRIFTS, true)] {
+        let (mut cluster, [leader, odd, other]) = with_odd_successor(quirk);
+        if is_planned {
+            drain(&mut cluster, leader);
+        } else {
+            cluster.servers[leader].worker = None;
+        }
+        cluster.run_until(|it| it.leader() == odd);
+        play_on_at(&mut cluster, other);
+        cluster.start(leader);
+        (0..3).for_each(|_| cluster.run(200));
+        assert_eq!(load(&cluster, odd).condition, Condition::OtherRules);
+        let counts = cluster.servers[odd].worker.as_ref().unwrap().counters().counts;
+        assert_eq!((counts[Count::Inputs], counts[Count::Fillers]), (0, 0));
+        assert_eq!(cluster.count(Count::Quarantines), 0);
+        assert_no_violation(&cluster);
+    }
+}
+
+#[test]
+fn an_outvoted_server_leads_again_once_the_server_that_outvoted_it_leaves() {
+    let (mut cluster, [leader, odd, other]) = with_odd_successor(&DRIFTS);
+    cluster.servers[leader].worker = None;
+    play_on_at(&mut cluster, other);
+    assert!(load(&cluster, odd).outvoted);
+    // The odd build is the mended one, and it is the other server's turn to be replaced.
+    drain(&mut cluster, other);
+    play_on_at(&mut cluster, odd);
+    cluster.run(50);
+    assert_eq!(load(&cluster, odd).condition, Condition::Fit);
+    assert_eq!(cluster.count(Count::Quarantines), 0);
+}
+
+#[test]
+fn an_outvoted_successor_leads_if_nobody_else_can_claim() {
+    let (mut cluster, [leader, odd, other]) = with_odd_successor(&DRIFTS);
+    cluster.lacks_coordinator[other] = true;
+    cluster.servers[leader].worker = None;
+    play_on_at(&mut cluster, odd);
+    assert!(load(&cluster, odd).outvoted);
+}
+
+#[test]
+fn an_old_leaders_own_states_outvote_nobody() {
+    let mut cluster = Cluster::playing();
+    let odd = cluster.leader();
+    cluster.servers[odd].quirk = Some(&DRIFTS);
+    cluster.run(40);
+    drain(&mut cluster, odd);
+    cluster.run_until(|it| it.leader() != odd);
+    cluster.run(100);
+    assert!(cluster.count(Count::FailedReplays) > 0 && cluster.count(Count::Quarantines) == 0);
+    assert!((0..SERVERS).all(|server| !load(&cluster, server).outvoted));
+}
+
+#[test]
+fn a_state_that_comes_after_the_candidate_has_proposed_itself_is_not_logged() {
+    let (mut cluster, [leader, odd, other]) = with_odd_successor(&DRIFTS);
+    let (old_epoch, _) = log_position(&mut cluster, other);
+    cluster.servers[leader].worker = None;
+    while log_position(&mut cluster, other).0 == old_epoch {
+        cluster.run(1);
+    }
+    // The follower's ack arrives. Its states are held up until the coordinator has named the
+    // candidate, which does not know that yet.
+    cluster.lacks_coordinator[odd] = true;
+    let mut held = Vec::new();
+    while cluster.placement.1.claim.is_some() {
+        cluster.run(1);
+        held.extend(cluster.to_peers.extract_if(.., |it| it.to == ports(odd).peers));
+    }
+    let proposed = log_position(&mut cluster, odd);
+    cluster.to_peers.extend(held);
+    cluster.run(2);
+    assert!(load(&cluster, odd).outvoted, "the answers have arrived");
+    assert_eq!(log_position(&mut cluster, odd), proposed);
 }
 
 #[test]

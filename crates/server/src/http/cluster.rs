@@ -35,7 +35,8 @@ pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answe
     let reports = hub.reports().await.ok_or_else(Refusal::worker_is_silent)?;
     let draining = hub.draining.load(Relaxed).then_some(Condition::Draining);
     let mut conditions = reports.iter().map(|report| report.load.condition).chain(draining);
-    match conditions.find(|&condition| condition != Condition::Fit) {
+    // The first server of a mended build may have other rules, and a rolling update must go on.
+    match conditions.find(|it| !matches!(it, Condition::Fit | Condition::OtherRules)) {
         Some(condition) => Err(Refusal::unavailable(format!("a worker is {condition:?}"))),
         None => Ok("ok\n"),
     }
