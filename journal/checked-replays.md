@@ -42,7 +42,7 @@ Applying the log is now the engine's code alone, so recovery from a disk cannot 
 A player whom nobody can replay stays in memory with its last whole state and its inputs. It is neither shown nor stored. `release` tries the replay again, on whatever build the owner then has,
 and a new era gives the steps up.
 
-A server whose replay differs stays in the cluster, because it cannot know which build is the right one. It logs an error and counts `failed_replays`.
+A server whose replay differs logs an error and counts `failed_replays`. That alone does not tell it which build is the right one.
 
 ## What it showed
 
@@ -50,10 +50,27 @@ The simulator gives one server other rules in three of ten harsh runs: its repla
 
 **A risk that we took.** The leader updates the digest only within the step's footprint. A game whose footprint is too small now fails its replays, where before it only had wrong replies. The determinism test checks the footprint.
 
+## The odd server then led all the same
+
+At first a successor whose replay had missed its digest took the true states from its follower, and then led, with its own rules. In a trial with real processes no saved state
+changed, but each of six runs had one or two wrong steps. We made the odd build print each step that differed. It printed 77 before it took over, which were its replays, and one
+after. The checker found exactly one wrong step in that run: a player had passed again through the height where the rules differ.
+
+A follower that repeats the steps makes it two builds against one. So a candidate that hears of this is **outvoted**, and gives way.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| What is proof? | Any state that fits the digest. But the old leader always has one, and so has a follower that was sent a snapshot. An odd leader that handed its shards over would then turn each successor odd | The follower says which ticks it replayed, and they must include all that failed here |
+| How does a candidate give up its claim? | Wait 1.2 s to be displaced. Or lead and hand over, but the clients' resent inputs are stepped in the first pass | It sends the offer that a leader sends for a planned move. Followers needed no change. After 600 ms it leads, so that the shard cannot stall |
+| What of its other shards, and of later moves? | Refuse only the shard whose replay failed. But the next player to reach the spot may be in any shard | The whole server is unfit, as `other_rules`. Its other workers learn that by gossip |
+| What if the odd build is the mended one? | Stay unfit until restarted. Then the last old server would carry everybody, and could not be drained | The verdict lasts only while the follower that gave the proof is fit. Only the outvoted server with the lowest ID stands aside, since a cluster has room for the loss of one. `/readyz` still passes, or a rolling update would halt |
+
+In the same trial the follower led 50 ms after the verdict.
+
 ## What is still open
 
-A successor whose replay has missed its digest takes the true states from its follower, **and then leads, with its own rules.** In a test with real processes, such a server replayed 20 players differently, and no saved state changed.
-But in each of four runs, one of those players then had one wrong step. We believe that it was the new leader's own, made when the player passed again through the spot where the rules differ, but we have not confirmed that.
+**A build's own steps are not checked when it makes them.** An odd server leads by its own rules until one of its replays fails and a follower's succeeds. That includes the moments
+in which it takes over a shard whose steps it replays alike, just before the verdict on another. A second odd server leads on, though `status` shows it as outvoted.
+Only a follower that ran every step could prevent these, and that is the cost that deferring them saves.
 
-A follower that reproduces the digest has proved the candidate's build to be the odd one. That candidate should give way and take no more shards. It cannot yet give up a claim faster than the 1.2 s after which another replica displaces it,
-and a mended build must still be able to replace a faulty one server by server.
+A follower tells of its replay once. If that datagram is lost, or it had replayed the steps earlier, the candidate gets the state and no verdict.
