@@ -65,7 +65,8 @@ A follower that repeats the steps makes it two builds against one. So a candidat
 | What of its other shards, and of later moves? | Refuse only the shard whose replay failed. But the next player to reach the spot may be in any shard | The whole server is unfit, as `other_rules`. Its other workers learn that by gossip |
 | What if the odd build is the mended one? | Stay unfit until restarted. Then the last old server would carry everybody, and could not be drained | The verdict lasts only while the follower that gave the proof is fit. Only the outvoted server with the lowest ID stands aside, since a cluster has room for the loss of one. `/readyz` still passes, or a rolling update would halt |
 
-In the same trial the follower led 50 ms after the verdict.
+In the same trial the followers led 50 to 60 ms after the verdict. We also replaced five servers of two workers with the odd build, one by one, while 100 players crossed that height every second.
+In that one run, at most one server stood aside whenever we looked, nobody was quarantined, the longest pause was 110 ms, and all five were fit at the end.
 
 ## What is still open
 
