@@ -22,6 +22,13 @@ The count travels with the offer of the shard, so a crash can lose it, which err
 It costs this: if a shard is handed to a server that its players cannot reach either, their complaints count only when the earlier moves are forgiven, 10 s for each. That takes two faults at once.
 Both seeds now pass, with two moves each: 67572 on the present code, and 248123 with the cure applied to `d4e3587`.
 
+## Fillers that silenced an honest player
+
+To see whether damping strands anyone, we ran 12,000 seeds of `--story within --faults cut-to-players,cut-from-players --seconds 12`. Seed 7381 failed, and did so without damping too.
+A lone player's packets no longer reached its leader, which never stepped aside. A cut of 140 ms had come to nothing 5 s earlier, so these complaints presumably held no fillers back.
+The fillers' states reached the client after 350 ms, it took them for answers, and its complaints ended too soon to be upheld. A direct test of that story failed.
+Now a client that complains, and is not heard, is not sent those states. The fillers are still made, so it gains no time.
+
 ## A cut from the store at the end of an outage
 
 Seeds 217735 and 266154 at `d4e3587` cut one server from the store within 70 ms of the end of an outage for all. It cannot tell that from being the last to connect again, and it waited 4 s, a figure that had no ground.

@@ -4,7 +4,7 @@ use surefoot_game::Tick;
 use surefoot_node::counters::Count;
 use surefoot_wire::input::Report;
 
-use crate::cluster::{Cluster, SERVERS};
+use crate::cluster::{Cluster, SERVERS, ports};
 
 /// Passes, of 10 ms each.
 const TWO_SECONDS: u8 = 200;
@@ -109,4 +109,26 @@ fn a_draining_server_is_not_taken_back_in_place_of_one_that_failed_lately() {
     let placement = cluster.placement.clone();
     (0..3).for_each(|_| cluster.run(200));
     assert_eq!(cluster.placement, placement);
+}
+
+#[test]
+fn fillers_do_not_silence_a_player_who_cannot_reach_its_leader() {
+    for probes_lost_for in [0, 20, 25] {
+        let mut cluster = playing_for_a_second();
+        cluster.players.truncate(1);
+        let leader = cluster.leader();
+        // Complaints that come to nothing, so that the next ones hold no fillers back.
+        cluster.players[0].held = Some(Vec::new());
+        cluster.run(16);
+        cluster.players[0].held = None;
+        cluster.run(TWO_SECONDS);
+        assert_eq!(cluster.leader(), leader);
+        for pass in 0..150 {
+            cluster
+                .from_players
+                .retain(|it| pass >= probes_lost_for && it.to != ports(leader).players);
+            cluster.run(1);
+        }
+        assert_ne!(cluster.leader(), leader, "with probes lost for {probes_lost_for} passes");
+    }
 }
