@@ -67,6 +67,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Five findings left open](open-findings.md) | A stalled disk, many commands in flight, and the slow hover: which were the system's fault, and which the checker's |
 | [A stale clock, and guessed commands](stale-clock-and-guessed-commands.md) | How a stalled follower made credit, and why the checker saw forks after a loss that were none |
 | [Waking after a loss](waking-after-a-loss.md) | Why a frozen leader waits before it answers, and how a backend learns of lost commands |
+| [Imports and salvaged copies](told-imports.md) | How the checker's last two excuses became replays, and the false alarm of seed 288560 |
 | [A checker that is told](told-commands.md) | How the checker learns where commands were applied, what it verifies, and why slowed sessions get digests |
 | [Replaced fault tests](replaced-tests.md) | Which had become weaker, and whether the jump out of a call is sound |
 | [What 100,000 seeds found](long-sweeps.md) | Two bugs in takeovers, some false alarms, and what is still open |

@@ -17,10 +17,10 @@ The slow copy is real too, and is not mended: `--story beyond --faults disaster,
 A later sweep, of seeds from 200,000 at `d4e3587`, found four more. The last three [have since been mended](flap-damping.md):
 
 - **288560 breaks S7, and is the checker's mistake.** The servers' own accounts never had more than 240 ticks in the bank. They stepped tick 408 two seconds before the time at which the checker believes its input was sent.
-  The run has a cheat who sends several payloads for one tick, so the search probably took a later payload that leads to the same state.
+  The run has a cheat who sends several payloads for one tick, and the search took a later payload that leads to the same state. That has [since been confirmed and mended](told-imports.md#seed-288560).
 - **217735 and 266154 keep a command out for just over 2 s.** In both, one server is cut off from the store within 70 ms of the end of an outage for all. It takes the cut for that outage, and waits 4 s before it hands over.
 - **248123 flaps.** A cheat that was alone on its worker complained of each leader in turn.
 
 At `065db15`, seeds 0 to 100,799 and 5009529 broke no promise. Seed 67572 tripped the guard against flapping, for the same cause as 248123.
 
-Neither of the first two cures has a test of its own, since the seeds no longer reach them.
+The first cure has no test of its own, since its seed no longer reaches it. The second has `a_salvage_takes_a_replica_that_is_behind_one_which_its_candidate_has_dropped`.

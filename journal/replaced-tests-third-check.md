@@ -33,7 +33,7 @@ So the old checker still objects to some histories that today's passes. For most
 - **A receipt for a tick that is never reached** is not judged, unless its era applies the command elsewhere.
 - **A cheat's states** may stay undecided. They are counted.
 
-The last three were in `087c4b6` too. By our reading, no verdict of `testing/load` is looser than it was there, but for the logins that the promises let wait for the player store.
+The first two have [since been replaced by replays](told-imports.md). The last three were in `087c4b6` too. By our reading, no verdict of `testing/load` is looser than it was there, but for the logins that the promises let wait for the player store.
 A read-back with no answer has another name, and still fails a run.
 
 ## Changed tests

@@ -22,7 +22,7 @@ Marks and lists are accounts of all the commands in some steps. Accounts must ag
 before its state arrived, and may show once in an era. Each receipt must be in the account of its tick. The replay must then give every byte.
 A command whose whole effect a later one overwrites, before any state is seen, cannot be verified by anyone outside the server.
 
-A receipt can be false of its era for two honest reasons. Neither is taken on the strength of a loss alone.
+A receipt can be false of its era for two honest reasons. Neither is taken on the strength of a loss alone. Both have [since been made stricter](told-imports.md).
 
 - **A salvaged copy** ended the era in a way that was never committed, and its successor repeats that copy's receipt. A loss must lie between the command and the receipt, a later era
   must list that very receipt, and that era must not have begun with a state which the checker had seen without the command, or which a few inputs and fillers lead to from one.

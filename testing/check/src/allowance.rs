@@ -8,7 +8,7 @@ use surefoot_game::{TICK, Tick, Time};
 use surefoot_wire::state::Account;
 
 use crate::Promise;
-use crate::violation::{Objection, broken};
+use crate::violation::{Verdict, broken};
 
 const TICK_US: i64 = TICK.as_micros() as i64;
 const HEAD_START_TICKS: i64 = 25;
@@ -41,7 +41,7 @@ impl Allowance {
     }
 
     #[inline]
-    pub fn check(&mut self, now: Time, account: &Account) -> Result<(), Objection> {
+    pub fn check(&mut self, now: Time, account: &Account) -> Verdict {
         let lead_us = lead_us(account.tick, now);
         if lead_us > self.lead_us {
             let extra_us = lead_us - std::mem::replace(&mut self.lead_us, lead_us);

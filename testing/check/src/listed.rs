@@ -10,7 +10,7 @@ use surefoot_game::{MAX_COMMAND_BYTES, Tick};
 use surefoot_node::commands::Receipt;
 
 use crate::Promise;
-use crate::violation::{Objection, broken};
+use crate::violation::{Verdict, broken};
 
 pub(crate) type CommandBytes = [u8; MAX_COMMAND_BYTES];
 pub(crate) type Applied = (Receipt, CommandBytes);
@@ -48,7 +48,7 @@ impl Listed {
 
     /// Takes an account of all the commands in `steps`. The first account of a tick is kept.
     #[inline]
-    pub fn learn(&mut self, steps: Steps, account: &[Applied]) -> Result<(), Objection> {
+    pub fn learn(&mut self, steps: Steps, account: &[Applied]) -> Verdict {
         let mut verdict = Ok(());
         if account != self.within(steps.clone()) {
             verdict = self.add(steps.clone(), account);
@@ -66,7 +66,7 @@ impl Listed {
     }
 
     #[cold]
-    fn add(&mut self, steps: Steps, account: &[Applied]) -> Result<(), Objection> {
+    fn add(&mut self, steps: Steps, account: &[Applied]) -> Verdict {
         let (known, news): (Vec<Applied>, Vec<Applied>) =
             account.iter().partition(|it| self.covers_step(it.0.tick));
         let agrees = known == self.within(steps.clone());
@@ -81,7 +81,7 @@ impl Listed {
     }
 
     /// A number that is left out would be a command that the state has, and that nobody is told of.
-    fn check_numbers(&self) -> Result<(), Objection> {
+    fn check_numbers(&self) -> Verdict {
         let is_wrong = |[(one, _), (next, _)]: &&[Applied; 2]| {
             one.number.checked_add(1) != Some(next.number) && self.covers(one.tick..next.tick)
         };

@@ -55,9 +55,9 @@ pub fn forge<G: Playtest>(lines: &mut Vec<Line>, promise: Promise) -> Option<Ses
             lines[at] = adopt(last.tick, true);
         }
         Promise::S10 => {
-            let key = [0xff; 16];
-            let answer = Entry::CommandSaved { key, tick: last.tick, number: 1 };
-            let issue = Entry::Command { key, command: [0xff; _], at_us: last.received_us };
+            let (key, at_us) = (u128::MAX.into(), last.received_us);
+            let answer = Entry::CommandSaved { key, tick: last.tick, number: 1, at_us };
+            let issue = Entry::Command { key, command: [0xff; _], at_us };
             lines.splice(third..third, [issue, answer].map(ours));
         }
         Promise::S11 => {

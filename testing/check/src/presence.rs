@@ -4,7 +4,7 @@
 use surefoot_game::{Era, Time};
 
 use crate::Promise;
-use crate::violation::{Objection, broken};
+use crate::violation::{Verdict, broken};
 
 #[derive(Default)]
 pub(crate) struct Presence {
@@ -26,8 +26,13 @@ impl Presence {
         }
     }
 
+    /// Whether one of so many accepted `losses` can have ended `era`.
+    pub fn may_have_left(&self, era: Era, losses: u32) -> bool {
+        self.losses_felt < losses || self.shown.is_some_and(|(newest, _)| newest > era)
+    }
+
     /// A read that was sent at `asked` found no such player, after so many accepted `losses`.
-    pub fn miss(&mut self, asked: Time, now: Time, losses: u32) -> Result<(), Objection> {
+    pub fn miss(&mut self, asked: Time, now: Time, losses: u32) -> Verdict {
         let was_shown = self.shown.is_some_and(|(_, at)| at.micros() <= asked.micros());
         if !was_shown || self.missing_at.is_some() {
             return Ok(());
@@ -40,7 +45,7 @@ impl Presence {
     }
 
     /// A read that was sent at `asked` found progress from before the era that it was read in.
-    pub fn find_old_progress(&self, asked: Time, losses: u32) -> Result<(), Objection> {
+    pub fn find_old_progress(&self, asked: Time, losses: u32) -> Verdict {
         if self.missing_at.is_some_and(|at| at.micros() < asked.micros())
             && self.losses_felt >= losses
         {

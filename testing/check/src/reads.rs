@@ -4,7 +4,7 @@
 use surefoot_game::{Game, Tick, Time};
 
 use crate::search::same;
-use crate::violation::{Objection, broken};
+use crate::violation::{Verdict, broken};
 use crate::{Promise, Undecided};
 
 pub(crate) struct Read<G: Game> {
@@ -16,24 +16,15 @@ pub(crate) struct Read<G: Game> {
     pub undecided: Option<Undecided>,
 }
 
-pub(crate) struct Reads<G: Game>(Vec<Read<G>>);
+pub(crate) struct Reads<G: Game>(pub Vec<Read<G>>);
 
 impl<G: Game> Reads<G> {
-    pub fn new() -> Self {
-        Reads(Vec::new())
-    }
-
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn highest_tick(&self) -> Tick {
         self.0.iter().map(|read| read.tick).max().unwrap_or_default()
     }
 
     /// Holds a read that was sent at `asked` against the earlier ones.
-    pub fn check(&self, asked: Time, new: &Read<G>) -> Result<(), Objection> {
+    pub fn check(&self, asked: Time, new: &Read<G>) -> Verdict {
         for Read { tick, fillers, state, answered, .. } in &self.0 {
             if *tick > new.tick && answered.micros() < asked.micros() {
                 return broken(Promise::S1, format!("an earlier read showed tick {tick}"));
@@ -44,10 +35,6 @@ impl<G: Game> Reads<G> {
             }
         }
         Ok(())
-    }
-
-    pub fn push(&mut self, read: Read<G>) {
-        self.0.push(read);
     }
 
     /// Takes a read that the replies have reached.

@@ -2,7 +2,7 @@
 
 use surefoot_game::{Era, Tick, Time};
 
-use crate::violation::{Objection, broken};
+use crate::violation::{Verdict, broken};
 use crate::{ClientId, Promise};
 
 /// Clients this far back have long been replaced.
@@ -47,7 +47,7 @@ impl Views {
 
 impl View {
     #[inline]
-    pub fn adopt(&mut self, tick: Tick) -> Result<(), Objection> {
+    pub fn adopt(&mut self, tick: Tick) -> Verdict {
         match self.adopted.replace(tick) {
             Some(before) if tick < before => {
                 broken(Promise::S3, format!("the client went back from tick {before}"))
@@ -60,7 +60,7 @@ impl View {
     }
 
     #[inline]
-    pub fn predict(&mut self, tick: Tick) -> Result<(), Objection> {
+    pub fn predict(&mut self, tick: Tick) -> Verdict {
         match std::mem::replace(&mut self.predicted, tick) {
             before if tick < before => {
                 broken(Promise::S9, format!("the prediction fell from tick {before}"))

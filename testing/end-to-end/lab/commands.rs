@@ -25,8 +25,7 @@ fn a_real_record_passes_and_each_mutated_one_is_rejected_by_name() {
     for promise in Promise::ALL {
         let mut lines = real.clone();
         let session = mutation::forge::<Skyreach>(&mut lines, promise).unwrap();
-        let mut writer = record::Writer::create(&bench.path("mutated"), "part").unwrap();
-        writer.write(&lines).and_then(|()| writer.finish()).unwrap();
+        record::write(&bench.path("mutated"), "part", &lines).unwrap();
         let verdict = run(&mut bench.lab("check mutated"), 1);
         assert!(verdict.contains(&format!("{promise:?}, session {session}")));
     }

@@ -111,7 +111,9 @@ impl<G: Playtest> World<G> {
         self.losses.restored = true;
         for Player { session, state, commands, .. } in self.losses.backup.clone().into_values() {
             self.outcome.players_restored += 1;
-            let import = Request::Import { session, state, commands: commands.unwrap_or_default() };
+            let commands = commands.unwrap_or_default();
+            self.tell_players_of_import(session, &state, &commands);
+            let import = Request::Import { session, state, commands };
             self.ask(self.cluster.shard_of(session), import, None);
         }
     }

@@ -25,9 +25,7 @@ fn a_record_survives_its_files_and_a_bad_line_is_named() {
     let (findings, lines) = rough_run(0).finish();
     let directory = tempfile::tempdir().unwrap();
     assert!(check_directory::<Skyreach>(directory.path(), &[]).is_err());
-    let mut writer = record::Writer::create(directory.path(), "0").unwrap();
-    writer.write(&lines).unwrap();
-    writer.finish().unwrap();
+    record::write(directory.path(), "0", &lines).unwrap();
     assert_eq!(check_directory::<Skyreach>(directory.path(), &[]).unwrap(), findings);
 
     let header = serde_json::to_string(&lines[0]).unwrap();

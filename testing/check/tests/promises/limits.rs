@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use surefoot_check::{Audit, Checker, Promise, Sent};
 use surefoot_client::{AsPredicted, Event};
-use surefoot_game::{Blocks, Game, Movement, Playtest, SessionId, Tick, Time};
+use surefoot_game::{Blocks, Game, Movement, Playtest, SessionId, TICK, Tick, Time};
 use surefoot_wire::Epoch;
 use surefoot_wire::state::{Account, Form, Mark, Reply};
 
-use crate::rig::{HONEST, SESSION};
+use crate::rig::{CHEATER, HONEST, SESSION};
 
 /// It forgets to clamp the speed to 10.
 struct Careless;
@@ -93,6 +93,69 @@ fn s5_a_client_that_changes_an_input_is_caught_unless_its_prediction_is_trusted(
         checker.client_event(&mut audit, now, 0, ([0; 4], 0).into(), &event);
         let found = audit.findings().violations.first().map(|it| it.promise);
         assert_eq!(found, (!is_trusted).then_some(Promise::S5));
+    }
+}
+
+/// Its state is the highest input so far, so a higher one wipes out what the earlier ones were.
+struct Highest;
+
+impl Game for Highest {
+    const NAME: &'static str = "highest";
+    const VERSION: u32 = 1;
+    type State = u8;
+    type Input = u8;
+    type Command = ();
+
+    fn new(_: u64) -> Highest {
+        Highest
+    }
+    fn spawn(&self, _: SessionId) -> u8 {
+        0
+    }
+    fn step(&self, highest: &mut u8, input: &u8) {
+        *highest = (*highest).max(*input);
+    }
+    fn filler(&self, _: &u8) -> u8 {
+        0
+    }
+    fn command(&self, _: &mut u8, (): &()) {}
+    fn position(&self, _: &u8) -> [i64; 3] {
+        [0; 3]
+    }
+}
+
+impl Playtest for Highest {
+    type Bot = ();
+
+    fn bot(&self, _: u64, _: Movement) {}
+    fn play(&self, (): &mut (), _: &u8) -> u8 {
+        0
+    }
+    fn sample_command(&self, _: u64) {}
+    fn check_limits(&self, _: &u8, _: &u8, _: u64) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+#[test]
+fn s7_a_step_follows_a_late_payload_only_if_no_earlier_one_gives_the_same_state() {
+    for (late_payload, state, found) in [(2, 5, None), (9, 9, Some(Promise::S7))] {
+        let mut audit = Audit::new(Arc::new(Highest));
+        let mut checker = Checker::new(&mut audit, SESSION, CHEATER);
+        let (start, now) = (Time(0), Time(0) + TICK * 300);
+        let sent = |tick, at, client| Sent { tick: Tick(tick), scheduled: at, sent: at, client };
+        checker.input_sent(&mut audit, sent(1, start, 1), &1);
+        for tick in 2..=300 {
+            checker.input_sent(&mut audit, sent(tick, start, 1), &5);
+        }
+        checker.input_sent(&mut audit, sent(1, now, 0), &late_payload);
+        let state = [state];
+        let reply = whole(Account { tick: Tick(300), ..Account::default() }, Vec::new(), &state);
+        for _ in 0..2 {
+            let event = Event::Heard(&reply, None);
+            checker.client_event(&mut audit, now, 1, ([0; 4], 0).into(), &event);
+        }
+        assert_eq!(audit.findings().violations.first().map(|it| it.promise), found);
     }
 }
 

@@ -104,7 +104,7 @@ fn a_read_beyond_every_reply_must_have_the_promised_command() {
     for is_listed in [false, true] {
         let mut rig = played(10);
         let receipt = rig.issue(1);
-        rig.checker.command_promised(&mut rig.audit, 1, receipt);
+        rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
         rig.owner.applied.extend(is_listed.then_some((1, receipt)));
         rig.step_next();
         rig.read_back();
@@ -114,15 +114,17 @@ fn a_read_beyond_every_reply_must_have_the_promised_command() {
 
 #[test]
 fn a_command_that_is_issued_while_a_state_waits_is_not_that_states() {
-    let mut rig = Rig::new(CHEATER);
-    let receipt = rig.issue(1);
-    rig.game.command(&mut rig.owner.state, &rig.game.sample_command(2));
-    rig.play(1);
-    rig.now += TICK;
-    rig.issue(2);
-    rig.owner.applied.push((2, receipt));
-    rig.read_back();
-    rig.breaks(Promise::S6);
+    for later in [0, 1] {
+        let mut rig = Rig::new(CHEATER);
+        let receipt = rig.issue(1);
+        rig.game.command(&mut rig.owner.state, &rig.game.sample_command(2));
+        rig.play(1);
+        rig.now += TICK * later;
+        rig.issue(2);
+        rig.owner.applied.push((2, receipt));
+        rig.read_back();
+        rig.breaks(Promise::S6);
+    }
 }
 
 #[test]
@@ -132,13 +134,13 @@ fn a_command_that_is_applied_before_its_promised_tick_is_caught_though_that_neve
         let mut receipt = rig.issue(1);
         receipt.tick = receipt.tick + 100;
         if receipt_comes_first {
-            rig.checker.command_promised(&mut rig.audit, 1, receipt);
+            rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
         }
         rig.apply_command(1);
         rig.step_next();
         rig.read_back();
         if !receipt_comes_first {
-            rig.checker.command_promised(&mut rig.audit, 1, receipt);
+            rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
         }
         rig.breaks(Promise::S10);
     }

@@ -51,7 +51,7 @@ impl<G: Playtest> VirtualUser<G> {
         };
         match *response {
             Response::Commanded(receipt) => {
-                session.checker.command_promised(&mut stage.audit, key, receipt);
+                session.checker.command_promised(&mut stage.audit, now, key, receipt);
                 if session.checker.doubts_a_receipt() {
                     reading::ask(self.number, session.id, now, stage);
                 }

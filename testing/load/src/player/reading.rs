@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use surefoot_game::{Playtest, SessionId, Time};
 use surefoot_node::admin::{Player, Request};
+use surefoot_node::commands::CommandLog;
 use surefoot_node::outbox::CommandList;
 
 use super::VirtualUser;
@@ -52,6 +53,19 @@ impl<G: Playtest> VirtualUser<G> {
         if let Some(session) = self.sessions.iter_mut().find(|it| it.id == list.session) {
             let ticks = (list.log.forgotten_until(), list.tick);
             session.checker.commands_listed(&mut stage.audit, ticks, &list.log.applied);
+        }
+    }
+
+    pub fn import_asked(
+        &mut self,
+        id: SessionId,
+        state: G::State,
+        log: &CommandLog,
+        stage: &mut Stage<G>,
+    ) {
+        if let Some(session) = self.sessions.iter_mut().find(|it| it.id == id) {
+            let keys = log.applied.iter().map(|it| it.0).collect();
+            session.checker.import_asked(&mut stage.audit, state, keys);
         }
     }
 

@@ -1,0 +1,133 @@
+//! Where the first state of an era came from. It is taken on trust, but it accounts for a false
+//! receipt only if a replay gives it: from an import that was asked for, or from the last era.
+
+use std::ops::RangeInclusive;
+
+use surefoot_game::{Era, Playtest, Tick};
+use surefoot_node::commands::Receipt;
+use surefoot_wire::state::Account;
+
+use crate::chain::{Chain, First, Import};
+use crate::commands::{Promised, is_first_step};
+use crate::listed::Applied;
+use crate::search::{MAX_UNSEEN_STEPS, apply_command, make_step, same};
+
+/// A session rests after fewer fillers than this, unless its client logs in again.
+const MOST_FILLERS_BEFORE_REST: u64 = 1_000;
+
+impl<G: Playtest> Chain<G> {
+    /// Takes a state of a new era. Its first reply tells what became of the commands that were due.
+    #[cold]
+    pub fn note_first(&mut self, game: &G, account: &Account, state: &G::State, is_reply: bool) {
+        let head = self.tick;
+        let first = First { tick: account.tick, fillers: account.fillers, state: *state, is_reply };
+        if let Some(commands) = self.commands.as_ref().filter(|_| is_reply) {
+            let leads_here = |fork, ends: RangeInclusive<Tick>| {
+                let is_goal = |at, it: &_| ends.contains(&at) && self.fills_to(game, *it, &first);
+                self.goes_on(game, (fork, *ends.end()), &[], &is_goal)
+            };
+            let promised = commands.next_promised(head..head + MAX_UNSEEN_STEPS);
+            let unreached = promised.filter(|(tick, bytes)| {
+                let mut commanded = *state;
+                apply_command(game, &mut commanded, bytes);
+                !same::<G>(&commanded, state) && leads_here(head, head..=Tick(tick.0 - 1))
+            });
+            // This loss may have found a copy of an earlier era that went further than the last one's.
+            let is_other_copy = !commands.never_reached.is_empty()
+                && !leads_here(head, head..=head + MOST_FILLERS_BEFORE_REST)
+                && !self.history.ticks().any(|at| leads_here(at, at..=at));
+            self.commands().never_reached.retain(|_| !is_other_copy);
+            self.commands().never_reached.extend(unreached.map(|(tick, _)| tick));
+        }
+        if self.commands.is_some() || !self.imports.is_empty() {
+            self.firsts.push(first);
+        }
+    }
+
+    /// Whether a receipt that is false of its era is true of another history.
+    pub fn explains(&self, game: &G, promised: &Promised) -> bool {
+        let Promised { key, receipt: Receipt { tick, .. }, earlier, imports, .. } = *promised;
+        let Some(commands) = &self.commands else { return false };
+        // An import numbers pending commands anew, may take a tick, and may have the command already.
+        let era = tick.era();
+        let mut made = self.imports_in(game, era);
+        let shown = self.firsts.iter().map(|it| it.tick).filter(|it| it.era() == era).max();
+        let is_put_off =
+            commands.is_applied(key, tick + 1, None) || !commands.listed.covers_step(tick + 1);
+        let is_imported = match earlier {
+            Some(it) if !is_first_step(it) || tick != it + 1 => false,
+            Some(it) => shown.unwrap_or(it) >= it && made.any(|nth| nth < imports),
+            None if !is_first_step(tick) => false,
+            None if commands.is_applied(key, tick, None) => {
+                self.imports.iter().any(|it| it.after < era)
+            }
+            None => made.any(|nth| is_put_off || self.imports[nth].keys.contains(&key)),
+        };
+        let mut heirs = commands.heirs(promised);
+        is_imported || heirs.any(|(heir, past)| self.was_salvaged(game, tick, &past, heir))
+    }
+
+    /// Which of the imports may have taken the first tick of `era`, by all that it has shown.
+    pub fn imports_in(&self, game: &G, era: Era) -> impl Iterator<Item = usize> {
+        (0..self.imports.len()).filter(move |nth| {
+            let Import { state, after, .. } = self.imports[*nth];
+            let follows = |it: &First<_>| match it.tick.since(era.first_tick()) {
+                0 => !it.is_reply,
+                steps => steps == it.fillers + 1 && self.fills_to(game, state, it),
+            };
+            after < era && self.firsts.iter().filter(|it| it.tick.era() == era).all(follows)
+        })
+    }
+
+    /// Whether a copy that left the known history before `tick`, and then applied the commands in
+    /// `past`, gives the first state of an era up to `heir`.
+    fn was_salvaged(&self, game: &G, tick: Tick, past: &[Applied], heir: Era) -> bool {
+        let firsts = Vec::from_iter(self.firsts.iter().filter(|it| {
+            let (era, steps) = (it.tick.era(), it.tick.since(it.tick.era().first_tick()));
+            let is_imported = || self.imports_in(game, era).next().is_some();
+            tick.era() < era && era <= heir && (steps == it.fillers || steps > 0 && is_imported())
+        }));
+        let is_goal = |at: Tick, state: &G::State| {
+            at >= tick && firsts.iter().any(|it| self.fills_to(game, *state, it))
+        };
+        let (start, end) = (tick.era().first_tick(), tick + MOST_FILLERS_BEFORE_REST);
+        let agrees = |at: &Tick| self.commands_in(start..*at).iter().all(|it| past.contains(it));
+        let forks = (start.0..tick.0).rev().take(MOST_FILLERS_BEFORE_REST as usize).map(Tick);
+        forks.filter(agrees).any(|fork| self.goes_on(game, (fork, end), past, &is_goal))
+    }
+
+    /// Whether some of the inputs that were sent after `fork`, and then fillers, reach a goal by `end`.
+    fn goes_on(
+        &self,
+        game: &G,
+        (fork, end): (Tick, Tick),
+        commands: &[Applied],
+        is_goal: &dyn Fn(Tick, &G::State) -> bool,
+    ) -> bool {
+        let Some(mut played) = self.history.replay_to(game, fork) else { return false };
+        let due = |at: Tick| commands.iter().filter(move |it| it.0.tick == at).map(|it| &it.1);
+        for at in (fork.0..=end.0).map(Tick) {
+            let mut filled = played;
+            for at in (at.0..=end.0).map(Tick) {
+                if is_goal(at, &filled) {
+                    return true;
+                }
+                make_step(game, &mut filled, due(at + 1), None);
+            }
+            let pending = self.pending.at(at + 1).next().map(|it| it.1);
+            let Some(input) = self.history.payload(at + 1).or(pending) else { break };
+            make_step(game, &mut played, due(at + 1), Some(input));
+        }
+        false
+    }
+
+    /// Whether the fillers that `first` counts, with the commands that are told, lead to it.
+    fn fills_to(&self, game: &G, mut state: G::State, first: &First<G::State>) -> bool {
+        let fillers = first.fillers.min(first.tick.since(first.tick.era().first_tick()));
+        let start = first.tick.0 - fillers.min(MAX_UNSEEN_STEPS);
+        for at in (start..first.tick.0).map(Tick) {
+            make_step(game, &mut state, self.commands_in(at..at + 1).iter().map(|it| &it.1), None);
+        }
+        same::<G>(&state, &first.state)
+    }
+}

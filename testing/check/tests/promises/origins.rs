@@ -1,0 +1,183 @@
+//! An import or a salvaged copy accounts for a false receipt only if a replay shows it.
+
+use surefoot_check::Promise;
+use surefoot_game::Era;
+use surefoot_node::commands::Receipt;
+
+use crate::rig::{Rig, played};
+
+/// What the operator asked to have imported.
+#[derive(Clone, Copy, PartialEq)]
+enum Asked {
+    Nothing,
+    AnotherState,
+    ThisState,
+}
+
+const ALL_ASKED: [Asked; 3] = [Asked::Nothing, Asked::AnotherState, Asked::ThisState];
+
+/// A new era has begun, and the player has not logged in yet.
+fn restoring() -> Rig {
+    let mut rig = played(10);
+    rig.audit.accept_loss(rig.now);
+    rig.owner.account.tick = Era(1).first_tick();
+    rig
+}
+
+/// The owner takes an older state, and a tick for it, whatever was `asked`.
+fn import(rig: &mut Rig, asked: Asked, keys: &[u128]) {
+    rig.owner.state = played(5).owner.state;
+    rig.owner.account.tick = rig.owner.account.tick + 1;
+    match asked {
+        Asked::Nothing => {}
+        Asked::AnotherState => rig.ask_for_import(played(4).owner.state, keys),
+        Asked::ThisState => rig.ask_for_import(rig.owner.state, keys),
+    }
+    rig.rejoin();
+}
+
+#[track_caller]
+fn passes_only_if(is_right: bool, rig: Rig, promise: Promise) {
+    if is_right { drop(rig.passes()) } else { rig.breaks(promise) }
+}
+
+#[test]
+fn only_an_import_that_was_asked_for_puts_a_command_off() {
+    for (asked, fillers) in ALL_ASKED.into_iter().flat_map(|it| [(it, 0), (it, 3)]) {
+        let mut rig = restoring();
+        rig.promise(1);
+        import(&mut rig, asked, &[]);
+        if fillers == 0 {
+            rig.answer();
+        }
+        rig.apply_command(1);
+        if fillers > 0 {
+            rig.fill(fillers);
+        }
+        rig.play(usize::from(fillers == 0));
+        rig.answer();
+        rig.read_back();
+        passes_only_if(asked == Asked::ThisState, rig, Promise::S10);
+    }
+}
+
+#[test]
+fn a_receipt_moves_on_only_after_an_import_that_was_asked_for_and_that_shows() {
+    for (is_asked_first, is_made) in [(false, true), (true, false), (true, true)] {
+        let mut rig = restoring();
+        let first = rig.issue(1);
+        rig.checker.command_promised(&mut rig.audit, rig.now, 1, first);
+        if is_asked_first {
+            rig.ask_for_import(played(5).owner.state, &[]);
+        }
+        rig.checker.command_promised(
+            &mut rig.audit,
+            rig.now,
+            1,
+            Receipt { tick: first.tick + 1, ..first },
+        );
+        if is_made {
+            import(&mut rig, Asked::ThisState, &[]);
+        }
+        rig.read_back();
+        passes_only_if(is_asked_first && is_made, rig, Promise::S10);
+    }
+}
+
+#[test]
+fn a_command_comes_with_a_backup_only_if_the_backup_has_it() {
+    for keys in [&[][..], &[1]] {
+        let mut rig = restoring();
+        rig.promise(1);
+        import(&mut rig, Asked::ThisState, keys);
+        rig.owner.applied.push((1, Receipt { tick: Era(0).first_tick() + 11, number: 1 }));
+        rig.answer();
+        rig.play(3);
+        rig.read_back();
+        passes_only_if(!keys.is_empty(), rig, Promise::S10);
+    }
+}
+
+#[test]
+fn only_an_import_that_was_asked_for_replaces_a_state_that_was_read() {
+    for asked in ALL_ASKED {
+        let mut rig = restoring();
+        rig.read_back();
+        import(&mut rig, asked, &[]);
+        rig.answer();
+        passes_only_if(asked == Asked::ThisState, rig, Promise::S6);
+    }
+}
+
+#[test]
+fn a_read_must_not_be_of_an_era_before_that_of_an_earlier_receipt() {
+    let mut rig = played(10);
+    rig.audit.accept_loss(rig.now);
+    let receipt = Receipt { tick: Era(1).first_tick() + 1, ..rig.issue(1) };
+    rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
+    rig.step_next();
+    rig.read_back();
+    rig.breaks(Promise::S1);
+}
+
+#[test]
+fn the_loss_that_began_an_era_accounts_for_none_of_its_receipts() {
+    let mut rig = played(10);
+    rig.issue(1);
+    rig.enter_next_era();
+    rig.play(3);
+    rig.promise(1);
+    rig.step_next();
+    rig.promise(1);
+    rig.apply_command(1);
+    rig.step_next();
+    rig.enter_next_era();
+    rig.read_back();
+    rig.breaks(Promise::S10);
+}
+
+#[test]
+fn a_salvaged_copy_must_not_have_applied_the_command_twice() {
+    for lists_both in [false, true] {
+        let mut rig = played(10);
+        rig.promise(1);
+        rig.apply_command(1);
+        rig.play(1);
+        rig.apply_command(1);
+        rig.step_next();
+        rig.enter_next_era();
+        let (_, second) = rig.owner.applied[1];
+        rig.checker.command_promised(&mut rig.audit, rig.now, 1, second);
+        rig.owner.applied.retain(|it| lists_both || it.1 == second);
+        rig.read_back();
+        rig.breaks(Promise::S10);
+    }
+}
+
+#[test]
+fn a_salvaged_copy_must_follow_from_the_inputs_and_the_command_that_it_lists() {
+    for (has_command, is_changed) in [(true, false), (false, false), (true, true)] {
+        let mut rig = played(10);
+        let (deposed, receipt) = (rig.owner.clone(), rig.issue(1));
+        let inputs = [(); 5].map(|()| {
+            let input = rig.send_next();
+            rig.step(input);
+            rig.answer();
+            input
+        });
+        rig.owner = deposed;
+        let without = rig.owner.state;
+        rig.apply_command(1);
+        if !has_command {
+            rig.owner.state = without;
+        }
+        inputs[..2].iter().for_each(|input| rig.step(*input));
+        rig.fill(7);
+        rig.owner.account.fillers = 0;
+        rig.owner.state.position[0] += i32::from(is_changed);
+        rig.enter_next_era();
+        rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
+        rig.read_back();
+        passes_only_if(has_command && !is_changed, rig, Promise::S10);
+    }
+}
