@@ -27,6 +27,18 @@ The map already tells: a dead server leaves every replica set within seconds, an
 **Our wrong guess** was that this is enough. With few shards a live server may hold none, and the simulator's new fault `island` failed 24 of its first 86 seeds, the first that we read in that way. A server now also counts if it was
 heard of just before the last renewal. 600 seeds on four, five and seven servers then passed.
 
+**Our second wrong guess** was to excuse one silent server *and* forget those that were down. A sweep that mixed islands with crashes broke S1 in 9 of 3,000 seeds. In seed 114, server 1 crashes and
+leaves every replica set. Then 2 and 3 are cut off. They no longer count 1, and excuse 0 as the one silent server, so their lease never ends. Server 1 comes back, and it and 0 take over.
+The island fault alone never has a server down, which is why it passed.
+
+| Option | Why not, or why |
+| --- | --- |
+| Count every member | Once two servers have been retired, every outage of etcd stops play |
+| Excuse nobody | One crash during an outage of etcd stops the whole cluster |
+| **All members but one, or else every server that counts** | Chosen. Each excuse is still there, but they no longer add up |
+
+Only the last was built. The same mix then passed 6,000 seeds. The price is that a cluster with a dead or retired member stops if it loses etcd and one more server.
+
 ## What remains
 
 The island cannot count servers that it has never heard of. If fewer than two of the servers that take over were in the cluster before the cut, it may play on, and only the operator can stop it.

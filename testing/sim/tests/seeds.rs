@@ -90,6 +90,17 @@ fn servers_that_are_cut_off_together_stop_before_a_new_era_begins() {
     }
 }
 
+/// In each of these seeds a server is down when the island forms, and comes back outside it.
+#[test]
+fn an_island_stops_although_only_one_running_server_is_outside_it() {
+    use Fault::*;
+    let faults = Some(vec![Disaster, Restore, NeedlessLoss, Island, Crash, FadingCrash, Isolate]);
+    for seed in [114, 234, 701] {
+        let (story, faults) = (Some(Story::Beyond), faults.clone());
+        check(Fixed { story, faults, ..Fixed::default() }, seed..seed + 1);
+    }
+}
+
 #[test]
 fn no_shard_stalls_however_many_players_end_servers_at_once() {
     check(Fixed { story: Some(Story::Poison), ..Fixed::default() }, 0..100);
