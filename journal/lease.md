@@ -41,5 +41,13 @@ Only the last was built. The same mix then passed 6,000 seeds. The price is that
 
 ## What remains
 
-The island cannot count servers that it has never heard of. If fewer than two of the servers that take over were in the cluster before the cut, it may play on, and only the operator can stop it.
+An island can still play on in two cases, and only the operator can stop it. The simulator reports both as breaches of S1, and nothing excuses them.
+
+- **It never knew one of the two servers that take over.** Seed 265 of `--story beyond --faults island,add,crash` (1 of 600) adds a server 46 ms before the cut. To the island, that is an outage of etcd with one server down.
+- **It had already lost both, while it still reached etcd.** Seed 337 of `--story beyond --faults island,disaster,needless-loss,pause,coordinator-outage,lagging-watch,split,one-link,mute,deafen --store outages --offline-players 200`
+  (1 of 1,000) splits four servers in half, and then cuts the half that holds every shard off from etcd. To the island, that is an outage of etcd with two servers retired.
+
+No rule on the island can tell these apart, and those who take over cannot tell an island from a real loss. Counting every member, with a command that retires one, would close the second case.
+Closing both needs either a lease from the coordinator alone, or a takeover that is refused in these cases until the operator says that the absent servers are stopped. None of these is built.
+
 The lease also trusts clocks to run at nearly the same rate, and a machine whose clock stands still while it is suspended does not notice its absence.
