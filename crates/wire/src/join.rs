@@ -16,11 +16,21 @@ pub const REQUEST_BYTES: usize = 200;
 
 const UNKNOWN_SHARD: u16 = u16::MAX;
 const IDENTITY_BYTES: usize = 8 + 4 + 3 * 2 + 8 + 8;
-const NONCE_AT: usize = 1 + 2 + 8 + IDENTITY_BYTES + 2 + size_of::<SealedToken>();
+const NONCE_AT: usize = 1 + 2 + 8 + 2 + IDENTITY_BYTES + 2 + size_of::<SealedToken>();
 
 /// Drawn by the client for each login, and kept while it repeats its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attempt(pub u64);
+
+/// What every answer repeats of its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Echo {
+    /// Which login it is.
+    pub attempt: Attempt,
+    /// The client's own clock. Without it, a client that has repeated its request could not tell a
+    /// long round trip from a lost packet.
+    pub sent_ms: u16,
+}
 
 /// When a cookie was made. Each login needs a later one than the last, so a replay is useless.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +55,8 @@ pub struct Cookie {
 pub struct Request {
     /// The client's [`PROTOCOL_VERSION`].
     pub protocol: u16,
-    /// Echoed in every answer.
-    pub attempt: Attempt,
+    /// For the answer to repeat.
+    pub echo: Echo,
     /// The client's game.
     pub game: Identity,
     /// The session's shard once a server has named it. Relays route by it.
@@ -138,6 +148,17 @@ impl Stamp {
     }
 }
 
+impl Echo {
+    fn write(self, out: &mut Vec<u8>) {
+        out.put_u64(self.attempt.0);
+        out.put_u16(self.sent_ms);
+    }
+
+    fn read(reader: &mut Reader) -> Result<Echo, Rejected> {
+        Ok(Echo { attempt: Attempt(reader.u64()?), sent_ms: reader.u16()? })
+    }
+}
+
 impl Cookie {
     fn write(out: &mut Vec<u8>, cookie: Cookie) {
         cookie.stamp.write(out);
@@ -151,13 +172,8 @@ impl Cookie {
 
 impl Request {
     /// A request in this version of the protocol.
-    pub fn new(
-        attempt: Attempt,
-        game: Identity,
-        shard: Option<ShardId>,
-        token: SealedToken,
-    ) -> Self {
-        Request { protocol: PROTOCOL_VERSION, attempt, game, shard, token }
+    pub fn new(echo: Echo, game: Identity, shard: Option<ShardId>, token: SealedToken) -> Self {
+        Request { protocol: PROTOCOL_VERSION, echo, game, shard, token }
     }
 
     /// Appends the packet.
@@ -165,7 +181,7 @@ impl Request {
         let start = out.len();
         out.put_u8(Kind::Join as u8);
         out.put_u16(self.protocol);
-        out.put_u64(self.attempt.0);
+        self.echo.write(out);
         write_identity(&self.game, out);
         out.put_u16(self.shard.map_or(UNKNOWN_SHARD, |shard| shard.0));
         out.put(&self.token.0);
@@ -183,7 +199,7 @@ impl Request {
         let mut reader = Reader::new(&packet[1..]);
         Ok(Request {
             protocol: reader.u16()?,
-            attempt: Attempt(reader.u64()?),
+            echo: Echo::read(&mut reader)?,
             game: read_identity(&mut reader)?,
             shard: Some(reader.u16()?).filter(|shard| *shard != UNKNOWN_SHARD).map(ShardId),
             token: SealedToken(reader.array()?),
@@ -251,11 +267,11 @@ impl Refusal {
 
 impl Answer {
     /// Appends the packet.
-    pub fn write(&self, attempt: Attempt, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
+    pub fn write(&self, echo: Echo, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
         let start = out.len();
         out.put_u8(Kind::JoinAnswer as u8);
         key.seal_at_random(entropy, out, start, |out| {
-            out.put_u64(attempt.0);
+            echo.write(out);
             match self {
                 Answer::Redirect { shard, route } => {
                     out.put_u8(1);
@@ -283,9 +299,9 @@ impl Answer {
     }
 
     /// Opens the packet.
-    pub fn open(packet: &mut [u8], token_key: &Key) -> Result<(Attempt, Answer), Rejected> {
+    pub fn open(packet: &mut [u8], token_key: &Key) -> Result<(Echo, Answer), Rejected> {
         let body = &mut token_key.open_at_random(packet, 1)?;
-        let attempt = Attempt(body.u64()?);
+        let echo = Echo::read(body)?;
         let answer = match body.u8()? {
             1 => Answer::Redirect { shard: ShardId(body.u16()?), route: Route::read(body)? },
             2 => Answer::Challenge { shard: ShardId(body.u16()?), cookie: Cookie::read(body)? },
@@ -301,7 +317,7 @@ impl Answer {
             },
             _ => return Err(Rejected::Malformed),
         };
-        Ok((attempt, answer))
+        Ok((echo, answer))
     }
 }
 

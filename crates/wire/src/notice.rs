@@ -7,6 +7,9 @@ use crate::codec::{Reader, Rejected, Writer};
 use crate::input::{Header, Uplink};
 use crate::{Entropy, Key, Kind, ShardId, Slot};
 
+/// So many of a client's packets lost in a row draw a [`Notice::Burst`].
+pub const BURST_PACKETS: u32 = 3;
+
 /// Where a shard's replicas take players' packets.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Route {
@@ -25,6 +28,8 @@ pub enum Notice {
     Replaced,
     /// The studio has ended the connection.
     Kicked,
+    /// The link has lost several of the client's packets in a row.
+    Burst,
     /// The game's code has failed on this player, who cannot play until an operator says so.
     Quarantined,
 }
@@ -61,6 +66,7 @@ impl Notice {
             }
             Notice::Replaced => out.put_u8(2),
             Notice::Kicked => out.put_u8(3),
+            Notice::Burst => out.put_u8(4),
             Notice::Quarantined => out.put_u8(16),
         });
     }
@@ -72,6 +78,7 @@ impl Notice {
             1 => Route::read(body).map(Notice::Route),
             2 => Ok(Notice::Replaced),
             3 => Ok(Notice::Kicked),
+            4 => Ok(Notice::Burst),
             16 => Ok(Notice::Quarantined),
             _ => Err(Rejected::Malformed),
         }

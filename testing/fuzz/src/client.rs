@@ -17,7 +17,7 @@ const TOKEN_KEY: Key = Key([1; 16]);
 #[derive(Arbitrary)]
 enum Move {
     Raw(Vec<u8>),
-    /// The body after the attempt.
+    /// The body after the attempt, from the echoed clock on.
     Answer(Vec<u8>),
     StatelessReject(u8),
     /// The body up to the payload, then perhaps a whole state.
@@ -119,7 +119,8 @@ pub fn client(bytes: &[u8]) {
             (client.confirmed(), client.predicted())
         {
             assert!(confirmed >= ticks[0] && predicted >= ticks[1], "a tick fell");
-            assert!(predicted.since(confirmed) <= MAX_UNCONFIRMED as u64);
+            // As many ticks may have been skipped as played.
+            assert!(predicted.since(confirmed) <= 2 * MAX_UNCONFIRMED as u64);
             ticks = [confirmed, predicted];
         }
     }
@@ -133,7 +134,7 @@ fn drain(client: &mut Client<Toy>, now: Time, attempt: &mut [u8; 8]) {
         }
         assert!(packet.len() <= MAX_PACKET_BYTES);
         if let (Ok(Kind::Join), Ok(request)) = (Kind::of(&packet), Request::read(&packet)) {
-            *attempt = request.attempt.0.to_le_bytes();
+            *attempt = request.echo.attempt.0.to_le_bytes();
         }
     }
     panic!("it sends without end");

@@ -116,7 +116,7 @@ pub fn players(bytes: &[u8]) {
 }
 
 fn edit_joins(cluster: &mut Cluster, edit: &Edit) {
-    const HEADER_BYTES: usize = 130;
+    const HEADER_BYTES: usize = 132;
     let rogue = &cluster.players[ROGUE];
     for Datagram { from, bytes, .. } in &mut cluster.from_players {
         if *from == rogue.address && Kind::of(bytes) == Ok(Kind::Join) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surefoot_game::fixed::{Rng, mix};
 use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_wire::join::{Attempt, Cookie, Request, Stamp};
+use surefoot_wire::join::{Attempt, Cookie, Echo, Request, Stamp};
 use surefoot_wire::{Entropy, Epoch, Kind, MAX_PACKET_BYTES};
 
 use crate::scenario::{Intrusion, Scenario, seconds};
@@ -211,7 +211,12 @@ impl Strangers {
         let token = stage.fleet.token(now, SessionId(rng.roll()), rng);
         let stamp = Stamp { epoch: Epoch(rng.between(0, 4) as u32), at_ns: rng.roll() };
         let cookie = rng.one_in(4).then(|| Cookie { stamp, mac: rng.roll() });
-        let request = Request::new(Attempt(rng.roll()), stage.game.identity(), None, token.sealed);
+        let request = Request::new(
+            Echo { attempt: Attempt(rng.roll()), sent_ms: 0 },
+            stage.game.identity(),
+            None,
+            token.sealed,
+        );
         request.write(cookie, &token.key, &mut self.entropy, out);
         Some((*token.endpoints.first()?, None))
     }

@@ -77,13 +77,14 @@ impl HandshakeGate {
         };
         let claims = claims.map_err(|why| {
             if self.rejects.take(cx.env.now, REJECT_COST) {
-                out.to_players
-                    .push(from, |out| StatelessReject { attempt: request.attempt, why }.write(out));
+                out.to_players.push(from, |out| {
+                    StatelessReject { attempt: request.echo.attempt, why }.write(out)
+                });
             }
             Dropped::LoginRejected
         })?;
         let cookie = Request::open(packet, &claims.key)?;
-        let login = Login { from, claims, attempt: request.attempt, cookie };
+        let login = Login { from, claims, echo: request.echo, cookie };
         let class = if cx.env.wall_clock.check(cx.env.now, &claims).is_err() {
             Class::Untimely
         } else {
@@ -109,8 +110,10 @@ impl HandshakeGate {
         class: Class,
     ) -> Result<(), Dropped> {
         let session = cx.env.mac((login.claims.session, class));
-        let names =
-            [(session, SESSION_EVERY), (cx.env.mac((session, login.attempt.0)), ATTEMPT_EVERY)];
+        let names = [
+            (session, SESSION_EVERY),
+            (cx.env.mac((session, login.echo.attempt.0)), ATTEMPT_EVERY),
+        ];
         let place = |name: u64| name as usize % RECENT_REQUESTS;
         for (name, every) in names {
             let (last, timer) = self.recent[place(name)];

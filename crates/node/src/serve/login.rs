@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::Game;
 use surefoot_wire::Claims;
-use surefoot_wire::join::{Answer, Attempt, Cookie, Refusal, Stamp};
+use surefoot_wire::join::{Answer, Cookie, Echo, Refusal, Stamp};
 
 use crate::context::Context;
 use crate::counters::Count;
@@ -18,14 +18,14 @@ const RETRY_WHEN_FULL: Duration = Duration::from_secs(2);
 pub(crate) struct Login {
     pub from: PlayerAddress,
     pub claims: Claims,
-    pub attempt: Attempt,
+    pub echo: Echo,
     pub cookie: Option<Cookie>,
 }
 
 impl Login {
     pub fn answer<G: Game>(&self, cx: &mut Context<G>, answer: &Answer, out: &mut Outbox) {
         let write =
-            |out: &mut _| answer.write(self.attempt, &self.claims.key, &mut cx.io.entropy, out);
+            |out: &mut _| answer.write(self.echo, &self.claims.key, &mut cx.io.entropy, out);
         out.to_players.push(self.from, write);
     }
 
@@ -36,8 +36,13 @@ impl Login {
     }
 
     pub(super) fn cookie_for<G: Game>(&self, cx: &Context<G>, stamp: Stamp) -> Cookie {
-        let mac =
-            cx.env.mac((self.from, self.claims.key.0, self.attempt.0, stamp.epoch, stamp.at_ns));
+        let mac = cx.env.mac((
+            self.from,
+            self.claims.key.0,
+            self.echo.attempt.0,
+            stamp.epoch,
+            stamp.at_ns,
+        ));
         Cookie { stamp, mac }
     }
 

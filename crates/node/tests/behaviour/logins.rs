@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::SessionId;
 use surefoot_node::counters::Count;
-use surefoot_wire::join::{Attempt, Refusal, Request, StatelessReject};
+use surefoot_wire::join::{Attempt, Echo, Refusal, Request, StatelessReject};
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
 use crate::cluster::player::Player;
@@ -17,8 +17,15 @@ fn join(session: u64, attempt: u64, expires_unix_ms: u64) -> Vec<u8> {
     let claims = Claims { session, issued_unix_ms: 0, expires_unix_ms, key };
     let keys = Keyring::for_tokens(&[SECRET]).unwrap();
     let token = claims.issue(&keys, entropy, 0, Vec::new(), false);
-    let (request, mut bytes) =
-        (Request::new(Attempt(attempt), TOY.identity(), None, token.sealed), Vec::new());
+    let (request, mut bytes) = (
+        Request::new(
+            Echo { attempt: Attempt(attempt), sent_ms: 0 },
+            TOY.identity(),
+            None,
+            token.sealed,
+        ),
+        Vec::new(),
+    );
     request.write(None, &key, entropy, &mut bytes);
     bytes
 }
@@ -60,7 +67,8 @@ fn forged_stateless_rejects_cannot_put_a_login_off_for_ever() {
     cluster.players.push(Player::new(cluster.now, 2));
     cluster.run(1);
     let seen = cluster.from_players.last().unwrap().clone();
-    let (attempt, mut stateless_reject) = (Request::read(&seen.bytes).unwrap().attempt, Vec::new());
+    let (attempt, mut stateless_reject) =
+        (Request::read(&seen.bytes).unwrap().echo.attempt, Vec::new());
     StatelessReject { attempt, why: Refusal::BadToken }.write(&mut stateless_reject);
     // The first request is lost, so that the stateless rejects come before any true answer.
     cluster.from_players.pop();

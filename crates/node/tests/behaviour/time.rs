@@ -288,6 +288,27 @@ fn a_player_on_a_long_link_loses_none_of_its_first_inputs() {
 }
 
 #[test]
+fn a_player_whose_first_states_are_lost_loses_no_input_to_the_fillers() {
+    for lost_for in [30, 45, 60, 100] {
+        let mut cluster = alone();
+        cluster.players[0].client.leave();
+        (0..3).for_each(|_| cluster.run(200));
+        cluster.players[0].log_in_again(cluster.now);
+        let logins = cluster.count(Count::Logins);
+        let (mut on_the_way, mut passes) = (VecDeque::from(vec![Vec::new(); 10]), 0);
+        while passes < lost_for + 200 {
+            passes += u32::from(cluster.count(Count::Logins) > logins);
+            cluster.players[0].held = (1..lost_for).contains(&passes).then(Vec::new);
+            on_the_way.push_back(std::mem::take(&mut cluster.from_players));
+            cluster.from_players = on_the_way.pop_front().unwrap();
+            cluster.run(1);
+        }
+        assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+        assert_eq!(cluster.players[0].corrections, 0, "{lost_for}0 ms");
+    }
+}
+
+#[test]
 fn a_first_state_that_overtakes_the_welcome_is_not_lost() {
     let mut cluster = alone();
     cluster.players[0].log_in_again(cluster.now);

@@ -72,6 +72,18 @@ fn the_emulated_path_is_subtracted_and_nothing_else() {
 }
 
 #[test]
+fn what_a_burst_costs_is_put_down_to_a_throttle_whenever_the_player_feels_that() {
+    let scenario = "duration_s = 13\n[defaults]\nnetwork = 'poor'\n[network.poor]\nrtt_ms = 300\n\
+        loss = 0.1\nloss_burst_packets = [36, 38]\n\
+        [fault]\nat_s = 2\nfor_s = 6\naction = 'throttle'\nresource = 'cpu'\nshare = 0.9\n";
+    let unfelt = Rig::new(scenario).play().report.faults.remove(0);
+    assert!(unfelt.inputs_lost_to_bursts > 10 * unfelt.inputs_dropped.max(1), "{unfelt:?}");
+    let slow = |it: &Passing| Some(if it.to_player && it.at_s > 2.0 { 120 } else { 0 });
+    let felt = Rig::new(scenario).meddling(slow).play().report.faults.remove(0);
+    assert!(felt.inputs_dropped > felt.inputs_lost_to_bursts, "{felt:?}");
+}
+
+#[test]
 fn a_late_generator_counts_against_the_run() {
     let outcome = Rig::new(STEADY).with(|rig| rig.generator_freezes_s = (3.0, 3.2)).play();
     assert!(outcome.broken().contains(&"T1"));
@@ -109,7 +121,8 @@ fn one_silent_session_breaks_t2() {
 fn inputs_that_could_not_be_made_are_not_forgotten() {
     let cut = |it: &Passing| (it.device_address.user != 5 || !during(it, 2.5, 5.5)).then_some(0);
     let players = Rig::new(STEADY).meddling(cut).play().report.players;
-    assert!(players.inputs_unmade >= 100 && players.inputs_healthy >= 24 * 400);
+    let beyond_the_buffer = 300 - surefoot_client::MAX_UNCONFIRMED as u64;
+    assert!(players.inputs_unmade >= beyond_the_buffer && players.inputs_healthy >= 24 * 400);
     assert!(players.inputs_scheduled - players.inputs_applied > players.inputs_unmade);
     assert_eq!(players.latency_ms.max, 1e6);
 }

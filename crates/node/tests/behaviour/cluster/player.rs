@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use surefoot_check::{Audit, Checker, ClientId, Profile, Sent};
-use surefoot_client::Client;
+use surefoot_client::{Client, Event};
 use surefoot_game::{Playtest, SessionId, Time};
 use surefoot_wire::state::Form;
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
@@ -24,6 +24,8 @@ pub struct Player {
     pub heard: Vec<u8>,
     /// What the last reply told its state by.
     pub told_by: Option<Form>,
+    /// How often the present client's prediction has been wrong.
+    pub corrections: u32,
     checker: Checker<Toy>,
     id: ClientId,
 }
@@ -50,13 +52,14 @@ impl Player {
             held: None,
             heard,
             told_by: None,
+            corrections: 0,
             checker,
             id: 0,
         }
     }
 
     pub fn log_in_again(&mut self, now: Time) {
-        self.id += 1;
+        (self.id, self.corrections) = (self.id + 1, 0);
         self.client = Client::new(now, &TOY, self.token.clone(), [self.id as u8; 32]);
         self.checker.client_started(&mut self.audit, now, self.id);
     }
@@ -86,6 +89,8 @@ impl Player {
         DRIFTS.set(self.drifts);
         let _ = self.client.handle_datagram(now, from, &mut packet.to_vec(), |event| {
             DRIFTS.set(false);
+            self.corrections +=
+                u32::from(matches!(event, Event::Confirmed { corrected: true, .. }));
             self.checker.client_event(&mut self.audit, now, self.id, from, &event);
             DRIFTS.set(self.drifts);
         });
