@@ -48,6 +48,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Memory](memory.md) | Where a session's bytes go |
 | [Fewer bytes](fewer-bytes.md), [digests](digests.md) | Short headers, and replies that carry only the errors of a guess, or only a hash |
 | [Bytes at a distance](bytes-at-a-distance.md) | Replies that tell only the news, inputs that go four times, and a send rate |
+| [Poor links](poor-links.md) | Six ways in which a lossy link lost inputs, and a check that blamed the throttle for a seventh |
 | [Relays](relays.md) | Direct against relayed, by total cores |
 | [Many machines](fleet.md) | What a fleet showed, and what is untested |
 | [One command for a fleet](fleet-command.md) | How the machines wait for each other, make faults and measure their floor; the defaults at 20 servers |

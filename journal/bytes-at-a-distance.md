@@ -22,7 +22,7 @@ A reply that needs no earlier one has no digest, so at a round trip under a tick
 | **The same, but for leaps** | 43 | |
 
 A link that loses bursts still paid for its first one. With 5% loss in bursts of three, 0.6% of the inputs of a 10 s trial were late, and the test `home_networks_lose_almost_no_input` failed 4 times in 11.
-So a new connection repeats everything for 5 s. Then 0.1% were late, and the test passed 12 times of 12, though narrowly: it allows 55 lost inputs, and up to 52 were. We suspect logins whose first packets are lost.
+So a new connection repeats everything for 5 s. Then 0.1% were late, and the test passed 12 times of 12, though narrowly: it allows 55 lost inputs, and up to 52 were. The cause was logins whose first packets are lost, and [the owner now tells of bursts](poor-links.md).
 The figures below are from before that. It should add about 4 bytes up to a run of 40 s, and nothing to a long session.
 
 An owner steps nothing beyond an input that it lacks. Its reply already showed that, by a spare that is less than the credit, and the client then sends everything again. A short header has one more byte, for the count of inputs left out.

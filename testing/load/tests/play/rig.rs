@@ -112,7 +112,8 @@ fn device_address(address: SocketAddr) -> (usize, DeviceAddress) {
 }
 
 impl Rig {
-    /// Every fault of the scenario kills the next server, starting with number 0.
+    /// Every fault of the scenario kills the next server, starting with number 0. A throttle does
+    /// nothing, and is left to the meddler.
     pub fn new(scenario: &str) -> Rig {
         Rig {
             sessions: 24,
@@ -157,7 +158,9 @@ impl Rig {
             if self.scenario.faults.get(struck).is_some_and(|fault| now >= fault.at().into()) {
                 let hit = Hit { servers: vec![ServerId(struck as u16)], ..Hit::default() };
                 crowds.iter_mut().for_each(|crowd| crowd.fault_hit(now, struck, &hit));
-                world.servers.remove(&(struck as u16));
+                if self.scenario.faults[struck].throttle().is_none() {
+                    world.servers.remove(&(struck as u16));
+                }
                 struck += 1;
             }
             if now.0.is_multiple_of(500_000_000) {
