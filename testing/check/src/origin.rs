@@ -67,6 +67,26 @@ impl<G: Playtest> Chain<G> {
         is_imported || heirs.any(|(heir, past)| self.was_salvaged(game, tick, &past, heir))
     }
 
+    /// A tick that applied a command which its era had begun with, whatever the era's list says.
+    pub fn find_repeat(&self, game: &G) -> Option<Tick> {
+        let (commands, all) = (self.commands.as_ref()?, self.commands_in(Tick(0)..Tick(u64::MAX)));
+        let began_with = |era: Era, old: &Applied| {
+            let first = self.firsts.iter().find(|it| it.is_reply && it.tick.era() == era)?;
+            let end = self.history.ticks().filter(|it| it.era() == old.0.tick.era()).max()?;
+            let is_goal = |_, it: &_| self.fills_to(game, *it, first);
+            let leads_there = |by| self.goes_on(game, (Tick(old.0.tick.0 - 1), end), by, &is_goal);
+            let others = Vec::from_iter(all.iter().copied().filter(|it| it != old));
+            (leads_there(all) && !leads_there(&others)).then_some(first.tick)
+        };
+        all.iter().find_map(|&(Receipt { tick, .. }, bytes)| {
+            let olds = self.commands_in(Tick(0)..tick.era().first_tick()).iter();
+            let mut olds = olds.filter(|it| it.1 == bytes);
+            let first = olds.find_map(|old| began_with(tick.era(), old))?;
+            (first < tick && commands.times_issued_and_applied(&bytes, Era(0)).0 == 1)
+                .then_some(tick)
+        })
+    }
+
     /// Which of the imports may have taken the first tick of `era`, by all that it has shown.
     pub fn imports_in(&self, game: &G, era: Era) -> impl Iterator<Item = usize> {
         (0..self.imports.len()).filter(move |nth| {

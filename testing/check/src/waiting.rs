@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use surefoot_client::Event;
 use surefoot_game::{Playtest, Time};
 
-use crate::commands::false_receipt;
+use crate::commands::{false_receipt, shown_again};
 use crate::{Audit, Checker, ClientId};
 
 /// One call to a [`Checker`], and the number of losses that had been accepted when it was made.
@@ -34,6 +34,9 @@ impl<G: Playtest> Checker<G> {
         let mut doubted = self.chain.commands.iter().flat_map(|it| &it.doubted);
         if let Some(it) = doubted.find(|it| !self.chain.explains(&audit.game, it)) {
             audit.judge(self.session(), self.chain.tick, false_receipt(it.receipt));
+        }
+        if let Some(tick) = self.chain.find_repeat(&audit.game) {
+            audit.judge(self.session(), tick, shown_again(tick));
         }
     }
 

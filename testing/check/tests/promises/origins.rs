@@ -181,3 +181,23 @@ fn a_salvaged_copy_must_follow_from_the_inputs_and_the_command_that_it_lists() {
         passes_only_if(has_command && !is_changed, rig, Promise::S10);
     }
 }
+
+#[test]
+fn a_new_era_applies_a_command_again_only_if_it_began_without_it() {
+    for (has_it, lists_it) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut rig = played(10);
+        let before = rig.owner.state;
+        rig.promise(1);
+        rig.apply_command(1);
+        rig.play(5);
+        if !has_it {
+            rig.owner.state = before;
+        }
+        rig.owner.applied.retain(|_| lists_it);
+        rig.enter_next_era();
+        rig.apply_command(1);
+        rig.play(1);
+        rig.read_back();
+        if has_it || lists_it { rig.breaks(Promise::S10) } else { drop(rig.passes()) }
+    }
+}
