@@ -66,6 +66,7 @@ pub fn client(bytes: &[u8]) {
     };
     let mut client = Client::new(Time(0), &TOY, token.clone(), [2; 32]);
     let (mut now, mut attempt, mut ticks) = (Time(0), [0; 8], [Tick(0); 2]);
+    let mut played = Vec::new();
     for (next, from) in crate::script::<(Move, u8)>(bytes, 64) {
         drain(&mut client, now, &mut attempt);
         let key = client.uplink().map_or(TOKEN_KEY, |uplink| uplink.key);
@@ -107,6 +108,7 @@ pub fn client(bytes: &[u8]) {
                     now += Duration::from_millis(10);
                     while playing && client.next_input_at(now).is_some_and(|at| at <= now) {
                         client.push_input(now, [from, 1, 1]);
+                        played.extend(client.predicted().map(|it| it.0));
                     }
                 }
             }
@@ -121,6 +123,8 @@ pub fn client(bytes: &[u8]) {
             assert!(confirmed >= ticks[0] && predicted >= ticks[1], "a tick fell");
             // As many ticks may have been skipped as played.
             assert!(predicted.since(confirmed) <= 2 * MAX_UNCONFIRMED as u64);
+            played.retain(|tick| *tick > confirmed);
+            assert!(played.len() <= MAX_UNCONFIRMED, "too many inputs are waiting");
             ticks = [confirmed, predicted];
         }
     }
