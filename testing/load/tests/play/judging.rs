@@ -84,6 +84,25 @@ fn what_a_burst_costs_is_put_down_to_a_throttle_whenever_the_player_feels_that()
 }
 
 #[test]
+fn bursts_hide_neither_a_throttles_losses_nor_a_short_delay() {
+    let throttled = |network: &str, meddle: fn(&Passing) -> Option<u64>| {
+        let scenario = format!(
+            "duration_s = 13\n[defaults]\nnetwork = 'poor'\n[network.poor]\n{network}\n\
+            [fault]\nat_s = 3\nfor_s = 5\naction = 'throttle'\nresource = 'cpu'\nshare = 0.9\n"
+        );
+        let fault = Rig::new(&scenario).meddling(meddle).play().report.faults.remove(0);
+        let idle = Rig::new(&scenario).play().report.faults.remove(0);
+        assert!(fault.inputs_dropped > idle.inputs_dropped, "{fault:?} {idle:?}");
+        assert!(fault.inputs_lost_to_bursts <= idle.inputs_lost_to_bursts, "{fault:?} {idle:?}");
+    };
+    let loses = |it: &Passing| (it.to_player || !during(it, 4.0, 4.45)).then_some(0);
+    throttled("rtt_ms = 20\nloss = 0.15\nloss_burst_packets = [3, 4]", loses);
+    throttled("rtt_ms = 300\nloss = 0.15\nloss_burst_packets = [3, 4]", loses);
+    let delays = |it: &Passing| Some(if it.to_player && it.at_s > 2.0 { 60 } else { 0 });
+    throttled("rtt_ms = 300\nloss = 0.03\nloss_burst_packets = [36, 38]", delays);
+}
+
+#[test]
 fn a_late_generator_counts_against_the_run() {
     let outcome = Rig::new(STEADY).with(|rig| rig.generator_freezes_s = (3.0, 3.2)).play();
     assert!(outcome.broken().contains(&"T1"));
