@@ -90,22 +90,26 @@ fn complaining_now_and_then_is_no_way_to_hover() {
 
 #[test]
 fn complaining_of_each_server_in_turn_leaves_one_fit() {
-    let mut cluster = five_players();
-    // A server stays fit anyway while one with a lower ID is out, so begin with the highest.
-    cluster.stop(0);
-    cluster.run(250);
-    cluster.start(1);
-    cluster.run(250);
-    assert_eq!(cluster.leader(), 2);
-    for pass in 0..1_000 {
-        cluster.from_players.clear();
-        if pass % 200 < 40 {
-            complain(&mut cluster);
+    // Those who never play are damped after one move, so only the others reach the last server.
+    for (plays, period, complains_for) in [(false, 200, 40), (true, 150, 50)] {
+        let mut cluster = five_players();
+        // A server stays fit anyway while one with a lower ID is out, so begin with the highest.
+        cluster.stop(0);
+        cluster.run(250);
+        cluster.start(1);
+        cluster.run(250);
+        assert_eq!(cluster.leader(), 2);
+        for pass in 0..1_000 {
+            let complains = pass % period < complains_for;
+            cluster.from_players.retain(|_| plays && !complains);
+            if complains {
+                complain(&mut cluster);
+            }
+            cluster.run(1);
         }
-        cluster.run(1);
+        let mut workers = cluster.servers.iter().flat_map(|it| &it.worker);
+        assert!(workers.any(|it| it.load().condition == Condition::Fit));
     }
-    let mut workers = cluster.servers.iter().flat_map(|it| &it.worker);
-    assert!(workers.any(|it| it.load().condition == Condition::Fit));
 }
 
 /// When the shard changed leaders, in the two minutes in which its only player complains of each.
