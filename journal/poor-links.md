@@ -43,6 +43,6 @@ With all that mended, what remained were inputs lost just before the servers not
 which is all the grace that there is. That happens about twice a second among a thousand such players, with or without a throttle, and the lab put it down to whichever fault was near.
 
 A throttle acts on a player only by delaying it or slowing it down. So the lab now reports apart, as `inputs_lost_to_bursts`, an input that was dropped within half a second of a burst on its own link,
-if the player had been neither slowed down since it made the input nor held up for 100 ms. Everything else counts as before, and so does every input on a clean link.
+if the player had been neither slowed down since it made the input nor held up for 100 ms. Everything else counts as before, and so does every input on a clean link. [A review](replaced-tests-fifth-check.md) found that too lax, and narrowed it.
 
 We thought of a longer grace instead. It would let a cheat hang in the air for longer, and no length would cover every burst.

@@ -28,7 +28,7 @@ Of a million histories, `087c4b6` objects to 400,296, and 6,185 of those pass to
 
 | How many | What they are |
 | --- | --- |
-| 6,103 | A new era applies a command that the last one left pending. The old checker's false alarm |
+| 6,103 | A new era applies a command that the last one left pending. The old checker's false alarm, [but not all of them](replaced-tests-fifth-check.md) |
 | 74 | An import was asked for, and then the receipt moved on by one tick. No state of the era says otherwise |
 | 7 | A salvaged copy that the checker has rebuilt |
 | 1 | A receipt of a new era arrives after a read of the old one, and in the microsecond in which the last read is asked |
