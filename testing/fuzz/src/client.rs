@@ -52,18 +52,21 @@ fn sealed(key: &Key, header: &[u8], unique: &[u8], body: &[&[u8]]) -> Vec<u8> {
     packet
 }
 
-/// Packets of every kind. The client's ticks never fall, and it never sends without end.
-pub fn client(bytes: &[u8]) {
-    let Some((relayed, bytes)) = bytes.split_first() else { return };
-    let (endpoints, relayed) = (vec![endpoint(0), endpoint(1)], relayed % 2 == 1);
-    let token = Token {
+fn token(relayed: bool) -> Token {
+    Token {
         session: SessionId(1),
         world_seed: 0,
         key: TOKEN_KEY,
         sealed: SealedToken([0; 71]),
         relayed,
-        endpoints,
-    };
+        endpoints: vec![endpoint(0), endpoint(1)],
+    }
+}
+
+/// Packets of every kind. The client's ticks never fall, and it never sends without end.
+pub fn client(bytes: &[u8]) {
+    let Some((relayed, bytes)) = bytes.split_first() else { return };
+    let token = token(relayed % 2 == 1);
     let mut client = Client::new(Time(0), &TOY, token.clone(), [2; 32]);
     let (mut now, mut attempt, mut ticks) = (Time(0), [0; 8], [Tick(0); 2]);
     let mut played = Vec::new();
