@@ -7,16 +7,18 @@ We had [written this down](waking-after-a-loss.md) as something that no design c
 
 They can tell. In an outage of etcd they still hear the other servers.
 
-## Options
+## The first options
+
+We first chose the last of these. [What we have now](#two-halves-of-one-quorum) is the second, with a takeover that makes up for its weakness.
 
 | Option | Stops an island of | Play stops if |
 | --- | --- | --- |
 | A lease from the coordinator alone | any size | etcd is away |
 | Or else news from most members | a minority only. Two servers can accept a loss, so three of five go on | etcd is away, and half of all servers that ever started are gone |
 | Or else news from every server | any size | etcd is away, and one server is down |
-| **Or else news from all servers but one** | all but two, and a takeover needs two | etcd is away, and two servers are down |
+| Or else news from all servers but one | all but two, and a takeover needs two | etcd is away, and two servers are down |
 
-The lease lasts 2 s. In ordinary play gossip renews it, so it costs the coordinator nothing. A worker that has lost two servers asks the coordinator after 1 s, offers its shards to others after 1.5 s,
+The lease lasts 2 s. In ordinary play gossip renews it, so it costs the coordinator nothing. A worker that hears too few servers asks the coordinator after 1 s, offers its shards to others after 1.5 s,
 and confirms nothing after 2 s. Gossip also carries the sum of each worker's eras, since an island may hear a server that does not hear it. A takeover without proof waits 3.2 s: the lease, and the time for which old gossip may be passed on.
 
 ## Which servers count
@@ -35,19 +37,44 @@ The island fault alone never has a server down, which is why it passed.
 | --- | --- |
 | Count every member | Once two servers have been retired, every outage of etcd stops play |
 | Excuse nobody | One crash during an outage of etcd stops the whole cluster |
-| **All members but one, or else every server that counts** | Chosen. Each excuse is still there, but they no longer add up |
+| All members but one, or else every server that counts | Chosen then. Each excuse is still there, but they no longer add up |
 
 Only the last was built. The same mix then passed 6,000 seeds. The price is that a cluster with a dead or retired member stops if it loses etcd and one more server.
 
-## What remains
+## What that left
 
-An island can still play on in two cases, and only the operator can stop it. The simulator reports both as breaches of S1, and nothing excuses them.
+An island could still play on in two cases, which the simulator reported as breaches of S1.
 
 - **It never knew one of the two servers that take over.** Seed 265 of `--story beyond --faults island,add,crash` (1 of 600) adds a server 46 ms before the cut. To the island, that is an outage of etcd with one server down.
 - **It had already lost both, while it still reached etcd.** Seed 337 of `--story beyond --faults island,disaster,needless-loss,pause,coordinator-outage,lagging-watch,split,one-link,mute,deafen --store outages --offline-players 200`
   (1 of 1,000) splits four servers in half, and then cuts the half that holds every shard off from etcd. To the island, that is an outage of etcd with two servers retired.
 
-No rule on the island can tell these apart, and those who take over cannot tell an island from a real loss. Counting every member, with a command that retires one, would close the second case.
-Closing both needs either a lease from the coordinator alone, or a takeover that is refused in these cases until the operator says that the absent servers are stopped. None of these is built.
+No rule on the island can tell these apart. Our mistake was to look for the whole cure there, and to let any two servers take over.
 
-The lease also trusts clocks to run at nearly the same rate, and a machine whose clock stands still while it is suspended does not notice its absence.
+## Two halves of one quorum
+
+- **The lease** is renewed by news from a majority of the members that the leader knows. No server is excused or forgotten. Each worker gossips the size of that majority, and others pass it on even after it is down. (At first they did not, and a restarted server refused the loss of two servers of six.)
+- **The takeover** begins its 3.2 s wait only once fewer servers than that are unaware of the new era. `accept-loss` writes the number into the placement, from the last that it heard of the old leader, or else assumes a majority of two.
+
+**Why no island outlives this.** Members are never removed, so a leader's majority never shrinks, and the number written is at most its true one, whichever map it has.
+When the wait begins, every set of that many servers includes one that knows of the era. A server never forgets an era, since it reads the map when it starts, and all its gossip says so.
+News of it therefore stops the renewals instead of making one, and so does an answer from the coordinator. A leader that learns of the loss itself keeps, for that shard, only the lease that it had then. (Writing this argument showed that it used to get new ones. No seed had.)
+The last renewal from older gossip has run out when the wait ends.
+
+`accept-loss` refuses beforehand, and names the absent servers, if they are too many for the wait ever to begin. That is only a courtesy: servers may be cut off just after it has looked, so the takeover checks for itself.
+`--absent-are-stopped` waives the count. The simulator's operator uses it only if the old leader has really stopped, and otherwise writes even where the command would refuse.
+
+| Option | Why not, or why |
+| --- | --- |
+| All members but one, and a takeover by two that the leader knew | Two dead or retired servers of a hundred would make every outage of etcd stop play |
+| Keep forgetting servers that hold no shard | Those who take over cannot know whom the island has forgotten |
+| Check only in `accept-loss` | A cut just after the check leaves a majority unaware |
+| **A majority, checked by the takeover** | Chosen, and the only one built. The lease has one rule where it had two |
+
+Seeds 265 and 337 now pass, and are tests. So did 3,000 seeds of each of their mixes, and 750 of the mix of seed 114.
+
+There are two prices. A cluster that has retired half of its IDs stops in an outage of etcd, since no command removes a member yet. And the loss of a majority needs the flag, even if the servers are truly dead.
+
+## What remains
+
+The operator's word is trusted, both in the flag and in starting a server under an old ID. The lease also trusts clocks to run at nearly the same rate, and a machine whose clock stands still while it is suspended does not notice its absence.

@@ -226,7 +226,10 @@ fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
         admin.preview_loss().is_ok_and(|all| all.len() == 32 && all.iter().all(is_both))
             && admin.status().is_ok_and(|it| it.endpoints().len() == 4)
     });
-    let said = rig.cli(&["accept-loss", "--yes"]).unwrap();
+    // Servers 0 and 1 never knew of 3. If they were only cut off, they would still be confirming.
+    let refusal = rig.cli(&["accept-loss", "--yes"]).unwrap_err();
+    assert!(refusal.contains("servers 0, 1 may only be cut off"), "{refusal}");
+    let said = rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap();
     assert!(
         said.contains("the best copy is on server 2") && said.contains("likely hold more: 0, 1")
     );

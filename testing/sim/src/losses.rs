@@ -61,7 +61,7 @@ impl<G: Playtest> World<G> {
             })
         };
         let shards = self.coordinator.shards().filter(is_stalled).collect();
-        self.begin_eras(shards, Placement::with_loss_accepted);
+        self.begin_eras(shards, Self::with_loss_accepted);
     }
 
     /// Gives up on each shard whose leader is on the island with a follower, without stopping them.
@@ -72,7 +72,7 @@ impl<G: Playtest> World<G> {
             if island.contains(&leader.worker.server)
                 && followers.iter().any(|it| island.contains(&it.worker.server))
             {
-                self.begin_eras(vec![shard], Placement::with_loss_accepted);
+                self.begin_eras(vec![shard], Self::with_loss_accepted);
                 let era = self.coordinator.placement(shard).era;
                 self.losses.old_leaders.insert(shard, (leader.worker, era));
             }
@@ -102,12 +102,14 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn accept_every_loss(&mut self) {
-        self.begin_eras(self.coordinator.shards().collect(), Placement::with_loss_accepted);
+        self.begin_eras(self.coordinator.shards().collect(), Self::with_loss_accepted);
     }
 
     pub fn restore(&mut self) {
         let shards = self.coordinator.shards().collect();
-        self.begin_eras(shards, |placement, unix_s| placement.in_era(placement.era.next(unix_s)));
+        self.begin_eras(shards, |world, placement| {
+            placement.in_era(placement.era.next(world.unix_ms() / 1_000))
+        });
         self.losses.restored = true;
         for Player { session, state, commands, .. } in self.losses.backup.clone().into_values() {
             self.outcome.players_restored += 1;
@@ -118,10 +120,22 @@ impl<G: Playtest> World<G> {
         }
     }
 
-    fn begin_eras(&mut self, shards: Vec<ShardId>, change: fn(&Placement, u64) -> Placement) {
+    /// The operator vouches only for a leader that has really stopped. Otherwise it goes by the
+    /// status of some server, and writes even where the real command would refuse: safety must rest
+    /// on the takeover's own wait.
+    pub fn with_loss_accepted(&self, placement: &Placement) -> Placement {
+        let leader =
+            placement.active.as_ref().map(|it| it.leader).filter(|it| self.is_running(*it));
+        let may_be_unaware = leader.map_or(Placement::ABSENT_ARE_STOPPED, |leader| {
+            self.any_status().map_or(1, |it| it.too_few_for_lease(leader.worker))
+        });
+        placement.with_loss_accepted(self.unix_ms() / 1_000, may_be_unaware)
+    }
+
+    fn begin_eras(&mut self, shards: Vec<ShardId>, change: fn(&Self, &Placement) -> Placement) {
         self.tell_players_of_loss();
         for shard in shards {
-            let placement = change(self.coordinator.placement(shard), self.unix_ms() / 1_000);
+            let placement = change(self, self.coordinator.placement(shard));
             self.outcome.losses_accepted += 1;
             self.write(Proposal { shard, expected: self.coordinator.version(shard), placement });
         }

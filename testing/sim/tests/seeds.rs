@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use skyreach::Skyreach;
-use surefoot_sim::{Fault, Fixed, Simulator, Story};
+use surefoot_sim::{Fault, Fixed, Simulator, StoreFault, Story};
 
 fn check(fixed: Fixed, seeds: Range<u64>) {
     let summary = Simulator::<Skyreach>::new(fixed).sweep(seeds, 1);
@@ -99,6 +99,37 @@ fn an_island_stops_although_only_one_running_server_is_outside_it() {
         let (story, faults) = (Some(Story::Beyond), faults.clone());
         check(Fixed { story, faults, ..Fixed::default() }, seed..seed + 1);
     }
+}
+
+#[test]
+fn no_era_begins_beside_an_island_that_never_knew_a_server_outside_it() {
+    let faults = Some(vec![Fault::Island, Fault::Add, Fault::Crash]);
+    check(Fixed { story: Some(Story::Beyond), faults, ..Fixed::default() }, 265..266);
+}
+
+#[test]
+fn an_island_stops_although_it_lost_the_other_servers_before_the_coordinator() {
+    use Fault::*;
+    let faults = vec![
+        Island,
+        Disaster,
+        NeedlessLoss,
+        Pause,
+        CoordinatorOutage,
+        LaggingWatch,
+        Split,
+        OneLink,
+        Mute,
+        Deafen,
+    ];
+    let fixed = Fixed {
+        story: Some(Story::Beyond),
+        faults: Some(faults),
+        store: Some(StoreFault::Outages),
+        offline_players: 200,
+        ..Fixed::default()
+    };
+    check(fixed, 337..338);
 }
 
 #[test]

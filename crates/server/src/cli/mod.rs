@@ -86,6 +86,9 @@ enum Command {
         /// Do it. Without this, only list the shards
         #[arg(long)]
         yes: bool,
+        /// You have made sure that no server which is down or cut off is still running
+        #[arg(long)]
+        absent_are_stopped: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -209,7 +212,9 @@ fn run<G: Served>(command: Command) -> Result<()> {
             say(&format!("Player {session} is not in quarantine now."))
         }
         Command::Drain { server, remote } => remote::drain(&remote.client()?, ServerId(server)),
-        Command::AcceptLoss { yes, remote } => remote::accept_loss(&remote.client()?, yes),
+        Command::AcceptLoss { yes, absent_are_stopped, remote } => {
+            remote::accept_loss(&remote.client()?, yes, absent_are_stopped)
+        }
         Command::AcceptStoreLoss { yes, remote } => {
             remote::accept_store_loss(&remote.client()?, yes)
         }

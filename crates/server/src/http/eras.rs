@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use surefoot_coordinator::Map;
 use surefoot_game::Era;
 use surefoot_node::admin::{Request, Response};
-use surefoot_node::map::Proposal;
+use surefoot_node::map::{Placement, Proposal};
 use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus, Status};
 use surefoot_node::store::Assignment;
 use surefoot_wire::ShardId;
@@ -24,6 +24,7 @@ use crate::route::PATIENCE;
 use crate::unix_ms;
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+const HEARD_OF_WITHIN: Duration = Duration::from_secs(2);
 /// The calendar gives at most 2^29, and a tick has room for eras below 2^30.
 const HIGHEST_PLAUSIBLE_ERA: Era = Era(3 << 28);
 
@@ -34,13 +35,15 @@ const HIGHEST_PLAUSIBLE_ERA: Era = Era(3 << 28);
 /// clients are told of a loss. It returns once the shards are served again.
 #[utoipa::path(post, path = "/v1/accept-loss", tag = "operate", request_body = AcceptLoss,
     responses((status = 200, body = LossAccepted),
-        (status = 409, description = "Stalled shards are in the way, or the store is not this cluster's")))]
+        (status = 409, description = "Absent servers may still be confirming, stalled shards are in the way, or the store is not this cluster's")))]
 pub async fn accept_loss(
     State(hub): Shared,
     Json(which): Json<AcceptLoss>,
 ) -> Answer<Json<LossAccepted>> {
     let shards = match which {
-        AcceptLoss::Stalled => resume_stalled(&hub).await?,
+        AcceptLoss::Stalled { absent_are_stopped } => {
+            resume_stalled(&hub, absent_are_stopped).await?
+        }
         AcceptLoss::Store => give_up_writes(&hub).await?,
         AcceptLoss::All { after } => move_all(&hub, after).await?,
     };
@@ -103,7 +106,7 @@ async fn enter_era(hub: &Hub, shards: &[ShardId], era: Era) -> Answer<()> {
     }
 }
 
-async fn resume_stalled(hub: &Hub) -> Answer<Vec<ShardId>> {
+async fn resume_stalled(hub: &Hub, absent_are_stopped: bool) -> Answer<Vec<ShardId>> {
     let deadline = Instant::now() + PATIENCE;
     // The decision is final, and is carried out by whichever servers are up first. Written while
     // none could act on it, it would pass over the better replicas of those that start later.
@@ -116,9 +119,12 @@ async fn resume_stalled(hub: &Hub) -> Answer<Vec<ShardId>> {
         }
         sleep(CHECK_EVERY).await;
     }
+    if !absent_are_stopped {
+        refuse_if_absent_may_confirm(hub).await?;
+    }
     let mut old_eras: BTreeMap<_, _> =
-        stalled(hub).await?.iter().map(|shard| (shard.id, shard.era)).collect();
-    tracing::warn!(shards = old_eras.len(), "an operator is accepting a loss");
+        stalled(&status(hub).await?).map(|shard| (shard.id, shard.era)).collect();
+    tracing::warn!(shards = old_eras.len(), absent_are_stopped, "an operator is accepting a loss");
     // A repeated request waits for the shards that the first one is still resuming.
     hub.coordinator.read(|map| {
         let resuming = map.placements.iter().filter(|(_, (_, it))| it.loss_accepted);
@@ -127,11 +133,17 @@ async fn resume_stalled(hub: &Hub) -> Answer<Vec<ShardId>> {
     loop {
         // Versions first: a shard that recovers after it was judged must fail its compare.
         let map = hub.coordinator.read(Map::clone);
-        let still_stalled = stalled(hub).await?;
+        let status = status(hub).await?;
+        let still_stalled: Vec<_> = stalled(&status).collect();
         let mut waiting = 0;
         old_eras.retain(|&shard, &mut old_era| {
             let at = still_stalled.binary_search_by_key(&shard, |it| it.id).ok();
-            let progress = advance(hub, &map, shard, old_era, at.map(|at| &still_stalled[at]));
+            let leader = status.shards.get(usize::from(shard.0)).and_then(|it| it.leader);
+            let may_be_unaware = leader
+                .filter(|_| !absent_are_stopped)
+                .map_or(Placement::ABSENT_ARE_STOPPED, |it| status.too_few_for_lease(it));
+            let judged = at.map(|at| still_stalled[at]);
+            let progress = advance(hub, &map, shard, old_era, judged, may_be_unaware);
             waiting += usize::from(progress == Progress::Waiting);
             progress != Progress::Recovered
         });
@@ -146,6 +158,41 @@ async fn resume_stalled(hub: &Hub) -> Answer<Vec<ShardId>> {
     }
 }
 
+/// The takeover would wait for ever, so this says why before anything is written. Servers that have
+/// just started get a moment to be heard of.
+async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
+    let deadline = Instant::now() + HEARD_OF_WITHIN;
+    loop {
+        let status = status(hub).await?;
+        let absent = status.servers.iter().filter(|it| is_absent(it));
+        let absent: Vec<_> = absent.map(|it| it.member.id.0.to_string()).collect();
+        let is_resuming = |shard: &ShardStatus| {
+            hub.coordinator
+                .read(|map| map.placements.get(&shard.id).is_some_and(|(_, it)| it.loss_accepted))
+        };
+        let shards = stalled(&status).chain(status.shards.iter().filter(|it| is_resuming(it)));
+        let mut leaders = shards.filter_map(|it| it.leader);
+        if leaders.all(|it| absent.len() <= status.too_few_for_lease(it).into()) {
+            return Ok(());
+        } else if Instant::now() > deadline {
+            let why = format!(
+                "nothing was done: servers {} may only be cut off, and are enough to go on \
+                 confirming. Bring some back, or stop them all and add --absent-are-stopped",
+                absent.join(", ")
+            );
+            return Err(Refusal::new(StatusCode::CONFLICT, why));
+        }
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+fn is_absent(server: &ServerStatus) -> bool {
+    server
+        .loads
+        .iter()
+        .any(|it| matches!(it.condition, Condition::Down | Condition::CutOffFromPeers))
+}
+
 fn can_lead(server: &ServerStatus) -> bool {
     use Condition::{CutOffFromPeers, DiskTrouble, Down};
     server.loads.iter().any(|it| !matches!(it.condition, Down | CutOffFromPeers | DiskTrouble))
@@ -155,10 +202,8 @@ async fn status(hub: &Hub) -> Answer<Status> {
     hub.status().await.ok_or_else(Refusal::worker_is_silent)
 }
 
-async fn stalled(hub: &Hub) -> Answer<Vec<ShardStatus>> {
-    let mut shards = status(hub).await?.shards;
-    shards.retain(|it| matches!(it.health, ShardHealth::Stalled(_)));
-    Ok(shards)
+fn stalled(status: &Status) -> impl Iterator<Item = &ShardStatus> {
+    status.shards.iter().filter(|it| matches!(it.health, ShardHealth::Stalled(_)))
 }
 
 #[derive(PartialEq)]
@@ -175,9 +220,16 @@ fn advance(
     shard: ShardId,
     old_era: Era,
     stalled: Option<&ShardStatus>,
+    may_be_unaware: u16,
 ) -> Progress {
     let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
     if placement.era > old_era {
+        // More servers may have gone since an earlier request, and the operator now vouches for them.
+        let vouches = may_be_unaware == Placement::ABSENT_ARE_STOPPED;
+        if placement.loss_accepted && vouches && placement.may_be_unaware != may_be_unaware {
+            let placement = Placement { may_be_unaware, ..placement.clone() };
+            hub.coordinator.propose(&Proposal { shard, expected, placement });
+        }
         return if placement.loss_accepted { Progress::Waiting } else { Progress::Served };
     }
     let epoch = placement.active.as_ref().map(|replica_set| replica_set.epoch).unwrap_or_default();
@@ -185,7 +237,7 @@ fn advance(
         None if placement.claim.is_none() => return Progress::Recovered,
         // The worker that judged it may have been a step behind the map.
         Some(judged) if judged.epoch == epoch => {
-            let placement = placement.with_loss_accepted(unix_ms() / 1_000);
+            let placement = placement.with_loss_accepted(unix_ms() / 1_000, may_be_unaware);
             hub.coordinator.propose(&Proposal { shard, expected, placement });
         }
         _ => {}

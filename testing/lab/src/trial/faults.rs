@@ -171,7 +171,7 @@ impl<'a> Faults<'a> {
             Action::Starve => self.stutter(index, true, rig, now),
             Action::AcceptLoss => {
                 let (admin, _) = rig.status().context("no server answers")?;
-                admin.accept_loss(AcceptLoss::Stalled)?;
+                admin.accept_loss(AcceptLoss::Stalled { absent_are_stopped: false })?;
             }
             _ => {
                 self.hold(index, rig, true)?;
