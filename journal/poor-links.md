@@ -18,7 +18,7 @@ We printed every dropped input, with how long its link had held it. There were s
 | The handshake's round trip was timed from the first request of a step. After two losses the client leapt too far, and then had to wait | Each answer repeats the clock of its request |
 | The client took any gap between replies for a burst of losses. A failover looks the same, so a whole server's players repeated everything for 20 s, into a narrow link | The owner sees the packets' numbers, and says when three in a row are missing, unless it is overloaded or new. The client's guessing went |
 | The client made up for a queue by running ahead, and had to wait when the queue drained | It takes the time that its round trips spent in queues off the spare |
-| The longer grace ended whenever the overload level dipped, while inputs were still on their way | It lasts until the worker has been calm for 2 s, for a player who has been heard within a second |
+| The longer grace ended whenever the overload level dipped, while inputs were still on their way | It lasts until the worker is calm, which takes 2 s and no CPU quota, for a player who has been heard within a second |
 | The emulated link loses a number of packets, so a client that backs off draws each burst out. After 1 s it logged in again | On a link that loses bursts, a slowed client does not back off during a silence. A Challenge from the owner shows that the connection is still open. A client may be 235 inputs ahead, not 200, since the 2 s must leave room for a round trip |
 
 ## What we tried
