@@ -124,19 +124,21 @@ impl<G: Playtest> Chain<G> {
         commands: &[Applied],
         is_goal: &dyn Fn(Tick, &G::State) -> bool,
     ) -> bool {
-        let Some(mut played) = self.history.replay_to(game, fork) else { return false };
+        let Some(forked) = self.history.replay_to(game, fork) else { return false };
         let due = |at: Tick| commands.iter().filter(move |it| it.0.tick == at).map(|it| &it.1);
-        for at in (fork.0..=end.0).map(Tick) {
-            let mut filled = played;
-            for at in (at.0..=end.0).map(Tick) {
-                if is_goal(at, &filled) {
-                    return true;
+        for (rivals, mut played) in [(false, forked), (true, forked)] {
+            for at in (fork.0..=end.0).map(Tick) {
+                let mut filled = played;
+                for at in (at.0..=end.0).map(Tick) {
+                    if is_goal(at, &filled) {
+                        return true;
+                    }
+                    make_step(game, &mut filled, due(at + 1), None);
                 }
-                make_step(game, &mut filled, due(at + 1), None);
+                let pending = self.pending.at(at + 1).next().map(|it| it.1);
+                let Some(input) = self.history.payload(at + 1, rivals).or(pending) else { break };
+                make_step(game, &mut played, due(at + 1), Some(input));
             }
-            let pending = self.pending.at(at + 1).next().map(|it| it.1);
-            let Some(input) = self.history.payload(at + 1).or(pending) else { break };
-            make_step(game, &mut played, due(at + 1), Some(input));
         }
         false
     }

@@ -1,10 +1,10 @@
 //! An import or a salvaged copy accounts for a false receipt only if a replay shows it.
 
 use surefoot_check::Promise;
-use surefoot_game::Era;
+use surefoot_game::{Era, Movement, Playtest};
 use surefoot_node::commands::Receipt;
 
-use crate::rig::{Rig, played};
+use crate::rig::{CHEATER, Rig, played};
 
 /// What the operator asked to have imported.
 #[derive(Clone, Copy, PartialEq)]
@@ -179,6 +179,31 @@ fn a_salvaged_copy_must_follow_from_the_inputs_and_the_command_that_it_lists() {
         rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
         rig.read_back();
         passes_only_if(has_command && !is_changed, rig, Promise::S10);
+    }
+}
+
+#[test]
+fn a_salvaged_copy_may_have_either_payload_that_a_cheat_sent_but_no_other() {
+    for taken in 0..3 {
+        let mut rig = Rig::new(CHEATER);
+        rig.play(10);
+        let deposed = rig.owner.clone();
+        let [applied, rival, unsent] = [1, 2, 3]
+            .map(|seed| rig.game.play(&mut rig.game.bot(seed, Movement::Active), &rig.owner.state));
+        for _ in 0..5 {
+            rig.send(applied);
+            rig.send(rival);
+            rig.step(applied);
+            rig.answer();
+        }
+        rig.owner = deposed;
+        let receipt = rig.issue(1);
+        rig.apply_command(1);
+        (0..2).for_each(|_| rig.step([applied, rival, unsent][taken]));
+        rig.enter_next_era();
+        rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
+        rig.read_back();
+        passes_only_if(taken < 2, rig, Promise::S10);
     }
 }
 
