@@ -29,7 +29,10 @@ impl<G: Playtest> Simulator<G> {
     /// Runs one seed. A panic anywhere in it is a failure like any other.
     pub fn run(&self, seed: u64) -> Outcome {
         let mut rng = Rng::new(seed);
-        let plan = Plan::draw(&self.fixed, &mut rng);
+        self.run_plan(seed, Plan::draw(&self.fixed, &mut rng), rng)
+    }
+
+    fn run_plan(&self, seed: u64, plan: Plan, rng: Rng) -> Outcome {
         let outcome = Outcome::new(seed, &plan);
         let mut world = World::new(self.game.clone(), plan, rng, outcome);
         let ran = catch_unwind(AssertUnwindSafe(|| {
@@ -79,4 +82,31 @@ fn hush_planted_panics() {
             }
         }));
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::Story;
+
+    /// Two copies of a request come far enough apart to be answered twice.
+    #[test]
+    fn a_network_that_doubles_every_datagram_makes_no_server_an_amplifier() {
+        let (story, faults) = (Some(Story::Beyond), Some(Vec::new()));
+        let fixed = Fixed { story, faults, seconds: Some(1), ..Fixed::default() };
+        let simulator = Simulator::<skyreach::Skyreach>::new(fixed);
+        let drawn = (0..).map(|seed| {
+            let mut rng = Rng::new(seed);
+            (seed, Plan::draw(&simulator.fixed, &mut rng), rng)
+        });
+        let with_strangers = drawn.filter(|(_, plan, _)| !plan.scenario.outsiders.is_empty());
+        for (seed, mut plan, rng) in with_strangers.take(12) {
+            plan.link_profile.duplicates = 1.0;
+            plan.link_profile.jitter = Duration::from_millis(20);
+            let outcome = simulator.run_plan(seed, plan, rng);
+            assert!(outcome.breach.is_none(), "{outcome}");
+        }
+    }
 }
