@@ -75,6 +75,12 @@ Seeds 265 and 337 now pass, and are tests. So did 3,000 seeds of each of their m
 
 There are two prices. A cluster that has retired half of its IDs stops in an outage of etcd, since no command removes a member yet. And the loss of a majority needs the flag, even if the servers are truly dead.
 
+## A worker that leads nothing
+
+Such a worker renews its lease without evidence. We feared that news of its naming, if it came very late, would find it with 2 s that nothing backs. It does not.
+The free renewals end when it becomes a candidate, and only then does it ask to be named. That write fails if a loss was accepted since the placement that it knows. So any loss that it does not know of
+was accepted after the last free renewal, just as if the coordinator had made that one. A test now delays the news by 4 s, and a planted bug that lets candidates renew fails it.
+
 ## What remains
 
 The operator's word is trusted, both in the flag and in starting a server under an old ID. The lease also trusts clocks to run at nearly the same rate, and a machine whose clock stands still while it is suspended does not notice its absence.
