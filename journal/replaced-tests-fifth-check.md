@@ -50,3 +50,13 @@ The `throttle-*-homes` scenarios have not been run with this count, and may fail
 | `a_client_overtaken_by_fillers_gets_ahead_again`, and the checker's own tests | As strict, or stricter |
 
 No test of `cheats.rs` fails when only the `is_last` rule of `ejection.rs` is taken out.
+
+## Two later commits
+
+Another reader, who wrote neither, checked these.
+
+| Change | Verdict |
+| --- | --- |
+| `one_silent_server_or_any_number…`, in `0038c8e` | Stricter for safety, and **laxer for service, on purpose**: two retired servers of four now end the lease if etcd is down. The old demand was the breach of S1. A quorum of one more or one fewer fails the new tests |
+| `a_loss_keeps_the_best_running_copy…`, in `0038c8e` | As strict. It keeps every assertion, and adds the refusal. Two other tests still salvage without the flag |
+| The client's fuzzer, in `2f6fae9` | As strict. The same token is built from the same byte, and no assertion changed |

@@ -38,8 +38,8 @@ In 2,733 more, a state stays undecided, which fails a run. Today's checker objec
 ## What is left
 
 The first state of an era is still taken on trust, as in `087c4b6`, if no false receipt depends on it.
-A right server could fail the search for a salvaged copy: if the copy mixed inputs with fillers, took a cheat's later payload, ended 1,000 steps from the receipt, or has forgotten keys.
-That would be a false alarm, and not a missed bug. We cannot say how often it happens. In 3,000 seeds of losses, imports accounted for all 282 doubted receipts, so only tests and the comparison have run that search.
+A right server could fail the search for a salvaged copy: if the copy mixed inputs with fillers, mixed a cheat's payloads, ended 1,000 steps from the receipt, or has forgotten keys.
+That would be a false alarm, and not a missed bug. We cannot say how often it happens. In 3,000 seeds of losses, imports accounted for all 282 doubted receipts, so that search seldom runs. [One seed of 100,800](four-seeds.md#a-copy-with-a-cheats-first-payloads) has met such a false alarm.
 
 ## Seed 288560
 
