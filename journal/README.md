@@ -72,7 +72,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A checker that is told](told-commands.md) | How the checker learns where commands were applied, what it verifies, and why slowed sessions get digests |
 | [Replaced fault tests](replaced-tests.md) | Which had become weaker, and whether the jump out of a call is sound |
 | [What 100,000 seeds found](long-sweeps.md) | Two bugs in takeovers, some false alarms, and what is still open |
-| [Four seeds of 100,800](four-seeds.md) | Two false alarms, and a handover that an outage of etcd still holds up |
+| [Four seeds of 100,800](four-seeds.md) | False alarms, a handover that an outage of etcd still holds up, and three seeds of a shortage |
 | [Flap damping](flap-damping.md) | Why one player can no longer turn out worker after worker, and how long a server waits for the store after an outage |
 | [A third check of them](replaced-tests-third-check.md) | What a million random histories found in the checker, which tests had become weaker, and whether five bugs' tests bite |
 | [A fourth check](replaced-tests-fourth-check.md) | Which later changes to tests and verdicts were looser, with cause and without |

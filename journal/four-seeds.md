@@ -40,3 +40,20 @@ The simulator seldom shows it, since it keeps an outage under 700 ms if the map 
 
 The last changes the rule for commits, the route that clients and relays follow, and [the argument for a new leader's lease](lease.md#a-worker-that-leads-nothing), which rests on the naming.
 It also needs the old leader to serve until it is fenced, and not only until it sees the claim. A mistake there would give a wrong answer, where today's gap costs only time, so it needs a sweep and a review of its own.
+
+## Three more, in the story of a shortage
+
+A sweep of 100,800 seeds of `--story shortage` at `7caa0e9` broke T6 three times. We suspected the sooner suspicion, admission, the client's pace and the lease. The traces point to balance instead.
+
+**Seed 20695 is mended.** After a crash, one worker had 13 players in 4 shards and was 99% busy. Its follower had 5 players in 7 shards. No shard moved for 5 s, because each shard counted as one more player,
+even in a cluster that is in use. Now only players count there, as the guide always said, and an empty shard stays where it is. It costs more moves among so few players: 1,882 in 300 seeds, where there were 1,472.
+
+**Seeds 5158 and 20300 are not mended.** They pass now, but only because that change gives every such run another course. In both, all servers were throttled, one crashed, and an heir slowed its players down.
+That relieved three of the other four so much that they were truly calm, and the heir handed them a shard. It cannot tell this from a shortage that has hit only itself and one more, in which it should do just that.
+
+| Option | Why not |
+| --- | --- |
+| Wait 2 s after a CPU quota, as after a queue | In 5158 they had waited 2 s. A longer shortage outlasts any wait, and a noisy machine might never be calm |
+| Count the worker itself among those that are not calm | Two overloaded heirs among five servers would then keep each other from ever giving a shard away |
+
+Neither was measured. After the change, 3,000 seeds of this story passed, which says nothing about a failure that takes 50,000.
