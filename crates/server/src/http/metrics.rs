@@ -140,10 +140,20 @@ impl Scrape {
         }
     }
 
-    fn add_loop(&mut self, Report { passes, cpu_time, .. }: &Report) {
+    fn add_loop(&mut self, Report { passes, cpu_time, delays, .. }: &Report) {
         for (name, help, value) in [
             ("slowest_pass_seconds", "Since the start.", passes.slowest.as_secs_f64()),
             ("worker_cpu_seconds_total", "The thread's CPU time.", cpu_time.as_secs_f64()),
+            (
+                "stalled_seconds_total",
+                "Kept from running for 5 ms or more.",
+                delays.stalled.as_secs_f64(),
+            ),
+            (
+                "behind_seconds_total",
+                "Running for 5 ms or more without emptying its queue.",
+                delays.behind.as_secs_f64(),
+            ),
         ] {
             self.add(name, help, &[], value);
         }

@@ -12,14 +12,18 @@ use crossbeam_channel::{Receiver, Sender};
 use super::barrier::{self, Down, Entry, HEARTBEAT_EVERY, Up, send};
 
 /// The generators must hear of a destroyed machine before its players are answered again, which is
-/// at least 250 ms later.
+/// at least 220 ms later.
 const PULSE_LIMIT: Duration = Duration::from_millis(150);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// After the first machine has finished, the others have this long to read their last release.
 const LINGER: Duration = Duration::from_secs(2);
 
 /// The hub's thread. Dropping this waits for it, so drop the first machine's barrier first.
-pub struct Hub(Option<JoinHandle<()>>);
+pub struct Hub {
+    thread: Option<JoinHandle<()>>,
+    /// The thread that listens, which ends once this sender is dropped.
+    door: Option<(Sender<()>, JoinHandle<()>)>,
+}
 
 enum Event {
     Joined(TcpStream),
@@ -55,19 +59,33 @@ impl Hub {
             step: None,
         };
         let (sender, events) = crossbeam_channel::unbounded();
-        std::thread::spawn(move || {
-            for stream in listener.incoming().flatten() {
-                let (hosts, sender) = (hosts.clone(), sender.clone());
-                std::thread::spawn(move || attend(stream, &hosts, digest, &sender));
+        let (open, is_open) = crossbeam_channel::bounded(0);
+        listener.set_nonblocking(true)?;
+        let listening = std::thread::spawn(move || {
+            while is_open.recv_timeout(LOOK_EVERY).is_err_and(|why| why.is_timeout()) {
+                while let Ok((stream, _)) = listener.accept() {
+                    let (hosts, sender) = (hosts.clone(), sender.clone());
+                    std::thread::spawn(move || attend(stream, &hosts, digest, &sender));
+                }
             }
         });
-        Ok(Hub(Some(std::thread::spawn(move || state.run(&events)))))
+        let thread = Some(std::thread::spawn(move || state.run(&events)));
+        Ok(Hub { thread, door: Some((open, listening)) })
+    }
+
+    /// Call this before the last step. A machine that goes straight on to another plan then waits
+    /// for that plan's hub, and is not refused by this one.
+    pub fn stop_listening(&mut self) {
+        if let Some((open, listening)) = self.door.take() {
+            drop(open);
+            let _ = listening.join();
+        }
     }
 }
 
 impl Drop for Hub {
     fn drop(&mut self) {
-        let _ = self.0.take().map(JoinHandle::join);
+        let _ = self.thread.take().map(JoinHandle::join);
     }
 }
 

@@ -6,6 +6,7 @@
 mod barrier;
 mod etcd;
 mod hub;
+mod lateness;
 mod machine;
 mod plan;
 mod players;
@@ -106,7 +107,7 @@ pub fn run<G: Playtest>(options: &Options) -> Result<bool> {
     let mut report = Report::default();
     report.write(options)?;
     // The barrier is dropped first, which lets the hub end.
-    let (_hub, mut barrier) = connect(options, plan.digest)?;
+    let (mut hub, mut barrier) = connect(options, plan.digest)?;
     let addresses = learn_addresses(options, &mut barrier)?;
     for run in &plan.runs {
         wait::go_on()?;
@@ -127,6 +128,7 @@ pub fn run<G: Playtest>(options: &Options) -> Result<bool> {
         report.write(options)?;
     }
     report.summary.iter().for_each(|line| println!("{line}"));
+    hub.iter_mut().for_each(Hub::stop_listening);
     let passed = barrier.exchange("ending", SLACK, Ok(report.passed));
     ensure!(report.errors.is_empty(), "{}", report.errors.join("; "));
     Ok(passed?.get(&0) == Some(&true))

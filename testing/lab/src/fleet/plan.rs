@@ -164,7 +164,7 @@ impl Run {
             read(&file)?.parse().with_context(|| file.display().to_string())?;
         scenario.seed = keys.seed.unwrap_or(scenario.seed);
         ensure!(scenario.measure_from() < scenario.duration(), "its scenario times nothing");
-        scenario.faults.iter().try_for_each(check_fault)?;
+        scenario.faults.iter().try_for_each(|fault| check_fault(fault, keys.store))?;
         if let Some(Outside { fault, machine }) = &keys.outside {
             let is_it = |it: &Fault| it.id == *fault && it.action == Action::Kill;
             ensure!(scenario.faults.iter().any(is_it), "the scenario has no kill called `{fault}`");
@@ -230,8 +230,16 @@ impl Keys {
     }
 }
 
-fn check_fault(fault: &Fault) -> Result<()> {
+fn check_fault(fault: &Fault, store: StoreKind) -> Result<()> {
     let id = &fault.id;
+    if fault.target == Target::Store {
+        let is_for_good = fault.action == Action::Kill && fault.lasts().is_none();
+        ensure!(
+            is_for_good && store == StoreKind::Postgres,
+            "fault `{id}`: all that a fleet can do to its store is to kill PostgreSQL's primary for good"
+        );
+        return Ok(());
+    }
     let is_possible = match fault.action {
         Action::Kill => fault.lasts().is_none(),
         action => matches!(action, Action::Pause | Action::Throttle),
@@ -242,7 +250,7 @@ fn check_fault(fault: &Fault) -> Result<()> {
     );
     ensure!(
         matches!(fault.target, Target::Busiest | Target::Random | Target::All | Target::Same(_)),
-        "fault `{id}`: a fleet's targets are busiest, random, all and same:ID"
+        "fault `{id}`: a fleet's targets are busiest, random, all, store and same:ID"
     );
     Ok(())
 }

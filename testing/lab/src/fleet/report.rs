@@ -8,6 +8,7 @@ use surefoot_load::report::percent;
 use surefoot_load::{ServerSide, Tally};
 
 use super::Stage;
+use super::lateness::Lateness;
 use super::machine::{CpuUse, Probe};
 use super::plan::Keys;
 use super::players::Played;
@@ -59,6 +60,8 @@ struct Fleet {
     left_out: Vec<usize>,
     /// The servers that each fault hit.
     targets: Targets,
+    /// By server ID.
+    lateness: BTreeMap<u16, Lateness>,
     machines: Vec<Machine>,
 }
 
@@ -195,6 +198,9 @@ impl Fleet {
                 generator_late_share: own.map(|it| it.generator_late_share),
             }
         };
+        let lateness = |(machine, share): (&usize, &Share)| {
+            Some((roles.server_on(*machine)?.0, share.served.as_ref()?.lateness?))
+        };
         let etcd = roles.etcd.iter().copied().filter(|it| !roles.generators.contains(it)).collect();
         let by_role = [
             ("servers", &roles.servers),
@@ -212,6 +218,7 @@ impl Fleet {
             machine_cores: by_role.map(|(role, machines)| (role, cores(machines))).into(),
             left_out: roles.left_out.clone(),
             targets,
+            lateness: shares.iter().filter_map(lateness).collect(),
             machines: stage.probes.iter().map(machine).collect(),
         }
     }
@@ -223,6 +230,26 @@ impl fmt::Display for RunReport {
         let busiest = cpu().map(|it| it.busy_cores).fold(0.0, f64::max);
         let stolen = cpu().map(|it| it.stolen_cores).fold(0.0, f64::max);
         write!(f, "{}", self.findings)?;
+        writeln!(f, "server      late  host's stalls  own queues  followers  generators")?;
+        for row in &self.findings.report.servers {
+            if let (Some(why), Some(on_time)) =
+                (self.fleet.lateness.get(&row.id), row.on_time_share)
+            {
+                let shares = [
+                    1.0 - on_time,
+                    why.host_stalls,
+                    why.own_queues,
+                    why.followers,
+                    row.generator_late_share,
+                ];
+                let [late, host, own, followers, generators] = shares.map(percent);
+                writeln!(
+                    f,
+                    "{:>6} {late:>9} {host:>14} {own:>11} {followers:>10} {generators:>11}",
+                    row.id
+                )?;
+            }
+        }
         writeln!(f, "on any one machine, at most {busiest} cores were busy and {stolen} stolen")
     }
 }

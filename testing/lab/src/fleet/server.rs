@@ -14,6 +14,7 @@ use surefoot_node::map::ServerId;
 use surefoot_server::config::CoordinatorConfig;
 use surefoot_server::{AdminClient, Secrets};
 
+use super::lateness::{Lateness, Reading};
 use super::silence::Silence;
 use super::strikes::Targets;
 use super::{Stage, etcd, store};
@@ -33,6 +34,8 @@ const EARLIEST_DESTRUCTION: Duration = Duration::from_secs(20);
 pub struct Served {
     pub spent: Spent,
     pub rss_mb: f64,
+    /// While inputs were timed, if it lived to the end.
+    pub lateness: Option<Lateness>,
     pub failures: Vec<String>,
     pub warnings: Vec<String>,
 }
@@ -44,12 +47,14 @@ pub struct ServerPart<'a> {
     stage: &'a Stage<'a>,
     /// For each throttle, what had been used of its resource a little before.
     readings: BTreeMap<usize, (Instant, f64)>,
+    when_timing_began: Option<Reading>,
     served: Served,
 }
 
 /// One thing to do. Faults are named by their index in the scenario.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
+    BeginTiming,
     ReadMeters,
     Measure(usize),
     Undo(usize),
@@ -88,7 +93,7 @@ impl<'a> ServerPart<'a> {
             None => Ok(server.admin.metrics().ok()),
         })?;
         let (readings, served) = Default::default();
-        Ok(ServerPart { server, silence: None, stage, readings, served })
+        Ok(ServerPart { server, silence: None, stage, readings, when_timing_began: None, served })
     }
 
     /// Makes ready the throttles of its link, so that one which cannot be made fails before play.
@@ -152,7 +157,8 @@ impl<'a> ServerPart<'a> {
     }
 
     fn timetable(&self, targets: &Targets) -> BTreeSet<(Duration, Step)> {
-        let mut timetable = BTreeSet::new();
+        let mut timetable =
+            BTreeSet::from([(self.stage.run.scenario.measure_from(), Step::BeginTiming)]);
         for (index, fault) in self.own_faults(targets) {
             let ahead = |lead| fault.at().saturating_sub(lead);
             if self.stage.run.destroyed_by(fault).is_some() {
@@ -170,6 +176,9 @@ impl<'a> ServerPart<'a> {
     fn take(&mut self, step: Step, barrier: &super::Barrier) -> Result<()> {
         let (faults, server) = (&self.stage.run.scenario.faults, &mut self.server);
         match step {
+            Step::BeginTiming => {
+                self.when_timing_began = server.admin.metrics().ok().map(|it| Reading::of(&it));
+            }
             Step::ReadMeters => server.read_meters(),
             Step::AwaitDestruction => barrier.set_pulsing(true),
             Step::Measure(index) => {
@@ -207,10 +216,12 @@ impl<'a> ServerPart<'a> {
     }
 
     /// The counters go beside the log, for whoever must explain a bad run.
-    fn save_metrics(&self) -> Result<()> {
+    fn save_metrics(&mut self) -> Result<()> {
         if self.server.is_answering()
             && let Ok(metrics) = self.server.admin.metrics()
         {
+            self.served.lateness =
+                self.when_timing_began.as_ref().map(|it| Reading::of(&metrics).since(it));
             let is_telling = |line: &&str| !line.starts_with('#') && !line.ends_with(" 0");
             let lines: Vec<_> = metrics.0.lines().filter(is_telling).collect();
             std::fs::write(self.stage.workspace.log("metrics"), lines.join("\n"))?;

@@ -42,7 +42,7 @@ pub struct Stage<'a> {
 /// A new cluster, and what this machine runs of it.
 struct Cluster<'a> {
     server: Option<ServerPart<'a>>,
-    _store: Option<rig::store::Machine>,
+    store: Option<rig::store::Machine>,
     _etcd: Option<Process>,
     secrets: Secrets,
     targets: Targets,
@@ -140,7 +140,7 @@ impl Stage<'_> {
                 let status = watch::until_founded(self, &self.admin(&secrets, &Targets::new())?)?;
                 strikes::aim(self.run, &self.roles, &status)
             })?;
-        Ok(Cluster { server, _etcd: etcd, _store: store, secrets, targets })
+        Ok(Cluster { server, _etcd: etcd, store, secrets, targets })
     }
 
     fn play<G: Playtest>(
@@ -148,7 +148,7 @@ impl Stage<'_> {
         barrier: &mut Barrier,
         mut cluster: Cluster,
     ) -> Result<Option<RunReport>> {
-        let Cluster { server, secrets, targets, .. } = &mut cluster;
+        let Cluster { server, store, secrets, targets, .. } = &mut cluster;
         let (scenario, targets) = (&self.run.scenario, &*targets);
         let start_at = Duration::from_secs(self.options.start_at.unwrap_or(0));
         let delay = || start_at.saturating_sub(wait::unix_time() + LEAD);
@@ -172,10 +172,16 @@ impl Stage<'_> {
             let cpu = scope.spawn(move || CpuUse::between(timed.0, timed.1));
             let watch = move || watch::play(self, admin, start, targets, strikes());
             let watcher = self.is_first().then(|| scope.spawn(watch));
+            let secrets = &*secrets;
+            let stored =
+                store.as_mut().map(|it| scope.spawn(move || store::play(self, it, secrets, start)));
             let served = server.as_mut().map(|it| it.play(start, targets, barrier)).transpose();
             let played = players.map(|it| it.play(start, targets, strikes())).transpose();
-            let share =
-                joined(cpu).and_then(|cpu| Ok(Share { cpu, served: served?, played: played? }));
+            let share = stored
+                .map(joined)
+                .transpose()
+                .and(joined(cpu))
+                .and_then(|cpu| Ok(Share { cpu, served: served?, played: played? }));
             match watcher.map(joined).transpose() {
                 Ok(watched) => (share, watched),
                 Err(error) => (Err(error), None),

@@ -1,6 +1,7 @@
-//! One machine's part of the store. It runs where etcd does, so no fault reaches it.
+//! One machine's part of the store. It runs where etcd does, so no fault of a server reaches it.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use surefoot_net::thread::allowed_cores;
@@ -10,10 +11,13 @@ use surefoot_server::config::StoreConfig;
 use super::{Stage, etcd};
 use crate::cli::StoreKind;
 use crate::rig;
-use crate::rig::store::{EMBEDDED_PORT, Machine, Patroni};
+use crate::rig::store::{EMBEDDED_PORT, Machine, Patroni, Watch};
+use crate::wait;
 
 /// PostgreSQL's and patroni's. They are not the usual ones, which a package's own server may hold.
 const PORTS: (u16, u16) = (5441, 8441);
+/// A kill comes this early, so that no generator takes the primary's last commit for its return.
+const KILL_LEAD: Duration = Duration::from_millis(50);
 
 /// What the servers are told.
 pub fn config(stage: &Stage) -> StoreConfig {
@@ -36,18 +40,45 @@ pub fn start(stage: &Stage, secrets: &Secrets) -> Result<Option<Machine>> {
             Machine::embedded(&rig::program(None)?, bind, &cores, stage.workspace).map(Some)
         }
         (StoreKind::Postgres, Some(place)) => {
-            let members = stage.addresses_of(&stage.roles.etcd);
-            let member = Patroni {
-                number: place as u8 + 1,
-                host: stage.own_address(),
-                listen,
-                ports: PORTS,
-                etcd: members.into_iter().map(etcd::client_url).collect(),
-                password: secrets.store_password.clone().context("there is no password")?,
-            };
+            let member = member(stage, place, secrets)?;
             let mut machine = Machine::patroni(&member, &cores, stage.workspace)?;
             machine.until(|| member.is_ready()).map(|()| Some(machine))
         }
         _ => Ok(None),
     }
+}
+
+fn member(stage: &Stage, place: usize, secrets: &Secrets) -> Result<Patroni> {
+    let members = stage.addresses_of(&stage.roles.etcd);
+    Ok(Patroni {
+        number: place as u8 + 1,
+        host: members[place],
+        listen: Ipv4Addr::UNSPECIFIED.into(),
+        ports: PORTS,
+        etcd: members.into_iter().map(etcd::client_url).collect(),
+        password: secrets.store_password.clone().context("there is no password")?,
+    })
+}
+
+/// Looks at PostgreSQL, if a fault will hit it.
+pub fn watch(stage: &Stage, secrets: &Secrets) -> Result<Option<Watch>> {
+    let scenario = &stage.run.scenario;
+    let login = |place| Ok(member(stage, place, secrets)?.superuser());
+    let watch = || Watch::postgres((0..stage.roles.etcd.len()).map(login).collect::<Result<_>>()?);
+    scenario.faults.iter().any(|fault| scenario.hits_store(fault)).then(watch).transpose()
+}
+
+/// Kills this machine's PostgreSQL for good, if it is the primary when a fault is due.
+pub fn play(stage: &Stage, machine: &mut Machine, secrets: &Secrets, start: Instant) -> Result<()> {
+    let (scenario, Some(watch)) = (&stage.run.scenario, watch(stage, secrets)?) else {
+        return Ok(());
+    };
+    for fault in scenario.faults.iter().filter(|fault| scenario.hits_store(fault)) {
+        wait::until_instant(start + fault.at().saturating_sub(KILL_LEAD))?;
+        let primary = watch.primary().context("PostgreSQL has no primary to kill")?;
+        if stage.roles.etcd[primary] == stage.options.index {
+            machine.bury();
+        }
+    }
+    Ok(())
 }

@@ -34,6 +34,7 @@ pub fn aim(run: &Run, roles: &Roles, status: &ClusterStatus) -> Result<Targets> 
     for fault in faults {
         let servers = match &fault.target {
             _ if run.destroyed_by(fault).is_some() => Some(Vec::from_iter(doomed)),
+            Target::Store => Some(Vec::new()),
             Target::All => Some(roles.server_ids().collect()),
             Target::Same(id) => {
                 faults.iter().position(|it| it.id == *id).and_then(|it| targets.get(it)).cloned()

@@ -123,6 +123,7 @@ impl Tally {
             id,
             sessions: row.sessions.get(last_second).copied().unwrap_or(0),
             on_time_share: row.timely.share(),
+            generator_late_share: row.sent_late as f64 / row.timely.healthy.max(1) as f64,
             pause_max_ms: row.pause_max.ms(),
             cpu_s: servers.cpu_s_by_server.get(&id).copied(),
             inputs_applied: row.applied.clone(),

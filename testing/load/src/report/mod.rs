@@ -235,6 +235,8 @@ pub struct ServerFigures {
     pub sessions: u64,
     /// `None` if no input of its sessions was timed.
     pub on_time_share: Option<f64>,
+    /// The share of its sessions' timed inputs that left over 2 ms late.
+    pub generator_late_share: f64,
     /// The longest gap of a healthy session of its own.
     pub pause_max_ms: f64,
     /// Its user and kernel time, if that was measured.

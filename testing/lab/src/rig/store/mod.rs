@@ -14,7 +14,7 @@ use surefoot_server::Secrets;
 use surefoot_server::config::StoreConfig;
 
 pub use self::patroni::Patroni;
-use self::watch::Watch;
+pub use self::watch::Watch;
 use super::disk::{Disk, Medium};
 use super::etcd::Etcd;
 use super::filter::Cut;

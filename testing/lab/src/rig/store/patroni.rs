@@ -105,6 +105,7 @@ impl Patroni {
                 "parameters": {
                     "unix_socket_directories": "",
                     "dynamic_shared_memory_type": "sysv",
+                    "max_connections": 400,
                     "shared_buffers": "512MB",
                     "wal_sender_timeout": "5s",
                     "wal_receiver_timeout": "5s",
@@ -139,7 +140,7 @@ impl Patroni {
         format!("http://{}/{path}", SocketAddr::new(self.host, self.ports.1))
     }
 
-    pub(super) fn superuser(&self) -> tokio_postgres::Config {
+    pub fn superuser(&self) -> tokio_postgres::Config {
         let mut config = tokio_postgres::Config::new();
         config.host(self.host.to_string()).port(self.ports.0);
         config.user("postgres").password(&self.password).clone()
