@@ -87,6 +87,7 @@ fn a_plan_plays_its_runs_in_turn_with_their_faults_and_floors() {
         assert_played_through(&run["faults"][0]);
         assert!(run["moves"].as_object().unwrap().values().any(|count| count.as_u64() > Some(0)));
         assert!(run["fleet"]["machines"][5]["busy_cores"].is_number());
+        assert_eq!(run["fleet"]["lateness"].as_object().unwrap().len(), 3);
         assert!(!run["warnings"].to_string().contains("freeze"));
     }
     let (run, floor) = (&report["runs"][0], &report["runs"][0]["floor"]);

@@ -8,6 +8,7 @@ mod etcd;
 mod hub;
 mod lateness;
 mod machine;
+mod perform;
 mod plan;
 mod players;
 mod report;
@@ -23,65 +24,27 @@ mod watch;
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::Args;
 use serde::Serialize;
 use surefoot_game::Playtest;
 
+use crate::cli::FleetPlan;
 use crate::rig::{self, Workspace};
 use crate::wait;
 use barrier::{Barrier, Up};
 use hub::Hub;
 use machine::Probe;
+use perform::SLACK;
 use plan::{Plan, Run};
 use report::RunReport;
 use roles::Roles;
-use stage::{SLACK, Stage};
+use stage::Stage;
 
 /// Of a longer log, the start and the end are kept.
 const MAX_LOG_BYTES: usize = 32 << 10;
-
-#[derive(Args)]
-pub struct Options {
-    /// The plan file.
-    plan: PathBuf,
-    /// Every machine's name or IPv4 address. The first writes the report.
-    #[arg(long, value_name = "HOST,...", required = true, value_delimiter = ',')]
-    hosts: Vec<String>,
-    /// This machine's place among the hosts, from 0.
-    #[arg(long, value_name = "I")]
-    index: usize,
-    /// Where this machine's logs go, and the first's report.json.
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
-    /// Where servers and etcd keep their data. Each run's is removed after it.
-    #[arg(long, value_name = "DIR")]
-    data: PathBuf,
-    /// The etcd program.
-    #[arg(long, value_name = "FILE", default_value = "etcd")]
-    etcd: PathBuf,
-    /// Takes only these runs of the plan.
-    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
-    only: Vec<String>,
-    /// Replaces a key of the plan, in every run.
-    #[arg(long, value_name = "KEY=VALUE")]
-    set: Vec<String>,
-    /// Holds play back until then, in seconds since 1970, so that a fault from outside can be timed.
-    #[arg(long, value_name = "UNIX_S")]
-    start_at: Option<u64>,
-    /// The TCP port on which the first machine listens for the others.
-    #[arg(long, default_value_t = 7_500)]
-    port: u16,
-    /// How long to wait for every machine to start, before going on with those that have.
-    #[arg(long, value_name = "S", default_value_t = 60)]
-    wait: u16,
-    /// Lets generators and relays run on any core, for machines that are shared.
-    #[arg(long)]
-    no_pin: bool,
-}
 
 /// `report.json`.
 #[derive(Default, Serialize)]
@@ -96,7 +59,7 @@ struct Report {
 }
 
 /// Takes this machine's part in every run, and says whether all passed.
-pub fn run<G: Playtest>(options: &Options) -> Result<bool> {
+pub fn run<G: Playtest>(options: &FleetPlan) -> Result<bool> {
     let plan = Plan::read(options).with_context(|| options.plan.display().to_string())?;
     ensure!(options.index < options.hosts.len(), "--index must be below the number of hosts");
     rig::program(None)?;
@@ -134,7 +97,7 @@ pub fn run<G: Playtest>(options: &Options) -> Result<bool> {
     Ok(passed?.get(&0) == Some(&true))
 }
 
-fn connect(options: &Options, digest: u64) -> Result<(Option<Hub>, Barrier)> {
+fn connect(options: &FleetPlan, digest: u64) -> Result<(Option<Hub>, Barrier)> {
     let hosts: Result<Vec<_>> = options.hosts.iter().map(|host| resolve(host)).collect();
     let (mut hosts, is_first) = (hosts?, options.index == 0);
     if is_first {
@@ -161,7 +124,7 @@ fn resolve(host: &str) -> Result<Vec<IpAddr>> {
 }
 
 /// A machine often takes its own name to mean loopback, so addresses are read off the connections.
-fn learn_addresses(options: &Options, barrier: &mut Barrier) -> Result<BTreeMap<usize, IpAddr>> {
+fn learn_addresses(options: &FleetPlan, barrier: &mut Barrier) -> Result<BTreeMap<usize, IpAddr>> {
     let (limit, ends) = (Duration::from_secs(options.wait.into()), barrier.ends);
     let all = barrier.exchange("meeting", limit, Ok(ends))?;
     let (_, (_, first)) = all.last_key_value().context("no machine came")?;
@@ -172,7 +135,7 @@ fn learn_addresses(options: &Options, barrier: &mut Barrier) -> Result<BTreeMap<
 }
 
 fn perform<G: Playtest>(
-    options: &Options,
+    options: &FleetPlan,
     run: &Run,
     addresses: &BTreeMap<usize, IpAddr>,
     barrier: &mut Barrier,
@@ -207,7 +170,7 @@ fn keep_logs(logs: &Path, out: &Path, run: &str) -> Result<()> {
 }
 
 impl Report {
-    fn write(&self, options: &Options) -> Result<()> {
+    fn write(&self, options: &FleetPlan) -> Result<()> {
         let file = options.out.join("report.json");
         match options.index {
             0 => fs::write(&file, serde_json::to_string_pretty(self)? + "\n")

@@ -15,8 +15,7 @@ use surefoot_server::Config;
 use surefoot_server::config::CoordinatorConfig;
 use toml::{Table, Value};
 
-use super::Options;
-use crate::cli::{Io, Route, StoreKind};
+use crate::cli::{FleetPlan, Io, Route, StoreKind};
 
 /// Waking a thread costs a fleet's machines far more than one machine's loopback, so their workers
 /// gather for twice the usual time. `set` can replace it.
@@ -127,7 +126,7 @@ impl Default for Keys {
 
 impl Plan {
     /// Reads the file and its scenarios. Every mistake that can be found before a run is found here.
-    pub fn read(options: &Options) -> Result<Plan> {
+    pub fn read(options: &FleetPlan) -> Result<Plan> {
         let mut common: Table = read(&options.plan)?.parse()?;
         let Some(Value::Array(tables)) = common.remove("run") else { bail!("it has no [[run]]") };
         let overrides: Table = options.set.iter().map(|it| key_value(it)).collect::<Result<_>>()?;

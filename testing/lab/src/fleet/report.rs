@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 use surefoot_load::report::percent;
 use surefoot_load::{ServerSide, Tally};
 
-use super::Stage;
 use super::lateness::Lateness;
 use super::machine::{CpuUse, Probe};
 use super::plan::Keys;
 use super::players::Played;
 use super::server::Served;
 use super::skeleton::{Count, Traffic};
+use super::stage::Stage;
 use super::strikes::Targets;
 use super::watch::Watched;
 use crate::findings::Findings;

@@ -14,10 +14,12 @@ use surefoot_node::map::ServerId;
 use surefoot_server::config::CoordinatorConfig;
 use surefoot_server::{AdminClient, Secrets};
 
+use super::barrier::Barrier;
 use super::lateness::{Lateness, Reading};
 use super::silence::Silence;
+use super::stage::Stage;
 use super::strikes::Targets;
-use super::{Stage, etcd, store};
+use super::{etcd, store};
 use crate::rig::{self, Disk, Medium, Process, Server, Shaper, Spent, WallClock};
 use crate::trial::throttle::{self, MEASURED_FOR};
 use crate::wait;
@@ -112,12 +114,7 @@ impl<'a> ServerPart<'a> {
     }
 
     /// Returns when the scenario's time is up. The server runs on, for the read-back.
-    pub fn play(
-        &mut self,
-        start: Instant,
-        targets: &Targets,
-        barrier: &super::Barrier,
-    ) -> Result<Served> {
+    pub fn play(&mut self, start: Instant, targets: &Targets, barrier: &Barrier) -> Result<Served> {
         let (before, end) = (self.server.spent(), self.stage.run.scenario.duration());
         let mut timetable = self.timetable(targets);
         while start.elapsed() < end {
@@ -173,7 +170,7 @@ impl<'a> ServerPart<'a> {
         timetable
     }
 
-    fn take(&mut self, step: Step, barrier: &super::Barrier) -> Result<()> {
+    fn take(&mut self, step: Step, barrier: &Barrier) -> Result<()> {
         let (faults, server) = (&self.stage.run.scenario.faults, &mut self.server);
         match step {
             Step::BeginTiming => {

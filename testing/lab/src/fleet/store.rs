@@ -8,7 +8,8 @@ use surefoot_net::thread::allowed_cores;
 use surefoot_server::Secrets;
 use surefoot_server::config::StoreConfig;
 
-use super::{Stage, etcd};
+use super::etcd;
+use super::stage::Stage;
 use crate::cli::StoreKind;
 use crate::rig;
 use crate::rig::store::{EMBEDDED_PORT, Machine, Patroni, Watch};

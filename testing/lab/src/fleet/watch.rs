@@ -8,7 +8,7 @@ use surefoot_load::scenario::{Action, Fault};
 use surefoot_server::AdminClient;
 use surefoot_server::api::ClusterStatus;
 
-use super::Stage;
+use super::stage::Stage;
 use super::strikes::{Strikes, Targets};
 use crate::findings::Second;
 use crate::trial::protection::{Stopwatches, is_protected_by, is_spread_over};

@@ -12,7 +12,7 @@ use surefoot_node::commands::{CommandLog, Receipt};
 use surefoot_server::api::{self, Release};
 use surefoot_server::{AdminClient, AdminError};
 
-use super::thread::News;
+use super::news::News;
 
 const COURIERS: usize = 16;
 /// After this, the crowd repeats the command under the same key, to a server that is well.

@@ -3,6 +3,7 @@
 mod audience;
 mod bundled;
 mod courier;
+mod news;
 mod thread;
 pub mod transport;
 mod way;
@@ -30,15 +31,13 @@ use surefoot_wire::Keyring;
 use crate::cli::{Part, Play};
 use crate::wait;
 use courier::Couriers;
-use thread::{Generator, News};
-use transport::{Lane, Transport};
+use news::News;
+use thread::Generator;
+use transport::Lane;
 pub use way::Way;
 
 /// About what a simulated player comes to use, with room for a short outage.
 const BYTES_PER_USER: usize = 24 << 10;
-
-/// Opens a transport, on the thread that will use it.
-pub type Connect = Arc<dyn Fn(Lane) -> Result<Box<dyn Transport>> + Send + Sync>;
 
 /// What to generate, and against which cluster.
 pub struct Plan<'a> {

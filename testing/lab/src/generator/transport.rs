@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +12,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use surefoot_load::DeviceAddress;
 use surefoot_net::{BATCH, Inbox, SocketOptions, UdpEndpoint};
 use surefoot_wire::MAX_PACKET_BYTES;
+
+/// Opens a transport, on the thread that will use it.
+pub type Connect = Arc<dyn Fn(Lane) -> Result<Box<dyn Transport>> + Send + Sync>;
 
 /// 127.1.0.0 up to 127.192.0.0, where a trial's servers begin.
 const LOOPBACK_CLIENTS: Range<u32> = 0x7f01_0000..0x7fc0_0000;

@@ -8,7 +8,8 @@ use surefoot_relay::{Limits, Setup};
 use surefoot_server::Secrets;
 use surefoot_testbed::Testbed;
 
-use super::{Connect, bundled, transport, xdp};
+use super::transport::{self, Connect};
+use super::{bundled, xdp};
 use crate::cli::Route;
 use crate::rig::{PlayerLinks, Relays};
 

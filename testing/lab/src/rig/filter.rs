@@ -8,35 +8,10 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
+use super::cut::{Cut, End};
 use super::links::PlayerLinks;
 use super::process::run_tool;
 use super::sandbox::Sandbox;
-
-/// One end of a [`Cut`].
-#[derive(Clone, Copy, Debug)]
-pub enum End {
-    /// One address.
-    Host(Ipv4Addr),
-    /// Every server but this one.
-    ServersBut(Ipv4Addr),
-    /// Every simulated client.
-    Clients,
-}
-
-/// Traffic that is lost.
-#[derive(Clone, Copy, Debug)]
-pub enum Cut {
-    /// Datagrams from the first to the second.
-    Datagrams(End, End),
-    /// Everything that this address sends.
-    From(Ipv4Addr),
-    /// Everything that is sent to this address.
-    To(Ipv4Addr),
-    /// What is sent from this TCP port, at any of the cluster's addresses.
-    FromPort(u16),
-    /// What is sent to it.
-    ToPort(u16),
-}
 
 /// Why traffic is cut. Each cause is lifted on its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

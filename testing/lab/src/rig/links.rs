@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::filter::{Cut, End};
+use super::cut::{Cut, End};
 use super::sandbox::{Role, Sandbox};
 
 const TO_SERVER: u8 = 1;

@@ -93,7 +93,7 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.signal(Signal::KILL);
-        super::WallClock::tidy_after(self.child.id());
+        super::clock::WallClock::tidy_after(self.child.id());
         let _ = self.child.wait();
     }
 }

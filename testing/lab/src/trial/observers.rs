@@ -2,16 +2,15 @@
 //!
 //! Their threads hold their counts weakly, and end when the trial lets go of them.
 
-use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
 use surefoot_server::AdminClient;
 use surefoot_server::api::Subscription;
 
+use crate::findings::Observed;
 use crate::rig::Server;
 
 const HALF_WIDTH_MM: i64 = 100_000;
@@ -19,15 +18,6 @@ const FEED_HZ: u32 = 10;
 const SCRAPE_EVERY: Duration = Duration::from_secs(1);
 /// A dead machine closes no connection, so silence is all that a subscriber has to go by.
 const RESUBSCRIBE_AFTER: Duration = Duration::from_millis(500);
-
-/// What the observers got.
-#[derive(Clone, Copy, Default, Serialize)]
-pub struct Observed {
-    pub feed_frames: u64,
-    /// The players in all those frames.
-    pub sightings: u64,
-    pub scrapes: u64,
-}
 
 #[derive(Default)]
 pub struct Observers {
@@ -117,13 +107,5 @@ impl Subscriber {
             (self.frames_seen, self.heard_at) = (frames, Instant::now());
         }
         self.heard_at.elapsed() < RESUBSCRIBE_AFTER
-    }
-}
-
-impl fmt::Display for Observed {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Observed { feed_frames, sightings, scrapes } = self;
-        let each = sightings / (*feed_frames).max(1);
-        write!(f, "{feed_frames} frames of {each} players on average, and {scrapes} scrapes")
     }
 }

@@ -6,18 +6,18 @@ mod watch;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
 use surefoot_server::Secrets;
 use surefoot_server::config::StoreConfig;
 
-pub use self::patroni::Patroni;
+pub use self::patroni::{Patroni, READY_LIMIT};
 pub use self::watch::Watch;
+use super::cut::Cut;
 use super::disk::{Disk, Medium};
 use super::etcd::Etcd;
-use super::filter::Cut;
 use super::process::Process;
 use super::sandbox::{Role, Sandbox};
 use super::workspace::Workspace;
@@ -25,7 +25,6 @@ use crate::cli::StoreKind;
 use crate::wait;
 
 pub const EMBEDDED_PORT: u16 = 7800;
-pub const READY_LIMIT: Duration = Duration::from_secs(90);
 const POSTGRES_PORTS: [u16; 3] = [5441, 5442, 5443];
 const PATRONI_PORTS: [u16; 3] = [8441, 8442, 8443];
 

@@ -13,6 +13,8 @@ use surefoot_server::config::StoreConfig;
 
 use crate::rig::process::{Process, run_tool};
 
+/// No store takes longer to start, or to change its primary, than PostgreSQL under patroni may.
+pub const READY_LIMIT: Duration = Duration::from_secs(90);
 /// How long a primary may be silent before another is promoted. Production should allow more, and
 /// patroni from version 3.2 on raises this to 20 s.
 const LEASE_S: u32 = 6;
@@ -126,7 +128,7 @@ impl Patroni {
             let order = http()?.post(self.url("failover"));
             let order = order.body(json!({ "candidate": self.name() }).to_string());
             // Patroni answers only when it is done, and the lab cannot wait for that.
-            std::thread::spawn(move || order.timeout(super::READY_LIMIT).send());
+            std::thread::spawn(move || order.timeout(READY_LIMIT).send());
         }
         Ok(())
     }

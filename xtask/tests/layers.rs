@@ -1,10 +1,13 @@
-//! The crate's imports point one way, so that each module can be read without those built on it.
+//! The imports of the node and of the lab point one way, so that each module can be read without those built on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
-/// A top-level module may use those in earlier layers. Within a layer, only cycles are barred.
+const NODE: &str = "crates/node";
+const LAB: &str = "testing/lab";
+
+/// A top-level module of the node may use those in earlier layers. Within a layer, only cycles are barred.
 const LAYERS: &[&str] = &[
     "admin commands counters disk incident map outbox settings status store",
     "tuning",
@@ -57,9 +60,13 @@ fn paths_after(code: &str, prefix: &str) -> Vec<String> {
 }
 
 /// Which other modules each module names.
-fn imports() -> BTreeMap<String, BTreeSet<String>> {
+fn imports(package: &str) -> BTreeMap<String, BTreeSet<String>> {
     let mut modules = BTreeMap::new();
-    read_modules(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src"), &[], &mut modules);
+    read_modules(
+        &Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(package).join("src"),
+        &[],
+        &mut modules,
+    );
     let mut imports = BTreeMap::new();
     for (module, code) in &modules {
         let parent = module.rsplit_once("::").map_or(String::new(), |it| format!("{}::", it.0));
@@ -87,7 +94,7 @@ fn layer(module: &str) -> usize {
 
 #[test]
 fn no_module_uses_a_later_layer() {
-    for (module, used) in imports() {
+    for (module, used) in imports(NODE) {
         for other in used {
             assert!(layer(&other) <= layer(&module), "{module} uses {other}");
         }
@@ -96,7 +103,11 @@ fn no_module_uses_a_later_layer() {
 
 #[test]
 fn no_files_import_each_other_in_a_cycle() {
-    let mut left = imports();
+    [NODE, LAB].into_iter().for_each(assert_has_no_cycle);
+}
+
+fn assert_has_no_cycle(package: &str) {
+    let mut left = imports(package);
     while let Some(leaf) = left.keys().find(|it| left[*it].iter().all(|to| !left.contains_key(to)))
     {
         left.remove(&leaf.clone());
@@ -106,7 +117,7 @@ fn no_files_import_each_other_in_a_cycle() {
 
 #[test]
 fn serving_players_knows_nothing_of_followers() {
-    for (module, used) in imports().into_iter().filter(|(it, _)| it.starts_with("serve")) {
+    for (module, used) in imports(NODE).into_iter().filter(|(it, _)| it.starts_with("serve")) {
         for other in used.iter().filter(|it| it.starts_with("replica") || it.starts_with("link")) {
             assert!(SERVE_MAY_USE.contains(&other.as_str()), "{module} uses {other}");
         }
