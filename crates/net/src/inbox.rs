@@ -32,8 +32,6 @@ pub struct Inbox {
     arena: Box<[u8]>,
     stride: usize,
     max_datagram_bytes: usize,
-    /// How many slots a batch may use.
-    limit: usize,
     /// One for each slot in use; `None` where the slot's datagram was dropped.
     envelopes: Vec<Option<Envelope>>,
 }
@@ -52,13 +50,7 @@ impl Inbox {
         let stride = (max_datagram_bytes.div_ceil(CACHE_LINE_BYTES) | 1) * CACHE_LINE_BYTES;
         let arena = vec![0; stride * BATCH].into();
         let envelopes = Vec::with_capacity(BATCH);
-        Self { arena, stride, max_datagram_bytes, limit: BATCH, envelopes }
-    }
-
-    /// Empties it, and lets later batches have only so many datagrams: from 1 to [`BATCH`].
-    pub fn limit_to(&mut self, datagrams: usize) {
-        self.clear();
-        self.limit = datagrams.clamp(1, BATCH);
+        Self { arena, stride, max_datagram_bytes, envelopes }
     }
 
     /// How many slots the last batch used.
@@ -68,7 +60,7 @@ impl Inbox {
 
     /// Whether the last batch used every slot, so that more may be waiting.
     pub fn is_full(&self) -> bool {
-        self.envelopes.len() == self.limit
+        self.envelopes.len() == BATCH
     }
 
     /// The last batch, in order of arrival.
@@ -91,7 +83,7 @@ impl Inbox {
     /// The slots not yet in use, in the order in which [`Self::push`] claims them.
     pub(crate) fn free_slots(&mut self) -> impl Iterator<Item = &mut [u8]> {
         let (used, limit) = (self.envelopes.len(), self.max_datagram_bytes);
-        self.arena[used * self.stride..self.limit * self.stride]
+        self.arena[used * self.stride..]
             .chunks_exact_mut(self.stride)
             .map(move |slot| &mut slot[..limit])
     }
@@ -102,7 +94,7 @@ impl Inbox {
     }
 
     pub(crate) fn room(&self) -> usize {
-        self.limit - self.envelopes.len()
+        BATCH - self.envelopes.len()
     }
 
     pub(crate) fn push(&mut self, envelope: Option<Envelope>) {
