@@ -1,4 +1,4 @@
-/* Plays for a while, as an engine would: `SUREFOOT_TOKEN=... play SECONDS`.
+/* Plays for a while, as an engine would: `SUREFOOT_TOKEN=... SUREFOOT_VIEWS=... play SECONDS`.
  *
  * As it stands, it plays Rover on the built-in socket. With -DOWN_SOCKET it brings its own. With
  * -DRUST_GAME=NAME it plays a Rust game that exports NAME, and whose input has the same two bytes. */
@@ -54,6 +54,13 @@ static SurefootView frame(SurefootClient *client, uint64_t now, RoverInput input
     return view; /* Draw the player at view.position_mm. */
 }
 
+static size_t draw_neighbours(SurefootClient *client, uint64_t now) {
+    SurefootNeighbour others[SUREFOOT_MAX_NEIGHBOURS];
+    size_t count;
+    check(surefoot_client_neighbours(client, now, others, SUREFOOT_MAX_NEIGHBOURS, &count));
+    return count; /* Draw each at others[i].position_mm. */
+}
+
 int main(int count, char **arguments) {
     const char *token = getenv("SUREFOOT_TOKEN");
     if (count != 2 || !token || surefoot_abi_version() != SUREFOOT_ABI_VERSION) {
@@ -61,12 +68,16 @@ int main(int count, char **arguments) {
         return 2;
     }
     SurefootClient *client = log_in(token);
+    const char *views = getenv("SUREFOOT_VIEWS");
+    if (views) check(surefoot_client_set_view_servers(client, views));
     SurefootView view = {0};
+    size_t neighbours = 0;
     uint64_t end = clock_ns() + strtoull(arguments[1], NULL, 10) * 1000000000;
     uint64_t confirmed_at = clock_ns(), longest_pause = 0;
     for (uint64_t now = confirmed_at; now < end; now = clock_ns()) {
         uint64_t confirmed = view.confirmed_tick;
         view = frame(client, now, (RoverInput){(uint8_t)(now >> 24), 255});
+        neighbours = draw_neighbours(client, now);
         if (view.status == SUREFOOT_STATUS_ENDED || view.needs_token) break;
         if (now - confirmed_at > longest_pause) longest_pause = now - confirmed_at;
         if (view.confirmed_tick > confirmed) confirmed_at = now;
@@ -76,8 +87,8 @@ int main(int count, char **arguments) {
     transmit(client, clock_ns());
     surefoot_client_free(client);
 
-    printf("tick %" PRIu64 ", corrections %" PRIu64 ", longest pause %" PRIu64 " ms\n",
-           view.confirmed_tick, view.corrections, longest_pause / 1000000);
+    printf("tick %" PRIu64 ", corrections %" PRIu64 ", longest pause %" PRIu64 " ms, neighbours %zu\n",
+           view.confirmed_tick, view.corrections, longest_pause / 1000000, neighbours);
     if (view.reason) fprintf(stderr, "error: stopped for SurefootReason %" PRIu32 "\n", view.reason);
     return view.has_state && !view.reason ? 0 : 1;
 }

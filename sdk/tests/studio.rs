@@ -134,8 +134,8 @@ impl Studio {
         let summary = String::from_utf8(stdout).unwrap();
         println!("killed at tick {killed_at}; {summary}");
         assert!(status.success());
-        let figures = summary.split([' ', ',']).filter_map(|word| word.parse().ok());
-        let [tick, corrections, pause_ms]: [u64; 3] =
+        let figures = summary.split([' ', ',', '\n']).filter_map(|word| word.parse().ok());
+        let [tick, corrections, pause_ms, _neighbours]: [u64; 4] =
             figures.collect::<Vec<_>>().try_into().unwrap();
         assert!(tick > killed_at + 100 && corrections == 0 && pause_ms <= 2_000);
         assert!(saved_tick() >= tick);

@@ -1,9 +1,9 @@
 // The figures over the game: the connection, the player's body, and passing messages.
 
-import { HISTORY } from './net/client.js';
-import { distance } from './track.js';
+import { distance } from './geometry.js';
 
 const UPDATE_EVERY_MS = 100;
+const HISTORY = 130;
 const RECENT_TENTHS = 50;
 const TOAST_MS = 8000;
 
@@ -23,19 +23,31 @@ export function toast(title, detail = '') {
 }
 
 export class Hud {
+  /** For each tenth of a second: the most inputs `unsaved`, and `corrected_m` so far. */
+  #history = [];
+
   constructor(client) {
-    setInterval(() => this.#update(client, client.neighbours().length), UPDATE_EVERY_MS);
+    client.onsnapshot = (snapshot) => snapshot.confirmed && this.#remember(snapshot);
+    setInterval(() => this.#update(client.latest, client.neighbours().length), UPDATE_EVERY_MS);
   }
 
   showLocation({ shard, owner }) {
     show('owner', owner ? `server ${owner.server} · shard ${shard}` : 'none yet');
   }
 
-  #update({ latest, history }, near) {
+  #remember({ at, predicted, confirmed, corrected_m }) {
+    const [history, tenth, unsaved] = [this.#history, Math.floor(at / 100), predicted.tick - confirmed.tick];
+    const same = history.at(-1)?.tenth >= tenth ? history.pop() : { tenth, unsaved };
+    history.push({ ...same, unsaved: Math.max(same.unsaved, unsaved), corrected_m });
+    if (history.length > HISTORY) history.shift();
+  }
+
+  #update(latest, near) {
+    const history = this.#history;
     const { status, predicted, confirmed, round_trip_ms, transport, corrected_m } = latest;
     show('status', status, `pill ${status}`);
     show('transport', transport ?? 'connecting');
-    if (!predicted) return;
+    if (!history.length || !predicted) return;
     const correction = corrected_m - history.slice(-RECENT_TENTHS)[0].corrected_m;
 
     show('round-trip', round_trip_ms === null ? '–' : `${round_trip_ms.toFixed(round_trip_ms < 10 ? 1 : 0)} ms`);

@@ -3,6 +3,7 @@
 import * as backend from './backend.js';
 import { $, toast } from './hud.js';
 
+const SPRINT = 2;
 const HACK_INPUTS = 150;
 const HACK_MS = 500;
 
@@ -22,7 +23,7 @@ function sky({ session, client }) {
 
 async function hack({ client }) {
   const before = client.latest;
-  client.tell('hack', HACK_INPUTS);
+  client.rush(HACK_INPUTS, { forward: 1, buttons: SPRINT });
   toast('Sending inputs at three times the rate…');
   await sleep(HACK_MS);
   const after = client.latest;
@@ -55,7 +56,7 @@ async function kill({ session, client }) {
 function setLinkProfile(client) {
   const [lagMs, percent] = [$('lag').valueAsNumber, $('loss').valueAsNumber];
   [$('lag-shown').value, $('loss-shown').value] = [`${lagMs} ms`, `${percent}% each way`];
-  client.tell('linkProfile', { lagMs, loss: percent / 100 });
+  client.degradeLink({ lagMs, loss: percent / 100 });
 }
 
 export const isPredicting = () => $('prediction').checked;

@@ -7,7 +7,7 @@ import { once } from 'node:events';
 import { request } from 'node:http';
 import { after, before, test } from 'node:test';
 
-import { distance } from '../src/track.js';
+import { distance } from '../src/geometry.js';
 import { built } from './built.js';
 import { openTab, startBrowser, startCluster, until } from './rig.js';
 
@@ -120,7 +120,7 @@ test('WebTransport carries a packet that is too large for a datagram, both ways'
   const page = await openTab(t, browser);
   await page.goto(`${cluster.url}package.json`);
   await page.evaluate(async (url) => {
-    const { Link } = await import('./src/net/link.js');
+    const { Link } = await import('./node_modules/surefoot-client/src/link.js');
     const link = new Link(url, 'webtransport', (bytes) => (globalThis.echoed = bytes.length));
     setInterval(() => link.send(new Uint8Array(1472)), 50);
   }, `http://127.0.0.2:${port}/`);

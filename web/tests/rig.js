@@ -25,14 +25,17 @@ export async function until(what, ask, withinMs = 30_000) {
   throw new Error(`timed out waiting until ${what}`);
 }
 
-export async function startCluster() {
+const SKYREACH = [built('surefoot'), 'up', '--page', fileURLToPath(new URL('..', import.meta.url)), '--bots', `${BOTS}`];
+
+/** Runs `up`, or a command that ends by becoming it. `options` are those of `spawn`. */
+export async function startCluster([program, ...flags] = SKYREACH, options = {}) {
   const dir = mkdtempSync(join(tmpdir(), 'surefoot-web-'));
-  const page = fileURLToPath(new URL('..', import.meta.url));
-  const flags = ['--dir', dir, '--page', page, '--bots', `${BOTS}`, '--port', `${randomInt(20_000, 30_000)}`];
-  const up = spawn(built('surefoot'), ['up', ...flags], { stdio: ['ignore', 'pipe', 'inherit'] });
+  flags.push('--dir', dir, '--port', `${randomInt(20_000, 30_000)}`);
+  const up = spawn(program, flags, { stdio: ['ignore', 'pipe', 'inherit'], ...options });
   const exited = once(up, 'exit');
   const [line] = await Promise.race([once(createInterface(up.stdout), 'line'), exited]);
-  const url = line.match(/http:\S+/)[0];
+  if (typeof line !== 'string') throw new Error(`${program} ended with ${line}`);
+  const url = line.match(/http:\/\/[^/]+\//)[0];
   const read = (name) => readFileSync(join(dir, name), 'utf8');
   const isWhole = async () => {
     const { status } = await (await fetch(`${url}dashboard/figures`)).json();
@@ -41,6 +44,7 @@ export async function startCluster() {
   };
   return {
     url,
+    dir,
     servers: () => read('cluster').split(','),
     adminToken: () => read('secrets.toml').match(/admin = \[\s*"(.+?)"/)[1],
     whole: () => until('the cluster is whole', isWhole),

@@ -6,7 +6,7 @@ import { createHash } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 
-import { initSync, World } from '../pkg/skyreach_wasm.js';
+import { Module } from '../../sdk/js/src/module.js';
 import { built } from './built.js';
 
 const PLAYERS = 100;
@@ -15,6 +15,7 @@ const [COMMAND_BYTES, INPUT_BYTES, STATE_BYTES] = [16, 6, 1200];
 const MODE_AT = 22;
 const METRE = 1 << 14;
 const TELEPORT = 1;
+const HAS_COMMAND = Buffer.of(1);
 
 const randomBytes = (label, outputLength) =>
   createHash('shake256', { outputLength }).update(label).digest();
@@ -33,20 +34,20 @@ function script(player) {
       const [x, y, z] = [fresh[18] * 4, 90 + fresh[19] / 2, fresh[20] * -4].map((m) => m * METRE);
       [TELEPORT, x, y, z].forEach((word, index) => command.writeInt32LE(word, 4 * index));
     }
-    steps.push(command, input);
+    steps.push(HAS_COMMAND, command, input);
   }
   return Buffer.concat(steps);
 }
 
-test('wasm and native give the same bytes over 100,000 random inputs', () => {
-  initSync({ module: readFileSync(new URL('../pkg/skyreach_wasm_bg.wasm', import.meta.url)) });
+test('wasm and native give the same bytes over 100,000 random inputs', async () => {
+  const module = await Module.from(readFileSync(new URL('../game.wasm', import.meta.url)));
   const modes = new Set();
   for (let player = 0; player < PLAYERS; player++) {
     const [seed, session] = new BigUint64Array(new Uint8Array(randomBytes(`${player}`, 16)).buffer);
     const input = script(player);
     const options = { input, maxBuffer: Infinity };
     const native = execFileSync(built('examples/replay'), [`${seed}`, `${session}`], options);
-    const wasm = new World(seed).replay(session, input);
+    const wasm = module.call({ replay: { seed: `${seed}`, session: `${session}` } }, input).bytes;
     assert.deepEqual([wasm.length, native.length], [STEPS * STATE_BYTES, STEPS * STATE_BYTES]);
     const at = wasm.findIndex((byte, index) => byte !== native[index]);
     const place = `step ${Math.floor(at / STATE_BYTES)}, byte ${at % STATE_BYTES}`;

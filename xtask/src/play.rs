@@ -22,7 +22,7 @@ pub fn play(shell: &Shell, up_flags: &[String]) -> Result<()> {
     if !up_flags.iter().any(|flag| flag.starts_with("--bots")) {
         up.args(["--bots", DEFAULT_BOTS]);
     }
-    match web::build(shell, "--release") {
+    match web::build(shell) {
         Ok(()) => _ = up.args(["--page", "web"]),
         Err(error) => {
             eprintln!("\nThe game's page cannot be built here: {error:#}.");

@@ -15,13 +15,11 @@ pub fn target_dir(shell: &Shell) -> PathBuf {
     shell.current_dir().join(shell.var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
-/// Fills `web/node_modules` and `web/pkg`. The tool that writes the bindings is built with
-/// `profile`, so that it shares what has been compiled already.
-pub fn build(shell: &Shell, profile: &str) -> Result<()> {
+/// Fills `web/node_modules`, and builds `web/game.wasm`.
+pub fn build(shell: &Shell) -> Result<()> {
     install_modules(shell).context("it needs Node, for three.js")?;
     let wasm = compile(shell).context("it needs Rust's wasm32 target")?;
-    let tool = ["--package", "skyreach-wasm", "--example", "bindings"];
-    Ok(cmd!(shell, "cargo run {profile} {tool...} -- {wasm} web/pkg").run()?)
+    Ok(shell.copy_file(wasm, "web/game.wasm")?)
 }
 
 /// Installs a browser if there is none, and builds the page for the tests.
@@ -29,7 +27,7 @@ pub fn prepare_tests(shell: &Shell) -> Result<()> {
     if !passes(shell, "test -n \"$CHROMIUM\" || command -v chromium") {
         install_packages(shell, &["chromium"])?;
     }
-    build(shell, "--profile=dev")
+    build(shell)
 }
 
 /// The same bytes as a native build, and play through a kill in Chromium.
@@ -39,10 +37,16 @@ pub fn test(shell: &Shell) -> Result<()> {
     Ok(cmd!(shell, "npm --prefix web test").run()?)
 }
 
-fn install_modules(shell: &Shell) -> Result<()> {
-    if !passes(shell, "npm --version") {
-        install_packages(shell, &["nodejs", "npm"])?;
+pub fn install_node(shell: &Shell) -> Result<()> {
+    if passes(shell, "npm --version") {
+        Ok(())
+    } else {
+        install_packages(shell, &["nodejs", "npm"])
     }
+}
+
+fn install_modules(shell: &Shell) -> Result<()> {
+    install_node(shell)?;
     if !passes(shell, "npm --prefix web ls") {
         cmd!(shell, "npm --prefix web ci --no-audit --no-fund").run()?;
     }

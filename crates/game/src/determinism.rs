@@ -1,5 +1,7 @@
 //! The test that every game should run: play, roll back, replay and compare.
 
+use bytemuck::{Zeroable, bytes_of, pod_read_unaligned};
+
 use crate::fixed::{Rng, mix};
 use crate::{Game, Movement, Playtest, SessionId, fits};
 
@@ -32,12 +34,61 @@ pub fn assert_deterministic<G: Playtest>() -> u64 {
         let history = play(&G::new(player), player);
         replay(&G::new(player), player, &history);
         for played in &history {
-            hash = bytemuck::bytes_of(&played.state).chunks(8).fold(hash, |hash, bytes| {
+            hash = bytes_of(&played.state).chunks(8).fold(hash, |hash, bytes| {
                 mix(bytes.iter().fold(hash, |word, &byte| word.rotate_left(8) ^ u64::from(byte)))
             });
         }
     }
     hash
+}
+
+/// Holds another build of the game, such as wasm, to this one, over the play of
+/// [`assert_deterministic`]. `other` is given a number and a script. It must return what
+/// [`play_script`] does in that build, with the number as both the world's seed and the session.
+///
+/// # Panics
+///
+/// If the two differ in any byte of any state.
+pub fn assert_same_in<G: Playtest>(build: &str, mut other: impl FnMut(u64, &[u8]) -> Vec<u8>) {
+    for player in 0..PLAYERS {
+        let game = G::new(player);
+        let history = play(&game, player);
+        let mut script = Vec::new();
+        for Played { command, input, .. } in &history {
+            script.push(command.is_some().into());
+            script.extend(bytes_of(&command.unwrap_or(Zeroable::zeroed())));
+            script.extend(bytes_of(input));
+        }
+        let (states, size) = (other(player, &script), size_of::<G::State>());
+        assert_eq!(states.len(), history.len() * size, "{build} has other types: rebuild it");
+        for ((ours, theirs), tick) in history.iter().zip(states.chunks(size)).zip(1..) {
+            if let Some(byte) = bytes_of(&ours.state).iter().zip(theirs).position(|(a, b)| a != b) {
+                panic!(
+                    "{}, player {player}, tick {tick}: {build} differs at byte {byte} of the \
+                     state. Look for the system's `cos`, `powf` or the like, a NaN, or a `usize`",
+                    game.name()
+                );
+            }
+        }
+    }
+}
+
+/// Spawns a player, plays a script, and returns the bytes of the state after each step.
+///
+/// Each step of a script is one byte, a command and an input. The command is applied, before the
+/// step, unless that byte is 0.
+pub fn play_script<G: Game>(game: &G, session: SessionId, script: &[u8]) -> Vec<u8> {
+    let mut state = game.spawn(session);
+    let mut states = Vec::new();
+    for step in script.chunks_exact(1 + size_of::<G::Command>() + size_of::<G::Input>()) {
+        let (command, input) = step[1..].split_at(size_of::<G::Command>());
+        if step[0] != 0 {
+            game.command(&mut state, &pod_read_unaligned(command));
+        }
+        game.step(&mut state, &pod_read_unaligned(input));
+        states.extend_from_slice(bytes_of(&state));
+    }
+    states
 }
 
 fn advance<G: Game>(game: &G, state: &mut G::State, played: &Played<G>) {
@@ -46,7 +97,7 @@ fn advance<G: Game>(game: &G, state: &mut G::State, played: &Played<G>) {
     }
     let (before, footprint) = (*state, G::footprint(state));
     game.step(state, &played.input);
-    let mut pairs = bytemuck::bytes_of(&before).iter().zip(bytemuck::bytes_of(state)).enumerate();
+    let mut pairs = bytes_of(&before).iter().zip(bytes_of(state)).enumerate();
     if let Some((byte, _)) = pairs.find(|(at, (old, new))| old != new && !footprint.holds(*at)) {
         panic!("{}: a step changed byte {byte}, outside its footprint", game.name());
     }
@@ -91,7 +142,7 @@ fn replay<G: Playtest>(game: &G, player: u64, history: &[Played<G>]) {
         for (played, steps) in history[done..].iter().take(depth).zip(1..) {
             let place = || format!("{name}, player {player}, {steps} steps after tick {done}");
             advance(game, &mut state, played);
-            let (first, second) = (bytemuck::bytes_of(&played.state), bytemuck::bytes_of(&state));
+            let (first, second) = (bytes_of(&played.state), bytes_of(&state));
             if first != second {
                 let byte = first.iter().zip(second).take_while(|(a, b)| a == b).count();
                 panic!("{}: the replay differs at byte {byte}", place());

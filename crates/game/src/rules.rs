@@ -25,10 +25,13 @@ impl std::fmt::Display for SessionId {
 
 /// A world and its rules of movement. The owner and the client both run them.
 ///
-/// Every method must be pure and give the same bytes on every processor: integers only, no
-/// clock, no random source but the state itself. None should fail, whatever the bytes of an input
-/// or a command, because inputs come straight from players. If one does, that player is quarantined:
-/// a panic costs nothing more, and a loop or a crash also costs the server that met it.
+/// Every method must be pure and give the same bytes on every processor: no clock, and no random
+/// source but the state itself. Floating point may use `+`, `-`, `*`, `/` and `sqrt`, but not the
+/// system's `cos`, `powf` and the like, and must store no NaN. `docs/floats.md` has the whole list.
+///
+/// No method should fail, whatever the bytes of an input or a command, because inputs come straight
+/// from players. If one does, that player is quarantined: a panic costs nothing more, and a loop or
+/// a crash also costs the server that met it.
 pub trait Game: Send + Sync + Sized + 'static {
     /// Names the game in logs and backups.
     const NAME: &'static str;

@@ -3,13 +3,15 @@
 //!
 //! Start by implementing [`Game`]: a state, an input, and a deterministic step from one state to
 //! the next. [`Playtest`] adds bots, and [`assert_deterministic`] tests the two together.
-//! `docs/tutorial.md` builds a whole game.
+//! `cargo surefoot new` starts a whole game, and `docs/tutorial.md` explains it.
 //!
 //! The rules need no feature. Each program turns on the module of the same name:
 //!
 //! | Feature | For | Start at |
 //! | --- | --- | --- |
-//! | `client` | the game that players run, natively or as wasm | `client::Client` |
+//! | `player` | the game that players run, with its sockets and its neighbours | `player::UdpPlayer` |
+//! | `client` | the parts of that, for a program that arranges them itself | `client::Client` |
+//! | `web` | the game in a browser, and the test that wasm steps alike | `web::Page` |
 //! | `server` | the server and its command line, on Linux | `server::main` |
 //! | `lab` | load tests, faults and the simulator, on Linux | `lab::main` |
 //! | `c` | handing the client to an engine in C or C++ | `c::export_game!` |
@@ -17,8 +19,8 @@
 pub use surefoot_game::{
     Appearance, BLOCK_BYTES, Blocks, Coder, Digest, Era, Field, Game, Identity, Layout, Loaded,
     MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, MAX_VIEW_RANGE_MM, Mismatch, Movement,
-    Playtest, Pod, Presence, SessionId, TICK, Tick, Time, Zeroable, assert_deterministic, bytemuck,
-    fixed,
+    Playtest, Pod, Presence, SessionId, TICK, Tick, Time, Zeroable, assert_deterministic,
+    assert_same_in, bytemuck, fixed, play_script,
 };
 
 #[cfg(feature = "c")]
@@ -30,6 +32,12 @@ pub use surefoot_client as client;
 #[cfg(feature = "lab")]
 #[doc(inline)]
 pub use surefoot_lab as lab;
+#[cfg(feature = "player")]
+#[doc(inline)]
+pub use surefoot_player as player;
 #[cfg(feature = "server")]
 #[doc(inline)]
 pub use surefoot_server as server;
+#[cfg(feature = "web")]
+#[doc(inline)]
+pub use surefoot_web as web;

@@ -1,4 +1,4 @@
-//! A whole game in one file: push a puck round a square rink. Copy it to start your own.
+//! A whole game in one file: push a puck round a square rink.
 //!
 //! Lengths are in millimetres, and speeds in millimetres per tick.
 

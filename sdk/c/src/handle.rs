@@ -3,17 +3,14 @@
 use std::net::SocketAddr;
 
 use surefoot_client::Token;
-use surefoot_game::{SessionId, Time};
+use surefoot_game::Time;
+use surefoot_player::Sockets;
 
-use crate::erased::{AnyClient, Log};
-use crate::socket::Sockets;
-use crate::{SUREFOOT_MAX_DATAGRAM_BYTES, SurefootGame, SurefootResult, SurefootView};
+use crate::erased::AnyClient;
+use crate::{SUREFOOT_MAX_DATAGRAM_BYTES, SurefootGame, SurefootResult};
 
 /// `Err` is anything but [`SurefootResult::Ok`].
 pub(crate) type Outcome<T = ()> = Result<T, SurefootResult>;
-
-/// So that a flood cannot hold up a frame for long.
-const DATAGRAMS_PER_CALL: usize = 512;
 
 /// One player's connection, prediction and clock.
 pub struct SurefootClient {
@@ -22,40 +19,23 @@ pub struct SurefootClient {
     pub(crate) input_bytes: usize,
     /// Stays set if a call panics, and may have left the rest half changed.
     pub(crate) poisoned: bool,
-    player: (SessionId, u64),
-    log: Log,
     sockets: Sockets,
     outgoing: Vec<u8>,
 }
 
 impl SurefootClient {
     pub(crate) fn new(game: &SurefootGame, now: Time, token: Token) -> Outcome<SurefootClient> {
-        let mut random = [0; 32];
+        let mut random = [0; 64];
         getrandom::fill(&mut random).map_err(|_| SurefootResult::System)?;
         let loaded = game.loaded(token.world_seed).map_err(|_| SurefootResult::BadWorld)?;
         Ok(SurefootClient {
-            player: (token.session, token.world_seed),
             inner: loaded.start(now, token, random),
             state_bytes: game.state_bytes,
             input_bytes: game.input_bytes,
             poisoned: false,
-            log: Log::default(),
             sockets: Sockets::default(),
             outgoing: Vec::new(),
         })
-    }
-
-    pub(crate) fn set_token(&mut self, now: Time, token: Token) -> Outcome {
-        if (token.session, token.world_seed) != self.player {
-            return Err(SurefootResult::BadToken);
-        }
-        self.inner.set_token(now, token);
-        self.log.needs_token = false;
-        Ok(())
-    }
-
-    pub(crate) fn view(&self, now: Time) -> SurefootView {
-        self.inner.view(now, &self.log)
     }
 
     pub(crate) fn handle_datagram(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Outcome {
@@ -63,7 +43,7 @@ impl SurefootClient {
         let mut buffer = [0; SUREFOOT_MAX_DATAGRAM_BYTES];
         let packet = buffer.get_mut(..bytes.len()).ok_or(SurefootResult::Rejected)?;
         packet.copy_from_slice(bytes);
-        let accepted = self.inner.accepts(now, from, packet, &mut self.log);
+        let accepted = self.inner.accepts(now, from, packet);
         accepted.then_some(()).ok_or(SurefootResult::Rejected)
     }
 
@@ -73,17 +53,11 @@ impl SurefootClient {
     }
 
     pub(crate) fn receive(&mut self, now: Time) {
-        let mut buffer = [0; SUREFOOT_MAX_DATAGRAM_BYTES];
-        for _ in 0..DATAGRAMS_PER_CALL {
-            let Some((size, from)) = self.sockets.receive(&mut buffer) else { return };
-            self.inner.accepts(now, from, &mut buffer[..size], &mut self.log);
-        }
+        self.sockets.receive(|from, packet| _ = self.inner.accepts(now, from, packet));
     }
 
     pub(crate) fn send(&mut self, now: Time) -> Outcome {
-        while let Some((to, _)) = self.poll_transmit(now) {
-            self.sockets.send(to, &self.outgoing).map_err(|_| SurefootResult::System)?;
-        }
-        Ok(())
+        let sent = self.sockets.send(|out| self.inner.poll_transmit(now, out));
+        sent.map_err(|_| SurefootResult::System)
     }
 }

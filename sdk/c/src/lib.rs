@@ -8,7 +8,6 @@ mod boundary;
 mod erased;
 mod foreign;
 mod handle;
-mod socket;
 mod types;
 
 pub use boundary::client::*;

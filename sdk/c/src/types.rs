@@ -2,10 +2,13 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use surefoot_client::{Ending, Refusal, Status};
+use surefoot_client::{Ending, Neighbour, Refusal, Status};
 
 /// Room for any datagram, in either direction.
 pub const SUREFOOT_MAX_DATAGRAM_BYTES: usize = 1500;
+
+/// Room for all the neighbours that a client can have: those of a view, and those who are leaving.
+pub const SUREFOOT_MAX_NEIGHBOURS: usize = 128;
 
 /// How a call went. Errors are negative, and `surefoot_result_text` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +26,7 @@ pub enum SurefootResult {
     BadToken = -3,
     /// The rules are for another version of this header, lack a callback, or have a bad size.
     BadRules = -4,
-    /// An address is neither IPv4 nor IPv6.
+    /// An address is neither IPv4 nor IPv6, or its text is not `ip:port`.
     BadAddress = -5,
     /// The datagram was malformed or forged, and is ignored. Anyone can send one: play on.
     Rejected = -6,
@@ -111,6 +114,26 @@ pub struct SurefootView {
     pub has_state: bool,
     /// Whether it will not try to log in again until `surefoot_client_set_token`.
     pub needs_token: bool,
+}
+
+/// Another player, as it should be drawn now.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct SurefootNeighbour {
+    /// Who it is.
+    pub session: u64,
+    /// The moment that is drawn, in the low 32 bits of that player's own ticks.
+    pub tick: f64,
+    /// On the line between two of its saved positions.
+    pub position_mm: [f64; 3],
+    /// What the game's `appearance` made of its state. Zeroes, if the rules are in C.
+    pub appearance: [u8; 8],
+}
+
+impl From<Neighbour> for SurefootNeighbour {
+    fn from(Neighbour { session, tick, position_mm, appearance }: Neighbour) -> SurefootNeighbour {
+        SurefootNeighbour { session: session.0, tick, position_mm, appearance }
+    }
 }
 
 /// An IP address and a UDP port.

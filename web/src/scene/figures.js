@@ -3,7 +3,7 @@
 
 import * as THREE from 'three';
 
-import { turn } from '../track.js';
+import { turn } from '../geometry.js';
 import { chance, facets, merge, paint } from './shapes.js';
 
 const { clamp, damp, degToRad } = THREE.MathUtils;

@@ -50,7 +50,7 @@ export class Land extends THREE.Group {
   }
 
   #build({ key, x, z, facetM }) {
-    const { islands, updrafts } = JSON.parse(this.#world.sky(x, z));
+    const { islands, updrafts } = this.#world.sky(x, z);
     const solid = new THREE.Mesh(cellShape(this.#world, { x, z, facetM, islands }), this.#material);
     solid.position.set(x, 0, z);
     solid.castShadow = solid.receiveShadow = true;

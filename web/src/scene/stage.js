@@ -2,7 +2,7 @@
 
 import * as THREE from 'three';
 
-import { distance } from '../track.js';
+import { distance } from '../geometry.js';
 import { ChaseCamera } from './camera.js';
 import { Figures } from './figures.js';
 import { Land } from './land.js';

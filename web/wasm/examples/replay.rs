@@ -3,7 +3,8 @@
 use std::io::{Read, Write, stdin, stdout};
 
 use anyhow::{Context, Result};
-use skyreach_wasm::World;
+use skyreach::Skyreach;
+use surefoot::{Game, SessionId, play_script};
 
 fn main() -> Result<()> {
     let mut numbers = std::env::args().skip(1).map(|number| number.parse());
@@ -11,5 +12,5 @@ fn main() -> Result<()> {
         numbers.next().zip(numbers.next()).context("usage: replay SEED SESSION")?;
     let mut script = Vec::new();
     stdin().read_to_end(&mut script)?;
-    Ok(stdout().write_all(&World::new(seed?).replay(session?, &script))?)
+    Ok(stdout().write_all(&play_script(&Skyreach::new(seed?), SessionId(session?), &script))?)
 }

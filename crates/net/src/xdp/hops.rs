@@ -25,7 +25,7 @@ pub struct Hop {
     pub our_ip: Ipv4Addr,
 }
 
-/// Remembers at least the last [`GENERATION`] distinct peers, and at most twice as many.
+/// Remembers at least the last `GENERATION` distinct peers, and at most twice as many.
 #[derive(Default)]
 pub struct Hops {
     recent: HashMap<u64, Hop>,

@@ -18,7 +18,7 @@ use surefoot_game::SessionId;
 use surefoot_node::map::ServerId;
 
 use self::remote::Remote;
-use crate::api::{Release, TokenRequest};
+use crate::api::{IssuedToken, Release, TokenRequest};
 use crate::{Config, Secrets, Served, relay, serve, view};
 
 /// Runs the authoritative movement of every player in one world, and keeps it through crashes.
@@ -53,6 +53,9 @@ enum Command {
         /// Send the client through the relays
         #[arg(long)]
         relayed: bool,
+        /// Print it as SUREFOOT_TOKEN=..., with the view servers as SUREFOOT_VIEWS=..., for `env`
+        #[arg(long)]
+        env: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -199,10 +202,12 @@ fn run<G: Served>(command: Command) -> Result<()> {
             })?;
             if status.is_stalled() { Err(Stalled.into()) } else { Ok(()) }
         }
-        Command::Token { session, valid_s, relayed, remote } => {
+        Command::Token { session, valid_s, relayed, env, remote } => {
             let request =
                 TokenRequest { session: SessionId(session), valid_s: Some(valid_s), relayed };
-            say(&remote.client()?.token(&request)?.token)
+            let IssuedToken { token, views, .. } = remote.client()?.token(&request)?;
+            let views = Vec::from_iter(views.iter().map(ToString::to_string)).join(",");
+            say(&if env { format!("SUREFOOT_TOKEN={token} SUREFOOT_VIEWS={views}") } else { token })
         }
         Command::Quarantine { remote } => {
             say(&serde_json::to_string_pretty(&remote.client()?.quarantine()?)?)

@@ -56,8 +56,8 @@ fn the_rust_client_plays_through_a_kill() {
 
 #[test]
 fn a_c_client_plays_the_rust_game_through_a_kill() {
-    let library = Path::new(SERVER).with_file_name("examples/libpuck_c.so");
-    assert!(library.exists(), "`cargo test` builds examples only if no one test target is named");
+    // Cargo leaves a dependency's libraries beside the test.
+    let library = std::env::current_exe().unwrap().with_file_name("libpuck_c.so");
     let mut studio = Studio::new();
     let files = [Path::new("sdk/examples/play.c"), &library];
     let client = studio.cc("play", "-DRUST_GAME=puck_game", &files);
@@ -68,8 +68,8 @@ fn a_c_client_plays_the_rust_game_through_a_kill() {
 /// A block of Rust or C names its file after its language, and must be a piece of that file.
 #[test]
 fn the_guides_quote_their_files_exactly() {
-    for guide in ["docs/tutorial.md", "docs/engines.md"] {
-        let text = fs::read_to_string(root().join(guide)).unwrap();
+    for guide in ["browser", "engines", "floats", "tutorial", "unity-and-bevy"] {
+        let text = fs::read_to_string(root().join(format!("docs/{guide}.md"))).unwrap();
         let blocks = text.split("```").skip(1).step_by(2).filter_map(|it| it.split_once('\n'));
         let mut quoted = 0;
         for (info, code) in blocks {

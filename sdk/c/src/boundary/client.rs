@@ -8,14 +8,15 @@ use std::ptr::NonNull;
 
 use surefoot_client::Token;
 use surefoot_game::Time;
+use surefoot_player::parse_addresses;
 
 use super::{create, destroy, given, guard, text};
-use crate::SurefootResult::{BadSize, BadToken, Nothing, Panicked};
+use crate::SurefootResult::{BadAddress, BadSize, BadToken, Nothing, Panicked};
 use crate::erased::AnyClient;
 use crate::handle::Outcome;
 use crate::{
-    SUREFOOT_MAX_DATAGRAM_BYTES, SurefootAddress, SurefootClient, SurefootGame, SurefootResult,
-    SurefootView,
+    SUREFOOT_MAX_DATAGRAM_BYTES, SurefootAddress, SurefootClient, SurefootGame, SurefootNeighbour,
+    SurefootResult, SurefootView,
 };
 
 /// Starts to log in, with the text of a connect token from your backend.
@@ -44,8 +45,48 @@ pub unsafe extern "C" fn surefoot_client_set_token(
     now_ns: u64,
     token: *const c_char,
 ) -> SurefootResult {
-    // SAFETY: the header's terms.
-    with(client, |client| client.set_token(Time(now_ns), unsafe { parse(token) }?))
+    with(client, |client| {
+        // SAFETY: the header's terms.
+        client.inner.set_token(Time(now_ns), unsafe { parse(token) }?).map_err(|_| BadToken)
+    })
+}
+
+/// Names the view servers, without which it has no neighbours. `servers` is the `views` that came
+/// with the token, joined by commas: `203.0.113.5:7700,203.0.113.6:7700`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn surefoot_client_set_view_servers(
+    client: Option<&mut SurefootClient>,
+    servers: *const c_char,
+) -> SurefootResult {
+    with(client, |client| {
+        // SAFETY: the header's terms.
+        let servers = given(unsafe { text(servers) })?.to_string_lossy();
+        client.inner.set_view_servers(parse_addresses(&servers).map_err(|_| BadAddress)?);
+        Ok(())
+    })
+}
+
+/// Writes the players in view, in order of ID, and how many it wrote. It stops at `capacity`, for
+/// which `SUREFOOT_MAX_NEIGHBOURS` is always enough. Call it once a frame.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn surefoot_client_neighbours(
+    client: Option<&mut SurefootClient>,
+    now_ns: u64,
+    neighbours: *mut SurefootNeighbour,
+    capacity: usize,
+    count: *mut usize,
+) -> SurefootResult {
+    with(client, |client| {
+        let (out, count) = (given(NonNull::new(neighbours))?, given(NonNull::new(count))?);
+        let seen = client.inner.neighbours(Time(now_ns));
+        let written = seen.len().min(capacity);
+        // SAFETY: the header's terms, and no more than `capacity` are written.
+        unsafe {
+            out.as_ptr().copy_from_nonoverlapping(seen.as_ptr(), written);
+            count.write(written);
+        }
+        Ok(())
+    })
 }
 
 /// Sends only about `hz` packets a second, from 25 to 100, each with several inputs. That spares the
@@ -104,7 +145,7 @@ pub unsafe extern "C" fn surefoot_client_view(
 ) -> SurefootResult {
     with(client, |client| {
         // SAFETY: the header's terms.
-        unsafe { given(NonNull::new(view))?.write(client.view(Time(now_ns))) };
+        unsafe { given(NonNull::new(view))?.write(client.inner.view(Time(now_ns))) };
         Ok(())
     })
 }

@@ -4,10 +4,7 @@ const KEEP = 32;
 /** Further than this between two poses is a teleport, and not a flight. */
 const CUT_M = 40;
 
-/** From one bearing to another the short way round, in degrees. */
-export const turn = (from, to) => ((((to - from) % 360) + 540) % 360) - 180;
-
-export const distance = (a, b) => Math.hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]);
+const distance = (a, b) => Math.hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]);
 
 export class Track {
   #samples = [];

@@ -1,4 +1,4 @@
-// The sliders' bad network: one direction of it.
+// A bad network, for trying a game on one: one direction of it.
 
 export class LinkProfile {
   #waiting = [];

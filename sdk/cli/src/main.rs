@@ -1,0 +1,43 @@
+//! `cargo surefoot`: starts a game, and plays it in a browser.
+
+mod new;
+mod play;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+/// Cargo passes the subcommand's own name first.
+#[derive(Parser)]
+#[command(bin_name = "cargo")]
+enum Cargo {
+    /// Starts a game on Surefoot, and plays it in a browser.
+    #[command(subcommand, version)]
+    Surefoot(Task),
+}
+
+#[derive(Subcommand)]
+enum Task {
+    /// Makes a directory with a whole game: rules, a server, bots, a client and a page.
+    New {
+        /// The directory to make. Its name is the game's.
+        path: PathBuf,
+        /// Where `cargo xtask package` put Surefoot. By default, where this program came from.
+        #[arg(long, value_name = "DIR")]
+        packages: Option<PathBuf>,
+    },
+    /// Builds the game in this directory, starts a cluster with bots, and prints where to play.
+    Play {
+        /// Flags for the server's `up`, such as --bots 500.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        up_flags: Vec<String>,
+    },
+}
+
+fn main() -> Result<()> {
+    match Cargo::parse() {
+        Cargo::Surefoot(Task::New { path, packages }) => new::create(&path, packages),
+        Cargo::Surefoot(Task::Play { up_flags }) => play::play(&up_flags),
+    }
+}

@@ -1,0 +1,52 @@
+// The page: keys in, circles out. `src/page.rs` is the other side of `steer` and `query`.
+
+import { Client, World } from 'surefoot-client';
+
+const GAME = 'game.wasm';
+const $ = (id) => document.getElementById(id);
+
+/** A tab is one player, and a reload carries on from that player's saved state. */
+const session = (sessionStorage.session ??= 2 ** 32 + crypto.getRandomValues(new Uint32Array(1))[0]);
+
+/** `up` stands in for your backend, and takes a player's word for who it is. Yours needs logins. */
+async function askBackend(what) {
+  for (;;) {
+    const response = await fetch(`play/${session}/${what}`, { method: 'POST' });
+    if (response.ok) return response.json();
+    $('status').textContent = (await response.json()).error;
+    await new Promise((resolve) => setTimeout(resolve, 500));
+  }
+}
+
+export const client = new Client({ game: GAME, ticket: () => askBackend('ticket') });
+$('kill').onclick = () => askBackend('kill-owner');
+
+const held = new Set();
+onkeydown = onkeyup = ({ type, code }) => {
+  held[type === 'keydown' ? 'add' : 'delete'](code);
+  const axis = (plus, minus) => held.has(plus) - held.has(minus);
+  client.steer({ x: axis('ArrowRight', 'ArrowLeft'), z: axis('ArrowDown', 'ArrowUp') });
+};
+
+const world = await World.load({ game: GAME, seed: (await client.started).world_seed });
+const { rink_m } = world.query();
+const pen = $('view').getContext('2d');
+const scale = $('view').width / (2 * rink_m + 2);
+pen.setTransform(scale, 0, 0, scale, $('view').width / 2, $('view').height / 2);
+
+function drawPlayer({ position_m: [x, , z] }, colour) {
+  pen.fillStyle = colour;
+  pen.beginPath();
+  pen.arc(x, z, 1, 0, 2 * Math.PI);
+  pen.fill();
+}
+
+requestAnimationFrame(function frame() {
+  const [{ predicted }, others] = [client.poses(), client.neighbours()];
+  pen.clearRect(-rink_m - 1, -rink_m - 1, 2 * rink_m + 2, 2 * rink_m + 2);
+  for (const [, pose] of others) drawPlayer(pose, '#6f9fd0');
+  if (predicted) drawPlayer(predicted, '#ffc857');
+  const { status, corrections = 0 } = client.latest;
+  $('status').textContent = `${status} · ${others.length} in sight · ${corrections} corrections`;
+  requestAnimationFrame(frame);
+});

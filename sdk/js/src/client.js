@@ -1,0 +1,111 @@
+// The page's end of the client's thread: what it last reported, and poses in between its ticks.
+// `index.d.ts` describes each public member.
+
+import { Track } from './track.js';
+
+/** Frames fall between ticks. Drawing this far back leaves a tick on either side. */
+const DRAW_BEHIND_MS = 16;
+
+/** The same, for the other players, whom the thread reports less often. */
+const NEIGHBOURS_BEHIND_MS = 32;
+
+const RETRY_TICKET_AFTER_MS = 1000;
+
+const sharedNow = () => performance.timeOrigin + performance.now();
+
+/** The thread would read a relative URL from its own script's. */
+const absolute = (url) => (url === undefined ? url : new URL(url, document.baseURI).href);
+
+export class Client {
+  #worker = new Worker(new URL('./worker.js', import.meta.url), { type: 'module' });
+  #predicted = new Track();
+  #confirmed = new Track();
+  #neighbours = new Map();
+  #progressAt = Infinity;
+  #ticket;
+  #isRenewing = false;
+  latest = { status: 'joining' };
+  longestPauseMs = 0;
+  onsnapshot = null;
+
+  constructor({ game, worldFile, ticket, transport }) {
+    this.#ticket = ticket;
+    const isRunning = new Promise((resolve, reject) => {
+      this.#worker.onerror = ({ message = "cannot load the client's thread" }) => reject(new Error(message));
+      this.#worker.onmessage = ({ data }) => {
+        if (data.hasStarted) resolve();
+        else if (data.snapshot) this.#take(data.snapshot);
+        else this.#see(data);
+      };
+    });
+    const join = async () => {
+      const first = await ticket();
+      this.#worker.postMessage(['join', { game: absolute(game), worldFile: absolute(worldFile), ticket: first, transport }]);
+      return first;
+    };
+    this.started = Promise.all([join(), isRunning]).then(([first]) => first);
+  }
+
+  steer(controls) {
+    this.#tell('steer', controls);
+  }
+
+  setSendRate(hz) {
+    this.#tell('setSendRate', hz);
+  }
+
+  degradeLink(profile) {
+    this.#tell('degradeLink', profile);
+  }
+
+  rush(inputs, overrides) {
+    this.#tell('rush', { inputs, overrides });
+  }
+
+  leave() {
+    this.#tell('leave');
+  }
+
+  poses() {
+    const at = sharedNow() - DRAW_BEHIND_MS;
+    return { predicted: this.#predicted.at(at), confirmed: this.#confirmed.at(at) };
+  }
+
+  neighbours() {
+    const at = sharedNow() - NEIGHBOURS_BEHIND_MS;
+    return Array.from(this.#neighbours, ([session, track]) => [session, track.at(at)]);
+  }
+
+  /** Calls one of the handlers in `worker.js`, once that has joined. */
+  #tell(name, argument) {
+    this.started.then(() => this.#worker.postMessage([name, argument]));
+  }
+
+  #see({ at, neighbours }) {
+    this.#neighbours = new Map(neighbours.map(([session]) => [session, this.#neighbours.get(session) ?? new Track()]));
+    for (const [session, pose] of neighbours) this.#neighbours.get(session).add(at, pose);
+  }
+
+  #take(snapshot) {
+    const { at, predicted, confirmed, drawn_m } = snapshot;
+    if (confirmed) {
+      this.#predicted.add(at, { ...predicted, position_m: drawn_m });
+      this.#confirmed.add(at, confirmed);
+      this.longestPauseMs = Math.max(this.longestPauseMs, at - this.#progressAt);
+      if (confirmed.tick !== this.latest.confirmed?.tick) this.#progressAt = at;
+    }
+    this.latest = snapshot;
+    if (snapshot.needs_ticket && !this.#isRenewing) this.#renew();
+    this.onsnapshot?.(snapshot);
+  }
+
+  async #renew() {
+    this.#isRenewing = true;
+    try {
+      this.#tell('renew', await this.#ticket());
+    } catch (error) {
+      console.warn('Surefoot could not get a fresh ticket, and will ask again.', error);
+    }
+    setTimeout(() => (this.#isRenewing = false), RETRY_TICKET_AFTER_MS);
+  }
+}

@@ -1,0 +1,107 @@
+/** Metres, with y up. */
+export type Position = [x: number, y: number, z: number];
+
+/** What your backend gives a player who has logged in to it. */
+export interface Ticket {
+  /** From `/v1/tokens`, asked for with `"relayed": true`. */
+  token: string;
+  /** For each relay that the token names by its UDP address, the URL at which it takes browsers. */
+  relays: Record<string, string>;
+  /** The same, for the view servers. With none, the player sees nobody. */
+  views?: Record<string, string>;
+  /** The cluster's `world_seed`, if the page needs it for `World.load`. */
+  world_seed?: string;
+}
+
+/** A place and a moment, with the fields that your `Page::pose` or `Page::figure` adds. */
+export type Pose<Fields = {}> = Fields & {
+  position_m: Position;
+  /** The low 32 bits of that player's count of 10 ms steps. */
+  tick: number;
+};
+
+/** `searching` means that the player's server is silent. The client predicts on meanwhile. */
+export type Status =
+  | 'joining' | 'playing' | 'searching' | `refused: ${string}`
+  | 'logged in elsewhere' | 'kicked' | 'quarantined' | 'left';
+
+/** How things stand. The client's thread sends one for each tick. */
+export interface Snapshot<Fields = {}> {
+  status: Status;
+  /** In milliseconds of `performance.timeOrigin + performance.now()`. */
+  at: number;
+  transport?: 'WebTransport' | 'WebSocket';
+  /** Whether the client waits for a fresh ticket, which it asks for by itself. */
+  needs_ticket: boolean;
+  round_trip_ms: number | null;
+  /** After every input so far. */
+  predicted: Pose<Fields> | null;
+  /** The newest state that the cluster has saved. */
+  confirmed: Pose<Fields> | null;
+  /** The prediction, with recent corrections eased in. */
+  drawn_m: Position | null;
+  logins: number;
+  /** Saved states that changed the prediction, and how far they moved it in all. */
+  corrections: number;
+  corrected_m: number;
+  /** Steps that a server made up, because this player's inputs were missing. */
+  fillers: number;
+  /** Rises when an operator has accepted a loss or restored a backup. Tell the player. */
+  progress_losses: number;
+  /** Rises when the player has a new server. */
+  epoch: number;
+}
+
+export interface Files {
+  /** The URL of the wasm that `export_page!` is part of. */
+  game: string | URL;
+  /** The URL of the servers' world file, if they have one. */
+  worldFile?: string | URL;
+}
+
+export interface Options extends Files {
+  /** Asks your backend. It is called at the start, and whenever a login needs a fresh token. */
+  ticket: () => Promise<Ticket>;
+  /** The only transport to try. Without it, WebTransport falls back to a WebSocket. */
+  transport?: 'webtransport' | 'websocket';
+}
+
+/** One player. The type's parameters are your `Page`'s `Controls`, `pose` and `figure`. */
+export class Client<Controls = unknown, Own = {}, Other = {}> {
+  /** Starts to log in. */
+  constructor(options: Options);
+  /** Gives the first ticket once the game is loaded. It fails if either cannot be had. */
+  readonly started: Promise<Ticket>;
+  /** The newest snapshot. At first it has only a status. */
+  readonly latest: Partial<Snapshot<Own>> & { status: Status };
+  /** Called with each snapshot. */
+  onsnapshot: ((snapshot: Snapshot<Own>) => void) | null;
+  /** The longest wait for a newer saved state, since this was last set to 0. */
+  longestPauseMs: number;
+
+  /** Sets the controls, which make an input every 10 ms until they are set again. */
+  steer(controls: Controls): void;
+  /** The poses to draw in this frame, once there are any. Draw the player at `predicted`. */
+  poses(): { predicted?: Pose<Own>; confirmed?: Pose<Own> };
+  /** The other players to draw in this frame. */
+  neighbours(): [session: string, pose: Pose<Other>][];
+  /** Sends only about `hz` packets a second, from 25 to 100, each with several inputs. */
+  setSendRate(hz: number): void;
+  /** Says goodbye, and ends the client's thread. */
+  leave(): void;
+
+  /** For testing: adds to the round trip, and loses a share (0 to 1) of the packets each way. */
+  degradeLink(profile: { lagMs?: number; loss?: number }): void;
+  /** For testing: makes extra inputs at three times the rate, as a speed hack would. */
+  rush(inputs: number, overrides?: Partial<Controls>): void;
+}
+
+/** The game's world on the page's own thread. */
+export class World<Question = unknown, Answer = unknown> {
+  private constructor();
+  static load<Question = unknown, Answer = unknown>(
+    options: Files & { seed: string | bigint },
+  ): Promise<World<Question, Answer>>;
+  /** Calls your `Page::query`. */
+  query(question?: Question): Answer;
+}

@@ -1,0 +1,109 @@
+// The client's loop. It has a thread of its own, so inputs leave every 10 ms however slowly the
+// page draws, and in a hidden tab too. `client.js` is the page's end of it.
+
+import { Link } from './link.js';
+import { LinkProfile } from './link_profile.js';
+import { Module, download } from './module.js';
+
+const PUMP_EVERY_MS = 4;
+const REPORT_EVERY_MS = 20;
+const NEIGHBOURS_EVERY_MS = 15;
+/** A rush makes this many inputs for each that is due. */
+const RUSH_RATE = 3;
+/** Long enough for the goodbye to leave. */
+const CLOSE_AFTER_MS = 200;
+
+const [up, down] = [new LinkProfile(), new LinkProfile()];
+const links = new Map();
+let module, relays, views, transport, relay, controls;
+let rush = { inputsLeft: 0 };
+let reportedAt = 0;
+let neighboursAt = 0;
+
+const play = (now, call, bytes) => module.call({ play: [now, call] }, bytes);
+
+function linkTo(endpoint) {
+  const url = relays[endpoint] ?? views[endpoint];
+  if (url && !links.has(endpoint)) {
+    const receive = (bytes) => {
+      down.put(performance.now(), { endpoint, bytes });
+      pump();
+    };
+    links.set(endpoint, new Link(url, transport, receive));
+  }
+  return links.get(endpoint);
+}
+
+/** Tells the page how things stand at `at`, on a clock that both threads share. */
+function report(now, at) {
+  reportedAt = now;
+  const snapshot = { ...play(now, 'snapshot').value, at: performance.timeOrigin + at, transport: links.get(relay)?.transport };
+  postMessage({ snapshot });
+}
+
+function makeInputs(now) {
+  for (; rush.inputsLeft > 0 && rush.next <= now; rush.inputsLeft--, rush.next += 10 / RUSH_RATE) {
+    play(now, { rush: { ...controls, ...rush.overrides } });
+    report(now, rush.next);
+  }
+  for (let due; (due = play(now, 'step').value) !== null; ) report(now, due);
+}
+
+function pump() {
+  const now = performance.now();
+  for (const { endpoint, bytes } of down.arrived(now)) {
+    if (play(now, { receive: endpoint }, bytes).value && endpoint in relays) relay = endpoint;
+  }
+  makeInputs(now);
+  for (let datagram; (datagram = play(now, 'transmit')).value; ) {
+    up.put(now, { endpoint: datagram.value, bytes: datagram.bytes });
+  }
+  for (const { endpoint, bytes } of up.arrived(now)) linkTo(endpoint)?.send(bytes);
+  if (now - reportedAt > REPORT_EVERY_MS) report(now, now);
+  if (now - neighboursAt >= NEIGHBOURS_EVERY_MS) {
+    neighboursAt = now;
+    postMessage({ at: performance.timeOrigin + now, neighbours: play(now, 'neighbours').value });
+  }
+}
+
+/** Notes where the ticket's endpoints are, and returns what the wasm needs of it. */
+function take(ticket) {
+  ({ relays, views = {} } = ticket);
+  return { token: ticket.token, views: Object.keys(views) };
+}
+
+const handlers = {
+  async join({ game, worldFile, ticket, ...options }) {
+    transport = options.transport;
+    const [wasm, file] = await Promise.all([download(game), download(worldFile)]);
+    module = await Module.from(wasm);
+    const bytes = new Uint8Array(64 + file.length);
+    crypto.getRandomValues(bytes.subarray(0, 64));
+    bytes.set(file, 64);
+    module.call({ join: { now: performance.now(), ...take(ticket) } }, bytes);
+    setInterval(pump, PUMP_EVERY_MS);
+    postMessage({ hasStarted: true });
+  },
+  renew: (ticket) => play(performance.now(), { renew: take(ticket) }),
+  steer: (newer) => module.call({ steer: (controls = newer) }),
+  setSendRate: (hz) => play(performance.now(), { set_send_rate: hz }),
+  degradeLink({ lagMs = 0, loss = 0 }) {
+    for (const direction of [up, down]) Object.assign(direction, { delayMs: lagMs / 2, loss });
+  },
+  rush({ inputs, overrides }) {
+    rush = { inputsLeft: inputs, overrides, next: performance.now() };
+  },
+  leave() {
+    play(performance.now(), 'leave');
+    setTimeout(close, CLOSE_AFTER_MS);
+  },
+};
+
+// A rejected promise would not reach the page, as a reported error does.
+onmessage = async ({ data: [name, argument] }) => {
+  try {
+    await handlers[name](argument);
+  } catch (error) {
+    reportError(error);
+  }
+};

@@ -1,0 +1,165 @@
+//! A client and its views together, with no socket and no clock.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use surefoot_client::{Client, Event, Neighbour, Neighbours, Status, Token, Watcher};
+use surefoot_game::{Game, Loaded, SessionId, Time};
+use surefoot_wire::{Kind, Rejected};
+
+use crate::{BadTicket, Ticket};
+
+/// One player's [`Client`], [`Watcher`] and [`Neighbours`], which can share one socket.
+///
+/// Each frame, with `now` from any monotonic clock:
+/// 1. give every datagram that has arrived to [`Player::handle_datagram`];
+/// 2. while [`Player::input_due`], call [`Client::push_input`];
+/// 3. send what [`Player::poll_transmit`] writes, until it returns `None`;
+/// 4. draw the player at [`Client::drawn_position_mm`], and its [`Player::neighbours`].
+pub struct Player<G: Game> {
+    client: Client<G>,
+    watcher: Watcher,
+    neighbours: Neighbours,
+    game: Arc<G>,
+    session_and_seed: (SessionId, u64),
+    tally: Tally,
+    confirmed_at: Time,
+    is_token_spent: bool,
+}
+
+/// What a client's events add up to. Unlike a queue, it cannot overflow if nobody looks.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Tally {
+    /// A client logs in again after a long outage, but not after a failover.
+    pub logins: u32,
+    /// Saved states that changed any byte of the prediction.
+    pub corrections: u64,
+    /// How far they moved it, in all.
+    pub corrected_mm: f64,
+    /// Steps that a server made up for this player, because its inputs were missing.
+    pub fillers: u64,
+    /// Rises when an operator has accepted a loss or restored a backup. Tell the player.
+    pub progress_losses: u32,
+    /// Of the newest state. It rises when the player has a new owner.
+    pub epoch: u64,
+    /// The longest wait for a saved state, including the first and the present one.
+    pub longest_pause: Duration,
+}
+
+impl<G: Game> Player<G> {
+    /// Starts to log in. `game` must be built from the token's `world_seed`, and `random` must
+    /// come from the operating system.
+    pub fn new(now: Time, game: &Loaded<G>, ticket: Ticket, random: [u8; 64]) -> Self {
+        let seed = |start: usize| std::array::from_fn(|at| random[start + at]);
+        Player {
+            session_and_seed: (ticket.token.session, ticket.token.world_seed),
+            client: Client::new(now, game, ticket.token, seed(0)),
+            watcher: Watcher::new(ticket.views, seed(32)),
+            neighbours: Neighbours::default(),
+            game: game.shared(),
+            tally: Tally::default(),
+            confirmed_at: now,
+            is_token_spent: false,
+        }
+    }
+
+    /// The rules and the world.
+    pub fn game(&self) -> &G {
+        &self.game
+    }
+
+    /// The prediction, the saved state and the status.
+    pub fn client(&self) -> &Client<G> {
+        &self.client
+    }
+
+    /// For pushing inputs, choosing a send rate and leaving.
+    pub fn client_mut(&mut self) -> &mut Client<G> {
+        &mut self.client
+    }
+
+    /// Whether it will not try to log in again until [`Player::set_token`].
+    pub fn needs_token(&self, now: Time) -> bool {
+        self.is_token_spent && matches!(self.client.status(now), Status::Refused(_))
+    }
+
+    /// Gives it a fresh token for the same player, for its next login.
+    pub fn set_token(&mut self, now: Time, token: Token) -> Result<(), BadTicket> {
+        if (token.session, token.world_seed) != self.session_and_seed {
+            return Err(BadTicket::OtherPlayer);
+        }
+        self.client.set_token(now, token);
+        self.is_token_spent = false;
+        Ok(())
+    }
+
+    /// Replaces the view servers of its ticket.
+    pub fn set_view_servers(&mut self, servers: Vec<SocketAddr>) {
+        self.watcher.set_servers(servers);
+    }
+
+    /// When the next input became due, if it has.
+    pub fn input_due(&self, now: Time) -> Option<Time> {
+        self.client.next_input_at(now).filter(|due| *due <= now)
+    }
+
+    /// Appends one datagram to `out` and returns where to send it, if one is due.
+    pub fn poll_transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
+        let to = self.client.poll_transmit(now, out);
+        to.or_else(|| self.watcher.poll_transmit(now, &self.client.view_pass()?, out))
+    }
+
+    /// Takes in a datagram from anyone, and decrypts it in place. An error is only worth counting.
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        packet: &mut [u8],
+    ) -> Result<(), Rejected> {
+        // A view server's packets begin with bytes that are none of the client's kinds.
+        if Kind::of(packet).is_err() {
+            if let Some(view) = self.watcher.handle_datagram(now, from, packet)? {
+                self.neighbours.handle_view(now, &view, drop);
+            }
+            return Ok(());
+        }
+        let before = self.predicted_mm();
+        let Player { client, tally, confirmed_at, is_token_spent, .. } = self;
+        let handled = client.handle_datagram(now, from, packet, |event| match event {
+            Event::Heard(reply, _) => {
+                tally.epoch = tally.epoch.max(reply.epoch.0.into());
+                tally.fillers = tally.fillers.max(reply.account.fillers);
+            }
+            Event::Joined => tally.logins += 1,
+            Event::Confirmed { corrected, .. } => {
+                tally.corrections += u64::from(corrected);
+                tally.longest_pause = tally.longest_pause.max(now - *confirmed_at);
+                *confirmed_at = now;
+            }
+            Event::ProgressLost { .. } => tally.progress_losses += 1,
+            Event::Refused { retry_after, .. } => *is_token_spent = retry_after.is_none(),
+            Event::Ended(_) => {}
+        });
+        if let Some((before, after)) = before.zip(self.predicted_mm()) {
+            let [x, y, z] = std::array::from_fn(|axis| after[axis].abs_diff(before[axis]) as f64);
+            self.tally.corrected_mm += x.hypot(y).hypot(z);
+        }
+        handled
+    }
+
+    /// The players in view, in order of ID, as they should be drawn at `now`.
+    pub fn neighbours(&mut self, now: Time) -> impl Iterator<Item = Neighbour> {
+        self.neighbours.advance(now, drop);
+        self.neighbours.iter()
+    }
+
+    /// What has happened so far.
+    pub fn tally(&self, now: Time) -> Tally {
+        Tally { longest_pause: self.tally.longest_pause.max(now - self.confirmed_at), ..self.tally }
+    }
+
+    fn predicted_mm(&self) -> Option<[i64; 3]> {
+        self.client.predicted().map(|(_, state)| self.game.position(state))
+    }
+}

@@ -1,0 +1,61 @@
+//! The built-in sockets, for a game that does not bring its own.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+
+const MAX_DATAGRAM_BYTES: usize = 1500;
+/// So that a flood cannot hold up a frame for long.
+const DATAGRAMS_PER_CALL: usize = 512;
+
+/// UDP sockets that never block. There is one for each version of IP, opened when it is first
+/// needed, because not every system has both.
+#[derive(Default)]
+pub struct Sockets {
+    by_version: [Option<UdpSocket>; 2],
+    outgoing: Vec<u8>,
+}
+
+impl Sockets {
+    /// Sends what `poll` writes, to where it says, until it gives `None`. This fails only if the
+    /// system refuses a socket. A datagram that cannot leave is as good as lost.
+    pub fn send(
+        &mut self,
+        mut poll: impl FnMut(&mut Vec<u8>) -> Option<SocketAddr>,
+    ) -> io::Result<()> {
+        loop {
+            self.outgoing.clear();
+            let Some(to) = poll(&mut self.outgoing) else { return Ok(()) };
+            let socket = match &mut self.by_version[usize::from(to.is_ipv6())] {
+                Some(socket) => socket,
+                closed => closed.insert(open(to)?),
+            };
+            let _ = socket.send_to(&self.outgoing, to);
+        }
+    }
+
+    /// Hands over each datagram that has arrived, with its sender.
+    pub fn receive(&self, mut handle: impl FnMut(SocketAddr, &mut [u8])) {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        for socket in self.by_version.iter().flatten() {
+            for _ in 0..DATAGRAMS_PER_CALL {
+                match socket.recv_from(&mut buffer) {
+                    Ok((size, from)) => handle(from, &mut buffer[..size]),
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                    // Windows reports here each datagram of ours that met a closed port, and each
+                    // that was too large for the buffer. More may be waiting behind it.
+                    Err(_) => {}
+                }
+            }
+        }
+    }
+}
+
+fn open(towards: SocketAddr) -> io::Result<UdpSocket> {
+    let any: IpAddr = match towards {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    let socket = UdpSocket::bind((any, 0))?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
+}

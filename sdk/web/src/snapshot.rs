@@ -1,0 +1,63 @@
+//! What the page is told of a player, in metres and milliseconds. The npm package has the types.
+
+use serde_json::{Value, json};
+use surefoot_client::{Ending, Status};
+use surefoot_game::{Game, Tick, Time};
+use surefoot_player::Player;
+
+use crate::Page;
+
+pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
+    let (client, tally) = (player.client(), player.tally(now));
+    let pose = |(tick, state): (Tick, _)| {
+        let position_mm = player.game().position(state).map(|along| along as f64);
+        // Only the tick's low bits, which a JavaScript number can hold.
+        placed(P::pose(state), (tick.0 as u32).into(), position_mm)
+    };
+    json!({
+        "status": describe(client.status(now)),
+        "needs_ticket": player.needs_token(now),
+        "round_trip_ms": client.round_trip().map(|it| it.as_secs_f64() * 1e3),
+        "predicted": client.predicted().map(pose),
+        "confirmed": client.confirmed().map(pose),
+        "drawn_m": client.drawn_position_mm(now).map(metres),
+        "logins": tally.logins,
+        "corrections": tally.corrections,
+        "corrected_m": tally.corrected_mm / 1e3,
+        "fillers": tally.fillers,
+        "progress_losses": tally.progress_losses,
+        "epoch": tally.epoch,
+    })
+}
+
+/// Each `[session, pose]`.
+pub fn of_neighbours<P: Page>(now: Time, player: &mut Player<P::Game>) -> Value {
+    let pairs = player.neighbours(now).map(|it| {
+        json!([it.session.to_string(), placed(P::figure(it.appearance), it.tick, it.position_mm)])
+    });
+    pairs.collect()
+}
+
+fn placed(fields: Value, tick: f64, position_mm: [f64; 3]) -> Value {
+    let mut pose = if fields.is_object() { fields } else { json!({ "value": fields }) };
+    pose["tick"] = json!(tick);
+    pose["position_m"] = json!(metres(position_mm));
+    pose
+}
+
+fn metres(position_mm: [f64; 3]) -> [f64; 3] {
+    position_mm.map(|mm| mm / 1e3)
+}
+
+fn describe(status: Status) -> String {
+    match status {
+        Status::Joining => "joining".into(),
+        Status::Playing => "playing".into(),
+        Status::Searching => "searching".into(),
+        Status::Refused(why) => format!("refused: {why:?}"),
+        Status::Ended(Ending::Replaced) => "logged in elsewhere".into(),
+        Status::Ended(Ending::Kicked) => "kicked".into(),
+        Status::Ended(Ending::Quarantined) => "quarantined".into(),
+        Status::Ended(Ending::Left) => "left".into(),
+    }
+}
