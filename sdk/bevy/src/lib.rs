@@ -1,0 +1,122 @@
+//! Surefoot's client as a Bevy plugin.
+//!
+//! Add [`SurefootPlugin`], and insert a [`Connection`] once your backend has given you a ticket.
+//! Write the [`Controls`] in `Update`. The plugin keeps one entity for the [`LocalPlayer`] and one
+//! for each [`Neighbour`], with a `Transform` in metres, and you add whatever draws them.
+//! Remove the connection to log out.
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+
+use bevy::prelude::*;
+use surefoot::player::UdpPlayer;
+use surefoot::{Appearance, Game, SessionId, Zeroable};
+
+/// Plays the game `G` whenever there is a [`Connection`].
+pub struct SurefootPlugin<G>(PhantomData<G>);
+
+/// The plugin's systems. They run in `PostUpdate`, before transforms are propagated.
+#[derive(SystemSet, Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SurefootSystems;
+
+/// The player's status, its whole predicted state, and its tally.
+#[derive(Resource, Deref, DerefMut)]
+pub struct Connection<G: Game>(pub UdpPlayer<G>);
+
+/// What the player asks for.
+#[derive(Resource)]
+pub struct Controls<G: Game> {
+    /// The input for every tick from now on. A tick is 10 ms, so a frame may have several, or none.
+    pub input: G::Input,
+    /// Whether the last frame had a tick. Until one has, keep a button that was only tapped.
+    pub was_used: bool,
+}
+
+/// The player's own entity. It appears with the first saved state, and follows the prediction.
+#[derive(Component, Default)]
+#[require(Transform)]
+pub struct LocalPlayer;
+
+/// Another player's entity, which lasts for as long as that player is in view.
+#[derive(Component, PartialEq)]
+#[require(Transform)]
+pub struct Neighbour {
+    /// Who it is.
+    pub session: SessionId,
+    /// What the game's `appearance` made of its state.
+    pub appearance: Appearance,
+}
+
+impl<G> Default for SurefootPlugin<G> {
+    fn default() -> Self {
+        SurefootPlugin(PhantomData)
+    }
+}
+
+impl<G: Game> Plugin for SurefootPlugin<G> {
+    fn build(&self, app: &mut App) {
+        let systems = (play::<G>, place_player::<G>, place_neighbours::<G>).chain();
+        app.insert_resource(Controls::<G> { input: Zeroable::zeroed(), was_used: false })
+            .configure_sets(PostUpdate, SurefootSystems.before(TransformSystems::Propagate))
+            .add_systems(PostUpdate, systems.in_set(SurefootSystems));
+    }
+}
+
+fn play<G: Game>(
+    connection: Option<ResMut<Connection<G>>>,
+    mut controls: ResMut<Controls<G>>,
+) -> Result {
+    let Some(mut connection) = connection else { return Ok(()) };
+    controls.was_used = false;
+    connection.frame(|_predicted| {
+        controls.was_used = true;
+        controls.input
+    })?;
+    Ok(())
+}
+
+fn place_player<G: Game>(
+    mut commands: Commands,
+    connection: Option<Res<Connection<G>>>,
+    mut drawn: Query<(Entity, &mut Transform), With<LocalPlayer>>,
+) {
+    let position = connection.and_then(|connection| connection.position_mm()).map(metres);
+    match (position, drawn.iter_mut().next()) {
+        (Some(position), Some((_, mut transform))) => transform.translation = position,
+        (Some(position), None) => {
+            commands.spawn((LocalPlayer, Transform::from_translation(position)));
+        }
+        (None, Some((entity, _))) => commands.entity(entity).despawn(),
+        (None, None) => {}
+    }
+}
+
+fn place_neighbours<G: Game>(
+    mut commands: Commands,
+    connection: Option<ResMut<Connection<G>>>,
+    mut drawn: Query<(Entity, &mut Neighbour, &mut Transform)>,
+) {
+    let mut seen = BTreeMap::new();
+    if let Some(mut connection) = connection {
+        seen.extend(connection.neighbours().map(|it| {
+            let neighbour = Neighbour { session: it.session, appearance: it.appearance };
+            (it.session, (neighbour, metres(it.position_mm)))
+        }));
+    }
+    for (entity, mut neighbour, mut transform) in &mut drawn {
+        match seen.remove(&neighbour.session) {
+            Some((newer, position)) => {
+                neighbour.set_if_neq(newer);
+                transform.translation = position;
+            }
+            None => commands.entity(entity).despawn(),
+        }
+    }
+    for (neighbour, position) in seen.into_values() {
+        commands.spawn((neighbour, Transform::from_translation(position)));
+    }
+}
+
+fn metres(position_mm: [f64; 3]) -> Vec3 {
+    position_mm.map(|mm| (mm / 1000.0) as f32).into()
+}

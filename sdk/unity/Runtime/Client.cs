@@ -1,0 +1,112 @@
+using System;
+using System.Collections.Generic;
+using System.Diagnostics;
+using System.Runtime.InteropServices;
+
+namespace Surefoot
+{
+    /// <summary>
+    /// One player, with its own socket and clock. Call <see cref="Frame"/> once a frame, from one thread at a time.
+    /// No call blocks.
+    /// </summary>
+    /// <typeparam name="TState">The game's state, as a sequential struct of numbers.</typeparam>
+    /// <typeparam name="TInput">The game's input, likewise. A wrong size throws.</typeparam>
+    public sealed class Client<TState, TInput> : IDisposable where TState : struct where TInput : struct
+    {
+        readonly ClientHandle client;
+        readonly Stopwatch clock = Stopwatch.StartNew();
+        // Arrays of one, which can be pinned without unsafe code.
+        readonly TState[] state = new TState[1];
+        readonly TInput[] input = new TInput[1];
+        readonly UIntPtr stateSize = (UIntPtr)Marshal.SizeOf<TState>(), inputSize = (UIntPtr)Marshal.SizeOf<TInput>();
+        readonly Neighbour[] seen = new Neighbour[Native.MaxNeighbours];
+
+        /// <summary>Starts to log in, with the token and the views that your backend got from /v1/tokens.</summary>
+        public Client(Game game, string token, IEnumerable<string> views)
+        {
+            Native.Check(Native.surefoot_client_new(game, Now, token, out client));
+            Native.Check(Native.surefoot_client_set_view_servers(client, string.Join(",", views)));
+        }
+
+        /// <summary>The other players in view, in order of ID, as of the last frame.</summary>
+        public List<Neighbour> Neighbours { get; } = new List<Neighbour>(Native.MaxNeighbours);
+
+        /// <summary>How many ticks the last frame had. Until one has had any, keep a button that was only tapped.</summary>
+        public int TicksInLastFrame { get; private set; }
+
+        ulong Now => (ulong)clock.Elapsed.Ticks * 100;
+
+        /// <summary>Takes in what has arrived, plays this input for each 10 ms tick that is due, and sends.</summary>
+        public View Frame(TInput held)
+        {
+            ulong now = Now;
+            Native.Check(Native.surefoot_client_receive(client, now));
+            input[0] = held;
+            using (var pinned = new Pinned(input))
+            {
+                for (TicksInLastFrame = 0; Native.Check(Native.surefoot_client_input_due(client, now)); TicksInLastFrame++)
+                    Native.Check(Native.surefoot_client_push_input(client, now, pinned.Address, inputSize));
+            }
+            Native.Check(Native.surefoot_client_send(client, now));
+
+            UIntPtr count;
+            Native.Check(Native.surefoot_client_neighbours(client, now, seen, (UIntPtr)seen.Length, out count));
+            Neighbours.Clear();
+            for (int i = 0; i < (int)count; i++) Neighbours.Add(seen[i]);
+            View view;
+            Native.Check(Native.surefoot_client_view(client, now, out view));
+            return view;
+        }
+
+        /// <summary>The state after every input so far, once there is one.</summary>
+        public TState? Predicted
+        {
+            get { using (var pinned = new Pinned(state)) return Copied(Native.surefoot_client_predicted(client, pinned.Address, stateSize)); }
+        }
+
+        /// <summary>The newest state that the cluster has saved, once there is one.</summary>
+        public TState? Confirmed
+        {
+            get { using (var pinned = new Pinned(state)) return Copied(Native.surefoot_client_confirmed(client, pinned.Address, stateSize)); }
+        }
+
+        /// <summary>Gives it a fresh token for the same player, when <see cref="View.NeedsToken"/>.</summary>
+        public void Renew(string token, IEnumerable<string> views)
+        {
+            Native.Check(Native.surefoot_client_set_token(client, Now, token));
+            Native.Check(Native.surefoot_client_set_view_servers(client, string.Join(",", views)));
+        }
+
+        /// <summary>Sends only about this many packets a second, from 25 to 100, each with several inputs.</summary>
+        public void SetSendRate(uint hz)
+        {
+            Native.Check(Native.surefoot_client_set_send_rate(client, hz));
+        }
+
+        /// <summary>Says goodbye to the server, and closes the socket.</summary>
+        public void Dispose()
+        {
+            if (client.IsClosed) return;
+            Native.surefoot_client_leave(client);
+            Native.surefoot_client_send(client, Now);
+            client.Dispose();
+        }
+
+        TState? Copied(Result result) => Native.Check(result) ? state[0] : (TState?)null;
+    }
+
+    /// <summary>Keeps an array where it is, while native code uses it.</summary>
+    struct Pinned : IDisposable
+    {
+        GCHandle handle;
+
+        public Pinned(Array array)
+        {
+            handle = GCHandle.Alloc(array, GCHandleType.Pinned);
+        }
+
+        public IntPtr Address => handle.AddrOfPinnedObject();
+
+        public void Dispose() => handle.Free();
+    }
+}
