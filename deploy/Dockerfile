@@ -1,24 +1,14 @@
-# From the root of the repository: docker build -f deploy/Dockerfile -t surefoot .
-# For another game, add: --build-arg PACKAGE=puck-bin --build-arg PROGRAM=puck
+# `build-image`, beside this file, fills the context with a server and the libraries that it loads.
+# There is no base image and no shell, and nothing is pulled.
 
-FROM rust:1.95-bookworm AS build
-ARG PACKAGE=skyreach-bin
-ARG PROGRAM=surefoot
-WORKDIR /source
-COPY . .
-RUN --mount=type=cache,target=/usr/local/cargo/registry \
-    --mount=type=cache,target=/source/target \
-    cargo build --release --locked --package "$PACKAGE" --bin "$PROGRAM" \
-    && install -D "target/release/$PROGRAM" /image/usr/local/bin/surefoot
-
-FROM debian:bookworm-slim
-RUN useradd --uid 7000 --user-group --no-create-home surefoot \
-    && install -d -o surefoot -g surefoot /var/lib/surefoot
-COPY --from=build /image/ /
+FROM scratch
+COPY root/ /
+COPY --chown=7000:7000 data/ /var/lib/surefoot/
+ENV PATH=/usr/local/bin
 USER 7000:7000
 VOLUME /var/lib/surefoot
 # Players and peers, with one more port for each further worker; then the HTTP API.
 EXPOSE 7000/udp 7300/udp 7600/tcp
 # SIGTERM starts a drain. Allow it 30 s: docker run --stop-timeout 35
-ENTRYPOINT ["surefoot"]
+ENTRYPOINT ["/usr/local/bin/surefoot"]
 CMD ["serve", "--config", "/etc/surefoot/server.toml"]
