@@ -3,16 +3,19 @@
 mod book;
 mod cost;
 mod failover;
+mod package;
 mod pgo;
 mod planted_bugs;
 mod play;
 mod plots;
+mod sdk;
+mod steps;
 mod test;
 mod tools;
 mod trials;
 mod web;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Parser;
@@ -32,6 +35,13 @@ enum Task {
     TestWeb,
     /// Installs what the tests need, then checks format, lints and licences, and runs every test.
     Test,
+    /// Installs what they need, then tests the packages, the engines' bindings, other systems and the image.
+    TestSdk,
+    /// Packages the crates, the npm package and the Unity package, ready to start a game from.
+    Package {
+        /// Where to put them, outside the repository.
+        directory: PathBuf,
+    },
     /// Only installs what the tests need.
     Install,
     /// Plants known bugs in a scratch copy, and shows which seed of the simulator finds each.
@@ -57,6 +67,8 @@ fn main() -> Result<()> {
         Task::Play { up_flags } => play::play(&shell, &up_flags),
         Task::TestWeb => web::test(&shell),
         Task::Test => test::run(&shell),
+        Task::TestSdk => sdk::test(&shell),
+        Task::Package { directory } => package::run(&shell, &std::path::absolute(directory)?),
         Task::Plots => plots::run(&shell),
         Task::Failover(args) => failover::draw(&shell, args),
         Task::Book => book::build(&shell),

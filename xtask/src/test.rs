@@ -1,14 +1,13 @@
 //! `cargo xtask test`: every check, with one line for each and the whole output only of a failure.
 
-use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
-use std::time::Instant;
+use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::Value;
 use xshell::{Shell, cmd};
 
+use crate::steps::{Steps, command};
 use crate::{tools, web};
 
 /// The quickest come first.
@@ -20,11 +19,8 @@ const LINTS: [(&str, &str); 3] = [
 const BUILD: &str = "cargo test --workspace --no-run";
 
 pub fn run(shell: &Shell) -> Result<()> {
-    let started = Instant::now();
     tools::install(shell)?;
-    let logs = web::target_dir(shell).join("test-logs");
-    shell.remove_path(&logs)?;
-    let mut steps = Steps { logs: shell.create_dir(logs)?, tests_passed: 0, failed: Vec::new() };
+    let mut steps = Steps::new(shell, "test-logs")?;
     for (name, line) in LINTS {
         steps.run(name, command(shell, line))?;
     }
@@ -43,55 +39,7 @@ pub fn run(shell: &Shell) -> Result<()> {
             Err(error) => steps.failed.push(format!("building the page ({error:#})")),
         }
     }
-    let Steps { logs, tests_passed, failed } = steps;
-    let (seconds, logs) = (started.elapsed().as_secs(), logs.display());
-    println!("\n{tests_passed} tests passed in {seconds} s. All output is in {logs}.");
-    ensure!(failed.is_empty(), "these failed: {}", failed.join(", "));
-    Ok(())
-}
-
-/// What has been run so far.
-struct Steps {
-    logs: PathBuf,
-    tests_passed: u64,
-    failed: Vec<String>,
-}
-
-impl Steps {
-    /// Returns whether the step passed.
-    fn run(&mut self, name: &str, mut command: Command) -> Result<bool> {
-        eprint!("{name:<44}");
-        let path = self.logs.join(name.replace(['/', ' '], "-")).with_extension("log");
-        // A file and not a pipe, which a server left behind by a failed test would hold open.
-        let log = File::create(&path)?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let started = Instant::now();
-        let passed = command.status().with_context(|| format!("cannot run {name}"))?.success();
-        let seconds = started.elapsed().as_secs_f64();
-        let output = String::from_utf8_lossy(&fs::read(path)?).into_owned();
-        let tests = count_passed(&output);
-        self.tests_passed += tests;
-        let tests = if tests > 0 { format!("{tests:>5} passed") } else { String::new() };
-        eprintln!("{:<7}{seconds:>6.1} s{tests}", if passed { "ok" } else { "FAILED" });
-        if !passed {
-            eprintln!("{output}");
-            self.failed.push(name.into());
-        }
-        Ok(passed)
-    }
-}
-
-fn command(shell: &Shell, line: &str) -> Command {
-    cmd!(shell, "sh -c {line}").into()
-}
-
-/// Adds up the summaries that Rust's and Node's test runners print.
-fn count_passed(output: &str) -> u64 {
-    let count = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        ["test", "result:", _, count, "passed;", ..] | [_, "pass", count] => count.parse().ok(),
-        _ => None::<u64>,
-    };
-    output.lines().filter_map(count).sum()
+    steps.finish()
 }
 
 /// One test program.

@@ -23,19 +23,26 @@ const PACKAGES: [(&str, &str); 13] = [
 
 /// Installs whatever is missing.
 pub fn install(shell: &Shell) -> Result<()> {
-    let missing: Vec<_> =
-        PACKAGES.iter().filter(|(_, test)| !passes(shell, test)).map(|(name, _)| *name).collect();
-    if !missing.is_empty() {
-        install_packages(shell, &missing)?;
+    install_missing(shell, &PACKAGES)?;
+    install_components(shell)?;
+    if !passes(shell, "cargo deny --version") {
+        // It runs for a second; an optimised build of it takes minutes.
+        cmd!(shell, "cargo install --quiet --locked --debug cargo-deny").run()?;
     }
+    Ok(())
+}
+
+pub fn install_missing(shell: &Shell, packages: &[(&str, &str)]) -> Result<()> {
+    let missing: Vec<_> =
+        packages.iter().filter(|(_, test)| !passes(shell, test)).map(|(name, _)| *name).collect();
+    if missing.is_empty() { Ok(()) } else { install_packages(shell, &missing) }
+}
+
+pub fn install_components(shell: &Shell) -> Result<()> {
     for (subcommand, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
         if !passes(shell, &format!("cargo {subcommand} --version")) {
             cmd!(shell, "rustup component add {component}").run()?;
         }
-    }
-    if !passes(shell, "cargo deny --version") {
-        // It runs for a second; an optimised build of it takes minutes.
-        cmd!(shell, "cargo install --quiet --locked --debug cargo-deny").run()?;
     }
     Ok(())
 }

@@ -1,0 +1,54 @@
+// Plays Puck through the Unity package, with no Unity: `SUREFOOT_TOKEN=... mono Play.exe SECONDS`.
+
+using System;
+using System.Diagnostics;
+using System.Linq;
+using System.Threading;
+using Surefoot;
+
+static class Play
+{
+    static void Main(string[] arguments)
+    {
+        var token = Environment.GetEnvironmentVariable("SUREFOOT_TOKEN");
+        var views = Environment.GetEnvironmentVariable("SUREFOOT_VIEWS").Split(',');
+        ExpectRefusal(Result.BadToken, () => Puck.Connect("junk", views));
+        ExpectRefusal(Result.BadAddress, () => Puck.Connect(token, new[] { "nowhere" }));
+
+        using (var client = Puck.Connect(token, views))
+        {
+            Expect(client.Predicted == null, "there is no state before the first frame");
+            var clock = Stopwatch.StartNew();
+            var view = new View();
+            long confirmedAt = 0, longestPause = 0;
+            for (long now = 0; now < 1000 * long.Parse(arguments[0]); now = clock.ElapsedMilliseconds)
+            {
+                ulong confirmed = view.ConfirmedTick;
+                view = client.Frame(new Puck.Input { Direction = (byte)(now / 16), Thrust = 255 });
+                longestPause = Math.Max(longestPause, now - confirmedAt);
+                if (view.ConfirmedTick > confirmed) confirmedAt = now;
+                // The library must keep no address in the managed heap.
+                if (view.PredictedTick % 64 == 0) GC.Collect();
+                Thread.Sleep(16);
+            }
+            // Each of these reads a struct's last fields, so it also checks the layout.
+            Expect(view.HasState && !view.NeedsToken && view.Reason == Reason.None, "it is playing");
+            Expect(client.Predicted.Value.Z == view.Position.Z && client.Confirmed.HasValue, "the state is where the view says");
+            Expect(client.Neighbours.All(it => it.Tick > 0 && Math.Abs(it.Position.Z) <= 30000 && it.Appearance == 0), "neighbours are on the rink");
+            Expect(client.Neighbours.Any(it => it.Position.X != 0 || it.Position.Z != 0), "neighbours have left the centre");
+            Console.WriteLine($"tick {view.ConfirmedTick}, corrections {view.Corrections}, longest pause {longestPause} ms, neighbours {client.Neighbours.Count}");
+        }
+    }
+
+    static void Expect(bool isSo, string what)
+    {
+        if (!isSo) throw new Exception("expected that " + what);
+    }
+
+    static void ExpectRefusal(Result result, Action call)
+    {
+        try { call(); }
+        catch (SurefootException error) when (error.Result == result) { return; }
+        throw new Exception("expected " + result);
+    }
+}
