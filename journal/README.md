@@ -84,5 +84,6 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Documents for a stranger](documents.md) | What moved out of the guides, and where the README's picture and table come from |
 | [Reading the guides as a studio](reading-the-docs.md) | What a first reader understood, and where the pages misled |
 | [Views](views.md) | How the world is divided with no coordinator, and why a view server holds no token secret |
+| [What a studio installs](sdk.md) | Why the browser's binding is JSON, how floating point is tested, and why the image starts from nothing |
 | [One crate to import](layout.md) | The facade, and what moved to `testing/` |
 | [The browser](browser.md), [the C ABI](c-abi.md), [the feed](feed.md) | |
