@@ -51,3 +51,5 @@ libraries that `ldd` names. The price is that it has no shell, and that a fix to
 ## Left open
 
 Rules in C cannot set an appearance or hide a player. Nothing has run in the Unity editor, on Windows itself or on a real ARM processor. PostgreSQL's image has still not been built.
+
+`cargo xtask test-sdk` took 765 s on 13 shared cores, with other people's crates already compiled everywhere but in the new game, which alone took 325 s. It has not been timed on a fresh machine, nor run by a user who is not root.
