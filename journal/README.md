@@ -52,6 +52,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Relays](relays.md) | Direct against relayed, by total cores |
 | [Many machines](fleet.md) | What a fleet showed, and what is untested |
 | [One command for a fleet](fleet-command.md) | How the machines wait for each other, make faults and measure their floor; the defaults at 20 servers |
+| [A full server](a-full-server.md) | Why 50,000 on one server collapsed: an unbounded pass, the kernel's lock on mappings, and a queue dropped too soon |
 | [A fleet's 20 ms](fleet-profile.md) | Where the time goes on many machines, and why direct play did not scale |
 
 | Checking | |

@@ -23,4 +23,6 @@ A later sweep, of seeds from 200,000 at `d4e3587`, found four more. The last thr
 
 At `065db15`, seeds 0 to 100,799 and 5009529 broke no promise. Seed 67572 tripped the guard against flapping, for the same cause as 248123.
 
+At `9b81fc7`, seeds 0 to 101,999 and 5009529 broke no safety promise. Seed 60511 breaks T3, [during an outage of all of etcd](four-seeds.md).
+
 The first cure has no test of its own, since its seed no longer reaches it. The second has `a_salvage_takes_a_replica_that_is_behind_one_which_its_candidate_has_dropped`.

@@ -41,7 +41,19 @@ One player who was alone on its worker could then still make it step aside, and 
 It goes by an average of ten seconds, in which an interval counts by the fourth power of its sessions. That follows a storm of logins at once, and ignores a lucky moment.
 Whoever left within the last minute is in the shard's log, and is let in beyond the reserve. A login used to be ignored for as long as room came and went, so a fifth of a surge got no answer within 2 s. Its own wait now counts too.
 
-It is better, and not right. In `surge` the number still rose by up to 17% after the crowd had come. Bundled, it admits more than the generators on the same machine can drive, so those runs say little about the servers.
+That was not enough. On six servers, with a capacity through a kill of about 17,000 bundled or 5,400 direct:
+
+| Design | Bundled: admitted | Direct: admitted | Verdict |
+| --- | --- | --- | --- |
+| Survivors may be 85% busy | 22,500, creeping to 24,200 | | Missed T1. The average forgets the cost of the logins slowly, so the limit rose for 20 s |
+| 80%, and a limit that rises only by 15% once players are turned away | 23,100 | 4,700 | No creep, but bundled still missed T1 at one server, and direct was held back |
+| **85%, the same rule, and 330 ns an input kept back for a takeover** | 16,100 to 19,800 | 4,500 to 5,000 | T1 held in six runs of six |
+
+No one share suits both paths. A takeover costs by the session, and bundling makes a session cheap in every other way.
+
+## The pause at a kill
+
+Suspicion takes most of it, so we shortened that from 250 to 220 ms. At 70% of capacity the pause is then 269 to 339 ms. We went no lower, because 120 ms once deposed a live server, and shared hosts stall for over 100 ms now and then.
 
 ## The incoming link
 
@@ -50,7 +62,7 @@ With fewer repeats, `throttle-in-kill` still paused 2.8 s. We guessed at the cop
 and `throttle-in-50` went from a pause of 12.8 s to one of 124 ms.
 
 One later run collapsed again, on a machine whose host took 28%. Its stalls had looked to the clients like bursts of loss, so they repeated everything. We tried sending each input twice whatever the link has done (`90bdcee`).
-That was worse: `throttle-in-homes` dropped about 5,000 inputs where it had dropped 200, and `throttle-in-kill` paused over 1.1 s in 11 runs of 14, and over 2 s in three. We took it back, so **that collapse is still possible.**
+That was worse: `throttle-in-homes` dropped about 5,000 inputs where it had dropped 200, and `throttle-in-kill` paused over 1.1 s in 11 runs of 14, and over 2 s in three. We took it back. [The owner now tells of bursts](poor-links.md), which mended the collapse.
 An owner that slows its sessions does now wait longer before it fills.
 
 ## The inputs that poor links lose across a throttle
@@ -61,6 +73,8 @@ The lab counts some inputs as dropped across any throttle on home and mobile lin
 | --- | --- | --- |
 | The link held it for 230 to 440 ms | Half | That is longer than the grace that is left, so S11 demands a filler. The lab excuses only a hold of 250 ms beyond a *slow round trip*, which on a mobile link is up to 610 ms |
 | The first inputs after a login | Half | The first state was lost, or overtook the Welcome, and the player's time was running. The second cause is mended |
+
+[A later look](poor-links.md) mended most of this, and replaced the check. At the time, we wrote:
 
 So the check asks for what S11 forbids. We found no rule that excuses just these and is as strict otherwise, and a longer grace would weaken S11. **The check stands, and the `throttle-*-homes` scenarios fail it,** with 100 to 300 inputs of 9 million.
 

@@ -45,4 +45,10 @@ which is all the grace that there is. That happens about twice a second among a 
 A throttle acts on a player only by delaying it or slowing it down. So the lab now reports apart, as `inputs_lost_to_bursts`, an input that was dropped within half a second of a burst on its own link,
 if the player had been neither slowed down since it made the input nor held up for 100 ms. Everything else counts as before, and so does every input on a clean link. [A review](replaced-tests-fifth-check.md) found that too lax, and narrowed it.
 
+[An independent check](replaced-tests-fifth-check.md) agreed that the old count was wrong, and found ours too lenient: it excused up to half of the drops that it planted. The burst must now last over 250 ms with its round trip,
+and a silence or steady lateness of 100 ms counts as feeling the throttle.
+
+**By that stricter count, T6 is still missed.** On six servers, 13 of 18 runs dropped from 2 to 13 inputs among millions, and two made one player log in again. Of those that we printed, most were a burst on a player whom the lab
+saw held up while its owner saw no trouble of its own, often in the throttle's first second. A few, we think, were on links that had not yet been told of a burst when the owner became overloaded and stopped telling.
+
 We thought of a longer grace instead. It would let a cheat hang in the air for longer, and no length would cover every burst.

@@ -60,3 +60,10 @@ Another reader, who wrote neither, checked these.
 | `one_silent_server_or_any_number…`, in `0038c8e` | Stricter for safety, and **laxer for service, on purpose**: two retired servers of four now end the lease if etcd is down. The old demand was the breach of S1. A quorum of one more or one fewer fails the new tests |
 | `a_loss_keeps_the_best_running_copy…`, in `0038c8e` | As strict. It keeps every assertion, and adds the refusal. Two other tests still salvage without the flag |
 | The client's fuzzer, in `2f6fae9` | As strict. The same token is built from the same byte, and no assertion changed |
+
+A third reader checked the two rules that [four seeds](four-seeds.md) changed.
+
+| Change | Verdict |
+| --- | --- |
+| A stranger gets only the first copy of a datagram, in `06345a4` | As strict. Every datagram that a server sends and the network delivers still counts once |
+| The search for a salvaged copy tries the applied payloads too, in `5ddd2c3` | As strict. It accepts only a state that a replay of sent payloads gives in every byte |
