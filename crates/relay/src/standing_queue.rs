@@ -1,8 +1,8 @@
 //! Deciding when players' packets have waited so long that the relay should drop them unread.
 //!
 //! A queue that empties now and then only absorbs bursts. One that never does makes every packet
-//! late, and carries no more for it. Dropping costs no input, since each packet repeats all that
-//! are unconfirmed, and it spares the relay the replies, which are the dearer half of its work.
+//! late, and carries no more for it. Dropping costs no input, since a client sends again what
+//! its owner lacks, and it spares the relay the replies, which are the dearer half of its work.
 
 use std::time::Duration;
 
