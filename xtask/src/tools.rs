@@ -21,13 +21,16 @@ const PACKAGES: [(&str, &str); 13] = [
     ("libfaketime", "find /usr/lib* -maxdepth 3 -name libfaketimeMT.so.1 | grep ."),
 ];
 
+/// A later release may need a newer compiler than the one in rust-toolchain.toml.
+const CARGO_DENY: &str = "0.22.3";
+
 /// Installs whatever is missing.
 pub fn install(shell: &Shell) -> Result<()> {
     install_missing(shell, &PACKAGES)?;
     install_components(shell)?;
     if !passes(shell, "cargo deny --version") {
         // It runs for a second; an optimised build of it takes minutes.
-        cmd!(shell, "cargo install --quiet --locked --debug cargo-deny").run()?;
+        cmd!(shell, "cargo install --quiet --locked --debug cargo-deny@{CARGO_DENY}").run()?;
     }
     Ok(())
 }
