@@ -1,4 +1,4 @@
-# Each alert has a section in docs/runbook.md, and cases in alerts-test.yml.
+# Each alert has a section in docs/runbook.md or docs/runbook-load.md, and cases in alerts-test.yml.
 #
 # Every server reports on all the shards, and one that is cut off sees trouble that is only its
 # own. So the alerts on shards go by the median.
@@ -101,7 +101,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The cluster has over 80% of the players that it could carry after a crash.
-          runbook: docs/runbook.md#surefootnearlyfull
+          runbook: docs/runbook-load.md#surefootnearlyfull
 
       - alert: SurefootLoginsRefused
         expr: sum(rate(surefoot_logins_refused_total[2m])) > 0.1 * sum(rate(surefoot_logins_total[2m])) + 0.5
@@ -109,7 +109,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Many logins are refused.
-          runbook: docs/runbook.md#surefootloginsrefused
+          runbook: docs/runbook-load.md#surefootloginsrefused
 
       - alert: SurefootLoginsRejected
         expr: sum(rate(surefoot_dropped_total{cause="login_rejected"}[2m])) > 5
@@ -117,7 +117,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Clients try to log in with the wrong version, or with bad tokens.
-          runbook: docs/runbook.md#surefootloginsrejected
+          runbook: docs/runbook-load.md#surefootloginsrejected
 
       - alert: SurefootWorkerOverloaded
         expr: avg_over_time(surefoot_overload_level[2m]) > 0.5 or rate(surefoot_worker_cpu_seconds_total[2m]) > 0.9
@@ -125,7 +125,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A worker has no time to spare, so replies may be late.
-          runbook: docs/runbook.md#surefootworkeroverloaded
+          runbook: docs/runbook-load.md#surefootworkeroverloaded
 
       - alert: SurefootSlowReplies
         expr: sum by (instance) (rate(surefoot_reply_hold_seconds_bucket{le="0.02"}[2m])) < 0.99 * sum by (instance) (rate(surefoot_reply_hold_seconds_count[2m]))
@@ -133,14 +133,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A server holds over 1% of its replies for more than 20 ms.
-          runbook: docs/runbook.md#surefootslowreplies
+          runbook: docs/runbook-load.md#surefootslowreplies
 
       - alert: SurefootRepeatedFailovers
         expr: count_over_time((sum(increase(surefoot_failovers_total[1m])) > 0)[15m:1m]) > 3
         labels: { severity: warning }
         annotations:
           summary: Shards failed over in more than three of the last fifteen minutes.
-          runbook: docs/runbook.md#surefootrepeatedfailovers
+          runbook: docs/runbook-load.md#surefootrepeatedfailovers
 
       - alert: SurefootPacketsLost
         expr: sum by (instance, link, cause) (rate(surefoot_socket_lost_total[2m])) > 10
@@ -148,7 +148,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Datagrams are lost on the machine itself.
-          runbook: docs/runbook.md#surefootpacketslost
+          runbook: docs/runbook-load.md#surefootpacketslost
 
       - alert: SurefootManyFillers
         expr: sum(rate(surefoot_fillers_total[2m])) > 0.1 * sum(rate(surefoot_inputs_total[2m])) + 1000
@@ -156,7 +156,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The servers make up many steps, because players' inputs do not arrive.
-          runbook: docs/runbook.md#surefootmanyfillers
+          runbook: docs/runbook-load.md#surefootmanyfillers
 
       - alert: SurefootRelayDown
         expr: up{job="surefoot-relay"} == 0 or min by (job, instance) (surefoot_relay_ready) == 0
@@ -164,4 +164,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A relay does not answer, or hears no server.
-          runbook: docs/runbook.md#surefootrelaydown
+          runbook: docs/runbook-load.md#surefootrelaydown
