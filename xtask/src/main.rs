@@ -8,6 +8,7 @@ mod pgo;
 mod planted_bugs;
 mod play;
 mod plots;
+mod promises;
 mod sdk;
 mod steps;
 mod test;
@@ -48,6 +49,8 @@ enum Task {
     PlantedBugs(planted_bugs::Args),
     /// Runs a suite of full-size trials on real processes, and prints one line for each.
     Trials(trials::Args),
+    /// Records clients while real servers fail, and holds the record against every promise.
+    Promises(promises::Args),
     /// Counts the instructions that an input takes, and fails if they have risen by over 3%.
     Cost(cost::Args),
     /// Builds a faster server and lab in target/pgo, guided by a profile of short trials.
@@ -77,5 +80,6 @@ fn main() -> Result<()> {
         Task::Install => tools::install(&shell),
         Task::PlantedBugs(args) => planted_bugs::run(&shell, &args),
         Task::Trials(args) => trials::run(&shell, &args),
+        Task::Promises(args) => promises::run(&shell, &args),
     }
 }

@@ -1,0 +1,3 @@
+module players
+
+go 1.23.0
