@@ -8,6 +8,7 @@ use tokio::runtime::{Builder, Handle};
 
 use crate::connection::{Connector, within};
 use crate::lane::{Debt, Lane, Queue, READ_LIMIT, WRITE_LIMIT};
+use crate::merge::{LaterShard, copy_shard};
 use crate::{Config, Credentials};
 
 /// A handle on the store. Its clones share one thread, which ends with the last of them.
@@ -25,7 +26,7 @@ pub struct Port {
     answers: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
 }
 
-/// Why [`Client::describe`] or [`Client::assign`] failed.
+/// Why one of the calls that block has failed.
 #[derive(Debug, thiserror::Error)]
 #[error("{cause}")]
 pub struct Error {
@@ -85,6 +86,20 @@ impl Client {
                 (_, Some(_)) => "is another cluster's",
             };
             Error { failure, cause: format!("the store {state}") }
+        })
+    }
+
+    /// Replaces one shard of `cluster`'s store with the one in `other`, another copy of that store.
+    /// Returns false if the shard has been written meanwhile. It blocks until it is done.
+    pub fn take_shard(
+        &self,
+        other: &Client,
+        cluster: u64,
+        later: LaterShard,
+    ) -> Result<bool, Error> {
+        let (from, to) = (other.connector.clone(), self.connector.clone());
+        self.wait_for(async move {
+            copy_shard(&mut from.connect().await?, &mut to.connect().await?, cluster, later).await
         })
     }
 

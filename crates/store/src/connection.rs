@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use surefoot_node::store::{Assignment, Description, Failure, Request};
 use tokio::time::timeout;
 
-use crate::rules::Outcome;
+use crate::rules::{Outcome, Replacement};
 use crate::{Config, Credentials, embedded, postgres};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
@@ -97,6 +97,13 @@ impl Connection {
         match self {
             Connection::Embedded(it) => it.assign(assignment).await,
             Connection::Postgres(it) => it.assign(assignment).await,
+        }
+    }
+
+    pub async fn replace(&mut self, page: &Replacement) -> Result<Result<(), Failure>> {
+        match self {
+            Connection::Embedded(it) => it.replace(page).await,
+            Connection::Postgres(it) => it.replace(page).await,
         }
     }
 }

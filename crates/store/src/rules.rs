@@ -1,6 +1,8 @@
 //! When a store refuses a request. `postgres/schema.sql` says the same of writes, in SQL.
 
+use serde::{Deserialize, Serialize};
 use surefoot_node::store::{Failure, Op, Request, Row, Serial};
+use surefoot_wire::ShardId;
 
 /// What came of one request.
 pub type Outcome = Result<Vec<Row>, Failure>;
@@ -49,4 +51,19 @@ impl Span {
 /// The rows that a request writes.
 pub fn written(request: &Request) -> &[Row] {
     if let Op::Write(rows) = &request.op { rows } else { &[] }
+}
+
+/// One step of a merge. It is [`Failure::Superseded`] unless the store is `cluster`'s, and the
+/// shard's serial is still `expected`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Replacement {
+    pub cluster: u64,
+    pub shard: ShardId,
+    pub expected: Serial,
+    /// The shard's serial afterwards.
+    pub serial: Serial,
+    /// Afterwards, the shard's rows with IDs from `first` to `last` are exactly `rows`.
+    pub first: u64,
+    pub last: u64,
+    pub rows: Vec<Row>,
 }

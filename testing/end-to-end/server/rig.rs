@@ -105,11 +105,25 @@ impl Rig {
 
     /// Starts the store, with its file in the directory `store`.
     pub fn start_store(&mut self) {
+        self.store = Some(self.spawn_store("store", store_address()));
+    }
+
+    /// Serves the copy of the store that is in the directory `data`, while `work` runs with its URL.
+    pub fn with_other_store<T>(&self, data: &str, work: impl FnOnce(&str) -> T) -> T {
+        let address = SocketAddr::new(store_address().ip(), 27_801);
+        let mut store = self.spawn_store(data, address);
+        wait_until("it listens", || std::net::TcpStream::connect(address).is_ok());
+        let outcome = work(&StoreConfig::embedded(address).url);
+        store.kill().and_then(|()| store.wait()).unwrap();
+        outcome
+    }
+
+    fn spawn_store(&self, data: &str, address: SocketAddr) -> Child {
         let mut command = surefoot();
-        command.args(["store", "--stop-with-parent", "--data=store", "--secrets=secrets.toml"]);
-        command.arg(format!("--bind={}", store_address())).current_dir(self.dir.path());
+        command.args(["store", "--stop-with-parent", "--secrets=secrets.toml", "--data", data]);
+        command.arg(format!("--bind={address}")).current_dir(self.dir.path());
         let log = OpenOptions::new().create(true).append(true).open(self.file("store.log"));
-        self.store = Some(command.stderr(log.unwrap()).spawn().unwrap());
+        command.stderr(log.unwrap()).spawn().unwrap()
     }
 
     pub fn kill_store(&mut self) {

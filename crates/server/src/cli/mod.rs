@@ -2,6 +2,7 @@
 
 mod adopt;
 mod backup;
+mod merge;
 mod remote;
 mod store;
 mod summary;
@@ -103,6 +104,8 @@ enum Command {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Give the player store the writes that only another copy of it has
+    MergeStore(merge::Merge),
     /// Open a new cluster on the player store of one that is gone
     AdoptStore(adopt::Adopt),
     /// Write every player's saved state to a file, while play goes on
@@ -223,6 +226,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::AcceptStoreLoss { yes, remote } => {
             remote::accept_store_loss(&remote.client()?, yes)
         }
+        Command::MergeStore(merge) => merge.run(),
         Command::AdoptStore(adopt) => adopt.run(),
         Command::Backup { file, skip_unreadable, remote } => {
             backup::backup(&remote.client()?, &file, skip_unreadable)

@@ -15,8 +15,10 @@ use surefoot_wire::{Key, Keyring, Secret, TAG_BYTES};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::rules::Replacement;
+
 /// Its last byte is the version of the protocol.
-const MAGIC: [u8; 8] = *b"surefoo\x02";
+const MAGIC: [u8; 8] = *b"surefoo\x03";
 const LENGTH_BYTES: usize = 4;
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
@@ -27,6 +29,7 @@ pub enum Call<'a> {
     Write(Cow<'a, [Request]>),
     Describe,
     Assign(Assignment),
+    Replace(Cow<'a, Replacement>),
 }
 
 pub struct Channel {

@@ -1,12 +1,14 @@
 //! A server's end of a connection to `surefoot store`.
 
+use std::borrow::Cow;
+
 use anyhow::Result;
 use serde::de::DeserializeOwned;
 use surefoot_node::store::{Assignment, Description, Failure, Request};
 use surefoot_wire::Secret;
 
 use super::channel::{Call, Channel, keyring};
-use crate::rules::Outcome;
+use crate::rules::{Outcome, Replacement};
 
 pub struct Connection(Channel);
 
@@ -29,6 +31,10 @@ impl Connection {
 
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
         self.call(Call::Assign(assignment.clone())).await
+    }
+
+    pub async fn replace(&mut self, page: &Replacement) -> Result<Result<(), Failure>> {
+        self.call(Call::Replace(Cow::Borrowed(page))).await
     }
 
     async fn call<T: DeserializeOwned>(&mut self, call: Call<'_>) -> Result<T> {

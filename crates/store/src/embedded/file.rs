@@ -11,7 +11,7 @@ use surefoot_node::store::{Assignment, Description, Failure, Request, Row, Seria
 use surefoot_wire::Epoch;
 
 use super::channel::MAX_MESSAGE_BYTES;
-use crate::rules::{Outcome, Span, admit, check_owner, written};
+use crate::rules::{Outcome, Replacement, Span, admit, check_owner, written};
 
 const FILE_NAME: &str = "players.redb";
 const FORMAT: u32 = 2;
@@ -135,6 +135,18 @@ impl<'a> Changes<'a> {
             }
         }
         Ok(Ok(()))
+    }
+
+    pub fn replace(&mut self, page: &Replacement) -> Result<Result<(), Failure>> {
+        let (shard, owner) = (page.shard.0, read_cluster(&self.cluster)?.map(|it| it.id));
+        if (owner, read_serial(&self.shards, shard)?) != (Some(page.cluster), Some(page.expected)) {
+            return Ok(Err(Failure::Superseded));
+        }
+        self.players.retain_in((shard, page.first)..=(shard, page.last), |_, _| false)?;
+        for row in &page.rows {
+            self.players.insert((shard, row.session.0), &*encode(row)?)?;
+        }
+        self.set_serial(shard, page.serial).map(Ok)
     }
 
     fn set_serial(&mut self, shard: u16, serial: Serial) -> Result<()> {

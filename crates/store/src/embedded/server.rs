@@ -135,6 +135,9 @@ impl Server {
             Call::Assign(it) => {
                 channel.send(&commit(changes, move |to| to.assign(&it)).await?).await
             }
+            Call::Replace(it) => {
+                channel.send(&commit(changes, move |to| to.replace(&it)).await?).await
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Row as Record, Statement};
 
 use super::primary::{Session, unless_missing};
-use crate::rules::{Outcome, Span, admit, written};
+use crate::rules::{Outcome, Replacement, Span, admit, written};
 
 /// One statement has one snapshot, so each row is as new as the serial that it is checked by.
 /// Each request gets one record at least. `pg_restore` makes the index after it has loaded the
@@ -35,6 +35,37 @@ const DESCRIBE: &str = "select (select record::text from surefoot.cluster),
     from surefoot.shards where 'surefoot.players_pkey'::regclass is not null";
 
 const ASSIGN: &str = "call surefoot.assign($1, $2, $3, $4, $5, $6, null)";
+
+/// It is no procedure, so that it works on the schemas that exist already. A writer that the lock
+/// has waited for has changed the serial, so the statement never acts on an outdated snapshot.
+const REPLACE: &str = "with allowed as (
+        select shard from surefoot.shards
+        where shard = $2 and (era, epoch, number) = ($3, $4, $5)
+            and (select id from surefoot.cluster) = $1
+        for update
+    ), given as (
+        select * from unnest($11::bigint[], $12::bigint[], $13::bigint[], $14::bigint[],
+            $15::bigint[], $16::bigint[], $17::bigint[], $18::bytea[], $19::bytea[], $20::bigint[])
+            as given(id, tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, term)
+    ), removed as (
+        delete from surefoot.players where shard = (select shard from allowed)
+            and id between surefoot.unsigned($9) and surefoot.unsigned($10)
+            and id not in (select surefoot.unsigned(id) from given)
+    ), written as (
+        insert into surefoot.players as held
+            (shard, id, tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, term, saved_at)
+        select shard, surefoot.unsigned(id), tick, revision, x_mm, y_mm, z_mm, game_version,
+            state, rest, term, now()
+        from allowed, given
+        on conflict on constraint players_pkey do update
+        set (tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, term, saved_at) = (
+            excluded.tick, excluded.revision, excluded.x_mm, excluded.y_mm, excluded.z_mm,
+            excluded.game_version, excluded.state, excluded.rest, excluded.term, excluded.saved_at)
+        where (held.tick, held.revision, held.term, held.state, held.rest) is distinct from
+            (excluded.tick, excluded.revision, excluded.term, excluded.state, excluded.rest)
+    )
+    update surefoot.shards set (era, epoch, number) = ($6, $7, $8)
+    where shard = (select shard from allowed) returning shard";
 
 /// A session on the primary, with the statements that it has prepared.
 pub struct Connection {
@@ -89,8 +120,7 @@ impl Connection {
             rows.extend(written(request));
             lasts.push(i32::try_from(rows.len())?);
         }
-        let [xs, ys, zs] = [0, 1, 2].map(|axis| column(&rows, |it| it.position.map(|it| it[axis])));
-        let parameters: [&(dyn ToSql + Sync); 20] = [
+        let head: [&(dyn ToSql + Sync); 10] = [
             &column(requests, |it| it.cluster.cast_signed()),
             &column(requests, |it| i32::from(it.shard.0)),
             &column(requests, |it| i64::from(it.serial.era.0)),
@@ -101,18 +131,8 @@ impl Connection {
             &column(requests, |it| capped(it.after.number)),
             &firsts,
             &lasts,
-            &column(&rows, |it| it.session.0.cast_signed()),
-            &column(&rows, |it| capped(it.tick.0)),
-            &column(&rows, |it| i64::from(it.revision)),
-            &xs,
-            &ys,
-            &zs,
-            &column(&rows, |it| i64::from(it.game_version)),
-            &column(&rows, |it| it.state.as_deref()),
-            &column(&rows, |it| &it.rest[..]),
-            &column(&rows, |it| capped(it.term.0)),
         ];
-        let Some(records) = self.run(WRITE, &parameters).await? else {
+        let Some(records) = self.run_with_rows(WRITE, &head, &rows).await? else {
             return Ok(vec![Err(Failure::Empty); requests.len()]);
         };
         let outcomes: Vec<&str> = only(&records)?.try_get(0)?;
@@ -154,6 +174,46 @@ impl Connection {
             None if from.is_some() => Ok(Err(Failure::Empty)),
             None => bail!("the schema `surefoot` is incomplete: restore all of it, or drop it"),
         }
+    }
+
+    pub async fn replace(&mut self, page: &Replacement) -> Result<Result<(), Failure>> {
+        let head: [&(dyn ToSql + Sync); 10] = [
+            &page.cluster.cast_signed(),
+            &i32::from(page.shard.0),
+            &i64::from(page.expected.era.0),
+            &i64::from(page.expected.epoch.0),
+            &capped(page.expected.number),
+            &i64::from(page.serial.era.0),
+            &i64::from(page.serial.epoch.0),
+            &capped(page.serial.number),
+            &page.first.cast_signed(),
+            &page.last.cast_signed(),
+        ];
+        let raised = self.run_with_rows(REPLACE, &head, &Vec::from_iter(&page.rows)).await?;
+        Ok(raised.filter(|it| !it.is_empty()).map(drop).ok_or(Failure::Superseded))
+    }
+
+    /// Runs a statement whose last ten parameters are the columns of `rows`.
+    async fn run_with_rows(
+        &mut self,
+        text: &'static str,
+        head: &[&(dyn ToSql + Sync)],
+        rows: &[&Row],
+    ) -> Result<Option<Vec<Record>>> {
+        let [xs, ys, zs] = [0, 1, 2].map(|axis| column(rows, |it| it.position.map(|it| it[axis])));
+        let columns: [&(dyn ToSql + Sync); 10] = [
+            &column(rows, |it| it.session.0.cast_signed()),
+            &column(rows, |it| capped(it.tick.0)),
+            &column(rows, |it| i64::from(it.revision)),
+            &xs,
+            &ys,
+            &zs,
+            &column(rows, |it| i64::from(it.game_version)),
+            &column(rows, |it| it.state.as_deref()),
+            &column(rows, |it| &it.rest[..]),
+            &column(rows, |it| capped(it.term.0)),
+        ];
+        self.run(text, &[head, &columns].concat()).await
     }
 
     /// `None` if the database lacks our schema.

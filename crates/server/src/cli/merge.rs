@@ -1,0 +1,85 @@
+//! `surefoot merge-store`: gives the player store the writes that only another copy of it has.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use surefoot_store::{Client, LaterShard, later_shards};
+
+use super::say;
+use crate::config::StoreConfig;
+use crate::{Config, Secrets};
+
+#[derive(Args)]
+pub struct Merge {
+    /// The other copy, in the form of `store.url`. It is only read, with the same secrets
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// The certificate that signed the other copy's, if `store.ca` did not
+    #[arg(long, value_name = "FILE")]
+    from_ca: Option<PathBuf>,
+    /// The TOML file of any of the cluster's servers, which names the store to change
+    #[arg(long, short, env = "SUREFOOT_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The file of secrets, unless the configuration names it
+    #[arg(long, env = "SUREFOOT_SECRETS", value_name = "FILE")]
+    secrets: Option<PathBuf>,
+    /// Override any key, such as store.url=postgres://...
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Do it. Without this, only list the shards
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Merge {
+    pub fn run(self) -> Result<()> {
+        let config = Config::load(self.config.as_deref(), &self.set)?;
+        let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
+        let uses_tls = self.from.starts_with("postgres") && !self.from.contains("sslmode=disable");
+        let ca = self.from_ca.or(config.store.ca.clone().filter(|_| uses_tls));
+        let store = Client::new(&config.store, secrets.for_store())?;
+        let other = Client::new(&StoreConfig { url: self.from, ca }, secrets.for_store());
+        let other = other.context("bad --from")?;
+        let ours =
+            store.describe()?.context("the player store is empty: restore a copy into it")?;
+        let theirs = other.describe().context("cannot read the other copy")?;
+        let theirs = theirs.context("the other copy is empty")?;
+        ensure!(ours.cluster == theirs.cluster, "the two copies belong to different clusters");
+
+        let later = later_shards(&ours, &theirs);
+        if later.is_empty() {
+            return say("The other copy has no later write of any shard. Nothing was done.");
+        }
+        say(&format!("The other copy has later writes of shards {}.", list(later.iter())))?;
+        say("The player store takes those shards whole from there, and keeps its others.")?;
+        let in_new_era = list(later.iter().filter(|it| it.theirs.era > it.ours.era));
+        if !in_new_era.is_empty() {
+            say(&format!(
+                "Shards {in_new_era} have begun a new era there. If a loss was accepted for that, \
+                 the player store gives up the same writes: keep a dump of it."
+            ))?;
+        }
+        ensure!(self.yes, "nothing was done: add --yes to go on");
+
+        let mut overtaken = Vec::new();
+        for &it in &later {
+            let taken = store.take_shard(&other, ours.cluster.id, it);
+            if !taken
+                .with_context(|| format!("shard {} was not finished: run this again", it.shard.0))?
+            {
+                overtaken.push(it);
+            }
+        }
+        ensure!(
+            overtaken.is_empty(),
+            "shards {} changed in the player store meanwhile: run this again",
+            list(overtaken.iter())
+        );
+        say(&format!("{} shards were taken. See `surefoot status`.", later.len()))
+    }
+}
+
+fn list<'a>(shards: impl Iterator<Item = &'a LaterShard>) -> String {
+    Vec::from_iter(shards.map(|it| it.shard.0.to_string())).join(" ")
+}
