@@ -72,6 +72,15 @@ impl Client {
         )
     }
 
+    /// How many open connections have read for `cluster`. Each of its servers keeps one, even while
+    /// it is frozen. It blocks for 2 s at most.
+    pub fn count_readers(&self, cluster: u64) -> Result<u64, Error> {
+        let connector = self.connector.clone();
+        self.wait_for(async move {
+            within(READ_LIMIT, connector.connect().await?.count_readers(cluster)).await
+        })
+    }
+
     /// Carries out an assignment. It blocks for 6 s at most.
     pub fn assign(&self, assignment: &Assignment) -> Result<(), Error> {
         let (connector, from, assignment) =

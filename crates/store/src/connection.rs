@@ -93,6 +93,13 @@ impl Connection {
         }
     }
 
+    pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {
+        match self {
+            Connection::Embedded(it) => it.count_readers(cluster).await,
+            Connection::Postgres(it) => it.count_readers(cluster).await,
+        }
+    }
+
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
         match self {
             Connection::Embedded(it) => it.assign(assignment).await,

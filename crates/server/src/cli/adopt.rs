@@ -17,6 +17,9 @@ use super::say;
 use crate::{Config, Secrets, random, unix_ms};
 
 const WRITTEN_WITHIN: Duration = Duration::from_secs(60);
+/// A running server is connected again within 2 s of a store's return, and then at one look or another.
+const LOOKS_FOR_SERVERS: u32 = 5;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Args)]
 pub struct Adopt {
@@ -63,6 +66,7 @@ impl Adopt {
             }
         };
         check_fit(&ours, found.as_ref())?;
+        found.iter().try_for_each(|found| check_unused(&store, found.cluster.id))?;
         say(match found {
             Some(_) => {
                 "The store is another cluster's, which will be shut out of it. Every player goes \
@@ -89,6 +93,21 @@ impl Adopt {
         assigned.context("the player store may not have been changed: run this again")?;
         say("The player store is this cluster's now. Start the servers, if they do not run.")
     }
+}
+
+/// A cluster that loses its store loses all that it has confirmed since each player's last save.
+fn check_unused(store: &surefoot_store::Client, owner: u64) -> Result<()> {
+    for _ in 0..LOOKS_FOR_SERVERS {
+        std::thread::sleep(LOOK_EVERY);
+        let servers = store.count_readers(owner)?;
+        ensure!(
+            servers == 0,
+            "nothing was done: the cluster that owns this store still runs, and {servers} of its \
+             servers are connected. Correct `store.url`, or stop them all first. A machine that has \
+             just vanished counts for about 10 s more"
+        );
+    }
+    Ok(())
 }
 
 /// A row's shard follows from the shard key, so only a cluster with the same key can find it.

@@ -30,6 +30,7 @@ pub enum Call<'a> {
     Describe,
     Assign(Assignment),
     Replace(Cow<'a, Replacement>),
+    CountReaders(u64),
 }
 
 pub struct Channel {

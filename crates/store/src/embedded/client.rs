@@ -29,6 +29,10 @@ impl Connection {
         self.call(Call::Describe).await
     }
 
+    pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {
+        self.call(Call::CountReaders(cluster)).await
+    }
+
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
         self.call(Call::Assign(assignment.clone())).await
     }

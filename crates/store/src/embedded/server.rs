@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::panic::catch_unwind;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -23,7 +23,10 @@ use crate::connection::within;
 const STRANGERS: usize = 256;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
 /// The kernel asks whether a server that has been silent for this long is still there.
-const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(4);
+const KEEPALIVE_EVERY: Duration = Duration::from_secs(2);
+/// The connections of a machine that has vanished end after this long, and then count as no reader.
+const VANISHED_AFTER_MS: u32 = 10_000;
 const CALLS_PER_COMMIT: usize = 64;
 const READING_THREADS: usize = 4;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(50);
@@ -36,6 +39,8 @@ type Confirm = Box<dyn FnOnce()>;
 pub struct Server {
     file: File,
     keys: Mutex<Keyring>,
+    /// The cluster that each connection reads for. An entry dies with its connection.
+    readers: Mutex<Vec<Weak<u64>>>,
 }
 
 impl Server {
@@ -44,7 +49,7 @@ impl Server {
         let keys = keyring(peers)?.into();
         let file = catch_unwind(|| File::open(dir)).unwrap_or(Err(anyhow!("it is damaged")));
         let file = file.with_context(|| format!("cannot open the store in {}", dir.display()))?;
-        Ok(Arc::new(Server { file, keys }))
+        Ok(Arc::new(Server { file, keys, readers: Mutex::default() }))
     }
 
     /// Lets later connections in by these secrets.
@@ -111,21 +116,41 @@ impl Server {
     ) -> Result<()> {
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE_AFTER)?;
+        sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_EVERY)?;
+        sockopt::set_tcp_user_timeout(&stream, VANISHED_AFTER_MS)?;
         let keys = self.keys.lock().clone();
         let mut channel = within(HANDSHAKE_LIMIT, Channel::accept(stream, &keys)).await?;
         drop(place);
+        let mut reader = None;
         loop {
-            self.clone().answer(&mut channel, &changes).await?;
+            self.clone().answer(&mut channel, &changes, &mut reader).await?;
         }
+    }
+
+    fn add_reader(&self, cluster: u64) -> Arc<u64> {
+        let (reader, mut readers) = (Arc::new(cluster), self.readers.lock());
+        readers.retain(|it| it.strong_count() > 0);
+        readers.push(Arc::downgrade(&reader));
+        reader
+    }
+
+    fn count_readers(&self, cluster: u64) -> u64 {
+        let readers = self.readers.lock();
+        readers.iter().filter_map(Weak::upgrade).filter(|it| **it == cluster).count() as u64
     }
 
     async fn answer(
         self: Arc<Self>,
         channel: &mut Channel,
         changes: &mpsc::Sender<Change>,
+        reader: &mut Option<Arc<u64>>,
     ) -> Result<()> {
         match channel.receive().await? {
+            Call::CountReaders(cluster) => channel.send(&self.count_readers(cluster)).await,
             Call::Read(it) => {
+                if let Some(first) = it.first() {
+                    reader.get_or_insert_with(|| self.add_reader(first.cluster));
+                }
                 channel.send(&spawn_blocking(move || self.file.read(&it)).await??).await
             }
             Call::Describe => {

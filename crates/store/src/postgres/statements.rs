@@ -6,7 +6,7 @@ use surefoot_node::map::Cluster;
 use surefoot_node::store::{Assignment, Description, Failure, Request, Row, Serial, Term};
 use surefoot_wire::Epoch;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::types::ToSql;
+use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Row as Record, Statement};
 
 use super::primary::{Session, unless_missing};
@@ -35,6 +35,14 @@ const DESCRIBE: &str = "select (select record::text from surefoot.cluster),
     from surefoot.shards where 'surefoot.players_pkey'::regclass is not null";
 
 const ASSIGN: &str = "call surefoot.assign($1, $2, $3, $4, $5, $6, null)";
+
+/// A session that reads for a cluster holds a shared lock on that cluster's ID until it ends. The
+/// lock keeps nobody out, and is there only to be counted.
+const ANNOUNCE_READER: &str = "select pg_advisory_lock_shared($1)";
+
+const COUNT_READERS: &str = "select count(*) from pg_locks
+    where locktype = 'advisory' and objsubid = 1 and (classid::bigint << 32 | objid::bigint) = $1
+        and database = (select oid from pg_database where datname = current_database())";
 
 /// It is no procedure, so that it works on the schemas that exist already. A writer that the lock
 /// has waited for has changed the serial, so the statement never acts on an outdated snapshot.
@@ -71,14 +79,20 @@ const REPLACE: &str = "with allowed as (
 pub struct Connection {
     session: Session,
     prepared: Vec<(&'static str, Statement)>,
+    is_announced: bool,
 }
 
 impl Connection {
     pub fn new(session: Session) -> Connection {
-        Connection { session, prepared: Vec::new() }
+        Connection { session, prepared: Vec::new(), is_announced: false }
     }
 
     pub async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
+        if let Some(first) = requests.first().filter(|_| !self.is_announced) {
+            let cluster = first.cluster.cast_signed();
+            self.session.client.query_typed(ANNOUNCE_READER, &[(&cluster, Type::INT8)]).await?;
+            self.is_announced = true;
+        }
         let shards = column(requests, |it| i32::from(it.shard.0));
         let spans = column(requests, |it| Span::of(&it.op));
         let firsts = column(&spans, |it| it.first.cast_signed());
@@ -151,6 +165,11 @@ impl Connection {
         let (found, needed) = (serials.len(), usize::from(cluster.shards));
         ensure!(found == needed, "surefoot.shards has {found} rows, and should have {needed}");
         Ok(Some(Description { cluster, serials }))
+    }
+
+    pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {
+        let found = self.session.client.query_one(COUNT_READERS, &[&cluster.cast_signed()]).await?;
+        Ok(found.try_get::<_, i64>(0)?.try_into()?)
     }
 
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {

@@ -1,4 +1,4 @@
-//! Two copies of one store: merging them, in each real store and from one kind into the other.
+//! What an operator's commands need of the real stores: merging two copies, and counting readers.
 
 use std::sync::Mutex;
 
@@ -84,4 +84,28 @@ fn the_embedded_store_takes_the_later_shards_of_another_copy() {
         &ours.client(),
         &theirs.client(),
     );
+}
+
+fn readers_are_counted_by_cluster_until_they_hang_up(connect: impl Fn() -> Client) {
+    let (operator, ours, theirs) = (connect(), connect(), connect());
+    operator.found();
+    let counts = || [CLUSTER, 1].map(|cluster| operator.count_readers(cluster).unwrap());
+    assert_eq!(counts(), [0, 0]);
+    insist(&ours, &fetch(1)).unwrap();
+    insist(&theirs, &Request { cluster: 1, ..fetch(1) }).unwrap_err();
+    wait_for("one reader each", || (counts() == [1, 1]).then_some(()));
+    drop(ours);
+    wait_for("ours has gone", || (counts() == [0, 1]).then_some(()));
+}
+
+#[test]
+fn postgres_counts_each_clusters_readers() {
+    let store = Database::start();
+    readers_are_counted_by_cluster_until_they_hang_up(|| store.client());
+}
+
+#[test]
+fn the_embedded_store_counts_each_clusters_readers() {
+    let store = Embedded::start();
+    readers_are_counted_by_cluster_until_they_hang_up(|| store.client());
 }
