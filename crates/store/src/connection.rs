@@ -70,7 +70,8 @@ impl Connector {
 }
 
 impl Connection {
-    /// Gives one outcome for each request, in order.
+    /// Gives one outcome for each request, in order, until their rows fill a page. The others must
+    /// be asked again.
     pub async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
         match self {
             Connection::Embedded(it) => it.read(requests).await,

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use surefoot_node::store::{Answer, Failure, Request, Serial};
+use surefoot_node::store::{Answer, Failure, PAGE_BYTES, Request, Row, Serial};
 use surefoot_wire::ShardId;
 use tokio::sync::{mpsc as queue, watch};
 
@@ -22,7 +22,7 @@ pub const WRITE_LIMIT: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// A connection that is younger than this leads to the present primary.
 const FRESH_FOR: Duration = Duration::from_secs(1);
-/// A batch takes no more requests once it reads or writes this many rows.
+/// A batch takes no more requests once it reads or writes this many rows, or writes a page of bytes.
 const BATCH_ROWS: usize = 1_024;
 /// Requests beyond this many are answered [`Failure::Unavailable`] at once.
 const QUEUED_REQUESTS: usize = 65_536;
@@ -86,7 +86,8 @@ impl Lane {
 
     /// Runs until nobody can send it a request.
     pub async fn run(mut self) {
-        while let Some((requests, debts)) = self.next_batch().await {
+        let (mut requests, mut debts) = (Vec::new(), Vec::new());
+        while self.fill_batch(&mut requests, &mut debts).await {
             if self.other_failed.borrow_and_update().has_changed() {
                 self.connection = None;
             }
@@ -96,29 +97,39 @@ impl Lane {
             };
             self.log_change(outcomes.as_ref().err());
             if let Ok(outcomes) = outcomes {
-                debts.into_iter().zip(outcomes).for_each(|(mut debt, it)| debt.outcome = it);
+                // Large rows may leave some reads unanswered, and those begin the next batch.
+                requests.drain(..outcomes.len());
+                let paid = debts.drain(..outcomes.len());
+                paid.zip(outcomes).for_each(|(mut debt, it)| debt.outcome = it);
                 continue;
             }
             self.connection = None;
             self.tell_other.send_replace(());
             // Those in the queue have waited as long as this batch, and their senders will retry.
-            drop(debts);
+            requests.clear();
+            debts.clear();
             (0..self.queue.len()).for_each(|_| drop(self.queue.try_recv()));
             tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
         }
     }
 
-    async fn next_batch(&mut self) -> Option<(Vec<Request>, Vec<Debt>)> {
-        let (mut batch, mut rows) = ((Vec::new(), Vec::new()), 0usize);
-        let mut next = Some(self.queue.recv().await?);
-        while let Some((request, debt)) = next {
-            let own_rows = written(&request).len().max(Span::of(&request.op).limit).max(1);
-            rows = rows.saturating_add(own_rows);
-            batch.0.push(request);
-            batch.1.push(debt);
-            next = (rows < BATCH_ROWS).then(|| self.queue.try_recv().ok()).flatten();
+    /// Waits for a request, unless some are left over. Returns false once nobody can send one.
+    async fn fill_batch(&mut self, requests: &mut Vec<Request>, debts: &mut Vec<Debt>) -> bool {
+        let rows_of = |it: &Request| written(it).len().max(Span::of(&it.op).limit).max(1);
+        let mut rows = requests.iter().map(rows_of).fold(0, usize::saturating_add);
+        let mut bytes = 0;
+        while rows < BATCH_ROWS && bytes < PAGE_BYTES {
+            let next = match requests.is_empty() {
+                true => self.queue.recv().await,
+                false => self.queue.try_recv().ok(),
+            };
+            let Some((request, debt)) = next else { break };
+            rows = rows.saturating_add(rows_of(&request));
+            bytes += written(&request).iter().map(Row::bytes).sum::<usize>();
+            requests.push(request);
+            debts.push(debt);
         }
-        Some(batch)
+        !requests.is_empty()
     }
 
     /// A deposed primary lacks the writes that its successor has confirmed. That is no loss, so
@@ -127,7 +138,8 @@ impl Lane {
         let mut is_fresh = self.connection.as_ref().is_none_or(|it| it.0.elapsed() < FRESH_FOR);
         loop {
             let outcomes = within(READ_LIMIT, self.connected().await?.read(requests)).await?;
-            ensure!(outcomes.len() == requests.len(), "the answer does not fit the question");
+            let fits = (1..=requests.len()).contains(&outcomes.len());
+            ensure!(fits, "the answer does not fit the question");
             if is_fresh || !outcomes.contains(&Err(Failure::Behind)) {
                 return Ok(outcomes);
             }

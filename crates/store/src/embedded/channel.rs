@@ -20,7 +20,7 @@ use crate::rules::Replacement;
 /// Its last byte is the version of the protocol.
 const MAGIC: [u8; 8] = *b"surefoo\x03";
 const LENGTH_BYTES: usize = 4;
-pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// What a client sends. The reply is what [`crate::connection::Connection`]'s method returns.
 #[derive(Serialize, Deserialize)]

@@ -7,10 +7,9 @@ use anyhow::{Context, Result, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
 use surefoot_game::Era;
 use surefoot_node::map::Cluster;
-use surefoot_node::store::{Assignment, Description, Failure, Request, Row, Serial};
+use surefoot_node::store::{Assignment, Description, Failure, PAGE_BYTES, Request, Row, Serial};
 use surefoot_wire::Epoch;
 
-use super::channel::MAX_MESSAGE_BYTES;
 use crate::rules::{Outcome, Replacement, Span, admit, check_owner, written};
 
 const FILE_NAME: &str = "players.redb";
@@ -58,25 +57,35 @@ impl File {
         let snapshot = self.0.begin_read()?;
         let owner = read_cluster(&snapshot.open_table(CLUSTER)?)?.map(|cluster| cluster.id);
         let (shards, players) = (snapshot.open_table(SHARDS)?, snapshot.open_table(PLAYERS)?);
-        let mut bytes = 0;
-        let read = |request: &Request| {
+        let read = |request: &Request| -> Result<Outcome> {
             let (shard, span) = (request.shard.0, Span::of(&request.op));
             if let Err(failure) = admit(request, owner, read_serial(&shards, shard)?) {
                 return Ok(Err(failure));
             }
-            let mut rows = Vec::new();
+            let (mut rows, mut bytes) = (Vec::new(), 0);
             for entry in players.range((shard, span.first)..=(shard, span.last))?.take(span.limit) {
                 let (key, value) = entry?;
-                bytes += value.value().len();
-                ensure!(bytes <= MAX_MESSAGE_BYTES, "the answer would be too long");
                 let Some(row) = decode(key.value(), value.value()) else {
                     return Ok(Err(Failure::Unavailable));
                 };
+                bytes += row.bytes();
                 rows.push(row);
+                if bytes >= PAGE_BYTES {
+                    break;
+                }
             }
             Ok(Ok(rows))
         };
-        requests.iter().map(read).collect()
+        let (mut outcomes, mut bytes) = (Vec::new(), 0);
+        for request in requests {
+            let outcome = read(request)?;
+            bytes += outcome.iter().flatten().map(Row::bytes).sum::<usize>();
+            outcomes.push(outcome);
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(outcomes)
     }
 
     pub fn describe(&self) -> Result<Option<Description>> {

@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, bail, ensure};
 use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::map::Cluster;
-use surefoot_node::store::{Assignment, Description, Failure, Request, Row, Serial, Term};
+use surefoot_node::store::{
+    Assignment, Description, Failure, PAGE_BYTES, Request, Row, Serial, Term,
+};
 use surefoot_wire::Epoch;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
@@ -13,19 +15,29 @@ use super::primary::{Session, unless_missing};
 use crate::rules::{Outcome, Replacement, Span, admit, written};
 
 /// One statement has one snapshot, so each row is as new as the serial that it is checked by.
-/// Each request gets one record at least. `pg_restore` makes the index after it has loaded the
-/// rows, so while the index is missing, a player that has no row may not be new.
-const READ: &str = "select asked.n, (select id from surefoot.cluster), era, epoch, number,
-        id::text, tick, revision, game_version, x_mm, y_mm, z_mm, state, rest, term
+/// `pg_restore` makes the index after it has loaded the rows, so while the index is missing, a player
+/// that has no row may not be new. A request is cut short once its own rows have `$5` bytes, and left
+/// out once those of earlier requests have. Any other gets one record at least.
+const READ: &str = "select * from (
+    select asked.n, (select id from surefoot.cluster) as owner, era, epoch, number,
+        id::text, tick, revision, game_version, x_mm, y_mm, z_mm, state, rest, term,
+        coalesce(own_before, 0) as own_before,
+        coalesce(sum(bytes) over (order by asked.n groups between unbounded preceding and 1 preceding), 0)
+            as others_before
     from unnest($1::integer[], $2::bigint[], $3::bigint[], $4::bigint[])
         with ordinality as asked(shard, first, last, most, n)
     left join surefoot.shards using (shard)
     left join lateral (
-        select * from surefoot.players
-        where shard = asked.shard and id between surefoot.unsigned(first) and surefoot.unsigned(last)
-        order by id limit most
+        select *, sum(bytes) over (order by id rows unbounded preceding) - bytes as own_before
+        from (
+            select *, coalesce(length(state), 0) + length(rest) as bytes from surefoot.players
+            where shard = asked.shard
+                and id between surefoot.unsigned(first) and surefoot.unsigned(last)
+            order by id limit most
+        ) as spanned
     ) as found on true
-    where 'surefoot.players_pkey'::regclass is not null";
+    where 'surefoot.players_pkey'::regclass is not null
+    ) as answers where own_before < $5::bigint and others_before < $5::bigint";
 
 const WRITE: &str = "call surefoot.write($1, $2, $3, $4, $5, $6, $7, $8, $9, $10,
     $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, null)";
@@ -98,7 +110,10 @@ impl Connection {
         let firsts = column(&spans, |it| it.first.cast_signed());
         let lasts = column(&spans, |it| it.last.cast_signed());
         let limits = column(&spans, |it| capped(it.limit as u64));
-        let Some(records) = self.run(READ, &[&shards, &firsts, &lasts, &limits]).await? else {
+        let most_bytes = capped(PAGE_BYTES as u64);
+        let Some(records) =
+            self.run(READ, &[&shards, &firsts, &lasts, &limits, &most_bytes]).await?
+        else {
             return Ok(vec![Err(Failure::Empty); requests.len()]);
         };
         let mut outcomes: Vec<Option<Outcome>> = vec![None; requests.len()];
@@ -119,12 +134,9 @@ impl Connection {
                 (Err(_), _) => {}
             }
         }
-        let finish = |outcome: Option<Outcome>| {
-            let mut outcome = outcome.context("a request has no record")?;
-            outcome.iter_mut().for_each(|rows| rows.sort_by_key(|row| row.session));
-            Ok(outcome)
-        };
-        outcomes.into_iter().map(finish).collect()
+        let mut outcomes = Vec::from_iter(outcomes.into_iter().map_while(|outcome| outcome));
+        outcomes.iter_mut().flatten().for_each(|rows| rows.sort_by_key(|row| row.session));
+        Ok(outcomes)
     }
 
     pub async fn write(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::MemoryStore;
 use surefoot_node::store::Failure::{Behind, Empty, Foreign, Superseded};
-use surefoot_node::store::{Assignment, Op, Request, Row, Serial, Term};
+use surefoot_node::store::{Assignment, Op, PAGE_BYTES, Request, Row, Serial, Term};
 use surefoot_wire::ShardId;
 
 use crate::database::Database;
@@ -45,6 +45,7 @@ on_every_store! {
     rows_come_back_whole_and_only_newer_ones_replace_them,
     serials_fence_old_leaders_and_reveal_lost_writes,
     an_assignment_raises_serials_and_keeps_every_row,
+    large_rows_end_a_page_early_and_many_reads_of_them_are_all_answered,
     one_of_twenty_founders_wins,
     random_requests_get_the_answers_of_the_model,
 }
@@ -134,6 +135,20 @@ fn an_assignment_raises_serials_and_keeps_every_row(store: &impl Subject) {
     assert_eq!(store.ask(Request { cluster: 2, ..fetch(1) }), Err(Superseded));
     let anew = Request { cluster: 2, serial: serial(5, 1, 1), ..fetch(1) };
     assert_eq!(store.ask(anew), Ok(vec![row(1, 1)]));
+}
+
+fn large_rows_end_a_page_early_and_many_reads_of_them_are_all_answered(store: &impl Subject) {
+    store.found();
+    let large = |id| Row { rest: vec![id as u8; PAGE_BYTES / 4], ..row(id, 1) };
+    let rows = Vec::from_iter((1..=10).map(large));
+    for (rows, number) in rows.chunks(4).zip(1..) {
+        assert_eq!(store.ask(write(number, rows)), DONE);
+    }
+    assert!(store.ask(scan(None, 256)).unwrap() == rows[..4]);
+    assert!(store.ask(scan(Some(8), 256)).unwrap() == rows[8..]);
+    let answers = store.ask_all((1..=10).map(fetch).chain([scan(Some(2), 256)]).collect());
+    let expected = rows.chunks(1).chain([&rows[2..6]]).map(|it| Ok(it.to_vec()));
+    assert!(answers.into_iter().eq(expected));
 }
 
 /// On a busy machine a founder may time out, and then tries again as a server would.
