@@ -1,0 +1,45 @@
+# A sixth check of the replaced tests
+
+A reader who wrote none of them compared three changed tests with those of `9de5545`. Each old one was wrong, or no longer reached its case. Two of the new ones had given something up, and are tightened.
+
+## Two added servers
+
+`two_servers_are_added_and_take_their_share`, changed in "Judge added servers by their shards, which is what an idle cluster evens out".
+
+**The old assertion was wrong.** It allowed the busiest of five servers 18 of 60 sessions. With shards spread perfectly, a random shard key gives one server more in about 11% of runs. It did in 5 of our 41 trials.
+
+**The new one is stricter about shards:** a new server that took nothing passed before, and cannot now. **It was laxer about sessions,** since one server could hold 58 of the 60.
+The test now also allows the busiest 30. Even with shards at the limit, chance exceeds that in fewer than 1 run of 50,000.
+
+All 41 trials met the new assertions. In 40 the busiest server ended with 20 or 21 of 96 shards. In one, on cores that a compiler and three other checks shared, balance was still at work and it had 23, which is the most that passes.
+
+## A stop under the manifests
+
+`the_manifests_make_a_cluster_that_prometheus_can_watch`, changed in "Let balance move shards while the manifests' test checks a stop".
+
+**The old assertion was wrong.** It wanted no shard `moving` at the instant of a server's exit. Nothing promises that, and balance may be handing a shard between two other servers.
+
+The new one still fails if the drain leaves a shard behind, because `status` names the last *active* leader, and the manifest gives the first pod ID 0.
+**It was laxer about time:** a shard could stay unserved for 40 s. Each shard that is moving at the exit must now be served within T3's 2 s. That passed 8 runs of 8 on busy cores.
+
+## The witness's wrong byte
+
+The forgery "one byte is wrong", changed in "Send a digest with all step codes". **It is as strict.** Its purpose is to show that the replay catches a wrong state (S5).
+Step codes now have a digest, which gives the byte away first. Without the digest the forged reply is what it was before. Two other forgeries have a state and a digest that disagree.
+
+## Seed 5220
+
+`sim --story within --seeds 5220` broke S11: "a command was kept out for 3.199s". **The referee was wrong, and no cure is.** We logged each request for that player, who was not in memory.
+
+| At | What happened |
+| --- | --- |
+| 3.159 s | The command is refused, because the store, which loses 3% of requests in this run, has lost the read |
+| 3.200 s | The backend tries again, and its request goes astray. The answer, that this is not the leader, comes at 5.945 s, as server 4 wakes from a pause |
+| 3.800 to 6.069 s | The store is away. No request for this player reaches its leader |
+| 6.358 s | The command is refused, because the store has lost the next read too |
+
+The leader got two requests, and each time it asked the store at once. For a player who is not in memory, [S11 holds again 2 s after the store is back](../docs/promises.md), which is 8.069 s.
+The referee granted that only if a read of this very player had met the outage.
+
+It now also counts from the end of the last outage when the store loses a later read of that player. The seed's trace is the same up to the old failure, and then it passes.
+Nothing changes for a player who is in memory, or in a run with no outage. This change is the reader's own, and nobody else has checked it yet.
