@@ -1,6 +1,7 @@
 //! A game with bugs planted in it, to test that each costs only the player who meets it.
 
 use std::hint::black_box;
+use std::path::Path;
 
 use bytemuck::{Pod, bytes_of, bytes_of_mut};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,9 @@ impl Bug {
     }
 
     fn strike(self) {
+        if std::env::var_os(MENDED_BY_FILE).is_some_and(|file| Path::new(&file).exists()) {
+            return;
+        }
         match self {
             Bug::Panic => panic!("{PLANTED_PANIC}"),
             Bug::Loop => while black_box(true) {},
@@ -57,6 +61,10 @@ impl Bug {
         }
     }
 }
+
+/// A variable of the environment. While the file that it names exists, no bug strikes in that process,
+/// so one server can make steps that the others cannot replay.
+pub const MENDED_BY_FILE: &str = "SUREFOOT_MENDED_BY_FILE";
 
 /// What [`Bug::Panic`] says.
 pub const PLANTED_PANIC: &str = "a bug that was planted in the game";

@@ -198,9 +198,15 @@ impl AdminClient {
     }
 
     /// Lets a quarantined player log in again.
+    ///
+    /// Only one server is asked, since a release that has ended it would end the next one too.
     pub fn release(&self, session: SessionId, how: Release) -> Result<(), AdminError> {
-        let path = format!("/v1/players/{session}/release");
-        self.send(Method::POST, &path, |it| it.query(&how).timeout(self.command_patience)).map(drop)
+        // This finds a server that answers.
+        self.status()?;
+        let url =
+            format!("{}/v1/players/{session}/release", self.urls[self.preferred.load(Relaxed)]);
+        let request = self.http.post(url).bearer_auth(self.token.reveal()).query(&how);
+        accepted(request.timeout(self.command_patience).send()?).map(drop)
     }
 
     /// Tells a server to hand its shards over. Returns at once.
@@ -230,8 +236,9 @@ impl AdminClient {
     }
 
     /// Restores up to [`MAX_BULK`] exported players.
-    pub fn import(&self, players: &[Player]) -> Result<Imported, AdminError> {
-        self.post("/v1/import", &players)
+    pub fn import(&self, players: &[Player], restore: Restore) -> Result<Imported, AdminError> {
+        let finish = |it: RequestBuilder| it.query(&restore).json(players);
+        Ok(self.send(Method::POST, "/v1/import", finish)?.json()?)
     }
 
     /// Subscribes to the feed. It ends when the connection does.

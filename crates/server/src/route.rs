@@ -31,25 +31,38 @@ impl Hub {
         let deadline = Instant::now() + patience;
         let mut responses = vec![Response::Failed(Failure::NotLeader); requests.len()];
         loop {
-            let groups = self.address(requests, &responses);
-            let attempts = groups.iter().map(|(&server, group)| async move {
-                let forwarded_requests =
-                    group.iter().map(|(at, _, to)| (to.worker.index, requests[*at].clone()));
-                tokio::select! {
-                    answers = self.deliver(server, forwarded_requests.collect()) => answers,
-                    () = self.until_any_moves(group) => None,
-                    () = sleep_until(deadline) => None,
-                }
-            });
-            for (group, answers) in groups.values().zip(join_all(attempts).await) {
-                for (&(at, ..), answer) in group.iter().zip(answers.unwrap_or_default()) {
-                    responses[at] = answer;
-                }
-            }
+            self.attempt(requests, &mut responses, deadline).await;
             if !responses.iter().any(needs_repeating) || Instant::now() + RETRY_AFTER > deadline {
                 return responses;
             }
             sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// For a request that may end the leader which takes it, and so must not follow the shard.
+    pub async fn ask_once(&self, request: Request) -> Response {
+        let mut responses = [Response::Failed(Failure::NotLeader)];
+        self.attempt(&[request], &mut responses, Instant::now() + PATIENCE).await;
+        let [response] = responses;
+        response
+    }
+
+    /// Sends each request that needs repeating to its present leader.
+    async fn attempt(&self, requests: &[Request], responses: &mut [Response], deadline: Instant) {
+        let groups = self.address(requests, responses);
+        let attempts = groups.iter().map(|(&server, group)| async move {
+            let forwarded_requests =
+                group.iter().map(|(at, _, to)| (to.worker.index, requests[*at].clone()));
+            tokio::select! {
+                answers = self.deliver(server, forwarded_requests.collect()) => answers,
+                () = self.until_any_moves(group) => None,
+                () = sleep_until(deadline) => None,
+            }
+        });
+        for (group, answers) in groups.values().zip(join_all(attempts).await) {
+            for (&(at, ..), answer) in group.iter().zip(answers.unwrap_or_default()) {
+                responses[at] = answer;
+            }
         }
     }
 

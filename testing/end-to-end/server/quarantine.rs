@@ -159,3 +159,57 @@ fn no_shard_stalls_when_players_end_every_server_at_once() {
     assert!((2..=3).contains(&restarts), "{restarts} servers ended");
     alice.plays_on();
 }
+
+/// Restarts the servers that end, until all is protected and `is_done`.
+fn supervise(rig: &mut Rig, is_done: impl Fn(&AdminClient) -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let is_well = |it: AdminClient| it.status().is_ok_and(|it| it.is_protected()) && is_done(&it);
+    while !(0..rig.configs.len()).all(|server| is_well(rig.admin(server))) {
+        assert!(Instant::now() < deadline, "the cluster has not recovered");
+        rig.ended().into_iter().for_each(|server| rig.start(server));
+        sleep(Duration::from_millis(10));
+    }
+}
+
+/// A player with a saved step whose replay crashes every server.
+fn player_whose_replay_crashes(rig: &mut Rig) -> SessionId {
+    // The owner may log a whole state after that step, or hand the shard over before it.
+    for session in (1..10).map(SessionId) {
+        let (player, owner) = (Player::playing(&rig.admin(0), session), rig.owner(session));
+        let mended = rig.file(&format!("mended-{owner}"));
+        std::fs::write(&mended, "").unwrap();
+        player.send(Bug::Crash.trigger());
+        let goal = player.seen().tick + 20;
+        wait_until("it is saved", || {
+            player.seen().tick >= goal || matches!(player.seen().status, Status::Ended(_))
+        });
+        rig.kill(owner);
+        std::fs::remove_file(mended).unwrap();
+        rig.start(owner);
+        supervise(rig, |admin| admin.quarantine().is_ok());
+        let is_it = |it: &Incident| it.session == session && it.call == Call::Replay;
+        if rig.admin(0).quarantine().unwrap().iter().any(is_it) {
+            return session;
+        }
+    }
+    panic!("every replay succeeded");
+}
+
+#[test]
+fn a_release_whose_replay_crashes_ends_one_server_and_with_a_loss_accepted_none() {
+    let mut rig = buggy(5);
+    let session = player_whose_replay_crashes(&mut rig);
+    let id = session.to_string();
+    // The command line may lose the server that it is talking to, or that server may lose the owner.
+    for first_after_owner in [0, 1] {
+        let mut addresses = Vec::from_iter(rig.configs.iter().map(|it| it.admin.bind.to_string()));
+        addresses.rotate_left((rig.owner(session) + first_after_owner) % 5);
+        rig.cli(&["release", &id, "--cluster", &addresses.join(",")]).unwrap_err();
+        sleep(Duration::from_secs(1));
+        assert!(rig.ended().len() <= 1, "these ended: {:?}", rig.ended());
+        supervise(&mut rig, |_| true);
+    }
+    rig.cli(&["release", &id, "--accept-loss"]).unwrap();
+    Player::playing(&rig.admin(0), session);
+    assert!(rig.ended().is_empty());
+}

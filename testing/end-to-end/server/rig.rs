@@ -7,7 +7,7 @@ use std::process::{Child, Command, ExitStatus};
 use std::sync::{Mutex, MutexGuard};
 
 use rustix::process::{Pid, Signal, kill_process};
-use surefoot_game::SessionId;
+use surefoot_game::{MENDED_BY_FILE, SessionId};
 use surefoot_node::map::ServerId;
 use surefoot_server::config::{CoordinatorConfig, StoreConfig};
 use surefoot_server::{AdminClient, Config, Secrets};
@@ -95,6 +95,7 @@ impl Rig {
         self.configs[server].write(&file).unwrap();
         let mut command = Command::new(self.program);
         command.env_clear().args(["serve", "--stop-with-parent", "--config"]).arg(file);
+        command.env(MENDED_BY_FILE, self.file(&format!("mended-{server}")));
         command
     }
 

@@ -56,7 +56,7 @@ impl<G: Playtest> World<G> {
     pub fn judge_deletions(&mut self, asked_at: Time, request: &Request, response: &Response) {
         let Deletions { refused, created, deleted_at, stored_at, .. } = &mut self.deletions;
         match (request, response) {
-            (Request::Command { session, .. }, Response::Commanded(_))
+            (Request::Command { session, .. }, Response::Commanded(..))
                 if IDS.contains(&session.0) =>
             {
                 created.push(*session);

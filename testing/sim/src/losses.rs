@@ -111,11 +111,13 @@ impl<G: Playtest> World<G> {
             placement.in_era(placement.era.next(world.unix_ms() / 1_000))
         });
         self.losses.restored = true;
-        for Player { session, state, commands, .. } in self.losses.backup.clone().into_values() {
+        for Player { session, tick, state, commands, .. } in
+            self.losses.backup.clone().into_values()
+        {
             self.outcome.players_restored += 1;
             let commands = commands.unwrap_or_default();
             self.tell_players_of_import(session, &state, &commands);
-            let import = Request::Import { session, state, commands };
+            let import = Request::Import { session, tick, state, commands, after: None };
             self.ask(self.cluster.shard_of(session), import, None);
         }
     }
@@ -160,7 +162,7 @@ impl<G: Playtest> World<G> {
         self.judge_dormant_players(&request, response);
         self.judge_deletions(asked_at, &request, response);
         match (request, response) {
-            (Request::Command { session, .. }, Response::Commanded(_))
+            (Request::Command { session, .. }, Response::Commanded(..))
                 if OFFLINE_IDS.contains(&session.0) =>
             {
                 self.losses.offline.entry(session).or_insert(self.now);

@@ -5,20 +5,22 @@ use std::thread::LocalKey;
 use std::time::Duration;
 
 use surefoot_client::{Ending, Status};
-use surefoot_game::{Era, SessionId};
+use surefoot_game::{Era, Game, SessionId};
 use surefoot_node::admin::{Failure, Request, RequestId, Response};
 use surefoot_node::counters::Count;
 use surefoot_node::incident::{Call, Cause};
-use surefoot_node::map::Version;
 use surefoot_node::outbox::Outbox;
 use surefoot_node::status::{Condition, Load};
 use surefoot_wire::{Epoch, ShardId};
 
-use crate::cluster::toy::{DRIFTS, PANICS};
+use crate::cluster::toy::{DRIFTS, PANICS, Toy};
 use crate::cluster::{Cluster, SERVERS, ports};
 use crate::damage::answer;
+use crate::losses::import;
+use crate::store::begin_era;
 
 const ALICE: SessionId = SessionId(0);
+const BOB: SessionId = SessionId(1);
 
 type Quirk = &'static LocalKey<Cell<bool>>;
 
@@ -214,15 +216,63 @@ fn a_player_whom_nobody_can_replay_is_kept_and_shown_to_nobody_until_the_right_b
     }
 }
 
-#[test]
-fn a_new_era_gives_up_the_steps_that_nobody_can_replay() {
+/// Neither player can be replayed, and the shard has entered a new era since.
+fn stranded() -> Cluster {
     let mut cluster = fail_over(&DRIFTS, 2);
-    let (version, placement) = &cluster.placement;
-    cluster.placement = (Version(version.0 + 1), placement.in_era(Era(1)));
+    let refused = answer(&mut cluster, Request::GiveUpSteps { session: ALICE });
+    assert_eq!(refused, Response::Failed(Failure::Unreplayed(ALICE)));
+    begin_era(&mut cluster);
     cluster.run(100);
-    let release = Request::Release { session: ALICE, drop_commands: false };
-    assert_eq!(answer(&mut cluster, release), Response::Done);
+    cluster
+}
+
+/// A player from an earlier era goes by way of the store, and is busy meanwhile.
+fn repeat_once(cluster: &mut Cluster, request: Request) -> Response {
+    assert_eq!(answer(cluster, request.clone()), Response::Failed(Failure::Busy));
+    cluster.run(50);
+    answer(cluster, request)
+}
+
+#[test]
+fn giving_up_one_players_steps_in_a_new_era_keeps_those_of_another() {
+    let mut cluster = stranded();
+    let (seen, state) = cluster.players[1].client.confirmed().map(|it| (it.0, *it.1)).unwrap();
+    assert_eq!(repeat_once(&mut cluster, Request::GiveUpSteps { session: ALICE }), Response::Done);
+    let release = |session| Request::Release { session, drop_commands: false };
+    assert_eq!(answer(&mut cluster, release(ALICE)), Response::Done);
     cluster.players[0].log_in_again(cluster.now);
     cluster.run_until(|it| it.confirmed(0).is_some());
     assert_eq!(cluster.confirmed(0).unwrap().era(), Era(1));
+
+    let unreplayed = Response::Failed(Failure::Unreplayed(BOB));
+    assert_eq!(answer(&mut cluster, Request::Read { session: BOB }), unreplayed);
+    let export = |after| Request::Export { shard: ShardId(0), after };
+    let exported = answer(&mut cluster, export(Some(ALICE)));
+    assert_eq!(exported, Response::Failed(Failure::Unreadable(BOB)));
+    let Response::Incidents(kept) =
+        answer(&mut cluster, Request::Quarantined { shard: ShardId(0) })
+    else {
+        panic!()
+    };
+    let mut expected = state;
+    for (_, input) in kept[0].inputs.iter().filter(|(tick, _)| *tick > seen) {
+        Toy.step(&mut expected, input[..].try_into().unwrap());
+    }
+    cluster.players[1].log_in_again(cluster.now);
+    cluster.run(50);
+    assert_eq!(cluster.players[1].client.status(cluster.now), Status::Ended(Ending::Quarantined));
+
+    assert_eq!(repeat_once(&mut cluster, release(BOB)), Response::Done);
+    let read = answer(&mut cluster, Request::Read { session: BOB });
+    assert!(matches!(read, Response::Players(found) if found[0].state == expected));
+}
+
+#[test]
+fn a_restore_or_a_deletion_gives_up_the_steps_of_only_the_player_whom_it_names() {
+    for request in [import(ALICE, vec![9; 70]), Request::Delete { session: ALICE, key: 1 }] {
+        let mut cluster = stranded();
+        assert!(!matches!(repeat_once(&mut cluster, request), Response::Failed(_)));
+        let read = answer(&mut cluster, Request::Read { session: BOB });
+        assert_eq!(read, Response::Failed(Failure::Unreplayed(BOB)));
+    }
 }

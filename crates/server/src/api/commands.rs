@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::{MAX_COMMAND_BYTES, SessionId, Tick};
-use surefoot_node::commands::{CommandLog, Outcome, Receipt};
+use surefoot_node::commands::{CommandLog, Lineage, Outcome, Receipt};
 use utoipa::ToSchema;
 
 use super::{Commanded, decimal};
@@ -19,17 +19,34 @@ pub struct Commands {
     /// For each era, the last applied command that is no longer listed.
     #[serde(default)]
     pub forgotten: Vec<Commanded>,
-    /// The hashes of the keys of those that were pending at a new era or a restore.
+    /// The hashes of the keys of those that were pending at a new era or a restore, or were sent again.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub carried: Vec<KeyHash>,
+    /// Names the cluster in which this history began. The receipts of its commands have the same.
+    #[serde(default)]
+    #[schema(value_type = u32)]
+    pub lineage: Lineage,
+    /// Receipts that carried and lost commands were given, by which a restore recognises them.
+    #[serde(default)]
+    pub earlier: Vec<EarlierReceipt>,
+}
+
+/// A receipt that no longer says where its command is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EarlierReceipt {
+    /// The first 16 bytes of the BLAKE3 hash of the command's key, in hex.
+    #[schema(value_type = String)]
+    pub key_hash: KeyHash,
+    /// The answer that confirmed it then.
+    pub receipt: Commanded,
 }
 
 /// The first 16 bytes of the BLAKE3 hash of a command's key, in hex.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeyHash(#[serde(with = "hex")] pub [u8; 16]);
 
-/// A command as the backend recorded it, when it was last confirmed.
+/// A command as the backend recorded it when it was confirmed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ConfirmedCommand {
     /// Whose it was.
@@ -111,6 +128,19 @@ impl Commands {
             + self.lost.len()
             + self.forgotten.len()
             + self.carried.len()
+            + self.earlier.len()
+    }
+}
+
+impl From<(Receipt, Lineage)> for Commanded {
+    fn from((Receipt { tick, number }, lineage): (Receipt, Lineage)) -> Commanded {
+        Commanded { tick, number, lineage: Some(lineage) }
+    }
+}
+
+impl From<Commanded> for Receipt {
+    fn from(Commanded { tick, number, .. }: Commanded) -> Receipt {
+        Receipt { tick, number }
     }
 }
 
@@ -123,6 +153,10 @@ impl From<(u128, Receipt)> for PastCommand {
 impl From<CommandLog> for Commands {
     fn from(log: CommandLog) -> Commands {
         let pending = |(key, hex): (u128, _)| PendingCommand { key_hash: key.to_le_bytes(), hex };
+        let earlier = |(key, receipt): (u128, (Receipt, Lineage))| EarlierReceipt {
+            key_hash: KeyHash(key.to_le_bytes()),
+            receipt: receipt.into(),
+        };
         Commands {
             applied: log.applied.into_iter().map(PastCommand::from).collect(),
             pending: log.pending.into_iter().map(pending).collect(),
@@ -130,9 +164,11 @@ impl From<CommandLog> for Commands {
             forgotten: log
                 .forgotten
                 .iter()
-                .map(|&Receipt { tick, number }| Commanded { tick, number })
+                .map(|&Receipt { tick, number }| Commanded { tick, number, lineage: None })
                 .collect(),
             carried: log.carried.iter().map(|key| KeyHash(key.to_le_bytes())).collect(),
+            lineage: log.lineage,
+            earlier: log.earlier.into_iter().map(earlier).collect(),
         }
     }
 }
@@ -143,17 +179,17 @@ impl From<&Commands> for CommandLog {
             (u128::from_le_bytes(key_hash), Receipt { tick, number })
         };
         let pending = |it: &PendingCommand| (u128::from_le_bytes(it.key_hash), it.hex);
+        let earlier = |&EarlierReceipt { key_hash: KeyHash(key), receipt }: &_| {
+            (u128::from_le_bytes(key), (receipt.into(), receipt.lineage.unwrap_or_default()))
+        };
         CommandLog {
             applied: commands.applied.iter().map(past).collect(),
             pending: commands.pending.iter().map(pending).collect(),
             lost: commands.lost.iter().map(past).collect(),
-            pending_from_backup: 0,
-            forgotten: commands
-                .forgotten
-                .iter()
-                .map(|&Commanded { tick, number }| Receipt { tick, number })
-                .collect(),
+            forgotten: commands.forgotten.iter().map(|&receipt| receipt.into()).collect(),
             carried: commands.carried.iter().map(|key| u128::from_le_bytes(key.0)).collect(),
+            lineage: commands.lineage,
+            earlier: commands.earlier.iter().map(earlier).collect(),
         }
     }
 }

@@ -63,8 +63,8 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
     Ok(shards)
 }
 
-/// A leader that enters an era takes each player whom it cannot replay back to its last whole state.
-pub(super) async fn give_up_steps(hub: &Hub, shard: ShardId) -> Answer<()> {
+/// Steps can be given up only in a later era than their own, or their ticks would be used again.
+pub(super) async fn leave_era(hub: &Hub, shard: ShardId) -> Answer<()> {
     let era = hub.coordinator.read(Map::highest_era).next(unix_ms() / 1_000);
     tracing::warn!(era = era.0, shard = shard.0, "an operator is giving up unreplayed steps");
     enter_era(hub, &[shard], era).await

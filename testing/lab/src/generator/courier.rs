@@ -8,7 +8,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender};
 use surefoot_game::{Game, SessionId};
 use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
-use surefoot_node::commands::{CommandLog, Receipt};
+use surefoot_node::commands::CommandLog;
 use surefoot_server::api::{self, Release};
 use surefoot_server::{AdminClient, AdminError};
 
@@ -123,7 +123,7 @@ fn carry<G: Game>(admin: &AdminClient, admin_call: &AdminCall, keys: &Keys) -> R
     let text = format!("{key:x}");
     keys.lock().unwrap_or_else(PoisonError::into_inner).insert(api::hash_key(&text), *key);
     match admin.command(admin_call.session, &text, &bytes[..size_of::<G::Command>()]) {
-        Ok(done) => Response::Commanded(Receipt { tick: done.tick, number: done.number }),
+        Ok(done) => Response::Commanded(done.into(), done.lineage.unwrap_or_default()),
         Err(AdminError::Refused(status, _)) if status == 409 => {
             Response::Failed(Failure::TooManyCommands)
         }

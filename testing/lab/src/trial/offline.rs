@@ -11,7 +11,7 @@ use surefoot_game::{Era, Loaded, Playtest, SessionId, Tick};
 use surefoot_load::{OfflinePlayers, Tally};
 use surefoot_node::map::Cluster;
 use surefoot_server::AdminClient;
-use surefoot_server::api::{AcceptLoss, ClusterStatus, Player};
+use surefoot_server::api::{AcceptLoss, ClusterStatus, Player, Restore};
 use surefoot_server::config::read_world;
 
 use crate::wait;
@@ -45,7 +45,7 @@ impl<G: Playtest> Offline<G> {
             .in_batches(|sessions, _| {
                 let batch: Vec<_> =
                     sessions.iter().map(|&session| offline.as_left(session)).collect();
-                let refused = admin.import(&batch)?.refused;
+                let refused = admin.import(&batch, Restore::default())?.refused;
                 ensure!(refused.is_empty(), "{} were refused", refused.len());
                 Ok(())
             })

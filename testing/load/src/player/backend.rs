@@ -50,7 +50,7 @@ impl<G: Playtest> VirtualUser<G> {
             return true;
         };
         match *response {
-            Response::Commanded(receipt) => {
+            Response::Commanded(receipt, _) => {
                 session.checker.command_promised(&mut stage.audit, now, key, receipt);
                 if session.checker.doubts_a_receipt() {
                     reading::ask(self.number, session.id, now, stage);

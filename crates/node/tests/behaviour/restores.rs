@@ -1,0 +1,185 @@
+//! Whom a restore spares, and what it makes of their commands.
+
+use surefoot_game::{Era, SessionId};
+use surefoot_node::admin::{self, Failure, Request, Response};
+use surefoot_node::commands::{Lineage, Outcome, Receipt};
+
+use crate::cluster::Cluster;
+use crate::cluster::player::Player;
+use crate::damage::answer;
+use crate::losses::import;
+use crate::store::{OFFLINE, assign, begin_era, command};
+
+const REFUSED: Response = Response::Failed(Failure::NotImportable);
+
+fn read(cluster: &mut Cluster, session: SessionId) -> Option<admin::Player> {
+    match answer(cluster, Request::Read { session }) {
+        Response::Players(mut found) => found.pop(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn enter_new_era(cluster: &mut Cluster) {
+    begin_era(cluster);
+    cluster.run(100);
+}
+
+fn import_of(backup: &admin::Player, after: Era) -> Request {
+    let admin::Player { session, tick, state, commands, .. } = backup.clone();
+    let commands = commands.unwrap_or_default();
+    Request::Import { session, tick, state, commands, after: Some(after) }
+}
+
+/// Returns the keys that are reported as lost.
+fn restore(cluster: &mut Cluster, backup: &admin::Player) -> Vec<u128> {
+    let after = cluster.placement.1.era;
+    enter_new_era(cluster);
+    match answer(cluster, import_of(backup, after)) {
+        Response::Imported(lost) => lost.into_iter().map(|(key, _)| key).collect(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn send(cluster: &mut Cluster, key: u128) -> (u128, Receipt, Lineage) {
+    match answer(cluster, Request::Command { session: OFFLINE, key, bytes: [0; _] }) {
+        Response::Commanded(receipt, lineage) => (key, receipt, lineage),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn outcome(cluster: &mut Cluster, (key, receipt, lineage): (u128, Receipt, Lineage)) -> Outcome {
+    match answer(cluster, Request::Commands { session: OFFLINE }) {
+        Response::Commands(log) => log.outcomes().of(key, receipt, Some(lineage)),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The player logs in, does `meanwhile`, and leaves.
+fn visit(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+    cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
+    cluster.run(50);
+    meanwhile(cluster);
+    cluster.players.pop();
+    (0..4).for_each(|_| cluster.run(250));
+}
+
+/// A backup from after the player has applied its first commands, and forgotten their keys.
+fn later_backup(cluster: &mut Cluster) -> admin::Player {
+    visit(cluster, |cluster| {
+        (100..170).for_each(|key| command(cluster, key));
+        (0..25).for_each(|_| cluster.run(250));
+        command(cluster, 170);
+    });
+    let backup = read(cluster, OFFLINE).unwrap();
+    assert!(!backup.commands.as_ref().unwrap().forgotten.is_empty());
+    backup
+}
+
+#[test]
+fn a_restore_spares_whomever_it_logs_out_though_the_shard_moves_and_its_era_is_begun_twice() {
+    let mut cluster = Cluster::playing();
+    let backup = read(&mut cluster, SessionId(1)).unwrap();
+    cluster.run(50);
+    // Their clients cannot log in again, as when the login service is closed.
+    cluster.players.clear();
+    let leader = cluster.leader();
+    cluster.servers[leader].worker = None;
+    cluster.run_until(|it| it.leader() != leader && it.placement.1.claim.is_none());
+    for _ in 0..2 {
+        enter_new_era(&mut cluster);
+        assert_eq!(answer(&mut cluster, import_of(&backup, Era(0))), REFUSED);
+    }
+    assert_ne!(read(&mut cluster, SessionId(1)).unwrap().state, backup.state);
+
+    restore(&mut cluster, &backup);
+    assert_eq!(read(&mut cluster, SessionId(1)).unwrap().state, backup.state);
+}
+
+#[test]
+fn a_late_copy_of_an_import_does_not_bring_a_deleted_player_back() {
+    let mut cluster = Cluster::playing();
+    enter_new_era(&mut cluster);
+    let import = import(OFFLINE, vec![9; 70]);
+    assert!(matches!(answer(&mut cluster, import.clone()), Response::Imported(_)));
+    let backup = read(&mut cluster, OFFLINE).unwrap();
+    answer(&mut cluster, Request::Delete { session: OFFLINE, key: 1 });
+    cluster.run(250);
+    assert_eq!(answer(&mut cluster, import), REFUSED);
+    enter_new_era(&mut cluster);
+    assert_eq!(answer(&mut cluster, import_of(&backup, Era(0))), REFUSED);
+    assert_eq!(read(&mut cluster, OFFLINE), None);
+
+    restore(&mut cluster, &backup);
+    assert_eq!(read(&mut cluster, OFFLINE).unwrap().state, backup.state);
+}
+
+#[test]
+fn a_late_copy_of_an_import_does_not_undo_a_later_restore() {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1);
+    let right = read(&mut cluster, OFFLINE).unwrap();
+    let wrong = admin::Player { state: vec![9; 70], ..right.clone() };
+    restore(&mut cluster, &wrong);
+    restore(&mut cluster, &right);
+    assert_eq!(answer(&mut cluster, import_of(&wrong, Era(0))), REFUSED);
+}
+
+#[test]
+fn a_backup_over_an_older_dump_neither_repeats_nor_loses_a_command_that_it_reflects() {
+    for plays in [false, true] {
+        let mut cluster = Cluster::playing();
+        let gift = send(&mut cluster, 1);
+        cluster.run(250);
+        let dump = cluster.store.contents.clone();
+        let backup = later_backup(&mut cluster);
+
+        cluster.store.contents = dump;
+        let era = begin_era(&mut cluster);
+        assign(&mut cluster, era);
+        cluster.run(100);
+        let repeated = send(&mut cluster, 1);
+        plays.then(|| visit(&mut cluster, |_| {}));
+        assert_eq!(restore(&mut cluster, &backup), []);
+        let again = send(&mut cluster, 1);
+        let outcomes = [gift, repeated, again].map(|it| outcome(&mut cluster, it));
+        assert_eq!(outcomes, [Outcome::Applied; 3]);
+    }
+}
+
+#[test]
+fn the_right_backup_after_a_wrong_one_does_not_call_a_command_lost_that_it_reflects() {
+    let mut cluster = Cluster::playing();
+    let gift = send(&mut cluster, 1);
+    let (older, newer) = (read(&mut cluster, OFFLINE).unwrap(), later_backup(&mut cluster));
+    restore(&mut cluster, &older);
+    visit(&mut cluster, |_| {});
+    assert_eq!(restore(&mut cluster, &newer), []);
+    assert_eq!(outcome(&mut cluster, gift), Outcome::Applied);
+}
+
+#[test]
+fn a_command_that_was_sent_again_after_a_wrong_restore_is_not_applied_twice_after_the_right_one() {
+    let mut cluster = Cluster::playing();
+    let older = admin::Player { session: OFFLINE, ..read(&mut cluster, SessionId(0)).unwrap() };
+    let gift = send(&mut cluster, 1);
+    let newer = later_backup(&mut cluster);
+    restore(&mut cluster, &older);
+    assert_eq!(outcome(&mut cluster, gift), Outcome::Lost);
+    send(&mut cluster, 1);
+    restore(&mut cluster, &newer);
+    assert_eq!(outcome(&mut cluster, gift), Outcome::Applied);
+}
+
+#[test]
+fn a_command_from_before_a_new_clusters_restore_is_not_taken_for_one_of_the_old_clusters() {
+    let mut backup = later_backup(&mut Cluster::playing());
+    // These clusters all have one ID, as real ones never do.
+    backup.commands.as_mut().unwrap().lineage.0 += 1;
+    let mut cluster = Cluster::playing();
+    let purchase = send(&mut cluster, 1);
+    visit(&mut cluster, |_| {});
+    for _ in 0..2 {
+        assert_eq!(restore(&mut cluster, &backup), [1]);
+        assert_eq!(outcome(&mut cluster, purchase), Outcome::Lost);
+    }
+}
