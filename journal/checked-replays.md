@@ -40,7 +40,7 @@ Applying the log is now the engine's code alone, so recovery from a disk cannot 
 | **Ask the followers for the state, and quarantine only if none has it** | Chosen. The digest shows whether an answer is right, so it does not matter who gives it |
 
 A player whom nobody can replay stays in memory with its last whole state and its inputs. It is neither shown nor stored. `release` tries the replay again, on whatever build the owner then has,
-and a new era gives the steps up.
+and `release --accept-loss` gives the steps up, for [that player alone](bug-release-takes-others.md).
 
 A server whose replay differs logs an error and counts `failed_replays`. That alone does not tell it which build is the right one.
 
