@@ -34,7 +34,7 @@ impl<G: Playtest> World<G> {
             Some(stuck) => stuck.last_batch,
             None => thread.worker.unwritten().seal(),
         });
-        self.close_disks(id, batches.collect());
+        self.close_disks(id, batches.map(|batch| vec![batch]).collect());
         self.referee.fault_struck(now);
         // One that was not the first to report starts afresh by itself.
         let restarts_after = self.rng.any_scale_millis(8..=if report.is_some() { 512 } else { 64 });
