@@ -20,7 +20,7 @@ const LAYERS: &[&str] = &[
     "placement",
     "context",
     "replica",
-    "serve",
+    "rescue serve",
     "shard",
     "control status_report",
     "worker",

@@ -11,3 +11,4 @@ mod shared;
 
 pub use disk::{Counters, Disk, Options};
 pub use error::Error;
+pub use recovery::read;

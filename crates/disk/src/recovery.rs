@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::path::Path;
 
 use surefoot_node::disk::{Op, Recovered};
 use surefoot_wire::ShardId;
@@ -41,6 +42,23 @@ pub(crate) fn open(directory: &Directory, identity: &str) -> Result<Loaded, Erro
     loaded.map_err(|fault| directory.error(fault))
 }
 
+/// The identity that a directory was created under, and the shards that it holds. It changes no file.
+///
+/// # Errors
+/// If the directory is in use or damaged, or is of another format.
+pub fn read(dir: &Path) -> Result<(String, Vec<Recovered>), Error> {
+    let directory = Directory::lock(dir)?;
+    let read = contain(|| {
+        let line = directory.read_identity()?;
+        let Some(identity) = line.strip_suffix(&identity_line("")) else {
+            return damage(format!("\"{line}\" is not of this build's format"));
+        };
+        let (.., shards) = read_journal(&directory)?;
+        Ok((identity.into(), shards))
+    });
+    read.map_err(|fault| directory.error(fault))
+}
+
 fn create(directory: &Directory, identity: &str) -> Result<Loaded, Fault> {
     let stamp = Stamp(rand::random());
     directory.write_identity(identity)?;
@@ -48,7 +66,8 @@ fn create(directory: &Directory, identity: &str) -> Result<Loaded, Fault> {
     load(directory)
 }
 
-fn load(directory: &Directory) -> Result<Loaded, Fault> {
+/// The head, with the last frame that is whole, and what the journal holds up to there.
+fn read_journal(directory: &Directory) -> Result<(Head, Layout, Vec<Recovered>), Fault> {
     let Some(mut head) = Head::decode(&directory.read(HEAD)?) else {
         return damage("the head fails its checksum");
     };
@@ -61,15 +80,20 @@ fn load(directory: &Directory) -> Result<Loaded, Fault> {
         let synced = head.synced.0;
         return damage(format!("the journal ends at frame {}, but {synced} was synced", last.0));
     }
+    head.synced = last;
+    Ok((head, layout, shards.into_values().collect()))
+}
+
+fn load(directory: &Directory) -> Result<Loaded, Fault> {
+    let (head, layout, shards) = read_journal(directory)?;
     // A process that was killed may have left its last frame in the cache only. From here on we
     // build on it.
     if let Some(segment) = layout.live.back() {
         File::open(directory.segment_path(segment.first))?.sync_data()?;
     }
     directory.sync()?;
-    head.synced = last;
     let journal = Journal::open(directory, head, layout)?;
-    Ok(Loaded { journal, shards: shards.into_values().collect() })
+    Ok(Loaded { journal, shards })
 }
 
 /// Visits every op in the journal, and returns its layout and its last frame.

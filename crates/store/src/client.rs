@@ -20,7 +20,7 @@ pub struct Client {
     writes: Queue,
 }
 
-/// One worker's requests and their answers. No call waits for the store.
+/// One worker's requests and their answers. Only [`Port::wait`] waits for the store.
 pub struct Port {
     client: Client,
     answers: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
@@ -134,6 +134,11 @@ impl Port {
         let queue = if is_write { &self.client.writes } else { &self.client.reads };
         // A full queue drops the debt, and that answers the request.
         queue.try_send((request, debt)).ok();
+    }
+
+    /// Waits for the next answer, which must be owed. It is for commands, and not for a worker.
+    pub fn wait(&self) -> Answer {
+        self.answers.1.recv().expect("the port keeps a sender")
     }
 
     /// The next answer, if one is ready.

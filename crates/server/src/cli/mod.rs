@@ -4,6 +4,7 @@ mod adopt;
 mod backup;
 mod merge;
 mod remote;
+mod save_disks;
 mod store;
 mod summary;
 mod up;
@@ -108,6 +109,8 @@ enum Command {
     MergeStore(merge::Merge),
     /// Open a new cluster on the player store of one that is gone
     AdoptStore(adopt::Adopt),
+    /// After adopt-store: write the players on the old cluster's disks to the player store
+    SaveDisks(save_disks::SaveDisks),
     /// Write every player's saved state to a file, while play goes on
     Backup {
         /// Where to write it
@@ -228,6 +231,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
         }
         Command::MergeStore(merge) => merge.run(),
         Command::AdoptStore(adopt) => adopt.run(),
+        Command::SaveDisks(save) => save.run::<G>(),
         Command::Backup { file, skip_unreadable, remote } => {
             backup::backup(&remote.client()?, &file, skip_unreadable)
         }

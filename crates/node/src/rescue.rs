@@ -1,0 +1,95 @@
+//! Turning the disks of a cluster that will never run again into rows for the player store.
+//!
+//! As in a takeover under an accepted loss, the replica with the highest position is the best. Its
+//! last entries may never have been committed, so its rows may be read only in a later era.
+
+use std::collections::BTreeMap;
+
+use surefoot_game::{Game, SessionId};
+use surefoot_wire::codec::Reader;
+use surefoot_wire::{Rejected, ShardId};
+
+use crate::disk::Recovered;
+use crate::guard::Guard;
+use crate::incident::Call;
+use crate::map::Cluster;
+use crate::replica::replay::replay_with;
+use crate::state::entry::Entry;
+use crate::state::log::Position;
+use crate::state::session_table::SessionTable;
+use crate::state::snapshot::Snapshot;
+use crate::store::Row;
+
+/// The best replica of each shard, among those that it has been given.
+pub struct Rescue<G: Game>(BTreeMap<ShardId, (Position, SessionTable<G>)>);
+
+/// The players of one shard.
+pub struct Rescued {
+    /// Which shard.
+    pub shard: ShardId,
+    /// As they were at the end of the log.
+    pub rows: Vec<Row>,
+    /// Those whose last steps this build does not replay, as they were before those steps.
+    pub rewound: Vec<Row>,
+}
+
+impl<G: Game> Default for Rescue<G> {
+    fn default() -> Self {
+        Rescue(BTreeMap::new())
+    }
+}
+
+impl<G: Game> Rescue<G> {
+    /// Takes what one disk held of one shard.
+    pub fn add(&mut self, held: &Recovered) -> Result<(), Rejected> {
+        let Snapshot { mut position, mut sessions, .. } = Snapshot::<G>::read(&held.checkpoint)?;
+        let mut log = Reader::new(&held.log);
+        while !log.is_empty() {
+            let entry = Entry::read(&mut log).ok_or(Rejected::Malformed)??;
+            if let Entry::Epoch(epoch) = entry {
+                position.epoch = epoch;
+            }
+            sessions.apply(&entry)?;
+        }
+        position.offset = position.offset + held.log.len();
+        if self.0.get(&held.shard).is_none_or(|(best, _)| *best < position) {
+            self.0.insert(held.shard, (position, sessions));
+        }
+        Ok(())
+    }
+
+    /// Each shard that any disk held. `cluster` is the one that wrote the disks.
+    pub fn finish(self, game: &G, cluster: &Cluster) -> Vec<Rescued> {
+        let guard = Guard::new(size_of::<G::Input>());
+        let rescue = |(shard, (_, mut sessions)): (ShardId, (Position, SessionTable<G>))| {
+            let mut rescued = Rescued { shard, rows: Vec::new(), rewound: Vec::new() };
+            for (slot, id) in Vec::from_iter(sessions.iter().map(|(slot, it)| (slot, it.id))) {
+                let is_quarantined = sessions.quarantine.holds(id);
+                let session = sessions.get_mut(slot).expect("it was just listed");
+                // The game's code has failed on a quarantined player, perhaps by ending the process.
+                let replayed = match session.is_current() {
+                    true => Some(session.state),
+                    false if is_quarantined => None,
+                    false => replay_with(game, &guard, session).ok(),
+                };
+                if replayed.is_none() {
+                    session.tick = session.state_tick();
+                    session.marks.clear();
+                }
+                session.set_state(replayed.unwrap_or(session.state));
+                let session = sessions.get(slot).expect("it was just listed");
+                let may_ask = !is_quarantined && !session.is_deleted;
+                let position = may_ask.then(|| locate(game, &guard, id, &session.state)).flatten();
+                let row =
+                    session.to_row(cluster, sessions.last_term_of(session.tick.era()), position);
+                if replayed.is_some() { &mut rescued.rows } else { &mut rescued.rewound }.push(row);
+            }
+            rescued
+        };
+        self.0.into_iter().map(rescue).collect()
+    }
+}
+
+fn locate<G: Game>(game: &G, guard: &Guard, id: SessionId, state: &G::State) -> Option<[i64; 3]> {
+    guard.run(id, Call::Position, || game.position(state)).ok()
+}

@@ -1,0 +1,165 @@
+//! `surefoot save-disks`: writes the players on an old cluster's disks to the player store.
+//!
+//! It runs after `adopt-store`, which has shut the old cluster out and begun a new era, and before
+//! the new cluster's first leader. It writes in epoch 0 of that era, so the store itself refuses it
+//! once a leader has written, and no leader reads before that.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Args;
+use surefoot_game::{Era, Loaded};
+use surefoot_node::map::Cluster;
+use surefoot_node::rescue::{Rescue, Rescued};
+use surefoot_node::store::{Description, Failure, Op, Request, Row, Serial};
+use surefoot_store::Port;
+use surefoot_wire::{Epoch, ShardId};
+
+use super::say;
+use crate::config::read_world;
+use crate::serve::devices::{cluster_id, of_cluster};
+use crate::{Config, Secrets, Served};
+
+const ROWS_PER_WRITE: usize = 256;
+const WRITTEN_WITHIN: Duration = Duration::from_secs(30);
+const TOO_LATE: &str = "a cluster has served from this store since `adopt-store` last ran. Stop its \
+    servers, run `adopt-store` with an empty coordinator, and then run this again";
+
+#[derive(Args)]
+pub struct SaveDisks {
+    /// The `data` directories of all the old servers, or copies of them. They are only read
+    #[arg(required = true, value_name = "DIR")]
+    disks: Vec<PathBuf>,
+    /// The TOML file of any server, which names the store and the world
+    #[arg(long, short, env = "SUREFOOT_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The file of secrets, unless the configuration names it
+    #[arg(long, env = "SUREFOOT_SECRETS", value_name = "FILE")]
+    secrets: Option<PathBuf>,
+    /// Override any key, such as store.url=postgres://...
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Give up saved steps that this build cannot replay, and write those players as they were before
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+impl SaveDisks {
+    pub fn run<G: Served>(self) -> Result<()> {
+        let config = Config::load(self.config.as_deref(), &self.set)?;
+        let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
+        let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
+        let found = store.describe()?.context("the player store is empty: correct `store.url`")?;
+        let world = read_world(config.world.as_deref())?;
+        let game = Loaded::<G>::load(found.cluster.world_seed, &world)
+            .map_err(|why| anyhow!("cannot load the world file: {why}"))?;
+        let same_game = game.identity().check(&found.cluster.game);
+        same_game.context("this build does not match the player store")?;
+
+        let (rescue, old) = read_disks::<G>(&self.disks, &found.cluster)?;
+        let shards = rescue.finish(&game.shared(), &old);
+        check_fit(&shards, &found)?;
+        let missing = usize::from(old.shards) - shards.len();
+        let (port, mut written, mut left_out) = (store.port(), 0, Vec::new());
+        for Rescued { shard, mut rows, rewound } in shards {
+            match self.accept_loss {
+                true => rows.extend(rewound),
+                false => left_out.extend(rewound.iter().map(|row| row.session.0.to_string())),
+            }
+            let mut serial = found.serials[usize::from(shard.0)];
+            for rows in rows.chunks(ROWS_PER_WRITE) {
+                write(&port, (found.cluster.id, shard), &mut serial, rows)?;
+            }
+            written += rows.len();
+        }
+        say(&format!(
+            "The store has the {written} players of these disks, or later states of them."
+        ))?;
+        ensure!(
+            left_out.is_empty(),
+            "players {} were NOT written, since this build does not replay their last steps. Use \
+             the build that made those, or add --accept-loss",
+            left_out.join(", ")
+        );
+        ensure!(
+            missing == 0,
+            "{missing} shards are on none of these disks, so their players stay as the store has \
+             them. If other disks are left, run this again with all of them"
+        );
+        Ok(())
+    }
+}
+
+/// Also returns the cluster that wrote them, of which `new` is the heir.
+fn read_disks<G: Served>(disks: &[PathBuf], new: &Cluster) -> Result<(Rescue<G>, Cluster)> {
+    let (mut rescue, mut old) = (Rescue::default(), None);
+    for dir in disks.iter().map(|data| workers_of(data)).collect::<Result<Vec<_>>>()?.concat() {
+        let (name, (identity, held)) = (dir.display(), surefoot_disk::read(&dir)?);
+        let id = cluster_id(&identity).with_context(|| format!("{name} is no server's disk"))?;
+        ensure!(
+            id != new.id,
+            "the store still belongs to the cluster of {name}. Start that again, or if its \
+             coordinator's data is lost, run `surefoot adopt-store` first"
+        );
+        let old = old.get_or_insert_with(|| Cluster { id, ..new.clone() });
+        ensure!(
+            identity.ends_with(&of_cluster(old)),
+            "{name} belongs to \"{identity}\", and not to a worker{}",
+            of_cluster(old)
+        );
+        for held in held {
+            let shard = held.shard.0;
+            rescue.add(&held).map_err(|_| anyhow!("cannot read shard {shard} in {name}"))?;
+        }
+    }
+    Ok((rescue, old.context("no disk was given")?))
+}
+
+fn workers_of(data: &Path) -> Result<Vec<PathBuf>> {
+    let all = (0..=u8::MAX).map(|index| data.join(format!("worker-{index}")));
+    let found = Vec::from_iter(all.filter(|dir| dir.is_dir()));
+    ensure!(!found.is_empty(), "{} is no server's `data` directory", data.display());
+    Ok(found)
+}
+
+/// Fails unless every row belongs in this store, where nobody can have read its player yet.
+fn check_fit(shards: &[Rescued], store: &Description) -> Result<()> {
+    for Rescued { shard, rows, rewound } in shards {
+        let rows = || rows.iter().chain(rewound);
+        let is_here = rows().all(|row| store.cluster.shard_of(row.session) == *shard);
+        let serial = store.serials.get(usize::from(shard.0)).filter(|_| is_here);
+        let serial = serial.context("these disks are of a cluster that had another store")?;
+        let era = rows().map(|row| row.tick.era()).max().unwrap_or(Era(0));
+        ensure!(serial.epoch == Epoch(0), TOO_LATE);
+        ensure!(
+            serial.era > era,
+            "shard {} has a player from an era that is not before the store's. Set this machine's \
+             clock right, and run `adopt-store` again with an empty coordinator",
+            shard.0
+        );
+    }
+    Ok(())
+}
+
+/// `last` is the shard's last serial, and becomes this write's.
+fn write(
+    port: &Port,
+    (cluster, shard): (u64, ShardId),
+    last: &mut Serial,
+    rows: &[Row],
+) -> Result<()> {
+    let (deadline, after) = (Instant::now() + WRITTEN_WITHIN, *last);
+    loop {
+        last.number += 1;
+        port.submit(Request { cluster, shard, serial: *last, after, op: Op::Write(rows.into()) });
+        match port.wait().outcome {
+            Ok(_) => return Ok(()),
+            Err(Failure::Unavailable) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            Err(Failure::Superseded) => bail!(TOO_LATE),
+            Err(why) => bail!("the player store refused a write ({why:?}): run this again"),
+        }
+    }
+}
