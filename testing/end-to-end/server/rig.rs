@@ -9,6 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 use rustix::process::{Pid, Signal, kill_process};
 use surefoot_game::{MENDED_BY_FILE, SessionId};
 use surefoot_node::map::ServerId;
+use surefoot_server::api::ClusterStatus;
 use surefoot_server::config::{CoordinatorConfig, StoreConfig};
 use surefoot_server::{AdminClient, Config, Secrets};
 use tempfile::TempDir;
@@ -136,7 +137,11 @@ impl Rig {
     pub fn start_all(&mut self) {
         (0..self.configs.len()).for_each(|server| self.start(server));
         for client in (0..self.configs.len()).map(|server| self.admin(server)) {
-            wait_until("all is protected", || client.status().is_ok_and(|it| it.is_protected()));
+            // Two servers cannot protect anything.
+            let is_up = |it: ClusterStatus| {
+                it.is_protected() || (self.configs.len() == 2 && it.is_repaired())
+            };
+            wait_until("all is protected", || client.status().is_ok_and(is_up));
         }
     }
 

@@ -7,6 +7,8 @@ use surefoot_game::Time;
 use crate::state::log::LogOffset;
 use crate::tuning::MAX_UNCOMMITTED;
 
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy)]
 pub(crate) struct CommitPoint {
     /// The entries before this are durable on the leader and on a follower, so they survive any
@@ -39,6 +41,11 @@ impl CommitPoint {
             self.due_at = now + MAX_UNCOMMITTED + 2 * round_trip;
         }
         assert!(self.offset <= end, "nothing is committed beyond the end of the log");
+    }
+
+    /// Whether it has been behind for longer than a follower's replacement takes.
+    pub fn is_stuck(self, now: Time) -> bool {
+        self.offset < self.awaited && now - self.due_at > STUCK_AFTER
     }
 
     /// Whether some follower keeps up, so that replies go out.

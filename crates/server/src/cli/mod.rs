@@ -37,7 +37,7 @@ enum Command {
     View(view::View),
     /// Run a store of offline players. It is one copy, so production needs PostgreSQL
     Store(store::Store),
-    /// Show the servers and shards. Exits with 3 if any shard is stalled
+    /// Show the servers and shards. Exits with 3 if any shard is stalled, or stays unserved
     Status {
         /// Print JSON in place of a table
         #[arg(long)]
@@ -172,12 +172,12 @@ struct Serve {
     stop_with_parent: bool,
 }
 
-/// `status` reached the cluster, and found shards stalled.
+/// `status` reached the cluster, and found shards stalled or for long without service.
 #[derive(Debug, thiserror::Error)]
-#[error("shards are stalled, and their players cannot move")]
-struct Stalled;
+#[error("shards are not served, and their players cannot move")]
+struct Unserved;
 
-impl Stalled {
+impl Unserved {
     /// Any other failure exits with 1, and a wrong command line with 2.
     const EXIT_CODE: u8 = 3;
 }
@@ -188,7 +188,7 @@ pub fn main<G: Served>() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            if error.is::<Stalled>() { Stalled::EXIT_CODE.into() } else { ExitCode::FAILURE }
+            if error.is::<Unserved>() { Unserved::EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
     }
 }
@@ -201,12 +201,12 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::View(view) => view.run::<G>(),
         Command::Store(store) => store.run(),
         Command::Status { json, remote } => {
-            let status = remote.client()?.status()?;
+            let (status, is_served) = remote::settled_status(&remote.client()?)?;
             say(&match json {
                 true => serde_json::to_string_pretty(&status)?,
                 false => summary::describe(&status),
             })?;
-            if status.is_stalled() { Err(Stalled.into()) } else { Ok(()) }
+            if is_served { Ok(()) } else { Err(Unserved.into()) }
         }
         Command::Token { session, valid_s, relayed, env, remote } => {
             let request =

@@ -1,5 +1,7 @@
 //! The cluster's status, for people.
 
+use std::collections::BTreeSet;
+
 use comfy_table::presets::NOTHING;
 use comfy_table::{CellAlignment, Table};
 use surefoot_node::status::{Load, ServerStatus};
@@ -18,6 +20,11 @@ pub fn describe(status: &ClusterStatus) -> String {
         lines.push("The coordinator is out of reach: play goes on, but no shard can move.".into());
     }
     lines.extend(store(&status.store));
+    let exposures = BTreeSet::from_iter(status.shards.iter().filter_map(|it| it.exposure));
+    for exposure in exposures {
+        let count = status.shards.iter().filter(|it| it.exposure == Some(exposure)).count();
+        lines.push(format!("One crash could stop {count} shards: {}.", exposure.advice()));
+    }
     if status.is_stalled() {
         lines.extend(stalls::describe(&status.shards));
         lines.push(stalls::REMEDY.into());
