@@ -19,7 +19,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: Shards have been between leaders for a minute.
+          summary: Shards have not been served for a minute.
           runbook: docs/runbook.md#surefootshardsunserved
 
       - alert: SurefootShardsUnprotected
@@ -27,7 +27,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: Shards lack a follower.
+          summary: One crash could stop some shards.
           runbook: docs/runbook.md#surefootshardsunprotected
 
       - alert: SurefootNoServers

@@ -9,6 +9,7 @@ mod player;
 mod quarantine;
 mod relays;
 mod rig;
+mod stopping;
 mod store;
 mod views;
 

@@ -17,9 +17,12 @@ pub fn describe(status: &ClusterStatus) -> String {
         format!("{game} {game_version}, world {world_seed}, as server {} sees it", seen_by.0);
     let mut lines = vec![title, String::new(), servers(status), String::new(), headline(status)];
     if !status.coordinator_reachable {
-        lines.push("The coordinator is out of reach: play goes on, but no shard can move.".into());
+        lines.push("The coordinator is out of reach: no shard can move, and play goes on only while most servers are up.".into());
     }
     lines.extend(store(&status.store));
+    if !status.is_served() {
+        lines.push("Shards that are not served may hold more players whom the store lacks.".into());
+    }
     let exposures = BTreeSet::from_iter(status.shards.iter().filter_map(|it| it.exposure));
     for exposure in exposures {
         let count = status.shards.iter().filter(|it| it.exposure == Some(exposure)).count();

@@ -133,9 +133,11 @@ impl Server {
         Ok(self.process.child.iter_mut().try_for_each(Child::kill)?)
     }
 
-    pub fn wait(&mut self) -> Result<()> {
-        self.process.child.as_mut().map(Child::wait).transpose()?;
-        self.process.reap()
+    /// Returns whether it has stopped in good order, and was not killed.
+    pub fn wait(&mut self) -> Result<bool> {
+        let exit = self.process.child.as_mut().map(Child::wait).transpose()?;
+        self.process.reap()?;
+        Ok(exit.is_some_and(|exit| exit.success()))
     }
 }
 

@@ -108,9 +108,13 @@ impl Up {
         say("\nStopping.")?;
         drop((bots, relay, view));
         servers.iter_mut().for_each(Server::ask_to_stop);
-        servers.iter_mut().try_for_each(Server::wait)?;
+        let stopped = Vec::from_iter(servers.iter_mut().map(Server::wait));
         // The servers save their players to the store as they stop, so it goes last.
         drop(store);
+        let stopped = stopped.into_iter().collect::<Result<Vec<_>>>()?;
+        let killed = stopped.iter().filter(|in_order| !**in_order).count();
+        // A saved state may be on only two servers.
+        ensure!(killed < 2, "{killed} servers were killed, so the world may lack its last moments");
         say(&format!("The world is saved in {}.", self.dir.display()))
     }
 

@@ -99,7 +99,7 @@ function verdict(status, { fit, servers }) {
   if (!status.coordinator_reachable) return ['The coordinator is out of reach: no shard can fail over', 'bad'];
   if (status.store.advice) return [`The player store is ${status.store.health.replace('_', ' ')}: logins may wait`, 'bad'];
   if (count('unprotected')) return [`${plural(count('unprotected'), 'shard')} unprotected: another crash could stall play`, 'warn'];
-  if (count('moving')) return [`${plural(count('moving'), 'shard')} changing leader`, 'info'];
+  if (count('moving')) return [`${plural(count('moving'), 'shard')} not served at the moment`, 'info'];
   if (fit < servers.length) return [`Every shard is protected, with ${plural(servers.length - fit, 'server')} out`, 'warn'];
   return ['Every shard would survive a crash', 'good'];
 }

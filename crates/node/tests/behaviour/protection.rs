@@ -1,0 +1,90 @@
+//! What the status says of a shard, held against what one more crash would do to it.
+
+use surefoot_node::settings::Settings;
+use surefoot_node::status::{Exposure, ShardHealth};
+
+use crate::cluster::{Cluster, SERVERS, ports};
+use crate::disks::fail_disk;
+use crate::lasting_faults::members;
+
+#[track_caller]
+fn assert_all_say(cluster: &Cluster, health: ShardHealth, exposure: Option<Exposure>) {
+    for worker in cluster.servers.iter().flat_map(|it| &it.worker) {
+        let shard = worker.status().shards.remove(0);
+        assert_eq!((&shard.health, shard.exposure), (&health, exposure), "to {}", worker.id());
+    }
+}
+
+fn run_seconds(cluster: &mut Cluster, seconds: u32) {
+    (0..seconds).for_each(|_| cluster.run(100));
+}
+
+#[test]
+fn two_servers_protect_nothing() {
+    for (followers, dead) in [1, 2].into_iter().flat_map(|it| (0..SERVERS).map(move |at| (it, at)))
+    {
+        let mut cluster = Cluster::playing_with(Settings { followers, ..Settings::default() });
+        run_seconds(&mut cluster, 1);
+        assert_all_say(&cluster, ShardHealth::Protected, None);
+        cluster.servers[dead].worker = None;
+        run_seconds(&mut cluster, 4);
+        assert_all_say(&cluster, ShardHealth::Unprotected, Some(Exposure::TooFewServers));
+    }
+}
+
+#[test]
+fn a_shard_is_judged_by_the_followers_that_its_leader_wants() {
+    let mut cluster = Cluster::playing_with(Settings { followers: 1, ..Settings::default() });
+    let set = cluster.placement.1.active.clone().unwrap();
+    let is_spare = |at: &usize| set.members().all(|it| usize::from(it.worker.server.0) != *at);
+    cluster.settings.followers = 2;
+    cluster.start((0..SERVERS).find(is_spare).unwrap());
+    run_seconds(&mut cluster, 3);
+    assert_eq!(cluster.placement.1.active.as_ref().unwrap().followers.len(), 1);
+    assert_all_say(&cluster, ShardHealth::Protected, None);
+}
+
+#[test]
+fn a_follower_with_a_failed_disk_protects_nothing() {
+    let mut cluster = Cluster::playing();
+    let [_, follower, _] = members(&cluster);
+    fail_disk(&mut cluster, follower);
+    for _ in 0..10 {
+        run_seconds(&mut cluster, 1);
+        let leader = cluster.servers[cluster.leader()].worker.as_ref().unwrap();
+        assert_eq!(leader.status().shards[0].health, ShardHealth::Unprotected);
+    }
+}
+
+#[test]
+fn a_shard_that_no_disk_can_keep_is_not_called_served() {
+    let mut cluster = Cluster::playing();
+    (0..SERVERS).for_each(|server| fail_disk(&mut cluster, server));
+    run_seconds(&mut cluster, 3);
+    assert_all_say(&cluster, ShardHealth::Moving, None);
+}
+
+#[test]
+fn a_follower_without_the_coordinator_protects_nothing() {
+    let mut cluster = Cluster::playing();
+    let [_, blind, _] = members(&cluster);
+    cluster.lacks_coordinator[blind] = true;
+    run_seconds(&mut cluster, 1);
+    assert_all_say(&cluster, ShardHealth::Unprotected, Some(Exposure::NoCoordinator));
+    cluster.lacks_coordinator[blind] = false;
+    run_seconds(&mut cluster, 1);
+    assert_all_say(&cluster, ShardHealth::Protected, None);
+}
+
+#[test]
+fn followers_that_do_not_hear_each_other_protect_nothing() {
+    let mut cluster = Cluster::playing();
+    let [_, one, other] = members(&cluster).map(ports);
+    for _ in 0..200 {
+        cluster.to_peers.retain(|it| (it.from, it.to) != (one.players, other.peers));
+        cluster.run(1);
+    }
+    assert_all_say(&cluster, ShardHealth::Unprotected, Some(Exposure::FollowersApart));
+    run_seconds(&mut cluster, 1);
+    assert_all_say(&cluster, ShardHealth::Protected, None);
+}

@@ -1,0 +1,98 @@
+//! Whom a worker leaves behind when it stops, and how a disk's players reach the store after all.
+
+use surefoot_game::{SessionId, Tick};
+use surefoot_node::rescue::Rescue;
+
+use crate::cluster::toy::Toy;
+use crate::cluster::{Cluster, SERVERS, record};
+use crate::lasting_faults::members;
+
+fn close(cluster: &mut Cluster, server: usize) {
+    cluster.servers[server].worker.as_mut().unwrap().close();
+}
+
+fn left_behind(cluster: &mut Cluster, server: usize) -> usize {
+    cluster.servers[server].worker.as_mut().unwrap().left_behind().unwrap()
+}
+
+fn stored_ticks(cluster: &mut Cluster) -> Vec<Option<Tick>> {
+    cluster.store.contents.rows().map(|row| Some(row.tick)).collect()
+}
+
+#[test]
+fn the_followers_of_a_dead_leader_leave_its_players_behind() {
+    let mut cluster = Cluster::playing();
+    let [leader, followers @ ..] = members(&cluster);
+    cluster.coordinator_is_down = true;
+    followers.into_iter().take(1).for_each(|it| close(&mut cluster, it));
+    cluster.run(50);
+    assert_eq!(left_behind(&mut cluster, followers[0]), 0, "the shard goes on without it");
+    cluster.servers[leader].worker = None;
+    close(&mut cluster, followers[1]);
+    cluster.run(100);
+    assert_eq!(followers.map(|it| left_behind(&mut cluster, it)), [2, 2]);
+}
+
+#[test]
+fn no_replica_calls_its_players_saved_before_the_store_has_them() {
+    let mut cluster = Cluster::playing();
+    cluster.store.takes_no_writes = true;
+    (0..SERVERS).for_each(|server| close(&mut cluster, server));
+    cluster.run(200);
+    assert!((0..SERVERS).all(|server| left_behind(&mut cluster, server) == 2));
+    cluster.store.takes_no_writes = false;
+    cluster.run(100);
+    assert!((0..SERVERS).all(|server| left_behind(&mut cluster, server) == 0));
+}
+
+#[test]
+fn followers_remember_that_a_leader_saved_everybody_before_it_stopped() {
+    let mut cluster = Cluster::playing();
+    let [leader, followers @ ..] = members(&cluster);
+    cluster.coordinator_is_down = true;
+    close(&mut cluster, leader);
+    cluster.run(50);
+    cluster.stop(leader);
+    cluster.run(250);
+    followers.into_iter().for_each(|it| close(&mut cluster, it));
+    assert_eq!(followers.map(|it| left_behind(&mut cluster, it)), [0, 0]);
+}
+
+#[test]
+fn a_leader_saves_its_players_before_its_last_follower_stops_and_later_plays_on() {
+    let mut cluster = Cluster::playing();
+    let [leader, dead, last] = members(&cluster);
+    cluster.servers[dead].worker = None;
+    cluster.run(100);
+    close(&mut cluster, last);
+    cluster.run(50);
+    assert_eq!(left_behind(&mut cluster, last), 0);
+    cluster.stop(last);
+    cluster.run(200);
+    assert_eq!(stored_ticks(&mut cluster), [0, 1].map(|it| cluster.confirmed(it)));
+
+    let before = cluster.confirmed(0).unwrap();
+    cluster.start(last);
+    cluster.run_until(|it| it.confirmed(0).unwrap() > before + 100);
+    assert_eq!(cluster.leader(), leader);
+}
+
+#[test]
+fn the_best_disk_gives_each_players_last_state_in_whatever_order_the_disks_come() {
+    let mut cluster = Cluster::playing();
+    let [_, early, _] = members(&cluster);
+    cluster.stop(early);
+    cluster.run(130);
+    // As after a crash, the disks end in steps that have to be replayed.
+    let seen = cluster.players[0].client.confirmed().map(|(tick, _)| tick).unwrap();
+    cluster.run(10);
+    let rescue = |order: [usize; SERVERS]| {
+        let mut rescue = Rescue::<Toy>::default();
+        let held = order.into_iter().flat_map(|it| cluster.servers[it].disk.recovered());
+        held.for_each(|held| rescue.add(&held).unwrap());
+        rescue.finish(&Toy, &record()).remove(0)
+    };
+    let (rescued, reversed) = (rescue([0, 1, 2]), rescue([2, 1, 0]));
+    assert!(rescued.rewound.is_empty() && rescued.rows == reversed.rows);
+    assert!(rescued.rows[0].session == SessionId(0) && rescued.rows[0].tick >= seen);
+}

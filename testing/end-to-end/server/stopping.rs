@@ -1,0 +1,134 @@
+//! What a stop, a drain and the status say is safe, and the way back when etcd's data is lost.
+
+use std::fs;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use surefoot_game::SessionId;
+
+use crate::api::teleport;
+use crate::player::Player;
+use crate::rig::{Rig, run, surefoot};
+use crate::store::adopt;
+use crate::wait_until;
+
+const SAVED: &str = "all of its players are in the player store, or";
+const UNSAVED: &str = "NOT all of its players";
+
+fn crowd(rig: &Rig) -> (Vec<SessionId>, Vec<Player>) {
+    let sessions = Vec::from_iter((0..12).map(SessionId));
+    let players = sessions.iter().map(|it| Player::playing(&rig.admin(0), *it)).collect();
+    (sessions, players)
+}
+
+/// Returns whether each exited with 0.
+fn stop(rig: &mut Rig, servers: &[usize]) -> Vec<bool> {
+    servers.iter().for_each(|&server| rig.signal(server, Signal::TERM));
+    servers.iter().map(|&server| rig.wait(server).success()).collect()
+}
+
+fn save_disks(rig: &Rig, disks: &[&str]) -> Result<String, String> {
+    let mut command = surefoot();
+    command.args(["save-disks", "--config"]).arg(rig.file("server-0.toml"));
+    run(command.args(disks.iter().map(|disk| rig.file(disk))))
+}
+
+#[test]
+fn an_orderly_stop_says_whether_every_player_was_saved() {
+    let mut rig = Rig::started(3);
+    let player = Player::playing(&rig.admin(0), SessionId(1));
+    rig.stop_all();
+    assert!((0..3).all(|it| rig.log(it).contains(SAVED)));
+    rig.start_all();
+    player.plays_on();
+    rig.kill_store();
+    let exits = stop(&mut rig, &[0, 1, 2]);
+    assert!(exits.contains(&false));
+    assert!((0..3).all(|it| rig.log(it).contains(UNSAVED) != exits[it]));
+}
+
+#[test]
+fn a_stop_waits_for_a_store_that_is_briefly_away() {
+    let mut rig = Rig::started(3);
+    let _crowd = crowd(&rig);
+    rig.kill_store();
+    (0..3).for_each(|server| rig.signal(server, Signal::TERM));
+    wait_until("one begins to save", || (0..3).any(|it| rig.log(it).contains("stopping, because")));
+    std::thread::sleep(Duration::from_millis(700));
+    rig.start_store();
+    assert!((0..3).all(|it| rig.wait(it).success() && rig.log(it).contains(SAVED)));
+}
+
+#[test]
+fn servers_that_stop_one_after_another_save_every_player() {
+    let mut rig = Rig::started(3);
+    let _crowd = crowd(&rig);
+    for server in 0..3 {
+        assert_eq!(stop(&mut rig, &[server]), [true]);
+    }
+}
+
+#[test]
+fn players_who_are_only_on_the_disks_reach_a_new_cluster_when_the_coordinator_is_lost() {
+    let mut rig = Rig::started(3);
+    let (sessions, players) = crowd(&rig);
+    let admin = rig.admin(0);
+    sessions.iter().for_each(|it| _ = admin.send_command(*it, &teleport("a", 1_000.0)).unwrap());
+    let applied = |rig: &Rig| {
+        let logs = rig.admin(0).players(&sessions).unwrap().into_iter().flat_map(|it| it.commands);
+        logs.map(|log| log.applied.len()).sum::<usize>()
+    };
+    wait_until("the commands are applied", || applied(&rig) == sessions.len());
+    rig.kill_store();
+    rig.kill(2);
+    assert_eq!(stop(&mut rig, &[0, 1]), [false, false]);
+    assert!((0..2).all(|it| rig.log(it).contains(UNSAVED) && rig.log(it).contains("save-disks")));
+    let seen = Vec::from_iter(players.into_iter().map(|player| player.seen().tick));
+
+    fs::remove_dir_all(rig.file("coordinator")).unwrap();
+    let disks = ["old-0", "old-1", "old-2"];
+    (0..3).for_each(|it| fs::rename(&rig.configs[it].data, rig.file(disks[it])).unwrap());
+    rig.start_store();
+    let too_soon = || save_disks(&rig, &disks).unwrap_err().contains("adopt-store` first");
+    wait_until("the store is back, and still the old cluster's", too_soon);
+    adopt(&rig, 0, &["--yes"]).unwrap();
+    assert!(save_disks(&rig, &["store"]).unwrap_err().contains("no server's"));
+    for _ in 0..2 {
+        assert!(save_disks(&rig, &disks).unwrap().contains("has the 12 players"));
+    }
+    rig.start_all();
+    assert_eq!(applied(&rig), sessions.len());
+    let found = rig.admin(0).players(&sessions).unwrap();
+    assert!(found.iter().zip(seen).all(|(player, seen)| player.tick.era() > seen.era()));
+    Player::playing(&rig.admin(0), sessions[0]);
+    assert!(save_disks(&rig, &disks).unwrap_err().contains("has served from this store"));
+}
+
+#[test]
+fn two_servers_are_not_called_protected_and_neither_can_be_drained() {
+    let rig = Rig::started(2);
+    let printed = rig.cli(&["status"]).unwrap();
+    assert!(!printed.contains(" protected") && printed.contains("too few servers"), "{printed}");
+    assert!(rig.cli(&["drain", "1"]).unwrap_err().contains("no other server"));
+}
+
+#[test]
+fn the_status_fails_while_shards_stay_unserved() {
+    let mut rig = Rig::new(3);
+    (0..2).for_each(|server| rig.start(server));
+    wait_until("one answers", || rig.admin(0).status().is_ok());
+    assert_eq!(rig.command(&["status"]).output().unwrap().status.code(), Some(3));
+    assert!(rig.cli(&["accept-loss", "--yes"]).unwrap_err().contains("not served"));
+}
+
+#[test]
+fn accepting_a_loss_does_not_vouch_for_players_whom_the_store_lacks() {
+    let mut rig = Rig::started(3);
+    (0..3).for_each(|server| rig.signal(server, Signal::STOP));
+    (0..3).for_each(|server| rig.kill(server));
+    (0..3).for_each(|server| rig.start(server));
+    wait_until("shards stall", || rig.admin(0).status().is_ok_and(|it| it.is_stalled()));
+    let printed =
+        String::from_utf8(rig.command(&["accept-loss"]).output().unwrap().stdout).unwrap();
+    assert!(printed.contains("not yet written") && !printed.contains("lose nothing"), "{printed}");
+}
