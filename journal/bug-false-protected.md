@@ -1,0 +1,35 @@
+# Shards that one crash would stop were called `protected`
+
+Mended. `protected` needs three servers, working disks, etcd for each replica and followers that hear each other, and `status` exits with 3 while a shard stays unserved.
+
+## How it showed
+
+With one server of three dead, all shards were `protected`, and stopping another stopped all play. With every disk full, 19 shards were `protected` while none confirmed anything.
+Followers that could not hear each other, or lacked etcd, went unnoticed until their leader crashed. The shard then stayed `moving`, and `status` exited with 0.
+While servers differed in `node.followers`, some shards were `unprotected` for good, so a rolling restart never went on.
+
+## Cause
+
+`status_report.rs` asked only whether the replicas were up, lowered the followers that it wanted to what the fit servers allowed, and went by its own setting.
+
+## Fix
+
+Each worker gossips how many followers it wants, whether it has the coordinator, which of its shards have committed nothing for a second, and which fellow followers it does not hear.
+A shard that is served is `protected` only if no `Exposure` applies, and the status names the first that does. One whose leader commits nothing is `moving`.
+
+A follower asks its fellow for an echo once that link has been quiet for 300 ms, and reports it after 600 ms more. A leader with a spare server replaces one of two such followers.
+The check stays open until it is answered, or the leader would soon choose the same pair again.
+
+The simulator's referee and the lab time the repair after a fault, also where a lasting fault leaves two servers. They now ask `ShardStatus::is_repaired`, which is what `protected` used to mean, and also needs the leader to commit.
+
+## Tests
+
+The node's tests in `protection.rs`. With real processes, `two_servers_are_not_called_protected_and_neither_can_be_drained` and `the_status_fails_while_shards_stay_unserved`.
+
+## Cost
+
+Four more bytes for each worker in gossip, and about three heartbeats a second between followers that exchange nothing else. `SurefootShardsUnprotected` now also fires while etcd is down. `status` may take 3 s.
+
+## What is left
+
+The status follows a fault by up to about 1.5 s. The two sets in gossip have 64 bits, so in trouble a shard or a server whose ID differs by a multiple of 64 may be reported too.
