@@ -1,6 +1,6 @@
 # Following the guide after etcd's loss lost every online player
 
-Mended. PostgreSQL keeps its primary without etcd, a server that leaves players unsaved exits with 1, and `surefoot save-disks` writes them to the store.
+Mended. PostgreSQL keeps its primary without etcd, a server that leaves players unsaved exits with 4, and `surefoot save-disks` writes them to the store.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Every server said that all was saved, though a dead leader's shards wrote nothing
 
-Mended. A stopping server answers for every replica that it holds, and exits with 1 unless each one's players are in the store or with a leader that goes on.
+Mended. A stopping server answers for every replica that it holds, and exits with 4 unless each one's players are in the store or with a leader that goes on.
 
 ## How it showed
 
@@ -26,4 +26,4 @@ The node's tests in `stopping.rs`, first of all `the_followers_of_a_dead_leader_
 ## Cost
 
 Three messages between servers. A stop takes 150 ms longer, or 4 s if a leader is silent. A restart of a shard's only follower writes all of its players.
-The verdict errs towards 1: a server that has restarted into a stalled shard cannot know that its players were written earlier.
+The verdict errs towards 4: a server that has restarted into a stalled shard cannot know that its players were written earlier.

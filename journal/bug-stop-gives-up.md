@@ -1,6 +1,6 @@
 # A stopping server gave a working store 4 s
 
-Mended. The write has all that the drain leaves of 24 s, and whoever is left then makes the server exit with 1, and can be written from its disk.
+Mended. The write has all that the drain leaves of 24 s, and whoever is left then makes the server exit with 4, and can be written from its disk.
 
 ## How it showed
 

@@ -16,7 +16,7 @@ spec:
     metadata:
       labels: { app.kubernetes.io/name: surefoot }
     spec:
-      # SIGTERM drains for up to 20 s, then syncs for up to 8. No preStop hook is needed.
+      # SIGTERM drains and saves for up to 24 s, then syncs for up to 8. No preStop hook is needed.
       terminationGracePeriodSeconds: 35
       automountServiceAccountToken: false
       enableServiceLinks: false

@@ -21,10 +21,10 @@ fn crowd(rig: &Rig) -> (Vec<SessionId>, Vec<Player>) {
     (sessions, players)
 }
 
-/// Returns whether each exited with 0.
-fn stop(rig: &mut Rig, servers: &[usize]) -> Vec<bool> {
+/// Returns their exit codes.
+fn stop(rig: &mut Rig, servers: &[usize]) -> Vec<i32> {
     servers.iter().for_each(|&server| rig.signal(server, Signal::TERM));
-    servers.iter().map(|&server| rig.wait(server).success()).collect()
+    servers.iter().map(|&server| rig.wait(server).code().unwrap()).collect()
 }
 
 fn save_disks(rig: &Rig, disks: &[&str]) -> Result<String, String> {
@@ -43,8 +43,8 @@ fn an_orderly_stop_says_whether_every_player_was_saved() {
     player.plays_on();
     rig.kill_store();
     let exits = stop(&mut rig, &[0, 1, 2]);
-    assert!(exits.contains(&false));
-    assert!((0..3).all(|it| rig.log(it).contains(UNSAVED) != exits[it]));
+    assert!(exits.contains(&4));
+    assert!((0..3).all(|it| rig.log(it).contains(UNSAVED) == (exits[it] != 0)));
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn servers_that_stop_one_after_another_save_every_player() {
     let mut rig = Rig::started(3);
     let _crowd = crowd(&rig);
     for server in 0..3 {
-        assert_eq!(stop(&mut rig, &[server]), [true]);
+        assert_eq!(stop(&mut rig, &[server]), [0]);
     }
 }
 
@@ -81,7 +81,7 @@ fn players_who_are_only_on_the_disks_reach_a_new_cluster_when_the_coordinator_is
     wait_until("the commands are applied", || applied(&rig) == sessions.len());
     rig.kill_store();
     rig.kill(2);
-    assert_eq!(stop(&mut rig, &[0, 1]), [false, false]);
+    assert_eq!(stop(&mut rig, &[0, 1]), [4, 4]);
     assert!((0..2).all(|it| rig.log(it).contains(UNSAVED) && rig.log(it).contains("save-disks")));
     let seen = Vec::from_iter(players.into_iter().map(|player| player.seen().tick));
 

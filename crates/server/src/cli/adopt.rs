@@ -91,8 +91,10 @@ impl Adopt {
         let from = found.map(|found| found.cluster.id);
         let assigned = store.assign(&Assignment { from, to, shards, era });
         assigned.context("the player store may not have been changed: run this again")?;
-        say("The player store is this cluster's now. If an earlier cluster's disks are left, give them \
-             to `surefoot save-disks` first. Then start the servers, if they do not run.")
+        say(
+            "The player store is this cluster's now. If an earlier cluster's disks are left, give them \
+             to `surefoot save-disks` first. Then start the servers, if they do not run.",
+        )
     }
 }
 

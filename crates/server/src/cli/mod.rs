@@ -21,6 +21,7 @@ use surefoot_node::map::ServerId;
 
 use self::remote::Remote;
 use crate::api::{IssuedToken, Release, TokenRequest};
+use crate::serve::PlayersLeftBehind;
 use crate::{Config, Secrets, Served, relay, serve, view};
 
 /// Runs the authoritative movement of every player in one world, and keeps it through crashes.
@@ -29,7 +30,7 @@ use crate::{Config, Secrets, Served, relay, serve, view};
 enum Command {
     /// Run a small cluster on this machine until Ctrl-C
     Up(up::Up),
-    /// Run one server
+    /// Run one server. Exits with 4 if it stops while players may be only on the disks
     Serve(Serve),
     /// Run a relay, which bundles players' packets for the servers
     Relay(relay::Relay),
@@ -188,7 +189,11 @@ pub fn main<G: Served>() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            if error.is::<Unserved>() { Unserved::EXIT_CODE.into() } else { ExitCode::FAILURE }
+            match error {
+                _ if error.is::<Unserved>() => Unserved::EXIT_CODE.into(),
+                _ if error.is::<PlayersLeftBehind>() => PlayersLeftBehind::EXIT_CODE.into(),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }
