@@ -66,7 +66,6 @@ impl Closing {
         }
     }
 
-    /// As leader.
     pub fn handle_closing(&mut self, from: Peer) {
         self.peers.retain(|peer| peer.worker != from.worker);
         self.peers.push(from);

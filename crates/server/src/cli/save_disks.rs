@@ -12,7 +12,7 @@ use clap::Args;
 use surefoot_game::{Era, Loaded};
 use surefoot_node::map::Cluster;
 use surefoot_node::rescue::{Rescue, Rescued};
-use surefoot_node::store::{Description, Failure, Op, Request, Row, Serial};
+use surefoot_node::store::{Description, Failure, Op, Request, Row, Serial, take_page};
 use surefoot_store::Port;
 use surefoot_wire::{Epoch, ShardId};
 
@@ -68,10 +68,12 @@ impl SaveDisks {
                 false => left_out.extend(rewound.iter().map(|row| row.session.0.to_string())),
             }
             let mut serial = found.serials[usize::from(shard.0)];
-            for rows in rows.chunks(ROWS_PER_WRITE) {
-                write(&port, (found.cluster.id, shard), &mut serial, rows)?;
-            }
             written += rows.len();
+            let mut rows = rows.into_iter();
+            while rows.len() > 0 {
+                let page = take_page(rows.by_ref().take(ROWS_PER_WRITE));
+                write(&port, (found.cluster.id, shard), &mut serial, &page)?;
+            }
         }
         say(&format!(
             "The store has the {written} players of these disks, or later states of them."
