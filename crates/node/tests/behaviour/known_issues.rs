@@ -1,0 +1,254 @@
+//! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
+//! is expected to fail with its own message. Once it passes, move it to its subject's file.
+
+use std::collections::VecDeque;
+
+use surefoot_game::fixed::Rng;
+use surefoot_node::Pass;
+use surefoot_node::counters::Count;
+use surefoot_node::status::Condition;
+use surefoot_wire::Kind;
+
+use crate::cluster::player::Player;
+use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
+use crate::lasting_faults::{SECOND, add_absent_members, longest_pause};
+use crate::overload::press;
+
+fn assert_short(pause: u32, bug: &str) {
+    assert!(pause <= 2 * SECOND, "{bug}: a pause of {pause} passes");
+}
+
+fn warmed_up() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    cluster
+}
+
+fn cut_from_players(cluster: &mut Cluster, servers: &[usize]) {
+    cluster.from_players.retain(|it| servers.iter().all(|server| it.to != ports(*server).players));
+}
+
+#[test]
+#[should_panic(expected = "handover-in-outage")]
+fn a_handover_is_not_held_up_by_an_outage_of_the_coordinator() {
+    let mut cluster = Cluster::playing();
+    cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain();
+    cluster.run_until(|it| it.placement.1.claim.is_some());
+    cluster.coordinator_is_down = true;
+    assert_short(longest_pause(&mut cluster, 4 * SECOND, |_| {}), "handover-in-outage");
+}
+
+/// A cure that lets an operator retire a member must do so here.
+#[test]
+#[should_panic(expected = "retired-members")]
+fn servers_that_were_retired_long_ago_do_not_stop_play_in_an_outage_of_the_coordinator() {
+    let mut cluster = Cluster::playing();
+    add_absent_members(&mut cluster, SERVERS);
+    assert!(longest_pause(&mut cluster, 10 * SECOND, |_| {}) < 10);
+    cluster.coordinator_is_down = true;
+    assert_short(longest_pause(&mut cluster, 6 * SECOND, |_| {}), "retired-members");
+}
+
+#[test]
+#[should_panic(expected = "doubt-needs-everyone")]
+fn a_leader_that_wakes_plays_on_without_the_coordinator_if_most_members_are_up() {
+    let mut cluster = warmed_up();
+    let leader = cluster.leader();
+    cluster.coordinator_is_down = true;
+    cluster.servers[(leader + 1) % SERVERS].worker = None;
+    let frozen = cluster.servers[leader].worker.take();
+    cluster.run(70);
+    cluster.servers[leader].worker = frozen;
+    assert_short(longest_pause(&mut cluster, 6 * SECOND, |_| {}), "doubt-needs-everyone");
+}
+
+#[test]
+#[should_panic(expected = "empty-and-unreachable")]
+fn a_login_gets_in_although_its_leader_has_no_players_and_cannot_be_reached() {
+    let mut cluster = Cluster::playing();
+    cluster.players.clear();
+    (0..4).for_each(|_| cluster.run(200));
+    let leader = cluster.leader();
+    cluster.players.push(Player::new(cluster.now, 2));
+    let wait = longest_pause(&mut cluster, 6 * SECOND, |it| cut_from_players(it, &[leader]));
+    assert_short(wait, "empty-and-unreachable");
+}
+
+#[test]
+#[should_panic(expected = "minority-cut")]
+fn a_player_who_alone_cannot_reach_its_leader_plays_on() {
+    let mut cluster = warmed_up();
+    let (player, unreachable) = (cluster.players[0].address, ports(cluster.leader()).players);
+    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| {
+        it.from_players.retain(|it| (it.from, it.to) != (player, unreachable))
+    });
+    assert_short(pause, "minority-cut");
+}
+
+#[test]
+#[should_panic(expected = "handed-to-unreachable")]
+fn players_who_cannot_reach_their_next_leader_either_play_on() {
+    let mut cluster = warmed_up();
+    let first = cluster.leader();
+    while cluster.leader() == first {
+        cut_from_players(&mut cluster, &[first]);
+        cluster.run(1);
+    }
+    let both = [first, cluster.leader()];
+    let pause = longest_pause(&mut cluster, 15 * SECOND, |it| cut_from_players(it, &both));
+    assert_short(pause, "handed-to-unreachable");
+}
+
+#[test]
+#[should_panic(expected = "cut-in-a-shortage")]
+fn players_who_cannot_reach_a_leader_play_on_while_all_servers_are_short_of_time() {
+    let mut cluster = warmed_up();
+    (0..SERVERS).for_each(|server| press(&mut cluster, server, 99, true));
+    cluster.run(100);
+    let leader = cluster.leader();
+    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| cut_from_players(it, &[leader]));
+    assert_short(pause, "cut-in-a-shortage");
+}
+
+/// The leader is stopped for 30 ms at a time, and the others as much, but in stops of under a tick.
+#[test]
+#[should_panic(expected = "ejection-while-all-are-short")]
+fn a_throttled_server_stays_while_the_others_are_throttled_too() {
+    let mut cluster = warmed_up();
+    let leader = cluster.leader();
+    let pass = Pass { backlogged: false, previous_took: PASS * 9 / 10, preempted: PASS * 3 / 4 };
+    cluster.servers.iter_mut().for_each(|server| server.pass = pass);
+    for _ in 0..SECOND {
+        let stopped = cluster.servers[leader].worker.take();
+        let mut queued = Vec::new();
+        for _ in 0..3 {
+            queued.extend(cluster.to_peers.extract_if(.., |it| it.to == ports(leader).peers));
+            cluster.run(1);
+        }
+        cluster.to_peers.extend(queued);
+        cluster.servers[leader].worker = stopped;
+        cluster.run(1);
+        let condition = cluster.servers[leader].worker.as_ref().unwrap().load().condition;
+        assert_eq!(condition, Condition::Fit, "ejection-while-all-are-short");
+    }
+}
+
+#[test]
+#[should_panic(expected = "lossy-server")]
+fn a_server_that_loses_most_of_its_packets_gives_its_shards_away() {
+    for seed in 0..10 {
+        let mut cluster = warmed_up();
+        let (leader, mut rng) = (cluster.leader(), Rng::new(seed));
+        let crosses =
+            |it: &Datagram| [it.from.ip(), it.to.ip()].contains(&ports(leader).peers.ip());
+        for _ in 0..10 * SECOND {
+            cluster.to_peers.retain(|it| !crosses(it) || rng.between(0, 99) >= 60);
+            cluster.run(1);
+        }
+        assert_ne!(cluster.leader(), leader, "lossy-server, with seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "false-complaints-from-far-logins")]
+fn a_login_over_a_long_link_moves_no_shard() {
+    let mut cluster = Cluster::playing();
+    cluster.players.clear();
+    (0..4).for_each(|_| cluster.run(200));
+    let placement = cluster.placement.clone();
+    cluster.players.push(Player::new(cluster.now, 2));
+    let mut on_the_way = VecDeque::from(vec![Vec::new(); 45]);
+    for _ in 0..8 * SECOND {
+        on_the_way.push_back(std::mem::take(&mut cluster.from_players));
+        cluster.from_players = on_the_way.pop_front().unwrap();
+        cluster.run(1);
+    }
+    assert!(cluster.confirmed(0).is_some());
+    assert_eq!(cluster.placement, placement, "false-complaints-from-far-logins");
+}
+
+#[test]
+#[should_panic(expected = "fillers-before-half-a-second")]
+fn a_frame_of_less_than_half_a_second_costs_no_filler() {
+    let mut cluster = warmed_up();
+    let players = std::mem::take(&mut cluster.players);
+    cluster.run(45);
+    cluster.players = players;
+    cluster.run(100);
+    assert_eq!(cluster.count(Count::Fillers), 0, "fillers-before-half-a-second");
+}
+
+#[test]
+#[should_panic(expected = "loss-slider-corrects")]
+fn a_short_link_that_loses_half_of_its_packets_costs_no_input() {
+    let mut cluster = warmed_up();
+    let (player, mut rng) = (cluster.players[0].address, Rng::new(1));
+    for _ in 0..120 * SECOND {
+        cluster.from_players.retain(|it| it.from != player || rng.between(0, 1) == 0);
+        cluster.players[0].held = (rng.between(0, 1) == 0).then(Vec::new);
+        cluster.run(1);
+    }
+    assert_eq!(cluster.count(Count::Fillers), 0, "loss-slider-corrects");
+}
+
+/// One of the ways in which a burst on a poor link costs more inputs than it took.
+#[test]
+#[should_panic(expected = "throttle-homes-drops")]
+fn inputs_that_a_probe_has_overtaken_are_still_applied() {
+    let mut cluster = Cluster::playing();
+    let (player, owner) = (cluster.players[0].address, ports(cluster.leader()));
+    let mut held = Vec::new();
+    let is_probe = |it: &Datagram| Kind::of(&it.bytes) == Ok(Kind::Probe);
+    // A burst takes all of its packets, until it probes the owner.
+    while !held.last().is_some_and(is_probe) {
+        let its_own = cluster.from_players.extract_if(.., |it| it.from == player);
+        held.extend(its_own.filter(|it| it.to == owner.players));
+        cluster.run(1);
+    }
+    // Only that probe and the packet before it get through, and jitter swaps them.
+    let before = cluster.confirmed(0);
+    cluster.from_players.retain(|it| it.from != player);
+    cluster.from_players.extend(held.into_iter().rev().take(2));
+    for _ in 0..8 {
+        cluster.run(1);
+        cluster.from_players.retain(|it| it.from != player);
+    }
+    assert!(cluster.confirmed(0) > before, "throttle-homes-drops");
+}
+
+#[test]
+#[should_panic(expected = "refusals-after-a-shortage")]
+fn newcomers_get_in_five_seconds_after_a_shortage_of_cpu() {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..250).map(|number| Player::new(cluster.now, number)));
+    let mut run = |seconds, busy_percent, backlogged| {
+        (0..SERVERS).for_each(|server| press(&mut cluster, server, busy_percent, backlogged));
+        (0..seconds).for_each(|_| cluster.run(100));
+    };
+    run(3, 20, false);
+    run(20, 99, true);
+    run(5, 20, false);
+    cluster.players.push(Player::new(cluster.now, 250));
+    cluster.run(200);
+    assert!(cluster.confirmed(250).is_some(), "refusals-after-a-shortage");
+}
+
+/// The last server is not quite full, and so keeps the others out.
+#[test]
+#[should_panic(expected = "cheat-benches-servers")]
+fn a_lone_player_cannot_keep_servers_out_for_long() {
+    let mut cluster = warmed_up();
+    cluster.players.truncate(1);
+    let first = cluster.leader();
+    cluster.run(100);
+    while cluster.leader() == first {
+        cut_from_players(&mut cluster, &[first]);
+        cluster.run(1);
+    }
+    cluster.players.extend((2..20).map(|number| Player::new(cluster.now, number)));
+    let heir = cluster.leader();
+    press(&mut cluster, heir, 90, false);
+    (0..10).for_each(|_| cluster.run(100));
+    let condition = cluster.servers[first].worker.as_ref().unwrap().load().condition;
+    assert_eq!(condition, Condition::Fit, "cheat-benches-servers");
+}
