@@ -65,6 +65,25 @@ pub struct Request {
     pub token: SealedToken,
 }
 
+/// The sealed part of a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Body {
+    /// From the latest challenge.
+    pub cookie: Option<Cookie>,
+    /// The stamp of this client's last welcome, if it is logging in again by itself.
+    pub resumes: Option<Stamp>,
+}
+
+/// Why a client that has played may not log in again. The values are those of the notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Dismissal {
+    /// A new client has logged in since.
+    Replaced = 2,
+    /// The player has been kicked or deleted since.
+    Kicked = 3,
+}
+
 /// Why a client may not join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[repr(u8)]
@@ -112,10 +131,13 @@ pub enum Answer {
     Redirect { shard: ShardId, route: Route },
     /// Ask again with this cookie.
     Challenge { shard: ShardId, cookie: Cookie },
-    /// The login is saved. The stamp gives the [`connection_key`].
-    Welcome { shard: ShardId, slot: Slot, stamp: Stamp, route: Route },
+    /// The login is saved. The stamp gives the [`connection_key`]. `follows_loss` is whether the
+    /// player has crossed an accepted loss or a restore, and no client has shown that it knows.
+    Welcome { shard: ShardId, slot: Slot, stamp: Stamp, route: Route, follows_loss: bool },
     /// Not now, for this reason.
     Refused { why: Refusal, retry_after: Duration },
+    /// The login that the request resumes has been ended, and its notice was missed.
+    Dismissed(Dismissal),
 }
 
 /// A refusal from a server that could not open the token, and so cannot seal its answer.
@@ -177,7 +199,7 @@ impl Request {
     }
 
     /// Appends the packet.
-    pub fn write(&self, cookie: Option<Cookie>, key: &Key, rng: &mut Entropy, out: &mut Vec<u8>) {
+    pub fn write(&self, body: Body, key: &Key, rng: &mut Entropy, out: &mut Vec<u8>) {
         let start = out.len();
         out.put_u8(Kind::Join as u8);
         out.put_u16(self.protocol);
@@ -186,7 +208,8 @@ impl Request {
         out.put_u16(self.shard.map_or(UNKNOWN_SHARD, |shard| shard.0));
         out.put(&self.token.0);
         key.seal_at_random(rng, out, start, |out| {
-            out.put_option(cookie, Cookie::write);
+            out.put_option(body.cookie, Cookie::write);
+            out.put_option(body.resumes, |out, stamp| stamp.write(out));
             out.resize(start + REQUEST_BYTES - TAG_BYTES, 0);
         });
     }
@@ -206,9 +229,10 @@ impl Request {
         })
     }
 
-    /// Checks that the sender holds the token's key, and returns the cookie, if any.
-    pub fn open(packet: &mut [u8], token_key: &Key) -> Result<Option<Cookie>, Rejected> {
-        token_key.open_at_random(packet, NONCE_AT)?.option(Cookie::read)
+    /// Checks that the sender holds the token's key.
+    pub fn open(packet: &mut [u8], token_key: &Key) -> Result<Body, Rejected> {
+        let body = &mut token_key.open_at_random(packet, NONCE_AT)?;
+        Ok(Body { cookie: body.option(Cookie::read)?, resumes: body.option(Stamp::read)? })
     }
 }
 
@@ -239,6 +263,15 @@ impl From<Mismatch> for Refusal {
             Mismatch::World { .. } => Refusal::WrongWorld,
             Mismatch::Rules { .. } => Refusal::WrongRules,
         }
+    }
+}
+
+impl Dismissal {
+    /// Reads its one byte.
+    pub fn read(reader: &mut Reader) -> Result<Dismissal, Rejected> {
+        let code = reader.u8()?;
+        let all = [Dismissal::Replaced, Dismissal::Kicked];
+        all.into_iter().find(|why| *why as u8 == code).ok_or(Rejected::Malformed)
     }
 }
 
@@ -283,17 +316,21 @@ impl Answer {
                     out.put_u16(shard.0);
                     Cookie::write(out, *cookie);
                 }
-                Answer::Welcome { shard, slot, stamp, route } => {
+                Answer::Welcome { shard, slot, stamp, route, follows_loss } => {
                     out.put_u8(3);
                     out.put_u16(shard.0);
                     out.put_u16(slot.0);
                     stamp.write(out);
                     route.write(out);
+                    if *follows_loss {
+                        out.put_u8(1);
+                    }
                 }
                 Answer::Refused { why, retry_after } => {
                     out.put(&[4, *why as u8]);
                     out.put_u32(retry_after.as_millis() as u32);
                 }
+                Answer::Dismissed(why) => out.put(&[5, *why as u8]),
             }
         });
     }
@@ -310,11 +347,13 @@ impl Answer {
                 slot: Slot(body.u16()?),
                 stamp: Stamp::read(body)?,
                 route: Route::read(body)?,
+                follows_loss: body.u8() == Ok(1),
             },
             4 => Answer::Refused {
                 why: Refusal::read(body)?,
                 retry_after: Duration::from_millis(body.u32()?.into()),
             },
+            5 => Answer::Dismissed(Dismissal::read(body)?),
             _ => return Err(Rejected::Malformed),
         };
         Ok((echo, answer))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surefoot_game::fixed::{Rng, mix};
 use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_wire::join::{Attempt, Cookie, Echo, Request, Stamp};
+use surefoot_wire::join::{Attempt, Body, Cookie, Echo, Request, Stamp};
 use surefoot_wire::{Entropy, Epoch, Kind, MAX_PACKET_BYTES};
 
 use crate::scenario::{Intrusion, Scenario, seconds};
@@ -217,7 +217,7 @@ impl Strangers {
             None,
             token.sealed,
         );
-        request.write(cookie, &token.key, &mut self.entropy, out);
+        request.write(Body { cookie, resumes: None }, &token.key, &mut self.entropy, out);
         Some((*token.endpoints.first()?, None))
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct Login {
     pub claims: Claims,
     pub echo: Echo,
     pub cookie: Option<Cookie>,
+    /// The stamp of the client's last welcome, if it is logging in again by itself.
+    pub resumes: Option<Stamp>,
 }
 
 impl Login {

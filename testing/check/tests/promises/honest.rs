@@ -138,7 +138,7 @@ fn an_accepted_loss_passes_if_the_client_says_so() {
     let (confirmed, resumed) = (rig.owner.account.tick, Era(9).first_tick());
     rig.owner = backup;
     rig.owner.account = Account { tick: resumed, ..Account::default() };
-    rig.tell(Event::ProgressLost { confirmed, resumed });
+    rig.tell(Event::ProgressLost { confirmed: Some(confirmed), resumed });
     rig.answer();
     rig.play(50);
     rig.read_back();

@@ -108,10 +108,12 @@ impl<G: Playtest> Device<G> {
 
     /// One of two clients plays on when it is told that the other has replaced it.
     fn refuses_to_hear(&mut self, packet: &[u8]) -> bool {
+        if self.cheat.as_ref().is_none_or(|cheat| cheat.behaviour != Behaviour::TwoClients) {
+            return false;
+        }
+        self.client.iter_mut().for_each(Client::forget_login);
         let is_replaced = |key| Notice::open(&mut packet.to_vec(), &key) == Ok(Notice::Replaced);
-        self.cheat.as_ref().is_some_and(|cheat| cheat.behaviour == Behaviour::TwoClients)
-            && Kind::of(packet) == Ok(Kind::Notice)
-            && self.key().is_some_and(is_replaced)
+        Kind::of(packet) == Ok(Kind::Notice) && self.key().is_some_and(is_replaced)
     }
 
     /// Notes which server answers, and counts the session there once a second.

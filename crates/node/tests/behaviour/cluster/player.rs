@@ -26,6 +26,8 @@ pub struct Player {
     pub told_by: Option<Form>,
     /// How often the present client's prediction has been wrong.
     pub corrections: u32,
+    /// How often its clients have been told that progress was lost.
+    pub losses: u32,
     checker: Checker<Toy>,
     id: ClientId,
 }
@@ -53,6 +55,7 @@ impl Player {
             heard,
             told_by: None,
             corrections: 0,
+            losses: 0,
             checker,
             id: 0,
         }
@@ -91,6 +94,7 @@ impl Player {
             DRIFTS.set(false);
             self.corrections +=
                 u32::from(matches!(event, Event::Confirmed { corrected: true, .. }));
+            self.losses += u32::from(matches!(event, Event::ProgressLost { .. }));
             self.checker.client_event(&mut self.audit, now, self.id, from, &event);
             DRIFTS.set(self.drifts);
         });

@@ -1,0 +1,140 @@
+//! What a player must be told, although it was not listening when that happened.
+
+use surefoot_client::{Ending, Status};
+use surefoot_game::{Era, SessionId};
+use surefoot_node::admin::Request;
+use surefoot_node::counters::Count;
+use surefoot_wire::{Claims, Entropy, Key, Keyring};
+
+use crate::cluster::player::Player;
+use crate::cluster::{Cluster, SECRET, SERVERS, UNIX_MS};
+use crate::losses::accept_loss;
+
+/// Long enough for a silent session to rest, and to be evicted to the store.
+const LONG_S: u32 = 15;
+
+fn run_s(cluster: &mut Cluster, seconds: u32) {
+    (0..seconds).for_each(|_| cluster.run(100));
+}
+
+/// Gives the client a token that is newer than any other, as a backend does when it is asked.
+fn renew(cluster: &mut Cluster, player: usize) {
+    let issued_unix_ms = UNIX_MS + cluster.now.millis() - 1_000;
+    let Player { token, client, .. } = &mut cluster.players[player];
+    let (session, key) = (token.session, Key([issued_unix_ms as u8; 16]));
+    let claims = Claims { session, issued_unix_ms, expires_unix_ms: u64::MAX, key };
+    let (keys, entropy) = (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([9; 32]));
+    *token = claims.issue(&keys, entropy, 0, token.endpoints.clone(), false);
+    client.set_token(cluster.now, token.clone());
+}
+
+/// The first player's device sleeps through `meanwhile`, and wakes with a fresh token.
+fn status_after_sleeping(seconds: u32, meanwhile: impl FnOnce(&mut Cluster)) -> Status {
+    let mut cluster = Cluster::playing();
+    let sleeper = cluster.players.remove(0);
+    meanwhile(&mut cluster);
+    run_s(&mut cluster, seconds);
+    cluster.players.insert(0, sleeper);
+    renew(&mut cluster, 0);
+    run_s(&mut cluster, 3);
+    assert!(cluster.players[1..].iter().all(|it| it.client.status(cluster.now) == Status::Playing));
+    cluster.players[0].client.status(cluster.now)
+}
+
+fn log_in_elsewhere(cluster: &mut Cluster) {
+    let mut device = Player::new(cluster.now, 0);
+    device.address = ([10, 0, 1, 0], 1).into();
+    device.log_in_again(cluster.now);
+    cluster.players.push(device);
+    cluster.run(50);
+}
+
+#[test]
+fn a_client_that_missed_its_replacement_ends_and_does_not_throw_the_new_one_out() {
+    for seconds in [1, LONG_S] {
+        assert_eq!(
+            status_after_sleeping(seconds, log_in_elsewhere),
+            Status::Ended(Ending::Replaced)
+        );
+    }
+}
+
+#[test]
+fn a_client_is_told_of_its_replacement_after_a_failover_and_an_eviction() {
+    let status = status_after_sleeping(LONG_S, |cluster| {
+        log_in_elsewhere(cluster);
+        cluster.servers[cluster.leader()].worker = None;
+        cluster.run(100);
+        cluster.players.pop();
+    });
+    assert_eq!(status, Status::Ended(Ending::Replaced));
+}
+
+#[test]
+fn a_client_that_missed_its_kick_or_deletion_ends() {
+    let session = SessionId(0);
+    for request in [Request::Kick { session }, Request::Delete { session, key: 1 }] {
+        for seconds in [1, LONG_S] {
+            let status = status_after_sleeping(seconds, |it| it.ask(request.clone()));
+            assert_eq!(status, Status::Ended(Ending::Kicked), "{request:?}, {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_client_whose_own_logins_went_unanswered_is_not_taken_for_replaced() {
+    let mut cluster = Cluster::playing();
+    cluster.players[0].log_in_again(cluster.now);
+    cluster.run(50);
+    for _ in 0..2 {
+        let sleeper = cluster.players.remove(0);
+        run_s(&mut cluster, LONG_S);
+        cluster.players.insert(0, sleeper);
+        renew(&mut cluster, 0);
+        // The owner saves the login, but the client never hears of that.
+        let logins = cluster.count(Count::Logins);
+        cluster.run_until(|it| it.count(Count::Logins) > logins);
+    }
+    cluster.run(200);
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+}
+
+/// The first player leaves, and is in the store when every replica is lost.
+fn after_a_loss_while_away() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.players[0].client.leave();
+    run_s(&mut cluster, LONG_S);
+    for server in 0..SERVERS {
+        cluster.servers[server].disk = Default::default();
+        cluster.start(server);
+    }
+    accept_loss(&mut cluster);
+    cluster.run_until(|it| it.confirmed(1).unwrap().era() == Era(1));
+    cluster
+}
+
+#[test]
+fn a_player_who_was_away_during_a_loss_is_told_once_and_a_new_one_never() {
+    let mut cluster = after_a_loss_while_away();
+    cluster.players.push(Player::new(cluster.now, 2));
+    for _ in 0..2 {
+        cluster.players[0].log_in_again(cluster.now);
+        cluster.run(100);
+        assert_eq!(Vec::from_iter(cluster.players.iter().map(|it| it.losses)), [1, 1, 0]);
+    }
+}
+
+#[test]
+fn a_player_whose_first_login_after_a_loss_went_unanswered_is_told_at_the_next() {
+    let mut cluster = after_a_loss_while_away();
+    let logins = cluster.count(Count::Logins);
+    cluster.players[0].log_in_again(cluster.now);
+    cluster.run_until(|it| it.count(Count::Logins) > logins);
+    let mut player = cluster.players.remove(0);
+    run_s(&mut cluster, LONG_S);
+    assert_eq!(player.losses, 0);
+    player.log_in_again(cluster.now);
+    cluster.players.insert(0, player);
+    cluster.run(100);
+    assert_eq!(cluster.players[0].losses, 1);
+}
