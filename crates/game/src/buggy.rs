@@ -90,6 +90,10 @@ impl<G: Game> Game for Buggy<G> {
         self.0.version()
     }
 
+    fn library() -> Option<std::path::PathBuf> {
+        G::library()
+    }
+
     fn layout(&self) -> Layout {
         self.0.layout()
     }

@@ -48,7 +48,7 @@ pub trait Game: Send + Sync + Sized + 'static {
     type Command: Pod + Send + Sync;
 
     /// The name that the engine goes by. Only a game whose rules are loaded at run time has a
-    /// reason to override this, or the next two.
+    /// reason to override this, or the next three.
     fn name(&self) -> &str {
         Self::NAME
     }
@@ -56,6 +56,11 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// The version that the engine goes by.
     fn version(&self) -> u32 {
         Self::VERSION
+    }
+
+    /// The file that the rules were loaded from. A cluster takes another file for another build.
+    fn library() -> Option<std::path::PathBuf> {
+        None
     }
 
     /// The sizes of the three types.

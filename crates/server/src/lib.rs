@@ -11,6 +11,7 @@
 
 mod admin_client;
 pub mod api;
+mod build;
 mod cli;
 pub mod config;
 mod failovers;

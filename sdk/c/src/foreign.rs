@@ -91,6 +91,10 @@ impl<const INPUT: usize> Game for Foreign<INPUT> {
         self.0.version()
     }
 
+    fn library() -> Option<std::path::PathBuf> {
+        std::env::var_os(LIBRARY_VARIABLE).map(Into::into)
+    }
+
     fn layout(&self) -> Layout {
         self.0.layout()
     }

@@ -1,6 +1,7 @@
 //! The `surefoot` program from outside: real processes, a real client, HTTP and the command line.
 
 mod api;
+mod builds;
 mod commands;
 mod eras;
 mod lifecycle;

@@ -22,7 +22,7 @@ use surefoot_node::map::ServerId;
 use self::remote::Remote;
 use crate::api::{IssuedToken, Release, TokenRequest};
 use crate::serve::PlayersLeftBehind;
-use crate::{Config, Secrets, Served, relay, serve, view};
+use crate::{Config, Secrets, Served, build, relay, serve, view};
 
 /// Runs the authoritative movement of every player in one world, and keeps it through crashes.
 #[derive(Parser)]
@@ -132,6 +132,8 @@ enum Command {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Print the name of this build, by which `admit_build` lets it into a cluster
+    Build,
     /// Make fresh secrets
     Secrets {
         /// A file to create. Without one, they are printed
@@ -200,7 +202,7 @@ pub fn main<G: Served>() -> ExitCode {
 
 fn run<G: Served>(command: Command) -> Result<()> {
     match command {
-        Command::Up(up) => up.run(),
+        Command::Up(up) => up.run(&build::name::<G>()?),
         Command::Serve(serve) => serve.run::<G>(),
         Command::Relay(relay) => relay.run(),
         Command::View(view) => view.run::<G>(),
@@ -243,6 +245,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::Restore { file, while_online, remote } => {
             backup::restore(&remote.client()?, &file, while_online)
         }
+        Command::Build => say(&build::name::<G>()?),
         Command::Secrets { file: Some(file) } => Secrets::generate().write(&file),
         Command::Secrets { file: None } => say(Secrets::generate().reveal().trim_end()),
     }

@@ -58,7 +58,7 @@ pub struct Up {
 }
 
 impl Up {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, build: &str) -> Result<()> {
         let interrupted = Arc::new(AtomicBool::new(false));
         for signal in [SIGINT, SIGTERM, SIGHUP] {
             signal_hook::flag::register(signal, interrupted.clone())?;
@@ -66,6 +66,8 @@ impl Up {
         let dir = std::path::absolute(&self.dir)?;
         let _lock = self.prepare(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
         let mut configs = self.configs(&dir)?;
+        // Every server is this very program, so no other build runs beside it.
+        configs.iter_mut().for_each(|config| config.admit_build = Some(build.into()));
         let addresses: Vec<_> = configs.iter().map(|config| config.admin.bind).collect();
         let listed = addresses.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
         fs::write(dir.join(ADDRESSES_FILE), &listed)?;
