@@ -90,6 +90,19 @@ fn servers_that_are_cut_off_together_stop_before_a_new_era_begins() {
     }
 }
 
+#[test]
+fn an_island_stops_whatever_else_strikes_while_it_lasts() {
+    use Fault::*;
+    let mixed = vec![TroubledIsland, TroubledIsland, Pause, Crash, OneLink, LaggingWatch];
+    for faults in [vec![TroubledIsland], mixed] {
+        let (story, faults) = (Some(Story::Beyond), Some(faults));
+        check(
+            Fixed { story, faults, servers: Some(6), seconds: Some(14), ..Fixed::default() },
+            0..40,
+        );
+    }
+}
+
 /// In each of these seeds a server is down when the island forms, and comes back outside it.
 #[test]
 fn an_island_stops_although_only_one_running_server_is_outside_it() {
