@@ -89,6 +89,9 @@ impl Steps {
         self.tests_passed += tests;
         let tests = if tests > 0 { format!("{tests:>5} passed") } else { String::new() };
         eprintln!("{:<7}{seconds:>6.1} s{tests}", if passed { "ok" } else { "FAILED" });
+        let is_remark =
+            |line: &&str| ["known issue ", "not run: "].iter().any(|it| line.starts_with(it));
+        output.lines().filter(is_remark).for_each(|line| eprintln!("    {line}"));
         if !passed {
             eprintln!("{output}");
             self.failed.push(name.into());

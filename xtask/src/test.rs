@@ -16,6 +16,17 @@ const LINTS: [(&str, &str); 3] = [
     ("licences", "cargo deny check licenses sources"),
     ("clippy", "cargo clippy --workspace --all-targets -- --deny warnings"),
 ];
+/// Tests that fail for want of a privilege: the suite, a filter, what they need, and a test for it.
+const PRIVILEGED: [(&str, &str, &str, &str); 3] = [
+    ("crates/net/tests/xdp", "_", "root", "test $(id -u) = 0"),
+    ("testing/end-to-end/lab", "xdp::", "root", "test $(id -u) = 0"),
+    (
+        "testing/end-to-end/lab",
+        "fleet::",
+        "namespaces",
+        "unshare --map-root-user --net --mount true",
+    ),
+];
 const BUILD: &str = "cargo test --workspace --no-run";
 
 pub fn run(shell: &Shell) -> Result<()> {
@@ -28,6 +39,12 @@ pub fn run(shell: &Shell) -> Result<()> {
         for suite in suites(shell)? {
             let mut program = Command::new(&suite.program);
             program.current_dir(&suite.package).env("CARGO_MANIFEST_DIR", &suite.package);
+            for (name, filter, need, has_it) in PRIVILEGED {
+                if name == suite.name && !tools::passes(shell, has_it) {
+                    eprintln!("not run: the tests of {name} that need {need}");
+                    program.args(["--skip", filter]);
+                }
+            }
             steps.run(&suite.name, program)?;
         }
         steps.run("examples in the API docs", command(shell, "cargo test --workspace --doc"))?;

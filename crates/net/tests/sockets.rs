@@ -83,7 +83,12 @@ fn an_ipv6_socket_serves_both_families() {
     let options =
         SocketOptions { report_destination: true, dont_fragment: true, ..Default::default() };
     if UdpEndpoint::bind("[::1]:0".parse().unwrap(), options).is_err() {
-        return eprintln!("skipped: this host has no IPv6");
+        // Unlike `eprintln!`, this is not hidden when the test passes.
+        return std::io::Write::write_all(
+            &mut std::io::stderr(),
+            b"\nnot run: this host has no IPv6\n",
+        )
+        .unwrap();
     }
     let mut server = bind("[::]:0", options);
     for address in ["[::1]:0", "127.0.0.1:0"] {

@@ -1,4 +1,4 @@
-//! The AF_XDP path, on private networks. These need root, and say that they are skipped without it.
+//! The AF_XDP path, on private networks. These need root.
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
@@ -15,14 +15,11 @@ const SHAPE: Shape = Shape { servers: 2, workers: 2, generators: 2, first_port: 
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Builds a testbed, and moves this test's thread into its hub.
-fn testbed() -> Option<Testbed> {
-    if !rustix::process::geteuid().is_root() {
-        eprintln!("skipped: AF_XDP needs root");
-        return None;
-    }
+fn testbed() -> Testbed {
+    assert!(rustix::process::geteuid().is_root(), "AF_XDP needs root");
     let testbed = Testbed::new(SHAPE).unwrap();
     testbed.hub().enter().unwrap();
-    Some(testbed)
+    testbed
 }
 
 fn worker_address(server: u8, worker: u16) -> SocketAddrV4 {
@@ -67,7 +64,7 @@ fn route_over_player_link() {
 
 #[test]
 fn every_generator_reaches_every_worker_without_the_kernel() {
-    let Some(_hub) = testbed() else { return };
+    let _hub = testbed();
     let mut rig = Rig::xdp(SHAPE).unwrap();
     // Few enough for the rings to hold them all, however long a thread is kept waiting.
     let plan = Plan {
@@ -84,7 +81,7 @@ fn every_generator_reaches_every_worker_without_the_kernel() {
 
 #[test]
 fn ordinary_clients_are_answered_whichever_queue_they_land_on() {
-    let Some(testbed) = testbed() else { return };
+    let testbed = testbed();
     let [mut worker, _other] = start_server(&testbed, 0);
     route_over_player_link();
     // The kernel spreads these over the queues by hash, so about half land on the other worker's.
@@ -102,7 +99,7 @@ fn ordinary_clients_are_answered_whichever_queue_they_land_on() {
 
 #[test]
 fn the_interface_still_carries_other_traffic() {
-    let Some(testbed) = testbed() else { return };
+    let testbed = testbed();
     let _workers = start_server(&testbed, 0);
     route_over_player_link();
     let bind =
@@ -121,7 +118,7 @@ fn the_interface_still_carries_other_traffic() {
 
 #[test]
 fn servers_reach_each_other_and_the_hub() {
-    let Some(testbed) = testbed() else { return };
+    let testbed = testbed();
     let bind =
         |server| testbed.server(server).run(|| UdpSocket::bind(worker_address(server, 9))).unwrap();
     let (sender, hub) = (bind(0), UdpSocket::bind((HUB_IP, 0)).unwrap());
@@ -134,7 +131,7 @@ fn servers_reach_each_other_and_the_hub() {
 
 #[test]
 fn a_worker_can_speak_first_and_send_more_than_a_frame() {
-    let Some(testbed) = testbed() else { return };
+    let testbed = testbed();
     let [mut worker, _other] = start_server(&testbed, 0);
     let mut generator = testbed.generator(1).unwrap();
     let client = (Testbed::client_ip(7), generator.local_addr().port()).into();
@@ -150,7 +147,7 @@ fn a_worker_can_speak_first_and_send_more_than_a_frame() {
 
 #[test]
 fn a_dead_server_holds_up_no_other_and_can_come_back() {
-    let Some(testbed) = testbed() else { return };
+    let testbed = testbed();
     let mut generator = testbed.generator(0).unwrap();
     let [mut survivor, _other] = start_server(&testbed, 1);
     drop(start_server(&testbed, 0));
@@ -167,7 +164,7 @@ fn a_dead_server_holds_up_no_other_and_can_come_back() {
 
 #[test]
 fn malformed_frames_and_overflow_are_counted() {
-    let Some(testbed) = testbed() else { return };
+    let testbed = testbed();
     let [mut worker, _other] = start_server(&testbed, 0);
     let mut generator = testbed.generator(0).unwrap();
     generator.send_from([224, 0, 0, 1].into(), worker.local_addr(), b"from a multicast address");
@@ -188,7 +185,7 @@ fn malformed_frames_and_overflow_are_counted() {
 
 #[test]
 fn what_is_missing_is_named() {
-    let Some(testbed) = testbed() else { return };
+    let testbed = testbed();
     testbed.server(0).enter().unwrap();
     let attach = |name, workers| XdpInterface::attach(name, worker_address(0, 0), workers);
     assert!(matches!(attach("nonesuch", 1), Err(XdpError::NoSuchInterface(_))));

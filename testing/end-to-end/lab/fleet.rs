@@ -49,23 +49,20 @@ etcd_on = "generators"
 generator_threads = 1
 "#;
 
-/// The report of a plan on six machines, if the kernel gives the test namespaces.
-fn fleet(bench: &Bench, runs: &str, code: i32) -> Option<Value> {
+/// The report of a plan on six machines, each in a network namespace.
+fn fleet(bench: &Bench, runs: &str, code: i32) -> Value {
     let unshare = || {
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--net", "--mount"]).current_dir(bench.path(""));
         command
     };
-    if !unshare().arg("true").status().unwrap().success() {
-        eprintln!("skipped: namespaces are refused here");
-        return None;
-    }
+    assert!(unshare().arg("true").status().unwrap().success(), "namespaces are refused here");
     std::fs::write(bench.path("plan.toml"), format!("{PLAN}{runs}")).unwrap();
     run(
         unshare().args(["sh", "-c", FLEET, "fleet", env!("CARGO_BIN_EXE_surefoot-lab"), "6"]),
         code,
     );
-    Some(serde_json::from_slice(&std::fs::read(bench.path("out0/report.json")).unwrap()).unwrap())
+    serde_json::from_slice(&std::fs::read(bench.path("out0/report.json")).unwrap()).unwrap()
 }
 
 #[track_caller]
@@ -81,7 +78,7 @@ fn a_plan_plays_its_runs_in_turn_with_their_faults_and_floors() {
     bench.write_scenario("duration_s = 6\nfault = [{ at_s = 2, action = 'kill' }]");
     let runs =
         "[[run]]\nname = 'bundled'\n[[run]]\nname = 'relayed'\npath = 'relayed'\nfloor = false";
-    let Some(report) = fleet(&bench, runs, 0) else { return };
+    let report = fleet(&bench, runs, 0);
     for (run, path) in [(&report["runs"][0], "bundled"), (&report["runs"][1], "relayed")] {
         assert_eq!((&run["path"], &run["sessions_joined"]), (&path.into(), &60.into()));
         assert_played_through(&run["faults"][0]);
@@ -103,7 +100,7 @@ fn a_machine_that_is_destroyed_from_outside_is_judged_and_hangs_nobody() {
     std::fs::write(bench.path("doomed"), "3\n").unwrap();
     let runs = "[[run]]\nname = 'first'\nfloor = false\noutside = { fault = 'gone', machine = 3 }\n\
                 [[run]]\nname = 'second'\ngenerators = 2";
-    let Some(report) = fleet(&bench, runs, 2) else { return };
+    let report = fleet(&bench, runs, 2);
     let (first, fault) = (&report["runs"][0], &report["runs"][0]["faults"][0]);
     assert_eq!(first["passed"], true);
     assert_played_through(fault);
