@@ -1,9 +1,12 @@
 //! The `surefoot` program from outside: real processes, a real client, HTTP and the command line.
 
 mod api;
+mod brittle;
 mod builds;
 mod commands;
+mod crowd;
 mod eras;
+mod known_issues;
 mod lifecycle;
 mod mistakes;
 mod player;

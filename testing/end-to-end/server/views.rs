@@ -11,10 +11,10 @@ use surefoot_server::{AdminClient, Secrets};
 use surefoot_wire::Secret;
 
 use crate::player::Player;
-use crate::rig::{Rig, run, surefoot};
+use crate::rig::{Rig, run};
 use crate::wait_until;
 
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -28,8 +28,12 @@ fn address(number: u16) -> SocketAddr {
 }
 
 fn view(rig: &Rig, number: u16, secret: &Secret) -> Command {
-    let (mut command, at) = (surefoot(), address(number));
-    command.args([
+    view_of(env!("CARGO_BIN_EXE_surefoot"), rig, number, secret)
+}
+
+pub fn view_of(program: &str, rig: &Rig, number: u16, secret: &Secret) -> Command {
+    let (mut command, at) = (Command::new(program), address(number));
+    command.env_clear().args([
         "view",
         "--stop-with-parent",
         &format!("--players={at}"),

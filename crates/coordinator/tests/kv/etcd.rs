@@ -73,6 +73,17 @@ fn an_etcd_that_forgets_is_never_written_again() {
     assert!(format!("{error:#}").contains("etcd has lost `key`"), "{error:#}");
 }
 
+/// A known issue, by its name in the README.
+#[test]
+#[should_panic(expected = "empty-etcd-member")]
+fn one_member_that_comes_up_empty_does_not_end_the_use_of_the_others() {
+    let mut etcd = EtcdCluster::start(3);
+    let kv = connect(&etcd.config(0));
+    kv.settle(&write("key", 0, "before")).unwrap();
+    etcd.stray(2, Duration::from_secs(5));
+    kv.settle(&write("key", 1, "after")).expect("empty-etcd-member");
+}
+
 #[test]
 fn works_with_tls_and_a_password() {
     let dir = tempfile::tempdir().unwrap();

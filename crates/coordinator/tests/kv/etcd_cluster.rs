@@ -86,6 +86,24 @@ impl EtcdCluster {
         (0..self.members.len()).find(leads).expect("etcd has a leader")
     }
 
+    /// Kills a member, runs an empty cluster of one at its address for a while, and starts it again.
+    pub fn stray(&mut self, member: usize, time: Duration) {
+        let (clients, peers) =
+            [PLAIN_PORT, PEER_PORT].map(|it| format!("http://{}", address(member, it))).into();
+        let start = |name: &str| {
+            let mut etcd = Command::new("etcd");
+            etcd.args(TIMING).args(["--name", name, "--listen-peer-urls", &peers]);
+            etcd.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
+            etcd.current_dir(self.dir.path()).stderr(Stdio::null()).spawn().unwrap()
+        };
+        for (name, time) in [("stray".into(), time), (format!("m{member}"), Duration::ZERO)] {
+            self.members[member].kill().and_then(|()| self.members[member].wait()).unwrap();
+            self.members[member] = start(&name);
+            wait_until("it is up", || http(member, "GET /health", "").contains("true"));
+            std::thread::sleep(time);
+        }
+    }
+
     pub fn signal(&self, member: usize, signal: Signal) {
         kill_process(Pid::from_child(&self.members[member]), signal).unwrap();
     }

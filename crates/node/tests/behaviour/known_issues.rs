@@ -3,15 +3,18 @@
 
 use std::collections::VecDeque;
 
+use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
 use surefoot_node::Pass;
+use surefoot_node::admin::Request;
 use surefoot_node::counters::Count;
-use surefoot_node::status::Condition;
+use surefoot_node::settings::Settings;
+use surefoot_node::status::{Condition, ShardHealth};
 use surefoot_wire::Kind;
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
-use crate::lasting_faults::{SECOND, add_absent_members, longest_pause};
+use crate::lasting_faults::{SECOND, add_absent_members, longest_pause, members};
 use crate::overload::press;
 
 fn assert_short(pause: u32, bug: &str) {
@@ -218,19 +221,18 @@ fn inputs_that_a_probe_has_overtaken_are_still_applied() {
 
 #[test]
 #[should_panic(expected = "refusals-after-a-shortage")]
-fn newcomers_get_in_five_seconds_after_a_shortage_of_cpu() {
+fn a_worker_that_is_half_busy_has_room_five_seconds_after_a_shortage_of_cpu() {
     let mut cluster = Cluster::playing();
     cluster.players.extend((2..250).map(|number| Player::new(cluster.now, number)));
     let mut run = |seconds, busy_percent, backlogged| {
         (0..SERVERS).for_each(|server| press(&mut cluster, server, busy_percent, backlogged));
         (0..seconds).for_each(|_| cluster.run(100));
     };
-    run(3, 20, false);
+    run(3, 50, false);
     run(20, 99, true);
-    run(5, 20, false);
-    cluster.players.push(Player::new(cluster.now, 250));
-    cluster.run(200);
-    assert!(cluster.confirmed(250).is_some(), "refusals-after-a-shortage");
+    run(5, 50, false);
+    let load = cluster.servers[cluster.leader()].worker.as_ref().unwrap().load();
+    assert!(load.sessions < load.session_limit, "refusals-after-a-shortage: {load:?}");
 }
 
 /// The last server is not quite full, and so keeps the others out.
@@ -251,4 +253,67 @@ fn a_lone_player_cannot_keep_servers_out_for_long() {
     (0..10).for_each(|_| cluster.run(100));
     let condition = cluster.servers[first].worker.as_ref().unwrap().load().condition;
     assert_eq!(condition, Condition::Fit, "cheat-benches-servers");
+}
+
+/// Adds about half a megabyte to the shard.
+fn pile_up_commands(cluster: &mut Cluster) {
+    cluster.store.takes_no_writes = true;
+    for session in (100..104).map(SessionId) {
+        for key in 0..4_000 {
+            cluster.ask(Request::Command { session, key, bytes: [1; _] });
+            cluster.run(if key == 0 { 2 } else { 0 });
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "pull-of-log-is-displaced")]
+fn a_candidate_that_is_pulling_a_log_keeps_its_claim() {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..250).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    let [leader, successor, _] = members(&cluster);
+    let is_large = |it: &Datagram| it.to == ports(successor).peers && it.bytes.len() > 500;
+    for _ in 0..6 {
+        cluster.to_peers.retain(|it| !is_large(it));
+        cluster.run(1);
+    }
+    cluster.servers[leader].worker = None;
+    while cluster.leader() != successor {
+        cluster.to_peers.retain(|it| !is_large(it));
+        cluster.run(1);
+    }
+    // The link carries one full datagram in every 200 ms.
+    let mut free_at = 0;
+    for pass in 0..5 * SECOND {
+        let mut has_room = || pass >= free_at && std::mem::replace(&mut free_at, pass + 20) <= pass;
+        cluster.to_peers.retain(|it| !is_large(it) || has_room());
+        cluster.run(1);
+        assert_eq!(cluster.leader(), successor, "pull-of-log-is-displaced, after {pass} passes");
+    }
+}
+
+#[test]
+#[should_panic(expected = "slow-copy")]
+fn a_shard_of_half_a_megabyte_is_copied_over_a_lossy_link_within_ten_seconds() {
+    let mut cluster = Cluster::playing_with(Settings { mtu: 612, ..Settings::default() });
+    pile_up_commands(&mut cluster);
+    (0..3).for_each(|_| cluster.run(100));
+    let [_, _, newcomer] = members(&cluster);
+    cluster.servers[newcomer].disk = Default::default();
+    cluster.start(newcomer);
+    // A tenth of all packets are lost, and the others take from one pass to three.
+    let (mut rng, mut on_the_way) = (Rng::new(1), VecDeque::from(vec![Vec::new(); 3]));
+    for _ in 0..10 * SECOND {
+        for datagram in std::mem::take(&mut cluster.to_peers) {
+            if rng.between(0, 9) > 0 {
+                on_the_way[rng.between(0, 2) as usize].push(datagram);
+            }
+        }
+        cluster.to_peers = on_the_way.pop_front().unwrap();
+        on_the_way.push_back(Vec::new());
+        cluster.run(1);
+    }
+    let status = cluster.servers[cluster.leader()].worker.as_ref().unwrap().status();
+    assert_eq!(status.shards[0].health, ShardHealth::Protected, "slow-copy");
 }

@@ -1,0 +1,9 @@
+//! A server for tests alone, whose game fails on demand in ways that no planted bug covers.
+
+#[path = "../../../../../testing/end-to-end/server/brittle.rs"]
+mod brittle;
+
+fn main() -> std::process::ExitCode {
+    brittle::IS_SERVER.store(true, std::sync::atomic::Ordering::Relaxed);
+    surefoot_server::main::<brittle::Brittle>()
+}

@@ -1,0 +1,90 @@
+//! A game whose state is its last input, and which fails on a server if that is one of a few.
+
+use std::os::unix::process::CommandExt;
+use std::process::{Command, abort};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use serde::{Serialize, Serializer};
+use surefoot_game::bytemuck::{Pod, Zeroable};
+use surefoot_game::{Game, Presence, SessionId};
+
+/// The clients are modified ones, on which nothing fails.
+pub static IS_SERVER: AtomicBool = AtomicBool::new(false);
+
+pub const SLEEPS_15_MS: u64 = u64::from_le_bytes(*b"sleeping");
+pub const WORKS_1_MS: u64 = u64::from_le_bytes(*b"spinning");
+pub const ENDS_SILENTLY: u64 = u64::from_le_bytes(*b"silently");
+pub const CRASHES_JSON: u64 = u64::from_le_bytes(*b"bad json");
+pub const CRASHES_MAY_SEE: u64 = u64::from_le_bytes(*b"bad view");
+
+pub struct Brittle;
+
+/// The padding makes it as large as a real one, which sets how many steps a takeover repeats.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[bytemuck(crate = "surefoot_game::bytemuck")]
+#[repr(C)]
+pub struct State(pub u64, [u64; 63]);
+
+fn is_sprung(value: u64, trap: u64) -> bool {
+    value == trap && IS_SERVER.load(Ordering::Relaxed)
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if is_sprung(self.0, CRASHES_JSON) {
+            abort();
+        }
+        to.serialize_u64(self.0)
+    }
+}
+
+impl Game for Brittle {
+    const NAME: &'static str = "brittle";
+    const VERSION: u32 = 1;
+    type State = State;
+    type Input = u64;
+    type Command = u8;
+
+    fn new(_: u64) -> Self {
+        Brittle
+    }
+
+    fn spawn(&self, _: SessionId) -> State {
+        State::zeroed()
+    }
+
+    fn step(&self, state: &mut State, &input: &u64) {
+        if is_sprung(input, SLEEPS_15_MS) {
+            std::thread::sleep(Duration::from_millis(15));
+        } else if is_sprung(input, WORKS_1_MS) {
+            let started = Instant::now();
+            while started.elapsed() < Duration::from_millis(1) {}
+        } else if is_sprung(input, ENDS_SILENTLY) {
+            // As with `_exit`, there is no signal, and no handler runs.
+            _ = Command::new("/bin/false").exec();
+        }
+        state.0 = input;
+    }
+
+    fn filler(&self, _: &State) -> u64 {
+        0
+    }
+
+    fn command(&self, _: &mut State, _: &u8) {}
+
+    fn position(&self, _: &State) -> [i64; 3] {
+        [1_000; 3]
+    }
+
+    fn visibility(&self, state: &State) -> u64 {
+        state.0
+    }
+
+    fn may_see(&self, _: &Presence, other: &Presence) -> bool {
+        if is_sprung(other.visibility, CRASHES_MAY_SEE) {
+            abort();
+        }
+        true
+    }
+}
