@@ -18,6 +18,8 @@ We first chose the last of these. [What we have now](#two-halves-of-one-quorum) 
 | Or else news from every server | any size | etcd is away, and one server is down |
 | Or else news from all servers but one | all but two, and a takeover needs two | etcd is away, and two servers are down |
 
+(Since [`stale-gossip`](bug-stale-gossip.md), the news that renews a lease is only an answer to the leader's own question. The rest of this page stands.)
+
 The lease lasts 2 s. In ordinary play gossip renews it, so it costs the coordinator nothing. A worker that hears too few servers asks the coordinator after 1 s, offers its shards to others after 1.5 s,
 and confirms nothing after 2 s. Gossip also carries the sum of each worker's eras, since an island may hear a server that does not hear it. A takeover without proof waits 3.2 s: the lease, and the time for which old gossip may be passed on.
 
