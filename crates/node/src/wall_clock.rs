@@ -1,4 +1,6 @@
-//! The date, which is used only to judge tokens.
+//! The date, by which tokens are judged.
+
+use std::time::Duration;
 
 use surefoot_game::Time;
 use surefoot_wire::Claims;
@@ -6,6 +8,8 @@ use surefoot_wire::join::Refusal;
 
 /// How far the clock that dates tokens may be ahead of ours.
 const SKEW_MS: u64 = 1_000;
+/// Gossip that has waited in a queue has been replaced by news after this long.
+const GOSSIP_RENEWED_WITHIN: Duration = Duration::from_millis(1_500);
 
 /// The machine's wall clock, unless most servers disagree with it.
 ///
@@ -15,15 +19,27 @@ pub(crate) struct WallClock {
     /// Each is the Unix time at the worker's time zero.
     own_ms: u64,
     median_ms: Option<u64>,
+    /// Until then, the other servers' dates may be as old as a freeze of ours was long.
+    compares_from: Time,
 }
 
 impl WallClock {
     pub fn new(now: Time, unix_ms: u64) -> WallClock {
-        WallClock { own_ms: unix_ms.saturating_sub(now.millis()), median_ms: None }
+        let own_ms = unix_ms.saturating_sub(now.millis());
+        WallClock { own_ms, median_ms: None, compares_from: now }
     }
 
-    pub fn set(&mut self, now: Time, unix_ms: u64) {
-        self.own_ms = unix_ms.saturating_sub(now.millis());
+    /// Returns how far it has jumped forward.
+    pub fn set(&mut self, now: Time, unix_ms: u64) -> Duration {
+        let before = std::mem::replace(&mut self.own_ms, unix_ms.saturating_sub(now.millis()));
+        Duration::from_millis(self.own_ms.saturating_sub(before))
+    }
+
+    /// This worker did not run for `gap`, and the gossip that it reads next has waited meanwhile.
+    pub fn excuse(&mut self, now: Time, gap: Duration) {
+        if gap > Duration::from_millis(SKEW_MS / 2) {
+            self.compares_from = now + GOSSIP_RENEWED_WITHIN;
+        }
     }
 
     /// The date by this machine's clock alone.
@@ -38,6 +54,9 @@ impl WallClock {
 
     /// Takes the other servers' dates. A tie goes to the later date, which admits no expired token.
     pub fn compare(&mut self, now: Time, others_unix_ms: impl Iterator<Item = u64>) {
+        if now < self.compares_from {
+            return;
+        }
         let own = self.own_unix_ms(now);
         let mut dates: Vec<u64> = others_unix_ms.chain([own]).collect();
         dates.sort_unstable();

@@ -153,6 +153,24 @@ fn a_follower_whose_clock_is_behind_still_passes_a_login_on() {
 }
 
 #[test]
+fn a_server_that_thaws_does_not_go_by_the_dates_in_the_gossip_that_has_waited() {
+    let mut cluster = alone();
+    let frozen = (cluster.leader() + 1) % SERVERS;
+    let (worker, mut queued) = (cluster.servers[frozen].worker.take(), Vec::new());
+    for _ in 0..100 {
+        queued.extend(cluster.to_peers.iter().filter(|it| it.to == ports(frozen).peers).cloned());
+        cluster.run(1);
+    }
+    (0..3).for_each(|_| cluster.run(200));
+    (cluster.servers[frozen].worker, cluster.to_peers) = (worker, queued);
+    for _ in 0..300 {
+        cluster.run(1);
+        let date = |server: usize| cluster.servers[server].worker.as_ref().unwrap().unix_ms();
+        assert_eq!(date(frozen), date((frozen + 1) % SERVERS));
+    }
+}
+
+#[test]
 fn a_clock_that_is_behind_undoes_no_kick() {
     let mut cluster = alone();
     assert_eq!(log_in_dated(&mut cluster, UNIX_MS), Status::Playing);
