@@ -3,10 +3,14 @@
 //! Any process may be frozen or killed at any moment, so none holds a lock. The kernel orders
 //! appends, and every process replays them to the same result. A log that has grown is sealed by
 //! one more line, and whoever reads the seal starts the next generation from a snapshot.
+//!
+//! Every line is written twice, since a line that has rotted looks like one that was torn. A
+//! compare-and-set that is repeated changes nothing.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{ErrorKind, Read, Seek, SeekFrom, Write as _};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,14 +22,14 @@ use crate::kv::Writes;
 use crate::mirror::Mirror;
 use crate::{Entry, Write};
 
-/// A failover waits for this twice at most. Each look costs two system calls.
+/// A failover waits for this twice at most. Each look costs four system calls.
 const POLL: Duration = Duration::from_millis(10);
 const SEAL_AFTER_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Line {
-    /// Always and only the first.
+    /// Always and only the first, and its copy.
     Snapshot(Vec<Entry>),
     Writes(Vec<Write>),
     /// Nothing after this counts.
@@ -109,11 +113,26 @@ impl Log {
     }
 
     fn catch_up(&mut self, mirror: &Mirror) -> Result<()> {
-        while self.replay(mirror)? {
+        loop {
+            // Asked first, because a log is rightly removed once it is sealed.
+            let is_in_place = self.is_in_place()?;
+            if !self.replay(mirror)? {
+                ensure!(is_in_place, "it has been deleted, or restored from a copy");
+                return Ok(());
+            }
             create(&self.dir, self.generation + 1, self.entries.values().cloned().collect())?;
             *self = Log::open(&self.dir)?;
         }
-        Ok(())
+    }
+
+    /// Whether a process that started now would read all that we have.
+    fn is_in_place(&self) -> Result<bool> {
+        let (ours, found) = match fs::metadata(path(&self.dir, self.generation)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+            found => (self.file.metadata()?, found?),
+        };
+        let is_ours = (found.dev(), found.ino()) == (ours.dev(), ours.ino());
+        Ok(is_ours && found.len() >= self.replayed_bytes)
     }
 
     /// Replays and publishes the new lines. Returns whether it came to the seal.
@@ -125,7 +144,8 @@ impl Log {
         for line in bytes.split_inclusive(|&byte| byte == b'\n').filter(|it| it.ends_with(b"\n")) {
             self.replayed_bytes += line.len() as u64;
             match decode(line) {
-                // Its writer was killed, or the power failed, before anyone acted on it.
+                // Its writer was killed, or the power failed, before anyone acted on it. Or else it
+                // has rotted, and its copy stands for it.
                 None => {}
                 Some(Line::Snapshot(entries)) => {
                     self.snapshot_bytes = Some(self.replayed_bytes);
@@ -189,10 +209,10 @@ fn create(dir: &Path, generation: u64, entries: Vec<Entry>) -> Result<()> {
     }
 }
 
-/// The leading newline ends whatever half a line a killed writer has left.
+/// The line and its copy. The leading newline ends whatever half a line a killed writer has left.
 fn encode(line: &Line) -> Result<Vec<u8>> {
     let json = serde_json::to_string(line)?;
-    Ok(format!("\n{:08x} {json}\n", crc32fast::hash(json.as_bytes())).into_bytes())
+    Ok(format!("\n{:08x} {json}\n", crc32fast::hash(json.as_bytes())).repeat(2).into_bytes())
 }
 
 fn decode(line: &[u8]) -> Option<Line> {

@@ -6,10 +6,12 @@
 mod config;
 mod embedded;
 mod etcd;
+mod history;
 mod kv;
 mod mirror;
 mod records;
 
 pub use config::Config;
+pub use history::Versions;
 pub use kv::{Entry, Kv, Write};
 pub use records::{Coordinator, Map, Record};

@@ -9,8 +9,8 @@ use surefoot_node::status::{ShardHealth, ShardStatus};
 use crate::hub::Hub;
 
 /// What an operator does about a stall. The dashboard says the same.
-pub const REMEDY: &str = "Bring those servers back, with their disks. If the shards still do not \
-    resume, run `surefoot accept-loss`, which changes nothing without --yes.";
+pub const REMEDY: &str = "Bring those servers back, with their disks, and see that the player \
+    store answers. If the shards still do not resume, run `surefoot accept-loss`, which changes nothing without --yes.";
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A cluster that is starting looks stalled until its servers have heard from each other.

@@ -6,6 +6,7 @@ mod builds;
 mod commands;
 mod crowd;
 mod eras;
+mod going_back;
 mod known_issues;
 mod lifecycle;
 mod mistakes;

@@ -51,6 +51,36 @@ fn a_hole_in_the_history_is_an_error_and_no_rollback() {
     assert!(format!("{error:#}").contains("version 1 of `key` is missing"), "{error:#}");
 }
 
+#[test]
+fn no_single_rotten_byte_loses_a_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let written = connect(dir.path()).settle(&write("key", 0, "its last write")).unwrap();
+    let log = fs::read(&logs(dir.path())[0]).unwrap();
+    for at in 0..log.len() {
+        let (copy, mut rotten) = (tempfile::tempdir().unwrap(), log.clone());
+        rotten[at] ^= 1;
+        fs::write(copy.path().join("log-1"), rotten).unwrap();
+        assert_eq!(connect(copy.path()).get("key").as_ref(), Some(&written), "byte {at}");
+    }
+}
+
+#[test]
+fn a_log_that_is_replaced_or_overwritten_by_a_copy_is_never_written_again() {
+    for is_replaced in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let (kv, log) = (connect(dir.path()), dir.path().join("log-1"));
+        let copy = fs::read(&log).unwrap();
+        kv.settle(&write("key", 0, "value")).unwrap();
+        if is_replaced {
+            fs::remove_file(&log).unwrap();
+        }
+        fs::write(&log, copy).unwrap();
+        wait_until("it notices", || !kv.is_reachable());
+        let error = kv.settle(&write("key", 1, "forked")).unwrap_err();
+        assert!(format!("{error:#}").contains("restored from a copy"), "{error:#}");
+    }
+}
+
 /// This test again, in a process of its own, where it races for ever and notes what it sees.
 struct Racer(Child);
 

@@ -48,6 +48,10 @@ impl Adopt {
         let coordinator = Coordinator::connect(&config.coordinator, password)?;
         let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
         let found = store.describe()?;
+        ensure!(
+            coordinator.objectors().is_empty(),
+            "this coordinator has lost writes: use an empty one, or another `coordinator.prefix`"
+        );
         let ours = match (coordinator.read(|map| map.cluster.clone()), &found) {
             (Some(ours), Some(found)) if ours.id == found.cluster.id => {
                 return say("The player store is this cluster's already. Nothing was done.");

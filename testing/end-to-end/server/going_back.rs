@@ -1,0 +1,126 @@
+//! A coordinator that is restored from a copy, and the ways back.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use surefoot_game::SessionId;
+use surefoot_server::api;
+
+use crate::api::teleport;
+use crate::player::Player;
+use crate::rig::{Rig, run, surefoot};
+use crate::wait_until;
+
+fn copy(rig: &Rig, from: &str, to: &str) {
+    _ = fs::remove_dir_all(rig.file(to));
+    run(Command::new("cp").arg("-r").args([rig.file(from), rig.file(to)])).unwrap();
+}
+
+/// Starts four servers. Then the coordinator is copied, and the shards leave server 0.
+fn copy_the_coordinator_and_lose_a_server() -> Rig {
+    let mut rig = Rig::started(4);
+    rig.signal(0, Signal::STOP);
+    copy(&rig, "coordinator", "old");
+    rig.kill(0);
+    wait_until("it is replaced", || {
+        let shards = rig.admin(1).status().map(|it| it.shards).unwrap_or_default();
+        let mut members = shards.iter().flat_map(|it| it.leader.iter().chain(&it.followers));
+        !shards.is_empty() && members.all(|it| it.server.0 != 0)
+    });
+    rig
+}
+
+/// Gives players a command each, and then stops every server but 0.
+fn change_and_stop(rig: &mut Rig) -> Vec<api::Player> {
+    let (admin, sessions) = (rig.admin(1), Vec::from_iter((0..40).map(SessionId)));
+    sessions.iter().for_each(|it| drop(admin.send_command(*it, &teleport("a", 7.0)).unwrap()));
+    let players = admin.players(&sessions).unwrap();
+    wait_until("all are saved", || admin.status().is_ok_and(|it| it.store.unsaved == 0));
+    (1..4).for_each(|server| rig.signal(server, Signal::TERM));
+    (1..4).for_each(|server| assert!(rig.wait(server).success()));
+    players
+}
+
+#[track_caller]
+fn assert_ends(rig: &mut Rig, server: usize, why: &str) {
+    assert!(!rig.wait(server).success());
+    let log = rig.log(server);
+    let is_reason = |line: &str| line.contains(why) && line.contains("adopt-store");
+    assert!(log.lines().any(is_reason), "{log}");
+}
+
+#[track_caller]
+fn assert_refuses(rig: &mut Rig, server: usize, why: &str) {
+    rig.start(server);
+    assert_ends(rig, server, why);
+}
+
+fn assert_have_their_commands(rig: &Rig, before: &[api::Player]) {
+    let sessions = Vec::from_iter(before.iter().map(|it| it.session));
+    let after = rig.admin(1).players(&sessions).unwrap();
+    let pending = |it: &api::Player| it.commands.as_ref().map(|log| log.pending.len());
+    assert_eq!(Vec::from_iter(after.iter().map(pending)), vec![Some(1); before.len()]);
+    Player::playing(&rig.admin(1), sessions[0]);
+}
+
+#[test]
+fn an_old_coordinator_is_refused_by_all_and_its_latest_data_loses_nothing() {
+    let mut rig = copy_the_coordinator_and_lose_a_server();
+    let before = change_and_stop(&mut rig);
+    copy(&rig, "coordinator", "latest");
+    copy(&rig, "old", "coordinator");
+    // It has seen nothing since the copy, but the store has.
+    assert_refuses(&mut rig, 0, "in an epoch that the coordinator lacks");
+
+    rig.kill_store();
+    assert_refuses(&mut rig, 1, "the coordinator lacks version");
+    assert_refuses(&mut rig, 0, "a write which server 1 has seen");
+    let files = fs::read_dir(&rig.configs[2].data).unwrap().map(|it| it.unwrap().path());
+    files.filter(|it| it.is_file()).for_each(|seen| fs::remove_file(seen).unwrap());
+    assert_refuses(&mut rig, 2, "the coordinator lacks epoch");
+
+    rig.start_store();
+    copy(&rig, "latest", "coordinator");
+    rig.start_all();
+    assert_have_their_commands(&rig, &before);
+    assert_eq!(
+        rig.admin(1).player(before[0].session).unwrap().unwrap().tick.era(),
+        before[0].tick.era()
+    );
+}
+
+#[test]
+fn a_server_that_could_not_tell_ends_once_another_can_and_a_new_cluster_has_every_player() {
+    let mut rig = copy_the_coordinator_and_lose_a_server();
+    let before = change_and_stop(&mut rig);
+    copy(&rig, "old", "coordinator");
+    rig.kill_store();
+    rig.start(0);
+    wait_until("it runs", || rig.admin(0).status().is_ok());
+    assert_refuses(&mut rig, 1, "the coordinator lacks version");
+    assert_ends(&mut rig, 0, "a write which server 1 has seen");
+
+    rig.start_store();
+    let file = rig.file("server-1.toml");
+    let adopt = || run(surefoot().args(["adopt-store", "--yes", "--config"]).arg(&file));
+    let is_refused = || adopt().is_err_and(|why| why.contains("use an empty one"));
+    wait_until("the old coordinator is refused", is_refused);
+    let disks = rig.configs.iter().map(|config| config.data.clone());
+    disks.chain([rig.file("coordinator")]).for_each(|dir| fs::remove_dir_all(dir).unwrap());
+    wait_until("the store is adopted", || adopt().is_ok());
+    rig.start_all();
+    assert_have_their_commands(&rig, &before);
+}
+
+#[test]
+fn servers_that_run_while_the_coordinator_is_restored_play_on_and_let_no_other_start() {
+    let mut rig = copy_the_coordinator_and_lose_a_server();
+    let player = Player::playing(&rig.admin(1), SessionId(1));
+    rig.kill_store();
+    copy(&rig, "old", "coordinator");
+    let has_objected = |server| rig.log(server).contains("the coordinator has lost writes");
+    wait_until("they have noticed", || (1..4).all(has_objected));
+    assert_refuses(&mut rig, 0, "a write which server 1 has seen");
+    player.plays_on();
+}
