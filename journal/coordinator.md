@@ -41,7 +41,7 @@ So etcd's default election timeout alone can break the limit, and `docs/operatio
 from its peers should behave as a frozen one does; that case has no test of its own here.
 
 **An etcd that forgets** could grant an epoch twice. Each snapshot is compared with what we knew before asking for it. If a version has gone
-backwards, or a key is deleted, the server never writes again, and says so. A server that starts afterwards cannot tell.
+backwards, or a key is deleted, the server never writes again, and says so. [One that starts afterwards](bug-old-etcd.md) goes by what its disk has seen.
 
 ## Embedded, for one machine
 A database file with a lock would be simplest, but tests freeze servers at any moment, and one frozen with the lock would stop the very failover that
@@ -53,5 +53,4 @@ line ends a log at 1 MiB, and whoever reads it creates the next generation from 
 slept could create an old generation again, after its removal; so the newest is never removed, and whoever opens one checks afterwards that it is the
 newest. The test freezes and kills racing writers through these seals.
 
-Its limits: it needs a local file system, and a line that rots on disk looks like a torn one. That is caught if the key was written again, but not
-if the line was the key's last write.
+Its limits: it needs a local file system, and a line that rots on disk looks like a torn one. So [each is written twice](bug-rotten-line.md).

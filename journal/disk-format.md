@@ -62,9 +62,9 @@ The process's peak memory was 13.6 MB without parks and 17.3 MB with 50,000, reo
 
 ## What it cannot notice
 
-- A whole directory put back as it once was. Takeover allows for one such disk: see `model-check.md`.
+- A whole directory put back as it once was. Takeover allows for one such disk (`model-check.md`), and checks more against [a floor](bug-two-old-disks.md).
 - After a loss of power the head may lag by the kernel's write-back delay. If the very last synced
-  frame is *also* damaged, or the newest segment lost, that passes for a torn tail.
+  frame is *also* damaged, with [its copy](bug-two-rotten-frames.md), or the newest segment lost, that passes for a torn tail.
 - With the head and every segment deleted, the directory passes for new, and starts empty with no error.
 
 ## How it is tested

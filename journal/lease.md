@@ -85,4 +85,4 @@ was accepted after the last free renewal, just as if the coordinator had made th
 
 ## What remains
 
-The operator's word is trusted, both in the flag and in starting a server under an old ID. The lease also trusts clocks to run at nearly the same rate, and a machine whose clock stands still while it is suspended does not notice its absence.
+The operator's word is trusted, both in the flag and in starting a server under an old ID. The lease also trusts clocks to run at nearly the same rate, and a paused virtual machine [notices its absence](bug-suspended-together.md) only once its wall clock is set forward.
