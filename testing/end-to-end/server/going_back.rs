@@ -20,9 +20,10 @@ fn copy(rig: &Rig, from: &str, to: &str) {
 /// Starts four servers. Then the coordinator is copied, and the shards leave server 0.
 fn copy_the_coordinator_and_lose_a_server() -> Rig {
     let mut rig = Rig::started(4);
-    rig.signal(0, Signal::STOP);
+    (0..4).for_each(|server| rig.signal(server, Signal::STOP));
     copy(&rig, "coordinator", "old");
     rig.kill(0);
+    (1..4).for_each(|server| rig.signal(server, Signal::CONT));
     wait_until("it is replaced", || {
         let shards = rig.admin(1).status().map(|it| it.shards).unwrap_or_default();
         let mut members = shards.iter().flat_map(|it| it.leader.iter().chain(&it.followers));
@@ -34,7 +35,7 @@ fn copy_the_coordinator_and_lose_a_server() -> Rig {
 /// Gives players a command each, and then stops every server but 0.
 fn change_and_stop(rig: &mut Rig) -> Vec<api::Player> {
     let (admin, sessions) = (rig.admin(1), Vec::from_iter((0..40).map(SessionId)));
-    sessions.iter().for_each(|it| drop(admin.send_command(*it, &teleport("a", 7.0)).unwrap()));
+    sessions.iter().for_each(|it| _ = admin.send_command(*it, &teleport("a", 7.0)).unwrap());
     let players = admin.players(&sessions).unwrap();
     wait_until("all are saved", || admin.status().is_ok_and(|it| it.store.unsaved == 0));
     (1..4).for_each(|server| rig.signal(server, Signal::TERM));
