@@ -91,6 +91,9 @@ impl Journal {
 
     /// Runs until the disk closes or fails.
     pub fn run(mut self, shared: &Shared) -> Result<(), Fault> {
+        if shared.options.copies_last_frame {
+            self.writer = self.writer.with_copies();
+        }
         let (mut queued, mut group) = (Vec::new(), Vec::new());
         while shared.failure().is_none() {
             let closing = shared.closing.load(Acquire);
@@ -139,7 +142,7 @@ impl Journal {
             _ => self.roll(&shared.directory, number)?,
         };
         let mut end = self.layout.end;
-        self.writer.write((self.head.stamp, number), batches, |blocks| {
+        let size = self.writer.write((self.head.stamp, number), batches, |blocks| {
             file.write_all_at(blocks, end).map(|()| end += blocks.len() as u64)
         })?;
         file.sync_data()?;
@@ -147,7 +150,7 @@ impl Journal {
         self.head.write(&self.head_file)?;
 
         shared.bytes_written.fetch_add(end - self.layout.end, Relaxed);
-        self.layout.end = end;
+        self.layout.end += size;
         shared.syncs.fetch_add(1, Relaxed);
         shared.slowest_sync_us.fetch_max(started.elapsed().as_micros() as u64, Relaxed);
         self.file = Some(file);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use surefoot_node::disk::{Op, Recovered};
@@ -113,9 +114,20 @@ fn replay(
         if first != next {
             return damage(format!("frame {} is missing or damaged, before {name}", next.0));
         }
-        let bytes = directory.read(&name)?;
-        let parsed = segment::parse(&bytes, head.stamp, first)
-            .or_else(|damaged| damage(format!("in {name}, {damaged}")))?;
+        let mut bytes = directory.read(&name)?;
+        let parse = |bytes: &[u8]| {
+            segment::parse(bytes, head.stamp, first)
+                .or_else(|damaged| damage(format!("in {name}, {damaged}")))
+        };
+        let mut parsed = parse(&bytes)?;
+        if let Some(copy) = parsed.copy {
+            tracing::warn!(name, "mending a torn or damaged last frame from its copy");
+            let file = File::options().write(true).open(directory.segment_path(first))?;
+            file.write_all_at(&bytes[copy.clone()], parsed.end as u64)?;
+            file.sync_data()?;
+            bytes.copy_within(copy, parsed.end);
+            parsed = parse(&bytes)?;
+        }
         layout.begin_segment(first);
         layout.end = parsed.end as u64;
         for ops in &parsed.frames {

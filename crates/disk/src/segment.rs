@@ -2,7 +2,8 @@
 //!
 //! A segment is a run of frames, and a frame is everything that one sync made durable. Each
 //! starts on a block of its own, so a torn write cannot harm a frame that was synced before.
-//! Numbers are little-endian.
+//! The last frame may be followed by a copy of itself, where the next one will go. Numbers are
+//! little-endian.
 //!
 //! ```text
 //! frame   stamp:u64 number:u64 length:u64 records_crc:u32 header_crc:u32 records.. zeros..
@@ -10,6 +11,7 @@
 //! ```
 
 use std::io::{self, Read};
+use std::ops::Range;
 
 use surefoot_node::disk::{Batch, Op};
 use surefoot_node::map::Incarnation;
@@ -49,6 +51,8 @@ pub struct Parsed {
     pub frames: Vec<Vec<Op>>,
     /// Where the next frame belongs.
     pub end: usize,
+    /// Where a whole copy of that frame lies, if one does.
+    pub copy: Option<Range<usize>>,
 }
 
 /// A frame that no crash can explain.
@@ -65,7 +69,7 @@ pub struct Damaged {
 /// If a later frame follows a bad one. A frame is written only once the one before it is
 /// synced, so the bad one was whole once.
 pub fn parse(segment: &[u8], stamp: Stamp, first: FrameNumber) -> Result<Parsed, Damaged> {
-    let mut parsed = Parsed { frames: Vec::new(), end: 0 };
+    let mut parsed = Parsed { frames: Vec::new(), end: 0, copy: None };
     let mut number = first;
     while let Some(records) = whole_frame(segment, parsed.end, stamp, number) {
         let start = parsed.end + HEADER_BYTES;
@@ -79,6 +83,9 @@ pub fn parse(segment: &[u8], stamp: Stamp, first: FrameNumber) -> Result<Parsed,
     if headers.any(|header| header.number > number) {
         return Err(Damaged { offset: parsed.end });
     }
+    parsed.copy = (parsed.end..segment.len()).step_by(BLOCK_BYTES).find_map(|at| {
+        whole_frame(segment, at, stamp, number).map(|it| at..at + HEADER_BYTES + it.len())
+    });
     Ok(parsed)
 }
 
@@ -156,16 +163,24 @@ struct Block([u8; BLOCK_BYTES]);
 /// Writes frames of any size through one small buffer.
 pub struct FrameWriter {
     blocks: Vec<Block>,
+    /// How many times each frame is written.
+    times: usize,
 }
 
 impl FrameWriter {
     /// One that writes at most this many blocks at a time, and at least one.
     pub fn new(blocks: usize) -> Self {
-        Self { blocks: vec![Block([0; BLOCK_BYTES]); blocks.max(1)] }
+        Self { blocks: vec![Block([0; BLOCK_BYTES]); blocks.max(1)], times: 1 }
+    }
+
+    /// Has it follow each frame with a copy.
+    #[must_use]
+    pub fn with_copies(self) -> Self {
+        Self { times: 2, ..self }
     }
 
     /// Gives `sink` the frame that holds `batches`, in whole blocks. Their ops' ranges must lie in
-    /// their bytes. A read leaves no record.
+    /// their bytes. Returns the frame's size, without any copy.
     ///
     /// # Errors
     /// The first from `sink`.
@@ -174,7 +189,7 @@ impl FrameWriter {
         (stamp, number): (Stamp, FrameNumber),
         batches: &[Batch],
         mut sink: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
+    ) -> io::Result<u64> {
         let (mut length, mut crc) = (0, crc32fast::Hasher::new());
         for_each_field(batches, |field| {
             length += field.len() as u64;
@@ -185,9 +200,8 @@ impl FrameWriter {
         header.extend(crc.finalize().to_le_bytes());
 
         let buffer: &mut [u8] = bytemuck::cast_slice_mut(&mut self.blocks);
-        buffer[..HEADER_BYTES].copy_from_slice(&seal(header));
-        let mut filled = HEADER_BYTES;
-        for_each_field(batches, |mut field| {
+        let mut filled = 0;
+        let mut put = |mut field: &[u8]| {
             while !field.is_empty() {
                 if filled == buffer.len() {
                     sink(buffer)?;
@@ -196,10 +210,15 @@ impl FrameWriter {
                 filled += field.read(&mut buffer[filled..])?;
             }
             Ok(())
-        })?;
-        let end = filled.next_multiple_of(BLOCK_BYTES);
-        buffer[filled..end].fill(0);
-        sink(&buffer[..end])
+        };
+        let (header, used) = (seal(header), HEADER_BYTES as u64 + length);
+        let size = used.next_multiple_of(BLOCK_BYTES as u64);
+        for _ in 0..self.times {
+            put(&header)?;
+            for_each_field(batches, &mut put)?;
+            put(&[0; BLOCK_BYTES][..(size - used) as usize])?;
+        }
+        sink(&buffer[..filled]).map(|()| size)
     }
 }
 

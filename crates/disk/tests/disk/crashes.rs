@@ -5,6 +5,7 @@ use std::slice::from_ref;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
+use surefoot_disk::Options;
 use surefoot_disk::segment::{BLOCK_BYTES, FrameNumber, FrameWriter, Stamp, parse};
 use surefoot_node::disk::{Batch, Op};
 use surefoot_wire::ShardId;
@@ -95,6 +96,27 @@ proptest! {
                 model = with_last;
             }
         }
+    }
+
+    #[test]
+    fn a_frame_that_is_torn_with_its_copy_is_whole_or_cut_off(
+        synced in any_batches(20),
+        mut last in any_batches(2),
+        cut in any::<Index>(),
+        front_landed in any::<bool>(),
+    ) {
+        let options = Options { segment_bytes: 32 << 10, copies_last_frame: true, ..<_>::default() };
+        let (dir, mut model) = (TempDir::new().unwrap(), Model::default());
+        let mut rig = Rig::open_with(dir.path(), options);
+        play(&mut rig, &mut model, &synced);
+        let (before, mut with_last) = (Files::read(dir.path()), model.clone());
+        last[0].ops.push(Op::Append { shard: ShardId(0), bytes: 0..5000 });
+        play(&mut rig, &mut with_last, &last);
+        let landed = |rank, changed| (rank < cut.index(changed + 1)) == front_landed;
+        let dir = tear(&before, &Files::read(dir.path()), landed).restore();
+        let rig = Rig::open(dir.path());
+        assert!(!rig.disk.counters().has_set_aside);
+        assert!([model.contents(), with_last.contents()].contains(&rig.contents()));
     }
 
     #[test]

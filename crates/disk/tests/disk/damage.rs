@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use surefoot_disk::{Disk, Error};
+use surefoot_disk::{Disk, Error, Options};
 use surefoot_node::disk::{Batch, Op};
 use surefoot_wire::ShardId;
 use tempfile::TempDir;
@@ -60,6 +60,28 @@ fn a_flipped_bit_in_the_last_synced_frame_is_not_a_torn_tail() {
     let mut files = files_after(&TempDir::new().unwrap(), &history(1)[..1]);
     files.bytes(&files.segments()[0])[100] ^= 1;
     assert_set_aside(&files);
+}
+
+#[test]
+fn a_last_frame_that_rots_after_a_loss_of_power_is_mended_from_its_copy() {
+    let options = || Options { copies_last_frame: true, ..Options::default() };
+    let (dir, mut model) = (TempDir::new().unwrap(), Model::default());
+    let mut rig = Rig::open_with(dir.path(), options());
+    let lagging_head = Files::read(dir.path()).0["head"].clone();
+    play(&mut rig, &mut model, &history(1)[..2]);
+    let mut files = Files::read(dir.path());
+    *files.bytes("head") = lagging_head;
+    // Each frame takes two blocks.
+    for rotten in [8192..8193, 8300..8301, 8192..12288, 12288..16384, 16384..20480] {
+        let (mut files, mut model) = (files.clone(), model.clone());
+        files.bytes(&files.segments()[0])[rotten].iter_mut().for_each(|byte| *byte ^= 1);
+        let dir = files.restore();
+        let mut rig = Rig::open_with(dir.path(), options());
+        assert_eq!(rig.contents(), model.contents());
+        play(&mut rig, &mut model, &history(2)[1..3]);
+        drop(rig);
+        assert_eq!(Rig::open(dir.path()).contents(), model.contents());
+    }
 }
 
 #[test]
