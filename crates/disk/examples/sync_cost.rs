@@ -22,7 +22,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let dir = tempfile::tempdir_in(env::args().nth(1).ok_or("name a directory")?)?;
     let worker = thread::current();
     let wake = Arc::new(move || worker.unpark());
-    let options = Options { wake, segment_bytes: 4 << 20, ..Options::default() };
+    let options =
+        Options { wake, segment_bytes: 4 << 20, copies_last_frame: true, ..Options::default() };
     let (mut disk, _) = Disk::open_with(dir.path(), "sync_cost", options)?;
     let shard = ShardId(0);
     for round in 0..ROUNDS {

@@ -1,0 +1,45 @@
+# `old-etcd`: servers started on a restored coordinator
+
+Mended.
+
+## How it showed
+
+etcd was snapshotted, a server was cut off, and play went on. All were stopped, etcd was restored, and that server and one other started first.
+15 to 23 of 100 players were rolled back, untold, and the later replicas were deleted. If only restarts lay between the snapshot and the restore, every shard stalled, `accept-loss` could not resume them,
+and some 420 datagrams in 3 s repeated a nonce.
+
+## Cause
+
+A server that started believed whatever map it found. The old map named the cut-off server, whose sealed disk was proof by itself, and an epoch was granted twice.
+So was an incarnation, which with a count from 0 made the nonce between peers.
+
+## Fix
+
+A server refuses to start, before it registers or any worker touches a replica, if one of these shows a write that the coordinator lacks:
+
+- **Its own file** of the versions that it has seen (`server/src/serve/seen.rs`). Other servers' writes on the copy could raise a shard's version to where it was. So within a second of a change each server also writes a key of its own, its bookmark, and keeps that version too.
+- **A replica on its disk** with a later epoch than the map has granted. This covers a file that is missing, damaged or 250 ms behind.
+- **The player store,** if a shard has written there in a later era or epoch (`server/src/founding.rs`).
+- **Another server's objection** (`coordinator/src/history.rs`). A server that finds a write missing leaves one in that coordinator. Servers that had started on it seal their disks and end.
+
+The message names the two ways back, which [the guide](../docs/going-back.md) describes. An objection belongs to its server, which takes it back when it next finds nothing missing.
+Otherwise one server that had run on a copy could bar the latest data for good.
+
+A worker numbers its datagrams from a random point among 2^47, so an incarnation that is given twice has other nonces.
+
+## Tests
+
+In `testing/end-to-end/server/going_back.rs`, `an_old_coordinator_is_refused_by_all_and_its_latest_data_loses_nothing` meets each of the four refusals, and then follows the first way back.
+`a_server_that_could_not_tell_ends_once_another_can_and_a_new_cluster_has_every_player` follows the second. In the node, `takeover::an_incarnation_that_is_given_twice_repeats_no_nonce`.
+
+## Cost
+
+While the map changes, each server syncs a small file four times a second and writes to the coordinator once a second. A start reads each log once more.
+A restored coordinator stops the cluster even if the writes that it lacks were harmless.
+
+## What is left
+
+If every server that saw a later map is absent, and the store is away or has had no write from a later leader, the others run on the copy until one of those servers starts.
+Every byte that they can read is then what it would be had the absent ones crashed at the moment of the snapshot. The cluster must fail over in that history, so no design could refuse in this one.
+
+Only in that case can an incarnation be given twice. Two runs of `n` datagrams then share a nonce with a chance of `n` in 2^46. An epoch can be given twice too, and with it the nonces of replies to a client that is still connected.

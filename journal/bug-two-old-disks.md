@@ -1,0 +1,38 @@
+# `two-old-disks`: old copies of disks were believed together
+
+Mended.
+
+## How it showed
+
+With `node.saved = "disk"`, three servers crashed and came back on copies of their disks from seconds before. Every player was rolled back, untold, and the old states overwrote later rows in the store.
+Two old disks did the same, with a third that had died meanwhile.
+
+## Cause
+
+`RecoveryQuorum::covers` took the disks of a leader and its followers for proof, and compared only their epoch.
+
+## Fix
+
+The player store keeps each shard's floor. A request's serial is now at least 4,096 times the committed length of the log, so the serial of the last write says how far the log had got.
+With `saved = "disk"`, a shard that has players in memory writes every second, even if it has no row to write.
+
+A takeover whose proof rests on the word of disks first asks whether the store has a serial beyond the best of them (`node/src/replica/floor.rs`). It asks with a probe whose `after` is that serial, so the store's contract and schema are as they were.
+If the store has one, the shard stalls, and the log says why. The question is part of the pre-vote, so such a shard is not claimed over and over.
+
+A floor in the coordinator would not need the store. But every server and relay watches the coordinator, and would be sent every shard's floor each second. The store's floor also covers exactly the rows that an old replica could overwrite.
+
+## Tests
+
+In the node's `disks`: `old_copies_of_every_disk_stall_the_shard_until_the_loss_is_accepted`, `two_old_disks_and_that_of_a_follower_which_died_meanwhile_stall_the_shard`,
+`a_shard_that_old_disks_have_stalled_loses_nothing_once_the_latest_are_back` and `disks_that_were_not_sealed_are_proof_only_once_the_store_has_answered`.
+
+The simulator's check for false alarms leaves these probes out, since `Behind` is their good answer.
+
+## Cost
+
+With `saved = "disk"`, one more update of a row in the store each second, for each shard with players. After a crash of a shard's leader and a follower, play resumes only once the store answers.
+
+## What is left
+
+What was confirmed after the last floor is lost unnoticed, if every disk that held it goes back to a copy from after that floor. The disks, the coordinator and the store then hold just what a power cut at the moment of the copy would have left,
+and after a power cut the shard must resume. To close that second, each reply would have to wait for the store. The simulator cannot tell this case from a bug, so it still draws one old disk at most.
