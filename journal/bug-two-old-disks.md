@@ -18,6 +18,7 @@ With `saved = "disk"`, a shard that has players in memory writes every second, e
 
 A takeover whose proof rests on the word of disks first asks whether the store has a serial beyond the best of them (`node/src/replica/floor.rs`). It asks with a probe whose `after` is that serial, so the store's contract and schema are as they were.
 If the store has one, the shard stalls, and the log says why. The question is part of the pre-vote, so such a shard is not claimed over and over.
+The coordinator's record of the shard's last write of players counts as a floor too, in case the store has gone back as well.
 
 A floor in the coordinator would not need the store. But every server and relay watches the coordinator, and would be sent every shard's floor each second. The store's floor also covers exactly the rows that an old replica could overwrite.
 

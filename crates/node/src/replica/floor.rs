@@ -42,8 +42,13 @@ impl FloorCheck {
         if beyond != self.beyond {
             *self = FloorCheck { beyond, question: self.question + 1, ..FloorCheck::default() };
         }
+        // The store may have gone back together with the disks.
+        let recorded = cx.vitals.store.recorded_write(shard);
+        if recorded >= beyond {
+            self.note_answer(shard, true);
+        }
         let is_clear = self.is_reached == Some(false);
-        if !is_clear && self.ask_timer.fire(cx.env.now, ASK_EVERY) {
+        if !is_clear && recorded < beyond && self.ask_timer.fire(cx.env.now, ASK_EVERY) {
             let serial = Serial { era: Era(u32::MAX), epoch: Epoch(0), number: self.question };
             let cluster = cx.env.cluster.id;
             out.to_store.push(Request { cluster, shard, serial, after: beyond, op: Op::PROBE });
@@ -52,12 +57,15 @@ impl FloorCheck {
     }
 
     pub fn handle_answer(&mut self, Answer { shard, serial, outcome }: Answer) {
-        let is_reached = match outcome {
-            _ if serial.number != self.question => return,
-            Ok(_) => true,
-            Err(Failure::Behind) => false,
-            Err(_) => return,
-        };
+        match outcome {
+            _ if serial.number != self.question => {}
+            Ok(_) => self.note_answer(shard, true),
+            Err(Failure::Behind) => self.note_answer(shard, false),
+            Err(_) => {}
+        }
+    }
+
+    fn note_answer(&mut self, shard: ShardId, is_reached: bool) {
         if self.is_reached.replace(is_reached) != Some(true) && is_reached {
             tracing::error!(
                 shard = shard.0,
