@@ -39,6 +39,8 @@ pub(crate) struct Layout {
     pub spares: Vec<FrameNumber>,
     /// Where the next frame goes in the last live segment.
     pub end: u64,
+    /// The frames that were read from their copies, each with its segment and its place there.
+    pub repairs: Vec<(FrameNumber, u64, Vec<u8>)>,
     checkpoints: BTreeMap<ShardId, FrameNumber>,
 }
 

@@ -86,7 +86,12 @@ fn read_journal(directory: &Directory) -> Result<(Head, Layout, Vec<Recovered>),
 }
 
 fn load(directory: &Directory) -> Result<Loaded, Fault> {
-    let (head, layout, shards) = read_journal(directory)?;
+    let (head, mut layout, shards) = read_journal(directory)?;
+    for (segment, at, frame) in std::mem::take(&mut layout.repairs) {
+        let file = File::options().write(true).open(directory.segment_path(segment))?;
+        file.write_all_at(&frame, at)?;
+        file.sync_data()?;
+    }
     // A process that was killed may have left its last frame in the cache only. From here on we
     // build on it.
     if let Some(segment) = layout.live.back() {
@@ -121,10 +126,8 @@ fn replay(
         };
         let mut parsed = parse(&bytes)?;
         if let Some(copy) = parsed.copy {
-            tracing::warn!(name, "mending a torn or damaged last frame from its copy");
-            let file = File::options().write(true).open(directory.segment_path(first))?;
-            file.write_all_at(&bytes[copy.clone()], parsed.end as u64)?;
-            file.sync_data()?;
+            tracing::warn!(name, "a last frame is torn or damaged, and its copy stands for it");
+            layout.repairs.push((first, parsed.end as u64, bytes[copy.clone()].to_vec()));
             bytes.copy_within(copy, parsed.end);
             parsed = parse(&bytes)?;
         }
