@@ -112,5 +112,5 @@ A late deletion did the reverse, and erased a player who had started anew. So a 
 ## What remains
 
 - A player who was offline during a loss has no client to tell. It can only see that its tick is from a new era.
-- An old cluster that still runs after `adopt-store` goes on answering its connected clients, in the old era. It cannot be told from a cluster whose `store.url` is wrong, which must not stop.
-- If a shard loses every replica and the store goes back in time at once, nothing remembers the lost write. The shard does begin a new era.
+- An old cluster that still runs after `adopt-store` goes on answering its connected clients, in the old era. [It now pauses](bug-adopt-live.md) as soon as it reaches the store.
+- If a shard loses every replica and the store goes back in time at once, no replica remembers the lost write. [The coordinator now does](bug-forgotten-write.md), but for the last second.
