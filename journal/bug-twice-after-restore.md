@@ -37,6 +37,3 @@ About 20 bytes in a row for each carried command, and 35 for each lost one. Olde
 ## What is left
 
 A backend that keeps only the latest receipt can still be told `lost` in that one case. Beyond 4,096 carried or lost commands for one player, the oldest count as lost.
-
-By reading, not reproduced: a salvaged replica may be a deposed leader's, with a command that was never committed. Its successor may have confirmed another with that number, at that tick or an earlier one.
-The second is rightly `lost` until the player forgets the first one's key, and `applied` afterwards. A backend that asks soon after `accept-loss`, as the guide says, gets the true answer.

@@ -72,6 +72,8 @@ impl<G: Game> Rescue<G> {
                     false if is_quarantined => None,
                     false => replay_with(game, &guard, session).ok(),
                 };
+                let tick = session.tick;
+                session.change_commands(|log| log.carry_recent(tick));
                 if replayed.is_none() {
                     session.tick = session.state_tick();
                     session.marks.clear();

@@ -49,10 +49,11 @@ impl World {
             9 | 10 => self.restore(),
             11 => self.go_back(),
             12 | 13 => self.send_lost_again(),
-            _ => match self.below(4) {
+            _ => match self.below(5) {
                 0 => self.begin_era(),
                 1 => self.player.log.drop_pending(self.player.tick),
                 2 => self.delete(),
+                3 => self.salvage_deposed_leader(),
                 _ => (self.cluster_id, self.player) = (self.cluster_id + 1, Player::default()),
             },
         }
@@ -115,6 +116,20 @@ impl World {
 
     fn go_back(&mut self) {
         self.player = self.any_copy();
+        self.begin_era();
+    }
+
+    /// It applied a command that it never confirmed, and its successor gave another that place.
+    fn salvage_deposed_leader(&mut self) {
+        let committed = self.player.clone();
+        self.send_new(1);
+        self.receipts.remove(&self.next_key);
+        self.play(20);
+        let deposed = std::mem::replace(&mut self.player, committed);
+        self.send_new(1);
+        self.copies.push(self.player.clone());
+        self.player = deposed;
+        self.player.log.carry_recent(self.player.tick);
         self.begin_era();
     }
 

@@ -60,6 +60,9 @@ impl CommandLog {
         let is_placed =
             |key: &&u128| [&recognised, &pending, &lost].iter().any(|it| it.contains(key));
         log.carried.extend(ours.carried.iter().filter(is_placed));
+        // The backup's own list was wrong about these, and a repeat must not believe it.
+        log.carried
+            .extend(backup.lost.iter().map(|(key, _)| key).filter(|it| recognised.contains(it)));
         log.trim();
         log
     }

@@ -1,14 +1,15 @@
 //! Whom a restore spares, and what it makes of their commands.
 
 use surefoot_game::{Era, SessionId};
+use surefoot_node::MemoryDisk;
 use surefoot_node::admin::{self, Failure, Request, Response};
 use surefoot_node::commands::{Lineage, Outcome, Receipt};
 
-use crate::cluster::Cluster;
 use crate::cluster::player::Player;
+use crate::cluster::{Cluster, SERVERS};
 use crate::damage::answer;
 use crate::losses::import;
-use crate::store::{OFFLINE, assign, begin_era, command};
+use crate::store::{OFFLINE, assign, begin_era, command, salvage};
 
 const REFUSED: Response = Response::Failed(Failure::NotImportable);
 
@@ -182,4 +183,33 @@ fn a_command_from_before_a_new_clusters_restore_is_not_taken_for_one_of_the_old_
         assert_eq!(restore(&mut cluster, &backup), [1]);
         assert_eq!(outcome(&mut cluster, purchase), Outcome::Lost);
     }
+}
+
+#[test]
+fn a_lost_command_stays_lost_though_a_deposed_leader_gave_its_place_to_another() {
+    let mut cluster = Cluster::playing();
+    cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
+    cluster.run(50);
+    let leader = cluster.leader();
+    for pass in 0..20 {
+        if pass == 3 {
+            cluster.ask(Request::Command { session: OFFLINE, key: 1, bytes: [0; _] });
+        }
+        cluster.run(1);
+        cluster.to_peers.clear();
+    }
+    cluster.players.pop();
+    cluster.servers[leader].worker = None;
+    cluster.run_until(|it| it.leader() != leader && it.placement.1.claim.is_none());
+    cluster.run(2);
+    let purchase = send(&mut cluster, 2);
+
+    let mut disks: [MemoryDisk; SERVERS] = Default::default();
+    disks[leader] = cluster.servers[leader].disk.clone();
+    salvage(&mut cluster, disks);
+    let (key, its_place) = read(&mut cluster, OFFLINE).unwrap().commands.unwrap().applied[0];
+    assert!(key == 1 && its_place.number == purchase.1.number && its_place.tick >= purchase.1.tick);
+    later_backup(&mut cluster);
+    assert_eq!(outcome(&mut cluster, purchase), Outcome::Lost);
+    assert_eq!(outcome(&mut cluster, (key, its_place, purchase.2)), Outcome::Applied);
 }

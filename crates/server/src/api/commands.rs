@@ -19,7 +19,7 @@ pub struct Commands {
     /// For each era, the last applied command that is no longer listed.
     #[serde(default)]
     pub forgotten: Vec<Commanded>,
-    /// The hashes of the keys of those that were pending at a new era or a restore, or were sent again.
+    /// The hashes of the keys of those that were pending at a new era, applied just before a loss, or sent again.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub carried: Vec<KeyHash>,
