@@ -11,7 +11,7 @@ use surefoot_wire::{Rejected, ShardId};
 
 use crate::disk::Recovered;
 use crate::guard::Guard;
-use crate::incident::Call;
+use crate::incident::{Call, Cause};
 use crate::map::Cluster;
 use crate::replica::replay::replay_with;
 use crate::state::entry::Entry;
@@ -64,12 +64,15 @@ impl<G: Game> Rescue<G> {
         let rescue = |(shard, (_, mut sessions)): (ShardId, (Position, SessionTable<G>))| {
             let mut rescued = Rescued { shard, rows: Vec::new(), rewound: Vec::new() };
             for (slot, id) in Vec::from_iter(sessions.iter().map(|(slot, it)| (slot, it.id))) {
-                let is_quarantined = sessions.quarantine.holds(id);
+                let incident = sessions.quarantine.incidents.get(&id);
+                let is_quarantined = incident.is_some();
+                let would_end_us = incident.is_some_and(|it| {
+                    it.call == Call::Replay && matches!(it.cause, Cause::Loop | Cause::Crash)
+                });
                 let session = sessions.get_mut(slot).expect("it was just listed");
-                // The game's code has failed on a quarantined player, perhaps by ending the process.
                 let replayed = match session.is_current() {
                     true => Some(session.state),
-                    false if is_quarantined => None,
+                    false if would_end_us => None,
                     false => replay_with(game, &guard, session).ok(),
                 };
                 let tick = session.tick;
@@ -80,6 +83,7 @@ impl<G: Game> Rescue<G> {
                 }
                 session.set_state(replayed.unwrap_or(session.state));
                 let session = sessions.get(slot).expect("it was just listed");
+                // The game's code has failed on a quarantined player, perhaps in this very call.
                 let may_ask = !is_quarantined && !session.is_deleted;
                 let position = may_ask.then(|| locate(game, &guard, id, &session.state)).flatten();
                 let row =

@@ -65,6 +65,7 @@ fn servers_that_stop_one_after_another_save_every_player() {
     let _crowd = crowd(&rig);
     for server in 0..3 {
         assert_eq!(stop(&mut rig, &[server]), [0]);
+        assert!(rig.log(server).contains(SAVED));
     }
 }
 

@@ -6,6 +6,7 @@ use surefoot_node::rescue::Rescue;
 use crate::cluster::toy::Toy;
 use crate::cluster::{Cluster, SERVERS, record};
 use crate::lasting_faults::members;
+use crate::quarantine::report;
 
 fn close(cluster: &mut Cluster, server: usize) {
     cluster.servers[server].worker.as_mut().unwrap().close();
@@ -95,4 +96,17 @@ fn the_best_disk_gives_each_players_last_state_in_whatever_order_the_disks_come(
     let (rescued, reversed) = (rescue([0, 1, 2]), rescue([2, 1, 0]));
     assert!(rescued.rewound.is_empty() && rescued.rows == reversed.rows);
     assert!(rescued.rows[0].session == SessionId(0) && rescued.rows[0].tick >= seen);
+}
+
+#[test]
+fn a_followers_disk_gives_the_last_state_of_a_quarantined_player() {
+    let mut cluster = Cluster::playing();
+    let [_, follower, _] = members(&cluster);
+    cluster.run(30);
+    report(&mut cluster, 1, 0);
+    cluster.run(20);
+    let mut rescue = Rescue::<Toy>::default();
+    rescue.add(&cluster.servers[follower].disk.recovered()[0]).unwrap();
+    let rescued = rescue.finish(&Toy, &record()).remove(0);
+    assert!(rescued.rewound.is_empty() && Some(rescued.rows[0].tick) >= cluster.confirmed(0));
 }
