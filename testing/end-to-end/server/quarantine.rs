@@ -107,6 +107,28 @@ fn a_crash_report_keeps_the_input_and_is_acted_on_only_once() {
 }
 
 #[test]
+fn a_released_player_stays_released_when_every_replica_is_lost() {
+    let mut rig = buggy(3);
+    let first = rig.owner(ALICE);
+    let admin = rig.admin((first + 1) % 3);
+    let alice = Player::playing(&admin, ALICE);
+    alice.send(Bug::Crash.trigger());
+    assert!(!rig.wait(first).success());
+    the_incident(&admin, &alice);
+    rig.cli(&["release", "1"]).unwrap();
+
+    (0..3).filter(|server| *server != first).for_each(|server| rig.kill(server));
+    rig.configs.iter().for_each(|config| std::fs::remove_dir_all(&config.data).unwrap());
+    (0..3).for_each(|server| rig.start(server));
+    wait_until("the loss is accepted", || {
+        rig.cli(&["accept-loss", "--yes"]).is_ok()
+            && admin.status().is_ok_and(|it| it.is_protected())
+    });
+    assert!(admin.quarantine().unwrap().is_empty());
+    Player::playing(&admin, ALICE);
+}
+
+#[test]
 fn a_loop_costs_one_server_even_if_its_successor_meets_it_before_any_report() {
     let mut rig = buggy(5);
     let admin = rig.admin(0);
