@@ -19,7 +19,7 @@ A server refuses to start, before it registers or any worker touches a replica, 
 
 - **Its own file** of the versions that it has seen (`server/src/serve/seen.rs`). Other servers' writes on the copy could raise a shard's version to where it was. So within a second of a change each server also writes a key of its own, its bookmark, and keeps that version too.
 - **A replica on its disk** with a later epoch than the map has granted. This covers a file that is missing, damaged or 250 ms behind.
-- **The player store,** if a shard has written there in a later era or epoch (`server/src/founding.rs`).
+- **The player store,** if a shard has written there in a later era or epoch (`server/src/founding.rs`). A server that starts while the store is away asks it later, and objects then.
 - **Another server's objection** (`coordinator/src/history.rs`). A server that finds a write missing leaves one in that coordinator. Servers that had started on it seal their disks and end.
 
 The message names the two ways back, which [the guide](../docs/going-back.md) describes. An objection belongs to its server, which takes it back when it next finds nothing missing.
@@ -30,7 +30,7 @@ A worker numbers its datagrams from a random point among 2^47, so an incarnation
 ## Tests
 
 In `testing/end-to-end/server/going_back.rs`, `an_old_coordinator_is_refused_by_all_and_its_latest_data_loses_nothing` meets each of the four refusals, and then follows the first way back.
-`a_server_that_could_not_tell_ends_once_another_can_and_a_new_cluster_has_every_player` follows the second. In the node, `takeover::an_incarnation_that_is_given_twice_repeats_no_nonce`.
+`a_server_that_could_not_tell_ends_once_another_can_and_a_new_cluster_has_every_player` follows the second, and `a_server_that_started_without_the_store_ends_once_that_shows_the_coordinator_to_be_old` covers a store that comes late. In the node, `takeover::an_incarnation_that_is_given_twice_repeats_no_nonce`.
 
 ## Cost
 
@@ -39,7 +39,7 @@ A restored coordinator stops the cluster even if the writes that it lacks were h
 
 ## What is left
 
-If every server that saw a later map is absent, and the store is away or has had no write from a later leader, the others run on the copy until one of those servers starts.
+If every server that saw a later map is absent, and the store is away or has had no write from a later leader, the others run on the copy until one of those servers starts, or the store returns before they have used its epochs again.
 Every byte that they can read is then what it would be had the absent ones crashed at the moment of the snapshot. The cluster must fail over in that history, so no design could refuse in this one.
 
 Only in that case can an incarnation be given twice. Two runs of `n` datagrams then share a nonce with a chance of `n` in 2^46. An epoch can be given twice too, and with it the nonces of replies to a client that is still connected.

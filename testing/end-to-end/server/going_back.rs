@@ -115,6 +115,18 @@ fn a_server_that_could_not_tell_ends_once_another_can_and_a_new_cluster_has_ever
 }
 
 #[test]
+fn a_server_that_started_without_the_store_ends_once_that_shows_the_coordinator_to_be_old() {
+    let mut rig = copy_the_coordinator_and_lose_a_server();
+    change_and_stop(&mut rig);
+    copy(&rig, "old", "coordinator");
+    rig.kill_store();
+    rig.start(0);
+    wait_until("it runs", || rig.admin(0).status().is_ok());
+    rig.start_store();
+    assert_ends(&mut rig, 0, "a write which server 0 has seen");
+}
+
+#[test]
 fn servers_that_run_while_the_coordinator_is_restored_play_on_and_let_no_other_start() {
     let mut rig = copy_the_coordinator_and_lose_a_server();
     let player = Player::playing(&rig.admin(1), SessionId(1));
