@@ -1,6 +1,6 @@
 # `cheat-benches-servers`
 
-Partly mended. One account could turn out three servers of four, and they stayed out.
+Mended. One account could turn out three servers of four, and they stayed out.
 
 ## How it showed
 
@@ -12,16 +12,16 @@ A worker that had stepped aside for complaints did not come back when the others
 
 ## Fix
 
-One that stepped aside on the word of fewer than five players comes back as soon as all the others are overloaded or at their limit.
+One that stepped aside on the word of fewer than five players comes back as soon as *any* other is overloaded or at its limit. A first cure waited until all were, and failed one run in four: a worker that was nearly full kept the others out, while its neighbour turned players away.
 
 ## Tests
 
-`servers_that_a_lone_player_has_turned_out_come_back_when_the_last_is_overloaded`, among the node's tests. `a_lone_player_cannot_keep_servers_out_for_long`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+`servers_that_a_lone_player_has_turned_out_come_back_when_the_last_is_overloaded` and `a_server_that_a_lone_player_has_turned_out_comes_back_as_soon_as_one_other_is_full`, among the node's tests.
 
 ## Cost
 
-A server that a few players really cannot reach is tried again while the fleet is full.
+A server that a few players really cannot reach is tried again while another is full.
 
 ## What is left
 
-A worker that is nearly full still keeps the others out, so the reproduction fails in about one run of four.
+Five accounts together can still keep a server out for its whole wait, while it has no other players. One that many could not reach must stay out of a full fleet, or each try would pause them.
