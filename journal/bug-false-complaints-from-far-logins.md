@@ -1,6 +1,6 @@
 # `false-complaints-from-far-logins`
 
-Open. Logins over a long link move a healthy server's shards.
+Mended. Logins over a long link moved a healthy server's shards.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Over a clean link of 450 ms, a server gave away all of its shards in 5 runs of 7
 
 ## Cause
 
-A new connection begins to probe after 120 ms, before any answer can have come, and each probe counts as a complaint.
+A new connection began to probe after 120 ms, before any answer to its first inputs could have come, and each probe counts as a complaint. The State that follows a Welcome did not help, since it only began those 120 ms again.
 
 ## Fix
 
-None has been made yet. The first probe should wait for the handshake's round trip as well.
+A client does not count the handshake's round trip, up to a second, as silence (`Connection::first_answer_at`).
 
 ## Tests
 
-`a_login_over_a_long_link_moves_no_shard`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+`a_login_over_a_long_link_moves_no_shard`, among the node's tests.
+
+## Cost
+
+A player whose owner dies within one round trip of its login looks for the next owner that much later. Clients must be rebuilt to get this.

@@ -24,4 +24,4 @@ A player who only complains keeps its place on the worker.
 
 ## What is left
 
-The pause is 10 s, where the promise is 2 s. A follower that hears such a player could carry its packets to the leader and back, as a relay does.
+The pause is 10 s, where the promise is 2 s. In one run of the simulator, a lone player who was handed to such a server was not heard again in 25 s; we did not trace why its complaints had ended. A follower that hears such a player could carry its packets to the leader and back, as a relay does.

@@ -1,6 +1,6 @@
 # `pull-of-log-is-displaced`
 
-Open. Two candidates take a claim from each other while one pulls a log.
+Mended. Two candidates took a claim from each other while one pulled a log.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ After an accepted loss, a candidate had to pull 210 KB over links that lost 10%.
 
 ## Cause
 
-A candidate sends `Copying`, which keeps its rivals waiting, only while a snapshot is on its way.
+A candidate sent `Copying`, which keeps its rivals waiting, only while a snapshot was on its way.
 
 ## Fix
 
-None has been made yet. It should do so while a pull advances, too.
+It also sends that while it pulls a log that has grown within the last 600 ms. Hearing from the source is not enough, or a pull that only repeats itself would hold the claim for ever. `Copying` only delays a rival's claim, and plays no part in safety.
 
 ## Tests
 
-`a_candidate_that_is_pulling_a_log_keeps_its_claim`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+`a_candidate_that_is_pulling_a_log_keeps_its_claim`, among the node's tests. Without the fix it is displaced after 1.3 s. The seed that first showed it takes another course now, and shows nothing either way.
+
+## Cost
+
+A few more small messages during a pull. A slow pull is waited out, where a rival that is nearer to the log might have been quicker.

@@ -153,24 +153,6 @@ fn a_server_that_loses_most_of_its_packets_gives_its_shards_away() {
 }
 
 #[test]
-#[should_panic(expected = "false-complaints-from-far-logins")]
-fn a_login_over_a_long_link_moves_no_shard() {
-    let mut cluster = Cluster::playing();
-    cluster.players.clear();
-    (0..4).for_each(|_| cluster.run(200));
-    let placement = cluster.placement.clone();
-    cluster.players.push(Player::new(cluster.now, 2));
-    let mut on_the_way = VecDeque::from(vec![Vec::new(); 45]);
-    for _ in 0..8 * SECOND {
-        on_the_way.push_back(std::mem::take(&mut cluster.from_players));
-        cluster.from_players = on_the_way.pop_front().unwrap();
-        cluster.run(1);
-    }
-    assert!(cluster.confirmed(0).is_some());
-    assert_eq!(cluster.placement, placement, "false-complaints-from-far-logins");
-}
-
-#[test]
 #[should_panic(expected = "fillers-before-half-a-second")]
 fn a_frame_of_less_than_half_a_second_costs_no_filler() {
     let mut cluster = warmed_up();
@@ -235,26 +217,6 @@ fn a_worker_that_is_half_busy_has_room_five_seconds_after_a_shortage_of_cpu() {
     assert!(load.sessions < load.session_limit, "refusals-after-a-shortage: {load:?}");
 }
 
-/// The last server is not quite full, and so keeps the others out.
-#[test]
-#[should_panic(expected = "cheat-benches-servers")]
-fn a_lone_player_cannot_keep_servers_out_for_long() {
-    let mut cluster = warmed_up();
-    cluster.players.truncate(1);
-    let first = cluster.leader();
-    cluster.run(100);
-    while cluster.leader() == first {
-        cut_from_players(&mut cluster, &[first]);
-        cluster.run(1);
-    }
-    cluster.players.extend((2..20).map(|number| Player::new(cluster.now, number)));
-    let heir = cluster.leader();
-    press(&mut cluster, heir, 90, false);
-    (0..10).for_each(|_| cluster.run(100));
-    let condition = cluster.servers[first].worker.as_ref().unwrap().load().condition;
-    assert_eq!(condition, Condition::Fit, "cheat-benches-servers");
-}
-
 /// Adds about half a megabyte to the shard.
 fn pile_up_commands(cluster: &mut Cluster) {
     cluster.store.takes_no_writes = true;
@@ -263,33 +225,6 @@ fn pile_up_commands(cluster: &mut Cluster) {
             cluster.ask(Request::Command { session, key, bytes: [1; _] });
             cluster.run(if key == 0 { 2 } else { 0 });
         }
-    }
-}
-
-#[test]
-#[should_panic(expected = "pull-of-log-is-displaced")]
-fn a_candidate_that_is_pulling_a_log_keeps_its_claim() {
-    let mut cluster = Cluster::playing();
-    cluster.players.extend((2..250).map(|number| Player::new(cluster.now, number)));
-    cluster.run(200);
-    let [leader, successor, _] = members(&cluster);
-    let is_large = |it: &Datagram| it.to == ports(successor).peers && it.bytes.len() > 500;
-    for _ in 0..6 {
-        cluster.to_peers.retain(|it| !is_large(it));
-        cluster.run(1);
-    }
-    cluster.servers[leader].worker = None;
-    while cluster.leader() != successor {
-        cluster.to_peers.retain(|it| !is_large(it));
-        cluster.run(1);
-    }
-    // The link carries one full datagram in every 200 ms.
-    let mut free_at = 0;
-    for pass in 0..5 * SECOND {
-        let mut has_room = || pass >= free_at && std::mem::replace(&mut free_at, pass + 20) <= pass;
-        cluster.to_peers.retain(|it| !is_large(it) || has_room());
-        cluster.run(1);
-        assert_eq!(cluster.leader(), successor, "pull-of-log-is-displaced, after {pass} passes");
     }
 }
 
