@@ -1,5 +1,7 @@
 //! A player store that answers at once, unless a test spoils it.
 
+use std::collections::BTreeMap;
+
 use surefoot_node::MemoryStore;
 use surefoot_node::map::Cluster;
 use surefoot_node::store::{Answer, Failure, Op, Request};
@@ -16,7 +18,7 @@ pub struct Store {
     pub late_requests: Vec<Request>,
     /// Requests are carried out, but their answers wait until this is false again.
     pub holds_answers: bool,
-    answers: [Vec<Answer>; SERVERS],
+    answers: BTreeMap<usize, Vec<Answer>>,
 }
 
 impl Store {
@@ -29,14 +31,20 @@ impl Store {
         for request in requests {
             let Request { shard, serial, .. } = request;
             let is_write = matches!(request.op, Op::Write(_));
-            let outcome = if self.is_away_for[server] || (is_write && self.takes_no_writes) {
+            let outcome = if self.is_away_for.get(server) == Some(&true)
+                || (is_write && self.takes_no_writes)
+            {
                 self.late_requests.push(request);
                 Err(Failure::Unavailable)
             } else {
                 self.contents.apply(request)
             };
-            self.answers[server].push(Answer { shard, serial, outcome });
+            self.answers.entry(server).or_default().push(Answer { shard, serial, outcome });
         }
-        if self.holds_answers { Vec::new() } else { std::mem::take(&mut self.answers[server]) }
+        if self.holds_answers {
+            Vec::new()
+        } else {
+            self.answers.remove(&server).unwrap_or_default()
+        }
     }
 }
