@@ -10,7 +10,12 @@ async fn main() -> Result<()> {
     let (address, endpoint) =
         given.next().zip(given.next()).context("usage: gateway ADDRESS ENDPOINT")?;
     let certificate = Certificate::SelfSigned;
-    let setup =
-        Setup { address: address?, endpoints: vec![endpoint?], certificate, max_browsers: 8 };
+    let setup = Setup {
+        address: address?,
+        endpoints: vec![endpoint?],
+        certificate,
+        max_browsers: 8,
+        max_browsers_per_address: 8,
+    };
     Gateway::bind(setup).await?.serve().await
 }

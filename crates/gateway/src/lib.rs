@@ -10,6 +10,8 @@
 
 mod certificate;
 mod connection_slots;
+mod quota;
+mod tcp;
 mod websocket;
 mod webtransport;
 
@@ -24,6 +26,11 @@ pub use certificate::Certificate;
 use certificate::Credentials;
 use connection_slots::ConnectionSlots;
 pub use connection_slots::Counters;
+use quota::Quota;
+use tcp::Acceptor;
+
+/// Beside its WebSocket, a browser may keep this many connections open to ask for the certificate.
+const HTTP_CONNECTIONS: u32 = 6;
 
 /// What a gateway needs to start.
 #[derive(Clone, Debug)]
@@ -36,12 +43,15 @@ pub struct Setup {
     pub certificate: Certificate,
     /// The most browsers at once. Each takes one or two file descriptors.
     pub max_browsers: u32,
+    /// The most of them from one IPv4 address, or one /64 of IPv6.
+    pub max_browsers_per_address: u32,
 }
 
 /// Both transports, bound and ready to serve.
 pub struct Gateway {
     quic: Endpoint<Server>,
     tcp: TcpListener,
+    acceptor: Acceptor,
     credentials: Arc<Credentials>,
     connection_slots: Arc<ConnectionSlots>,
 }
@@ -54,11 +64,17 @@ impl Gateway {
         let tcp = TcpListener::bind(address).with_context(|| format!("cannot bind {address}"))?;
         tcp.set_nonblocking(true)?;
         let quic = Endpoint::server(webtransport::config(tcp.local_addr()?, identity));
+        let per_address = setup.max_browsers_per_address;
+        let connection_slots =
+            ConnectionSlots::new(setup.endpoints, setup.max_browsers, per_address)?;
         Ok(Gateway {
             quic: quic.with_context(|| format!("cannot bind UDP {address}"))?,
             tcp,
+            acceptor: Acceptor(Quota::new(
+                per_address.saturating_mul(2).saturating_add(HTTP_CONNECTIONS),
+            )),
             credentials: Arc::new(credentials),
-            connection_slots: Arc::new(ConnectionSlots::new(setup.endpoints, setup.max_browsers)?),
+            connection_slots: Arc::new(connection_slots),
         })
     }
 
@@ -69,9 +85,9 @@ impl Gateway {
 
     /// Returns only if it fails.
     pub async fn serve(self) -> Result<()> {
-        let Gateway { quic, tcp, credentials, connection_slots } = self;
+        let Gateway { quic, tcp, acceptor, credentials, connection_slots } = self;
         tokio::select! {
-            failed = websocket::serve(tcp, connection_slots.clone(), credentials.clone()) => failed,
+            failed = websocket::serve(tcp, acceptor, connection_slots.clone(), credentials.clone()) => failed,
             () = webtransport::serve(&quic, &connection_slots) => Ok(()),
             () = credentials.keep_fresh(&quic) => Ok(()),
         }

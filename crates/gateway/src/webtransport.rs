@@ -43,7 +43,8 @@ pub(crate) async fn serve(endpoint: &Endpoint<Server>, connection_slots: &Arc<Co
         // Otherwise a forged source address could take a connection slot.
         if !incoming.remote_address_validated() {
             incoming.retry();
-        } else if let Some(connection_slot) = connection_slots.take() {
+        } else if let Some(connection_slot) = connection_slots.take(incoming.remote_address().ip())
+        {
             tokio::spawn(carry(incoming, connection_slot));
         } else {
             incoming.refuse();

@@ -22,6 +22,9 @@ pub struct Browsers {
     /// The most browsers at once
     #[arg(long, value_name = "N", default_value_t = 1_000)]
     max_browsers: u32,
+    /// The most from one IP address. Raise it behind a proxy [default: a quarter of --max-browsers]
+    #[arg(long, value_name = "N")]
+    max_browsers_per_address: Option<u32>,
 }
 
 impl Browsers {
@@ -33,7 +36,11 @@ impl Browsers {
         let files = self.browser_cert.clone().zip(self.browser_key.clone());
         let certificate =
             files.map_or(Certificate::SelfSigned, |(chain, key)| Certificate::Files { chain, key });
-        let setup = Setup { address, endpoints, certificate, max_browsers: self.max_browsers };
+        let max_browsers = self.max_browsers;
+        let max_browsers_per_address =
+            self.max_browsers_per_address.unwrap_or(max_browsers.div_ceil(4));
+        let setup =
+            Setup { address, endpoints, certificate, max_browsers, max_browsers_per_address };
         Gateway::bind(setup).await.map(Some)
     }
 }
