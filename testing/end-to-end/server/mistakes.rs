@@ -93,3 +93,30 @@ fn a_second_server_with_one_id_ends_the_first() {
     assert_eq!(rig.wait(0).code(), Some(1));
     assert!(rig.log(0).contains("another process has registered as server 0"));
 }
+
+#[test]
+fn no_other_user_may_read_a_disk_the_store_or_a_backup_even_if_they_could_before() {
+    use std::fs::{Permissions, set_permissions};
+    use std::os::unix::fs::PermissionsExt;
+
+    let mut rig = Rig::started(2);
+    rig.cli(&["backup", "saved"]).unwrap();
+    let disks = std::fs::read_dir(&rig.configs[0].data).unwrap().map(|it| it.unwrap().path());
+    let mut private = Vec::from_iter(disks.filter(|it| it.is_dir()));
+    private.extend(["store/players.redb", "saved"].map(|name| rig.file(name)));
+    assert_eq!(private.len(), 4);
+    let assert_private = || {
+        for path in &private {
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+        }
+    };
+    assert_private();
+
+    rig.stop_all();
+    rig.kill_store();
+    private.iter().for_each(|path| set_permissions(path, Permissions::from_mode(0o755)).unwrap());
+    rig.start_store();
+    rig.start_all();
+    rig.cli(&["backup", "saved"]).unwrap();
+    assert_private();
+}

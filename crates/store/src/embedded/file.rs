@@ -1,6 +1,7 @@
 //! The one file of `surefoot store`: a redb database with three tables.
 
 use std::fs;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -37,6 +38,7 @@ impl File {
     /// Verifies every page, because a damaged key would make a player look new.
     pub fn open(dir: &Path) -> Result<File> {
         fs::create_dir_all(dir)?;
+        make_private(&dir.join(FILE_NAME))?;
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         let file = File(builder.create(dir.join(FILE_NAME))?);
@@ -96,6 +98,15 @@ impl File {
         let serials = (0..cluster.shards).map(serial).collect::<Result<_>>()?;
         Ok(Some(Description { cluster, serials }))
     }
+}
+
+/// Creates the file if there is none. It holds every offline player, and the shard key.
+fn make_private(path: &Path) -> Result<()> {
+    let file = fs::File::options().append(true).create(true).mode(0o600).open(path)?;
+    if let Err(error) = file.set_permissions(fs::Permissions::from_mode(0o600)) {
+        tracing::warn!("other users may be able to read {}: {error}", path.display());
+    }
+    Ok(())
 }
 
 impl<'a> Changes<'a> {
