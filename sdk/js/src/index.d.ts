@@ -31,7 +31,7 @@ export interface Snapshot<Fields = {}> {
   /** In milliseconds of `performance.timeOrigin + performance.now()`. */
   at: number;
   transport?: 'WebTransport' | 'WebSocket';
-  /** Whether the client waits for a fresh ticket, which it asks for by itself. */
+  /** Whether the client wants a fresh ticket, which it asks for by itself: its token is spent or has brought no state for 10 s, or a URL is missing. */
   needs_ticket: boolean;
   round_trip_ms: number | null;
   /** After every input so far. */

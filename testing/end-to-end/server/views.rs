@@ -90,3 +90,13 @@ fn the_view_secret_opens_the_feed_and_nothing_else() {
     let impostor = AdminClient::new(&[rig.configs[0].admin.bind], &rig.secrets.views[0]).unwrap();
     assert!(impostor.status().unwrap_err().to_string().contains("401"));
 }
+
+#[test]
+fn a_token_names_every_view_server() {
+    let rig = Rig::started(2);
+    let secret = &rig.secrets.views[0];
+    let start = |number| Running(view(&rig, number, secret).stderr(Stdio::null()).spawn().unwrap());
+    let _views = [0, 1, 2, 3, 4].map(start);
+    let request = TokenRequest { session: SessionId(9), valid_s: None, relayed: false };
+    wait_until("tokens name all", || rig.admin(0).token(&request).unwrap().views.len() == 5);
+}
