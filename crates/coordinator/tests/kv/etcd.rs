@@ -1,6 +1,6 @@
 //! etcd, through the loss of members, of its quorum and of its data; and with TLS and a password.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::Signal;
@@ -97,7 +97,7 @@ fn works_with_tls_and_a_password() {
     {
         std::fs::write(dir.path().join(name).with_extension("pem"), pem).unwrap();
     }
-    let etcd = EtcdCluster::start_with(1, dir, true);
+    let etcd = EtcdCluster::start_with(1, dir, true, &[]);
     etcd.call("auth/user/add", r#"{"name": "root", "password": "unused"}"#);
     etcd.call("auth/role/add", r#"{"name": "root"}"#);
     etcd.call("auth/user/grant", r#"{"user": "root", "role": "root"}"#);
@@ -114,4 +114,24 @@ fn works_with_tls_and_a_password() {
     time_a_failover(&writer, &watcher);
     let error = format!("{:#}", Kv::connect(&config, Some("hunter2")).err().unwrap());
     assert!(error.contains("authentication failed") && !error.contains("hunter2"), "{error}");
+}
+
+/// Such a token expires however often it is used.
+#[test]
+fn the_expiry_of_a_json_web_token_leaves_time_for_a_failover() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("jwt"), [7; 32]).unwrap();
+    let tokens = "--auth-token=jwt,priv-key=jwt,sign-method=HS256,ttl=4s";
+    let etcd = EtcdCluster::start_with(1, dir, false, &[tokens, "--bcrypt-cost=4"]);
+    etcd.call("auth/user/add", r#"{"name": "root", "password": "sesame"}"#);
+    etcd.call("auth/role/add", r#"{"name": "root"}"#);
+    etcd.call("auth/user/grant", r#"{"user": "root", "role": "root"}"#);
+    etcd.call("auth/enable", "{}");
+    let config = Config { user: Some("root".into()), ..etcd.config(0) };
+    let (kv, started) = (Kv::connect(&config, Some("sesame")).unwrap(), Instant::now());
+    while started.elapsed() < Duration::from_secs(6) {
+        let asked_at = Instant::now();
+        kv.settle(&write("key", version(&kv, "key"), "value")).unwrap();
+        assert!(asked_at.elapsed() < COORDINATORS_SHARE, "it took {:?}", asked_at.elapsed());
+    }
 }

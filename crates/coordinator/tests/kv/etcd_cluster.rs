@@ -35,11 +35,11 @@ pub fn address(member: usize, port: u16) -> SocketAddr {
 
 impl EtcdCluster {
     pub fn start(count: usize) -> EtcdCluster {
-        EtcdCluster::start_with(count, tempfile::tempdir().unwrap(), false)
+        EtcdCluster::start_with(count, tempfile::tempdir().unwrap(), false, &[])
     }
 
     /// With `tls`, `dir` must hold `ca.pem`, `cert.pem` and `key.pem`.
-    pub fn start_with(count: usize, dir: TempDir, tls: bool) -> EtcdCluster {
+    pub fn start_with(count: usize, dir: TempDir, tls: bool, flags: &[&str]) -> EtcdCluster {
         let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
         let peer = |member| format!("http://{}", address(member, PEER_PORT));
         let peers: Vec<_> =
@@ -55,7 +55,7 @@ impl EtcdCluster {
                     "--trusted-ca-file=ca.pem",
                 ]);
             }
-            etcd.args(TIMING).args(["--name", &format!("m{member}")]);
+            etcd.args(TIMING).args(flags).args(["--name", &format!("m{member}")]);
             etcd.args(["--listen-client-urls", &urls, "--advertise-client-urls", &urls]);
             etcd.args(["--listen-peer-urls", &peer(member), "--initial-cluster", &peers.join(",")]);
             etcd.args(["--initial-advertise-peer-urls", &peer(member)]).current_dir(dir.path());
