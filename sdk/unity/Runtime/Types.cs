@@ -113,7 +113,7 @@ namespace Surefoot
 
         /// <summary>Whether there is a state yet. Until then, the ticks and the position are 0.</summary>
         public bool HasState => hasState != 0;
-        /// <summary>Whether it will not try to log in again until it is given a fresh token.</summary>
+        /// <summary>Whether to fetch a fresh token: the last has been refused for good, or has brought no state for 10 s. In that case the client goes on trying meanwhile.</summary>
         public bool NeedsToken => needsToken != 0;
     }
 
