@@ -17,7 +17,7 @@ const LINTS: [(&str, &str); 3] = [
     ("clippy", "cargo clippy --workspace --all-targets -- --deny warnings"),
 ];
 /// Tests that fail for want of a privilege: the suite, a filter, what they need, and a test for it.
-const PRIVILEGED: [(&str, &str, &str, &str); 3] = [
+const PRIVILEGED: [(&str, &str, &str, &str); 4] = [
     ("crates/net/tests/xdp", "_", "root", "test $(id -u) = 0"),
     ("testing/end-to-end/lab", "xdp::", "root", "test $(id -u) = 0"),
     (
@@ -25,6 +25,12 @@ const PRIVILEGED: [(&str, &str, &str, &str); 3] = [
         "fleet::",
         "namespaces",
         "unshare --map-root-user --net --mount true",
+    ),
+    (
+        "testing/end-to-end/server",
+        "name_has_a_new_address",
+        "namespaces",
+        "unshare --map-root-user --mount true",
     ),
 ];
 const BUILD: &str = "cargo test --workspace --no-run";

@@ -1,5 +1,6 @@
 //! What a studio sees and does when its game's code fails on one player.
 
+use std::process::Stdio;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -11,9 +12,11 @@ use surefoot_game::{Bug, PLANTED_PANIC, SessionId};
 use surefoot_node::incident::{Call, Cause};
 use surefoot_server::AdminClient;
 use surefoot_server::api::Incident;
+use surefoot_server::config::CoordinatorConfig;
 
 use crate::player::{Player, token};
 use crate::rig::Rig;
+use crate::views::Running;
 use crate::wait_until;
 
 const ALICE: SessionId = SessionId(1);
@@ -234,4 +237,44 @@ fn a_release_whose_replay_crashes_ends_one_server_and_with_a_loss_accepted_none(
     rig.cli(&["release", &id, "--accept-loss"]).unwrap();
     Player::playing(&rig.admin(0), session);
     assert!(rig.ended().is_empty());
+}
+
+#[test]
+fn servers_that_are_ended_while_their_reports_wait_for_etcd_leave_no_shard_stalled() {
+    let mut rig = Rig::new(3);
+    let url = |port| format!("http://{}:{port}", rig.configs[0].players.bind.ip());
+    let (clients, peers) = (url(27_950), url(27_951));
+    let mut etcd = std::process::Command::new("etcd");
+    etcd.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
+    etcd.args(["--listen-peer-urls", &peers]).current_dir(rig.file("")).stderr(Stdio::null());
+    let mut start_etcd = || {
+        let running = Running(etcd.spawn().expect("this test needs `etcd` on the PATH"));
+        let health = || reqwest::blocking::get(format!("{clients}/health"))?.text();
+        wait_until("etcd is up", || health().is_ok_and(|it| it.contains("true")));
+        running
+    };
+    let first_etcd = start_etcd();
+    for config in &mut rig.configs {
+        (config.workers, config.coordinator) = (1, CoordinatorConfig::etcd([clients.clone()]));
+    }
+    rig.program = env!("CARGO_BIN_EXE_surefoot-buggy");
+    rig.start_all();
+    let players = Vec::from_iter(
+        (0..60).map(|it| (it, Player::knocking(token(&rig.admin(0), SessionId(it))))),
+    );
+    players.iter().for_each(|(_, player)| player.plays_on());
+    drop(first_etcd);
+
+    // No shard can move any more.
+    let poisoners = Vec::from_iter(players.iter().filter(|it| rig.owner(SessionId(it.0)) != 2));
+    poisoners.iter().for_each(|(_, player)| player.send(Bug::Crash.trigger()));
+    let has_failed = |server| rig.log(server).contains("still trying to report the player");
+    wait_until("one report has timed out", || has_failed(0));
+    wait_until("the other has", || has_failed(1));
+    sleep(Duration::from_millis(2_500));
+    drop(players);
+    (0..2).for_each(|server| rig.kill(server));
+    let _etcd = start_etcd();
+    (0..2).for_each(|server| rig.start(server));
+    supervise(&mut rig, |_| true);
 }

@@ -143,3 +143,25 @@ fn the_lab_loads_a_running_cluster_in_parts_with_relays_of_its_own_or_bundled() 
         assert!(relay_cores == 0 || all["faults"][0]["victims"].as_u64() > Some(0));
     }
 }
+
+#[test]
+fn a_relay_finds_servers_whose_name_has_a_new_address() {
+    let rig = Rig::started(2);
+    let (server, hosts) = (rig.configs[0].players.bind, rig.file("hosts"));
+    let endpoint = SocketAddr::new(server.ip(), 27_900);
+    give(&rig, &rig.secrets);
+    fs::write(&hosts, "127.0.0.9 servers\n").unwrap();
+    // Only the relay sees this file of hosts.
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c"]).current_dir(rig.file(""));
+    command.args([r#"mount --bind hosts /etc/hosts && exec "$@""#, "sh", rig.program]);
+    command.args(["relay", "--stop-with-parent", "--secrets=relay.toml"]);
+    command.arg(format!("--servers=servers:{}", server.port()));
+    command.args(["--players", &endpoint.to_string(), "--admin", &endpoint.to_string()]);
+    let relay = Relay(command.spawn().unwrap(), endpoint);
+    wait_until("the relay runs, for which it needs namespaces", || relay.get("healthz").is_some());
+    assert!(relay.get("readyz").is_none());
+
+    fs::write(&hosts, format!("{} servers\n", server.ip())).unwrap();
+    wait_until("it has found them", || relay.get("readyz").is_some());
+}
