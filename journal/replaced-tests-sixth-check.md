@@ -42,4 +42,8 @@ The leader got two requests, and each time it asked the store at once. For a pla
 The referee granted that only if a read of this very player had met the outage.
 
 It now also counts from the end of the last outage when the store loses a later read of that player. The seed's trace is the same up to the old failure, and then it passes.
-Nothing changes for a player who is in memory, or in a run with no outage. This change is the reader's own, and nobody else has checked it yet.
+Nothing changes for a player who is in memory, or in a run with no outage.
+
+**A second reader agrees, and has changed nothing.** The paragraph on the store excuses every player who is not in memory, whether or not anyone asked for it during the outage. So the old rule demanded more than S11.
+The new one applies only after a leader has had to read that player, and counts from the end of an outage that is over. A refusal more than 2 s after that still fails, though the promise only begins to hold then.
+A lost read with no outage before it, or a cut of one server that lasts over 2 s, earns nothing new. The seed passes.

@@ -1,0 +1,27 @@
+# A leader whose link dropped large datagrams kept its shards for good
+
+Mended. A leader none of whose followers takes anything in sends datagrams of 512 bytes for 30 s.
+
+## How it showed
+
+One server's link began to drop packets of over 1,400 bytes. Twenty seconds later, 4 to 6 of 32 shards confirmed nothing, and all servers were `fit`.
+
+## Cause
+
+Heartbeats are small, so nobody suspected the leader. It repeated its log in full datagrams for ever.
+
+## Fix
+
+`sweep_followers` calls `Links::send_small_datagrams` when every follower is stuck or down. A candidate does the same while it seeds its followers.
+
+## Tests
+
+`play_goes_on_when_only_a_leaders_large_datagrams_are_lost`, `play_goes_on_when_the_leaders_link_drops_full_datagrams`, and `a_link_that_loses_large_datagrams_for_good_…`, which runs past the retry and then kills another server.
+
+## Cost
+
+Small datagrams take more CPU. Large ones are tried again every 30 s, which costs another pause of under 2 s until `node.mtu` or the link is put right.
+
+## What is left
+
+Heavy loss of datagrams of every size is [another bug](bug-lossy-server.md).
