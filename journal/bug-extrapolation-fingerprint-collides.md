@@ -16,7 +16,7 @@ The fingerprint samples the function, so two functions can share one. Step codes
 
 ## Tests
 
-The node's tests in `extrapolations.rs`, with no delay and with 50 ms.
+The node's tests in `extrapolations.rs`, with no delay, with 50 ms, and with a client that sends so seldom that it is never behind. Only the last needs the new digest.
 
 ## Cost
 
