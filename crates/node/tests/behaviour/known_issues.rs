@@ -3,19 +3,22 @@
 
 use std::collections::VecDeque;
 
-use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
+use surefoot_game::{SessionId, Tick};
 use surefoot_node::Pass;
-use surefoot_node::admin::Request;
+use surefoot_node::admin::{Request, Response};
+use surefoot_node::commands::{CommandLog, MAX_PENDING_COMMANDS};
 use surefoot_node::counters::Count;
 use surefoot_node::settings::Settings;
 use surefoot_node::status::{Condition, ShardHealth};
-use surefoot_wire::Kind;
+use surefoot_wire::{Kind, ShardId};
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
+use crate::damage::answer;
 use crate::lasting_faults::{SECOND, add_absent_members, longest_pause, members};
 use crate::overload::press;
+use crate::store::begin_era;
 
 fn assert_short(pause: u32, bug: &str) {
     assert!(pause <= 2 * SECOND, "{bug}: a pause of {pause} passes");
@@ -251,4 +254,24 @@ fn a_shard_of_half_a_megabyte_is_copied_over_a_lossy_link_within_ten_seconds() {
     }
     let status = cluster.servers[cluster.leader()].worker.as_ref().unwrap().status();
     assert_eq!(status.shards[0].health, ShardHealth::Protected, "slow-copy");
+}
+
+#[test]
+#[should_panic(expected = "large-page")]
+fn large_players_are_exported_over_a_link_of_twelve_megabits() {
+    let mut cluster = Cluster::playing();
+    begin_era(&mut cluster);
+    cluster.run(100);
+    let pending = (0..MAX_PENDING_COMMANDS).map(|key| (key as u128, [1; _])).collect();
+    let commands = CommandLog { pending, ..CommandLog::default() };
+    for session in (10..60).map(SessionId) {
+        let (tick, state, commands) = (Tick(0), vec![9; 70], commands.clone());
+        let import = Request::Import { tick, after: None, session, state, commands };
+        assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));
+    }
+    (0..2).for_each(|_| cluster.run(200));
+    cluster.store.bytes_in_time = Some(12_000_000 / 8);
+    let export = Request::Export { shard: ShardId(0), after: None };
+    let is_answered = |_| matches!(answer(&mut cluster, export.clone()), Response::Players(_));
+    assert!((0..10).any(is_answered), "large-page");
 }

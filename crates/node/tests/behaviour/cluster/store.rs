@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use surefoot_node::MemoryStore;
 use surefoot_node::map::Cluster;
-use surefoot_node::store::{Answer, Failure, Op, Request};
+use surefoot_node::store::{Answer, Failure, Op, Request, Row};
 
 use super::SERVERS;
 
@@ -15,6 +15,8 @@ pub struct Store {
     pub is_away_for: [bool; SERVERS],
     /// The same happens to every write.
     pub takes_no_writes: bool,
+    /// A read times out if its rows have more bytes than this.
+    pub bytes_in_time: Option<usize>,
     pub late_requests: Vec<Request>,
     /// Requests are carried out, but their answers wait until this is false again.
     pub holds_answers: bool,
@@ -39,6 +41,9 @@ impl Store {
             } else {
                 self.contents.apply(request)
             };
+            let bytes: usize = outcome.iter().flatten().map(Row::bytes).sum();
+            let is_late = self.bytes_in_time.is_some_and(|most| bytes > most);
+            let outcome = if is_late { Err(Failure::Unavailable) } else { outcome };
             self.answers.entry(server).or_default().push(Answer { shard, serial, outcome });
         }
         if self.holds_answers {
