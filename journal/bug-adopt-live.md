@@ -38,3 +38,8 @@ Servers that are cut off from the store look, to the store and to a new coordina
 If an operator adopts the store then, they confirm until their first answer from it. A frozen server that wakes does so until its next probe is answered. Only a lease from the store could close that, and then every outage of the store would stop all play.
 
 Servers built from `9de5545` take no lock, and so are not counted on PostgreSQL.
+
+## The attack
+
+With real processes on both kinds of store, the command refused a cluster that was serving, one whose store had just been restored, one that had been frozen for 13 s, and one that had been cut off for 3 s. It also refused just after PostgreSQL's sessions were ended.
+It took the store after a cut of over 13 s, as is said above. Once the cut was mended that cluster confirmed nothing, through a server's crash too, and it played on after it had adopted the store back. Nothing new was found.

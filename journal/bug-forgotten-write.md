@@ -35,3 +35,11 @@ A write is forgotten if the store loses it, every replica that logged it is lost
 Every party that is left then holds exactly what it would hold had the disaster come just before that write, so nothing can tell the two histories apart.
 
 To wait for the coordinator before each eviction would not help. The write is confirmed before anybody can record it, and the players were in replicas that are lost in either history. Those shards begin a new era in any case, by `accept-loss` or `adopt-store`.
+
+## The attack
+
+**The writes of an orderly stop were never recorded,** since the servers exited before the next second's record. We stopped a cluster with 60 players online, emptied its disks, and restored a dump from before their visit.
+After `accept-loss` the store was `ready`, and all 60 had gone back.
+
+A stopping server now records the last writes of all its replicas while its disks sync, and waits up to 4 s for a coordinator that it can reach. The same steps then give `behind`, on both kinds of store.
+`the_writes_of_an_orderly_stop_are_recorded_in_the_coordinator` fails without that.

@@ -1,6 +1,6 @@
 # Large rows made a backup fail, and shards flap
 
-Mended. Pages, writes and batches of the player store end at 2 MiB.
+Partly mended. Pages, writes and batches of the player store end at 2 MiB, which is still too much for a link of 25 Mbit/s.
 
 ## How it showed
 
@@ -35,3 +35,10 @@ PostgreSQL adds up the sizes as it reads. These are its times in ms, each the me
 ## What is left
 
 One answer may have two pages, and must arrive within a second. So a server with such rows needs about 40 Mbit/s from the store.
+
+## The attack
+
+We backed up about 150 players with 4,096 pending commands each, and then read them all in one request, over slower links. At 50 Mbit/s both succeeded on both kinds of store, and no shard moved.
+At 25 Mbit/s the backups succeeded, but on PostgreSQL the read failed and shards changed hands 27 times. At 12 Mbit/s that backup failed too, with 212 changes.
+
+So the bug remains below the rate that is named above, because a page that has timed out is still asked for unchanged. `large_players_are_exported_over_a_link_of_twelve_megabits`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.

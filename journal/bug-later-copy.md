@@ -43,3 +43,14 @@ The protocol of `surefoot store` has a new version. Its file has not changed.
 ## What is left
 
 An operator who overwrites the only copy of a write still loses it. The shard then says `behind`.
+
+## The attack
+
+With real processes on both kinds of store, we merged three copies with deleted players, while every shard began a new era and a server crashed. Merges were killed, repeated, run three at once, run from an earlier copy, and run into another copy first.
+Nobody was lost, on PostgreSQL with `node.saved = "disk"` too.
+
+**The hold lapsed when the shard that was behind changed hands.** Its new leader took a moment to say `behind` again, and another shard evicted a player into the old copy. The guide's second step, to dump the database, restore a later copy over it and merge the dump,
+then overwrote that player's only row. An outage of the store ended the hold too.
+
+The hold now lasts 3 s after the last such word, and through an outage. So saving resumes 3 s later after a merge. `nobody_is_saved_just_because_the_server_that_found_the_store_behind_has_fallen_silent` fails without that.
+A shard that stays without a leader still says nothing, so the guide no longer restores over a database that is in use: it merges.

@@ -31,3 +31,7 @@ With that setting on, each move of a shard writes all of its players. Without it
 ## What is left
 
 The bound needs a store that takes writes. It does not hold while the store is away, or [behind](bug-later-copy.md).
+
+## The attack
+
+With real processes on PostgreSQL and 5 s set, each of four servers was restarted twice, one every 4 s or so. The store trailed by 5.35 s at most with crashes, and by 5.14 s with orderly stops. Nothing was found.

@@ -47,3 +47,12 @@ Nothing changes for a player who is in memory, or in a run with no outage.
 **A second reader agrees, and has changed nothing.** The paragraph on the store excuses every player who is not in memory, whether or not anyone asked for it during the outage. So the old rule demanded more than S11.
 The new one applies only after a leader has had to read that player, and counts from the end of an outage that is over. A refusal more than 2 s after that still fails, though the promise only begins to hold then.
 A lost read with no outage before it, or a cut of one server that lasts over 2 s, earns nothing new. The seed passes.
+
+## A new cluster on an old store
+
+`a_new_cluster_opens_on_the_store_of_one_that_is_gone_and_shuts_that_one_out`, changed in "Refuse to adopt a store whose cluster runs, and confirm nothing once it is taken". Another reader checked this one.
+
+**The old test was wrong.** It had `adopt-store` take the store of frozen servers that were still connected, which is the bug `adopt-live`. The new one restarts the store first, and keeps every later assertion. **It is as strict,** and also demands a refusal while the old cluster serves.
+It did not ask what happens in the old test's very situation, and now demands a refusal there too. The old servers wake with new connections, but the store's contract tests that an open one is shut out as well.
+
+It also waits for `is_repaired` where it waited for `is_protected`. Two servers are no longer called protected, and the new wait still needs every shard to be served and to have its follower.
