@@ -20,6 +20,8 @@ A worker without the coordinator that hears gossip of a later incarnation asks t
 
 In the node's `lasting_faults.rs`, the three tests of a follower with an old map, one that never hears of its own claim, and one that learns of a peer's restart. The last has three servers, so no follower can be replaced.
 
+The simulator never tells a worker that it lacks the coordinator, so it does not send the new frames. A build in which every worker asked for such records passed its seeds 0 to 3,999.
+
 ## Cost
 
 Two new frames between servers, sent only while one lacks the coordinator.
