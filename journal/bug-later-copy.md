@@ -54,3 +54,5 @@ then overwrote that player's only row. An outage of the store ended the hold too
 
 The hold now lasts 3 s after the last such word, and through an outage. So saving resumes 3 s later after a merge. `nobody_is_saved_just_because_the_server_that_found_the_store_behind_has_fallen_silent` fails without that.
 A shard that stays without a leader still says nothing, so the guide no longer restores over a database that is in use: it merges.
+
+Under load, the old advice still loses writes. When a copy that trailed by 0.4 s was put in use, and later overwritten by the other, five shards were behind: they had written before the hold began. With a merge in its place, the store was ready.
