@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use reqwest::blocking::Client;
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
-use surefoot_client::{Ending, Status};
+use surefoot_client::{Ending, Refusal, Status};
 use surefoot_game::SessionId;
 use surefoot_server::api::{CommandRequest, Subscription};
 use surefoot_server::config::Tls;
 
-use crate::player::Player;
+use crate::player::{Player, token};
 use crate::rig::Rig;
 use crate::wait_until;
 
@@ -184,4 +184,28 @@ fn a_feed_ends_when_its_secret_is_removed() {
     rig.secrets.admin = surefoot_server::Secrets::generate().admin;
     rig.write_secrets();
     assert!(feed.nth(100).is_none());
+}
+
+#[test]
+fn a_kick_or_a_deletion_bars_a_token_of_a_moment_before_and_not_one_of_a_moment_after() {
+    let rig = Rig::started(3);
+    let admin = rig.admin(0);
+    let ban = |session: SessionId| {
+        // It is in memory from then on, so the ban need not wait for the store.
+        admin.send_command(session, &teleport("arrive", 1.0)).unwrap();
+        let before = token(&admin, session);
+        match session.0 % 2 {
+            0 => admin.kick(session).unwrap(),
+            _ => admin.delete(session, "ban").unwrap(),
+        }
+        [before, token(&admin, session)]
+    };
+    for [before, after] in Vec::from_iter((0..16).map(SessionId).map(ban)) {
+        for (token, is_barred) in [(before, true), (after, false)] {
+            let player = Player::knocking(token);
+            let is_refused = || player.seen().status == Status::Refused(Refusal::Superseded);
+            wait_until("it is answered", || is_refused() || player.seen().logins > 0);
+            assert_eq!(is_refused(), is_barred);
+        }
+    }
 }
