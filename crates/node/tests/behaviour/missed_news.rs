@@ -81,6 +81,29 @@ fn a_client_that_missed_its_kick_or_deletion_ends() {
     }
 }
 
+/// The sleeper's own login was among what was lost, so the session knows nothing of it.
+#[test]
+fn a_client_that_slept_through_a_loss_and_then_its_dismissal_ends() {
+    let session = SessionId(0);
+    let kicks = [Request::Kick { session }, Request::Delete { session, key: 1 }];
+    for kick in [None].into_iter().chain(kicks.map(Some)) {
+        let ending = if kick.is_some() { Ending::Kicked } else { Ending::Replaced };
+        let status = status_after_sleeping(1, |cluster| {
+            for server in 0..SERVERS {
+                cluster.servers[server].disk = Default::default();
+                cluster.start(server);
+            }
+            accept_loss(cluster);
+            cluster.run_until(|it| it.confirmed(0).unwrap().era() == Era(1));
+            match kick {
+                Some(request) => cluster.ask(request),
+                None => log_in_elsewhere(cluster),
+            }
+        });
+        assert_eq!(status, Status::Ended(ending));
+    }
+}
+
 #[test]
 fn a_client_whose_own_logins_went_unanswered_is_not_taken_for_replaced() {
     let mut cluster = Cluster::playing();
