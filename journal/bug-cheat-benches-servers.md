@@ -25,3 +25,7 @@ A server that a few players really cannot reach is tried again while another is 
 ## What is left
 
 Five accounts together can still keep a server out for its whole wait, while it has no other players. One that many could not reach must stay out of a full fleet, or each try would pause them.
+
+## The attack
+
+By reading only. A server that really is unreachable, and has fewer than five players, now comes back whenever one other worker is full, and may pause them again. Five accounts still count as a crowd. Neither was run.

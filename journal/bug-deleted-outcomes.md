@@ -21,3 +21,7 @@ With real processes, `the_commands_of_a_deleted_player_count_as_applied`. The mo
 ## Cost
 
 One more kind of request between servers.
+
+## The attack
+
+By reading, a tombstone, a player who could not be spawned and one who never played each get a true answer. A deletion that a takeover cut short [left its tokens unbarred](bug-replaced-or-kicked-untold.md#the-attack), which is mended.

@@ -29,3 +29,7 @@ A field in each receipt, and about nine bytes in the row of a player who has had
 ## What is left
 
 Histories that an older build began all have lineage 0, so two of those can still be confused.
+
+## The attack
+
+Two histories with lineage 0 do give a wrong answer, and the guide had dropped that limit. It is open as [`two-old-histories`](bug-two-old-histories.md), with a test.

@@ -21,3 +21,7 @@ A client does not count the handshake's round trip, up to a second, as silence (
 ## Cost
 
 A player whose owner dies within one round trip of its login looks for the next owner that much later. Clients must be rebuilt to get this.
+
+## The attack
+
+By reading only. A login whose round trip was never measured, or is very long, delays its first probe by a bounded time, and later probes not at all. Nothing was found.

@@ -23,6 +23,10 @@ In `crates/node/tests/behaviour/restores.rs`, the two that begin `a_late_copy_of
 
 One more small entry in the log for each import.
 
-## What is left
+## The attack
 
-A tool that calls `/v1/import` without `after` is safe only until the shard's next era. Nothing in such a request says which restore it is part of. `surefoot restore` always sends it.
+An import without `after`, which is what a tool written for `9de5545` sends, was safe only until the shard's next era. After that, its late copy brought a deleted player back.
+
+**That is mended.** Such an import now counts as begun in era 0, and a player takes only one: a repeat is answered and changes nothing, and any other is refused. It still serves to fill a new cluster.
+The cost is that a tool which restores a cluster for a second time must add `after`, or find its players under `refused`. The simulator now sends `after`, as `surefoot restore` does.
+The test is `a_late_copy_of_an_import_that_names_no_restore_undoes_nothing_in_any_era`.

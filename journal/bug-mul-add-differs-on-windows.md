@@ -25,3 +25,7 @@ One more dependency, and one more file that may use `unsafe`, both for that targ
 ## What is left
 
 Rules in C that are built with MinGW into a library of their own, without Surefoot's, still get MinGW's `fma`.
+
+## The attack
+
+The change was only read, and nothing was found. No Windows build was run for this.

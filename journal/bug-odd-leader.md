@@ -27,3 +27,10 @@ Every upgrade needs one more setting, even if only the engine has changed. A ser
 ## What is left
 
 An operator who admits a build with other rules still gets its states, and the guide says so. The system's own libraries are not hashed, which is one more reason to keep to [portable floating point](../docs/floats.md).
+
+## The attack
+
+The library's file was hashed only after the world was built and the coordinator had answered. A server that had loaded other rules was let in, if the right file had been put back meanwhile.
+**That is mended:** the hash is the first thing that a server takes, milliseconds after the library is loaded. The test is `a_server_is_judged_by_the_library_that_it_loaded_though_the_file_is_replaced_since`, in `sdk/host/tests/rover.rs`.
+
+By reading, a library with a bare name is loaded and hashed from the same place, and the image runs the program itself, so no right build is refused there. A new coordinator knows no builds, so after the loss of etcd the first to start is trusted.

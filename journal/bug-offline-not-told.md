@@ -27,3 +27,8 @@ Every player of the shard is told, including those who lost nothing. Their last 
 ## What is left
 
 A player whose *only* visit was erased has no row and no replica. The cluster then holds exactly what it would hold had that player never come, so it takes the player for new. Only the studio's own accounts can tell.
+
+## The attack
+
+By reading only: a lost Welcome, a second loss before the first is told, and a deleted player. Each is told rightly.
+A player of whom the loss leaves nothing, because it first played after the dump, cannot be told from a new player, and is not told.

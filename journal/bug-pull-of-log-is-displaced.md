@@ -21,3 +21,7 @@ It also sends that while it pulls a log that has grown within the last 600 ms. H
 ## Cost
 
 A few more small messages during a pull. A slow pull is waited out, where a rival that is nearer to the log might have been quicker.
+
+## The attack
+
+By reading only. A pull that stops advancing loses its hold after `PULL_PATIENCE`, so a stuck candidate is still displaced. Nothing was found.

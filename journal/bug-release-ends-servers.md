@@ -22,3 +22,8 @@ With real processes, `a_release_whose_replay_crashes_ends_one_server_and_with_a_
 ## Cost
 
 A release costs a read and a status more. One that meets a failover fails, and the operator repeats it. Each plain release on the wrong build still ends one server: only trying tells whether the build is right.
+
+## The attack
+
+The test took 10 s longer in two runs of four, and **that is neither a bug nor near any limit.** While it sets up, it kills the owner, and the heir crashes on the replay. The shard may then have to wait for the heir's disk.
+If the status still says `protected`, the test asks for the quarantine before it restarts the heir, and that request waits its full 10 s. In the run that we traced, the shard was served 0.4 s after the restart. The test allows 60 s, and each release took under 50 ms.

@@ -28,3 +28,7 @@ The first replaces `a_new_era_gives_up_the_steps_that_nobody_can_replay`, which 
 ## Cost
 
 Commands, kicks and questions about commands get 409 for a stranded player, since the store may have a later state of it. A backup still fails on it, unless it is told to skip it. Servers have a new request between them.
+
+## The attack
+
+By reading only: each kind of request for a player who waits from an earlier era, a refused import, a repeated deletion and a second new era. None gives up steps that the operator did not name.

@@ -12,7 +12,7 @@ The notice was sent once, and nothing remembered it. The old client was then ref
 
 ## Fix
 
-A client that logs in again by itself names the stamp of its last Welcome. A session remembers the last login that a new client, a kick or a deletion has ended (`Session::dismiss`), in its replicas and in its row. A Join that resumes that login, or an earlier one, is answered with `Dismissed`, whatever its token, and the client ends as the notice would have made it.
+A client that logs in again by itself names the stamp of its last Welcome. A session remembers when a new client, a kick or a deletion last ended its logins (`Session::dismissed`), in its replicas and in its row. A Join that resumes an earlier login is answered with `Dismissed`, whatever its token, and the client ends as the notice would have made it.
 
 Only a *new* client's login moves that mark. Comparing with the last login of any kind would end a client whose own Welcome had been lost.
 
@@ -29,3 +29,15 @@ A row grows by 17 bytes once its player has had two clients, and such a login ad
 ## What is left
 
 A cheat can always pass for a new client. Only withholding its tokens keeps it out.
+
+## The attack
+
+Two cases broke it, and both are mended. Their tests are in the same file.
+
+- **A loss that takes the client's own login.** The mark was the last login that the session knew of, so a client that had slept through the loss came back and threw the new one out. The mark is now the time of the dismissal.
+  After era 0 every new client sets it, which costs 17 bytes in a row. See `a_client_that_slept_through_a_loss_and_then_its_dismissal_ends`.
+- **A takeover in the middle of a deletion.** The log could be cut after the deletion's key and before its bar on tokens. The repeat found the key and did no more, and the deleted player logged in again.
+  The bars now come first, and a repeat also ends a quarantine. See `a_deletion_that_a_takeover_cuts_short_and_that_is_repeated_bars_clients_and_spare_tokens`.
+
+By reading, we looked for an honest client that is ended wrongly, by a lost Welcome, a late Join or a new token, and found no likely way.
+Stamps begin again in a new cluster, so a client that sleeps through `adopt-store` may not be told.

@@ -26,3 +26,8 @@ With real processes, `a_restore_while_online_leaves_online_players_their_present
 ## Cost
 
 Up to six bytes in the row of a player who was restored, deleted or online at a new era. The log has a new kind of change, and `/v1/import` a parameter, `after`.
+
+## The attack
+
+By reading only: a login between the check and the new era, a stale status, shards in different eras, and a restore that is cut short and run again. None rolls back a player whom the guide says is spared.
+An import that names no restore was [unsafe across eras](bug-late-import.md#the-attack), and is mended.

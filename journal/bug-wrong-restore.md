@@ -21,3 +21,7 @@ In `crates/node/tests/behaviour/restores.rs`, `the_right_backup_after_a_wrong_on
 ## Cost
 
 Nothing beyond that of the other fix.
+
+## The attack
+
+The answer after two restores is still wrong for a backend that asks with only its latest receipt: see [`latest-receipt`](bug-latest-receipt.md).

@@ -56,3 +56,13 @@ A lost read with no outage before it, or a cut of one server that lasts over 2 s
 It did not ask what happens in the old test's very situation, and now demands a refusal there too. The old servers wake with new connections, but the store's contract tests that an open one is shut out as well.
 
 It also waits for `is_repaired` where it waited for `is_protected`. Two servers are no longer called protected, and the new wait still needs every shard to be served and to have its follower.
+
+## Steps that nobody can replay
+
+`a_new_era_gives_up_the_steps_that_nobody_can_replay` became `giving_up_one_players_steps_in_a_new_era_keeps_those_of_another`. **The old test was wrong:** it demanded the very loss that was `release-takes-others`.
+**The new one is stricter.** It keeps both old assertions, that the release succeeds and that the player plays in the new era. It adds that steps cannot be given up in their own era, and that another player's survive to the byte.
+
+## The cheat with two clients
+
+It now forgets its login before each packet that it hears. **It is as strict.** Otherwise an owner would dismiss the replaced client, which would stop fighting for the session.
+No assertion changed, and no honest client forgets. It can still be dismissed if a Welcome is the last packet that it hears before it logs in again, which is rare, since a State follows each.

@@ -3,8 +3,9 @@
 #[path = "../../tests/studio.rs"]
 mod studio;
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use studio::{Studio, run, token, trial};
 use surefoot::SessionId;
@@ -125,6 +126,32 @@ fn a_server_with_another_layout_rules_or_world_is_refused_and_no_player_is_lost(
         assert!(error.contains(reason), "expected `{reason}` in: {error}");
     }
     assert_eq!(studio.serve(|| hosting(SERVER, &game)).players(&sessions).unwrap(), saved);
+}
+
+#[test]
+fn a_server_is_judged_by_the_library_that_it_loaded_though_the_file_is_replaced_since() {
+    let mut studio = Studio::new();
+    let game = rover(&studio, 2);
+    let planted = "if (rover->x == 49500) rover->x = 0;\nconst RoverInput *asked";
+    let odd = changed_rover(&studio, "odd.so", ("const RoverInput *asked", planted));
+    studio.serve(|| hosting(SERVER, &game));
+    studio.stop();
+
+    // A pipe holds the server up, as a large world or an absent coordinator would.
+    let pipe = studio.path("pipe");
+    run(Command::new("mkfifo").arg(&pipe), 0);
+    let mut server = hosting("timeout", &odd);
+    server.args(["--signal=KILL", "10", SERVER, "serve", "--id", "0", "--data", "data-0"]);
+    server.args(["--secrets", "pipe"]);
+    server.args(["--set", "coordinator.dir=coordinator", "--set", "cluster.shards=32"]);
+    server.args(["--set", "store.url=surefoot://127.0.0.1:1"]).current_dir(studio.path(""));
+    let server = server.stderr(Stdio::piped()).spawn().unwrap();
+    let mut opened = std::fs::File::create(pipe).unwrap();
+    std::fs::rename(game, odd).unwrap();
+    opened.write_all(&std::fs::read(studio.path("secrets.toml")).unwrap()).unwrap();
+    drop(opened);
+    let error = String::from_utf8(server.wait_with_output().unwrap().stderr).unwrap();
+    assert!(error.contains("has not been admitted"), "{error}");
 }
 
 #[test]

@@ -106,7 +106,9 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn restore(&mut self) {
-        let shards = self.coordinator.shards().collect();
+        let shards = Vec::from_iter(self.coordinator.shards());
+        let era_of = |&shard: &ShardId| (shard, self.coordinator.placement(shard).era);
+        let eras = BTreeMap::from_iter(shards.iter().map(era_of));
         self.begin_eras(shards, |world, placement| {
             placement.in_era(placement.era.next(world.unix_ms() / 1_000))
         });
@@ -117,8 +119,9 @@ impl<G: Playtest> World<G> {
             self.outcome.players_restored += 1;
             let commands = commands.unwrap_or_default();
             self.tell_players_of_import(session, &state, &commands);
-            let import = Request::Import { session, tick, state, commands, after: None };
-            self.ask(self.cluster.shard_of(session), import, None);
+            let shard = self.cluster.shard_of(session);
+            let after = eras.get(&shard).copied();
+            self.ask(shard, Request::Import { session, tick, state, commands, after }, None);
         }
     }
 

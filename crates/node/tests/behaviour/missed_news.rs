@@ -1,7 +1,9 @@
 //! What a player must be told, although it was not listening when that happened.
 
+use std::collections::BTreeMap;
+
 use surefoot_client::{Ending, Status};
-use surefoot_game::{Era, SessionId};
+use surefoot_game::{Era, SessionId, Time};
 use surefoot_node::admin::Request;
 use surefoot_node::counters::Count;
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
@@ -19,13 +21,16 @@ fn run_s(cluster: &mut Cluster, seconds: u32) {
 
 /// Gives the client a token that is newer than any other, as a backend does when it is asked.
 fn renew(cluster: &mut Cluster, player: usize) {
-    let issued_unix_ms = UNIX_MS + cluster.now.millis() - 1_000;
-    let Player { token, client, .. } = &mut cluster.players[player];
+    give_token(&mut cluster.players[player], cluster.now, cluster.now);
+}
+
+fn give_token(Player { token, client, .. }: &mut Player, now: Time, issued_at: Time) {
+    let issued_unix_ms = UNIX_MS + issued_at.millis() - 1_000;
     let (session, key) = (token.session, Key([issued_unix_ms as u8; 16]));
     let claims = Claims { session, issued_unix_ms, expires_unix_ms: u64::MAX, key };
     let (keys, entropy) = (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([9; 32]));
     *token = claims.issue(&keys, entropy, 0, token.endpoints.clone(), false);
-    client.set_token(cluster.now, token.clone());
+    client.set_token(now, token.clone());
 }
 
 /// The first player's device sleeps through `meanwhile`, and wakes with a fresh token.
@@ -160,4 +165,41 @@ fn a_player_whose_first_login_after_a_loss_went_unanswered_is_told_at_the_next()
     cluster.players.insert(0, player);
     cluster.run(100);
     assert_eq!(cluster.players[0].losses, 1);
+}
+
+/// The leader dies when only the first datagrams of its log have reached the followers.
+#[test]
+fn a_deletion_that_a_takeover_cuts_short_and_that_is_repeated_bars_clients_and_spare_tokens() {
+    for datagrams in 1..8 {
+        let mut cluster = Cluster::playing();
+        cluster.players.extend((2..200).map(|number| Player::new(cluster.now, number)));
+        run_s(&mut cluster, 3);
+        let (mut players, asked_at) = (std::mem::take(&mut cluster.players), cluster.now);
+        cluster.run(2);
+        let delete_all = |cluster: &mut Cluster| {
+            players
+                .iter()
+                .for_each(|it| cluster.ask(Request::Delete { session: it.token.session, key: 1 }));
+        };
+        delete_all(&mut cluster);
+        cluster.run_until(|it| it.to_peers.iter().any(|datagram| datagram.bytes.len() > 1_000));
+        let (leader, mut sent) = (cluster.leader(), BTreeMap::new());
+        cluster
+            .to_peers
+            .retain(|it| *sent.entry(it.to).and_modify(|n| *n += 1).or_insert(1) <= datagrams);
+        cluster.servers[leader].worker = None;
+        cluster.run_until(|it| it.leader() != leader && it.placement.1.claim.is_none());
+        cluster.run(50);
+        delete_all(&mut cluster);
+        cluster.run(50);
+
+        for (number, player) in players.iter_mut().enumerate() {
+            give_token(player, cluster.now, asked_at);
+            (number % 2 == 0).then(|| player.log_in_again(cluster.now));
+        }
+        let logins = cluster.count(Count::Logins);
+        cluster.players = players;
+        run_s(&mut cluster, 3);
+        assert_eq!(cluster.count(Count::Logins), logins, "cut after {datagrams}");
+    }
 }

@@ -1,6 +1,6 @@
 //! Whom a restore spares, and what it makes of their commands.
 
-use surefoot_game::{Era, SessionId};
+use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::MemoryDisk;
 use surefoot_node::admin::{self, Failure, Request, Response};
 use surefoot_node::commands::{Lineage, Outcome, Receipt};
@@ -13,14 +13,14 @@ use crate::store::{OFFLINE, assign, begin_era, command, salvage};
 
 const REFUSED: Response = Response::Failed(Failure::NotImportable);
 
-fn read(cluster: &mut Cluster, session: SessionId) -> Option<admin::Player> {
+pub fn read(cluster: &mut Cluster, session: SessionId) -> Option<admin::Player> {
     match answer(cluster, Request::Read { session }) {
         Response::Players(mut found) => found.pop(),
         other => panic!("{other:?}"),
     }
 }
 
-fn enter_new_era(cluster: &mut Cluster) {
+pub fn enter_new_era(cluster: &mut Cluster) {
     begin_era(cluster);
     cluster.run(100);
 }
@@ -32,7 +32,7 @@ fn import_of(backup: &admin::Player, after: Era) -> Request {
 }
 
 /// Returns the keys that are reported as lost.
-fn restore(cluster: &mut Cluster, backup: &admin::Player) -> Vec<u128> {
+pub fn restore(cluster: &mut Cluster, backup: &admin::Player) -> Vec<u128> {
     let after = cluster.placement.1.era;
     enter_new_era(cluster);
     match answer(cluster, import_of(backup, after)) {
@@ -41,14 +41,17 @@ fn restore(cluster: &mut Cluster, backup: &admin::Player) -> Vec<u128> {
     }
 }
 
-fn send(cluster: &mut Cluster, key: u128) -> (u128, Receipt, Lineage) {
+pub fn send(cluster: &mut Cluster, key: u128) -> (u128, Receipt, Lineage) {
     match answer(cluster, Request::Command { session: OFFLINE, key, bytes: [0; _] }) {
         Response::Commanded(receipt, lineage) => (key, receipt, lineage),
         other => panic!("{other:?}"),
     }
 }
 
-fn outcome(cluster: &mut Cluster, (key, receipt, lineage): (u128, Receipt, Lineage)) -> Outcome {
+pub fn outcome(
+    cluster: &mut Cluster,
+    (key, receipt, lineage): (u128, Receipt, Lineage),
+) -> Outcome {
     match answer(cluster, Request::Commands { session: OFFLINE }) {
         Response::Commands(log) => log.outcomes().of(key, receipt, Some(lineage)),
         other => panic!("{other:?}"),
@@ -56,7 +59,7 @@ fn outcome(cluster: &mut Cluster, (key, receipt, lineage): (u128, Receipt, Linea
 }
 
 /// The player logs in, does `meanwhile`, and leaves.
-fn visit(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+pub fn visit(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
     cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
     cluster.run(50);
     meanwhile(cluster);
@@ -65,7 +68,7 @@ fn visit(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
 }
 
 /// A backup from after the player has applied its first commands, and forgotten their keys.
-fn later_backup(cluster: &mut Cluster) -> admin::Player {
+pub fn later_backup(cluster: &mut Cluster) -> admin::Player {
     visit(cluster, |cluster| {
         (100..170).for_each(|key| command(cluster, key));
         (0..25).for_each(|_| cluster.run(250));
@@ -123,6 +126,33 @@ fn a_late_copy_of_an_import_does_not_undo_a_later_restore() {
     restore(&mut cluster, &wrong);
     restore(&mut cluster, &right);
     assert_eq!(answer(&mut cluster, import_of(&wrong, Era(0))), REFUSED);
+}
+
+#[test]
+fn a_late_copy_of_an_import_that_names_no_restore_undoes_nothing_in_any_era() {
+    let overtakers = [
+        Request::Delete { session: OFFLINE, key: 1 },
+        Request::Import {
+            session: OFFLINE,
+            tick: Tick(0),
+            state: vec![8; 70],
+            commands: <_>::default(),
+            after: Some(Era(1)),
+        },
+    ];
+    for overtaker in overtakers {
+        let (mut cluster, late) = (Cluster::playing(), import(OFFLINE, vec![9; 70]));
+        enter_new_era(&mut cluster);
+        for _ in 0..2 {
+            assert_eq!(answer(&mut cluster, late.clone()), Response::Imported(Vec::new()));
+        }
+        enter_new_era(&mut cluster);
+        assert!(!matches!(answer(&mut cluster, overtaker), Response::Failed(_)));
+        for _ in 0..2 {
+            assert_eq!(answer(&mut cluster, late.clone()), REFUSED);
+            enter_new_era(&mut cluster);
+        }
+    }
 }
 
 #[test]
