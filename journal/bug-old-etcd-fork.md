@@ -29,3 +29,7 @@ Two more system calls in each look at the embedded log, every 10 ms.
 ## What is left
 
 A server that cannot tell by itself, and starts within about 1.5 s of the restore while the store is away, runs until the objection is written.
+
+## The attack
+
+The coordinator was restored under three running servers, on etcd and on a directory. They went on confirming commands, a fourth was refused twice, and on etcd all three stopped with 0 within 2 s. Both ways back then had every player. For what broke, see [`old-etcd`](bug-old-etcd.md#the-attack).

@@ -43,3 +43,14 @@ If every server that saw a later map is absent, and the store is away or has had
 Every byte that they can read is then what it would be had the absent ones crashed at the moment of the snapshot. The cluster must fail over in that history, so no design could refuse in this one.
 
 Only in that case can an incarnation be given twice. Two runs of `n` datagrams then share a nonce with a chance of `n` in 2^46. An epoch can be given twice too, and with it the nonces of replies to a client that is still connected.
+
+## The attack
+
+A second reader followed both ways back with real processes, on etcd and on a directory, repeating each command. Both lost nothing. Nor did a start on the disks, store and coordinator of `9de5545`, stopped or crashed.
+No server was refused in 42 rounds of restarts, alone and together, some with the store away or etcd killed. Three things broke, and are mended. Each test failed first.
+
+- **One slow start ended a healthy cluster.** A server's next process connected to etcd, and was held up while the last one stopped. It took news that was only late for lost writes, and objected. It now catches up first: `embedded::a_write_that_another_process_has_only_just_seen_is_not_taken_for_lost`.
+- **A server that the store had warned left no objection,** because it ended before it read its own disk. One that could not reach the store ran on: `going_back::a_server_that_cannot_reach_the_store_ends_once_one_that_can_is_back_with_its_disk`.
+- **A restart took back an objection that rested on the store,** if that was away: `going_back::an_objection_that_rests_on_the_store_is_not_taken_back_while_the_store_is_away`.
+
+What is left cannot be noticed while a minority of the servers may start without the store, as it may today. By reading, a disk from a clone of the cluster that has run further ends every server, until its server starts without it.

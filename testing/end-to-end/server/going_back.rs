@@ -6,6 +6,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use surefoot_game::SessionId;
 use surefoot_server::api;
+use surefoot_server::config::StoreConfig;
 
 use crate::api::teleport;
 use crate::player::Player;
@@ -136,4 +137,30 @@ fn servers_that_run_while_the_coordinator_is_restored_play_on_and_let_no_other_s
     wait_until("they have noticed", || (1..4).all(has_objected));
     assert_refuses(&mut rig, 0, "a write which server 1 has seen");
     player.plays_on();
+}
+
+#[test]
+fn a_server_that_cannot_reach_the_store_ends_once_one_that_can_is_back_with_its_disk() {
+    let mut rig = copy_the_coordinator_and_lose_a_server();
+    change_and_stop(&mut rig);
+    copy(&rig, "old", "coordinator");
+    rig.configs[0].store = StoreConfig::embedded(([127, 0, 0, 1], 1).into());
+    rig.start(0);
+    wait_until("it runs", || rig.admin(0).status().is_ok());
+    assert_refuses(&mut rig, 1, "the coordinator lacks");
+    assert_ends(&mut rig, 0, "a write which server 1 has seen");
+}
+
+#[test]
+fn an_objection_that_rests_on_the_store_is_not_taken_back_while_the_store_is_away() {
+    let mut rig = copy_the_coordinator_and_lose_a_server();
+    change_and_stop(&mut rig);
+    copy(&rig, "old", "coordinator");
+    rig.kill_store();
+    rig.start(0);
+    wait_until("it runs", || rig.admin(0).status().is_ok());
+    rig.start_store();
+    assert_ends(&mut rig, 0, "a write which server 0 has seen");
+    rig.kill_store();
+    assert_refuses(&mut rig, 0, "a write which server 0 has seen");
 }

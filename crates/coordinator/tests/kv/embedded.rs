@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
-use surefoot_coordinator::{Config, Kv};
+use surefoot_coordinator::{Config, Coordinator, Kv};
+use surefoot_node::map::ServerId;
 
 use crate::{contract, version, wait_until, write};
 
@@ -49,6 +50,18 @@ fn a_hole_in_the_history_is_an_error_and_no_rollback() {
     fs::write(log, fs::read_to_string(log).unwrap().replace("first", "fir5t")).unwrap();
     let error = Kv::connect(&Config::embedded(dir.path()), None).err().unwrap();
     assert!(format!("{error:#}").contains("version 1 of `key` is missing"), "{error:#}");
+}
+
+#[test]
+fn a_write_that_another_process_has_only_just_seen_is_not_taken_for_lost() {
+    let (dir, id) = (tempfile::tempdir().unwrap(), ServerId(1));
+    let connect = || Coordinator::connect(&Config::embedded(dir.path()), None).unwrap();
+    let (ending, starting) = (connect(), connect());
+    for _ in 0..20 {
+        ending.bookmark(id).unwrap();
+        let lost = starting.catch_up_and_find_lost_write(id, &ending.versions_for(id));
+        assert_eq!(lost.unwrap(), None);
+    }
 }
 
 #[test]
