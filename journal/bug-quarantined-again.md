@@ -26,3 +26,8 @@ One more key in the coordinator for each such release.
 ## What is left
 
 If the coordinator is away, and the server that took the request ends before it is back, the release is only on the replicas. A salvaged replica from before the release also still has the player in quarantine. In both cases it is among what the operator gave up.
+
+## The attack
+
+A deletion whose key is known does nothing, but it was recorded as a release. The workers then forgot the report of a player who was still in quarantine, and could have ended on it again.
+A release is now recorded only if the player is free. `quarantine::a_repeated_deletion_that_spares_a_quarantined_player_is_no_release` failed first.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use skyreach::{Command, Input};
 use surefoot_client::{Ending, Status};
+use surefoot_coordinator::Coordinator;
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Bug, PLANTED_PANIC, SessionId};
 use surefoot_node::incident::{Call, Cause};
@@ -129,6 +130,24 @@ fn a_released_player_stays_released_when_every_replica_is_lost() {
     });
     assert!(admin.quarantine().unwrap().is_empty());
     Player::playing(&admin, ALICE);
+}
+
+#[test]
+fn a_repeated_deletion_that_spares_a_quarantined_player_is_no_release() {
+    let mut rig = buggy(3);
+    Player::playing(&rig.admin(0), ALICE);
+    rig.admin(0).delete(ALICE, "once").unwrap();
+    let first = rig.owner(ALICE);
+    let admin = rig.admin((first + 1) % 3);
+    let alice = Player::playing(&admin, ALICE);
+    alice.send(Bug::Crash.trigger());
+    assert!(!rig.wait(first).success());
+    the_incident(&admin, &alice);
+
+    admin.delete(ALICE, "once").unwrap();
+    the_incident(&admin, &alice);
+    let coordinator = Coordinator::connect(&rig.configs[0].coordinator, None).unwrap();
+    assert!(coordinator.read(|map| map.reported.contains_key(&ALICE)));
 }
 
 #[test]
