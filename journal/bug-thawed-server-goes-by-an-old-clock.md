@@ -21,3 +21,8 @@ After a gap of half a second between passes, a worker compares no dates for 1.5 
 ## Cost
 
 A wall clock that goes wrong during a freeze is outvoted up to 1.5 s later.
+
+## The attack
+
+A second reader read the code for repeated freezes, and for one in the middle of a pass, and found no way to admit an expired token. Nothing more was run.
+By reading, the HTTP API kept the date for a second of a clock that stops in a suspension, and so could date tokens too early after one. It now uses the workers' clock. No test shows this, since none suspends a machine.

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use parking_lot::RwLock;
 use reqwest::Method;
 use surefoot_coordinator::Coordinator;
+use surefoot_net::thread::BootInstant;
 use surefoot_node::map::{Cluster, Member, ServerId};
 use surefoot_node::status::{ServerStatus, Status};
 use surefoot_node::store::Serial;
@@ -34,7 +35,7 @@ pub struct Hub {
     pub draining: AtomicBool,
     pub recent_servers: Mutex<Option<(Instant, Arc<[ServerStatus]>)>>,
     /// The date by the first worker, and when it said so.
-    pub recent_date: Mutex<Option<(Instant, u64)>>,
+    pub recent_date: Mutex<Option<(BootInstant, u64)>>,
     /// For calls to the other servers.
     pub http: reqwest::Client,
 }
@@ -60,7 +61,7 @@ impl Hub {
         if recent.is_none_or(|(at, _)| at.elapsed() > Duration::from_secs(1))
             && let Some(report) = self.workers[0].report().await
         {
-            *recent = Some((Instant::now(), report.unix_ms));
+            *recent = Some((BootInstant::now(), report.unix_ms));
         }
         let agreed = recent.map(|(at, unix_ms)| unix_ms + at.elapsed().as_millis() as u64);
         // The agreed date wavers with the network's delay, and a later token must not seem older.
