@@ -1,6 +1,6 @@
 # `suspended-together`: a host woke, and confirmed in an era that had ended
 
-Mended.
+Partly mended. A virtual machine that resumes with all its clocks as they were can still confirm for up to 2 s.
 
 ## How it showed
 
@@ -30,3 +30,9 @@ Two more readings of a clock in each pass. When a server's wall clock is set for
 
 A guest that resumes with all its clocks as they were confirms until its wall clock is set, the news arrives, or its lease runs out. Nothing in it differs from a machine that was never paused, so only asking a majority before every reply could help.
 [The guide](../docs/going-back.md#a-machine-is-suspended-or-paused) says to power such a machine off before its loss is accepted.
+
+## The attack
+
+A second reader read the code for a clock that is stepped, either way or in the middle of a pass, and found only the pause that is named under Cost. No real clock was stepped.
+What is left is open, since a design could notice it: a leader could ask a majority before each reply. That was not tried, because most of the cluster would then take part in every reply.
+`known_issues::servers_that_were_paused_with_all_their_clocks_confirm_nothing_after_an_accepted_loss` is expected to fail.

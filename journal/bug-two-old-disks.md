@@ -1,6 +1,6 @@
 # `two-old-disks`: old copies of disks were believed together
 
-Mended.
+Partly mended. Disks that go back by less than about a second are still believed.
 
 ## How it showed
 
@@ -18,9 +18,7 @@ With `saved = "disk"`, a shard that has players in memory writes every second, e
 
 A takeover whose proof rests on the word of disks first asks whether the store has a serial beyond the best of them (`node/src/replica/floor.rs`). It asks with a probe whose `after` is that serial, so the store's contract and schema are as they were.
 If the store has one, the shard stalls, and the log says why. The question is part of the pre-vote, so such a shard is not claimed over and over.
-The coordinator's record of the shard's last write of players counts as a floor too, in case the store has gone back as well.
-
-A floor in the coordinator would not need the store. But every server and relay watches the coordinator, and would be sent every shard's floor each second. The store's floor also covers exactly the rows that an old replica could overwrite.
+Each server also writes its shards' floors to the coordinator every second, in case the store is away or goes back as well. The store's floor covers exactly the rows that an old replica could overwrite.
 
 ## Tests
 
@@ -31,9 +29,19 @@ The simulator's check for false alarms leaves these probes out, since `Behind` i
 
 ## Cost
 
-With `saved = "disk"`, one more update of a row in the store each second, for each shard with players. After a crash of a shard's leader and a follower, play resumes only once the store answers.
+With `saved = "disk"`, one more update of a row in the store each second, for each shard with players, and one more write to the coordinator for each server, which every server and relay is sent. After a crash of a shard's leader and a follower, play resumes only once the store answers.
 
 ## What is left
 
 What was confirmed after the last floor is lost unnoticed, if every disk that held it goes back to a copy from after that floor. The disks, the coordinator and the store then hold just what a power cut at the moment of the copy would have left,
 and after a power cut the shard must resume. To close that second, each reply would have to wait for the store. The simulator cannot tell this case from a bug, so it still draws one old disk at most.
+
+## The attack
+
+With real processes, both of the guide's ways back worked, and `accept-loss` could be repeated. Three things broke, and are mended. Each test, in the node's `disks`, failed first.
+
+- **All 100 players were rolled back, untold,** if the store went back with the disks, or was away from before their copy. The coordinator knew only of writes of players, and everyone was online. It now has the floor itself: `old_disks_with_a_store_of_the_same_age_are_noticed_by_the_coordinators_record`.
+- **The latest disks were taken for old.** Twenty minutes without the store used up a byte's 4,096 serials, so the next write overstated the log. The log now grows first: `the_latest_disks_are_not_taken_for_old_after_a_long_outage_of_the_store`.
+- **A healthy cluster's log advised `accept-loss`,** in one run of two, when a rival's first write was taken for the floor. The error now waits 2 s: `the_writes_of_a_rival_who_took_over_first_are_no_reason_to_call_the_disks_old`.
+
+The last second is open, since a design could notice it: replies could wait for the floor, or clients could show their last state. Neither was tried. `known_issues::disks_that_go_back_by_less_than_a_second_roll_nobody_back` is expected to fail.

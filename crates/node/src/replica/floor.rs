@@ -1,12 +1,12 @@
-//! Checking disks against the player store, before they are taken for proof.
+//! Checking disks against the player store and the coordinator, before they are taken for proof.
 //!
 //! Old copies of a shard's disks agree with each other as well as the current ones would. But the
 //! serial of each write to the store says how much of the log was committed by then. That is the
-//! shard's floor: disks that end below it are old.
+//! shard's floor: disks that end below it are old. The coordinator is told of it too.
 
 use std::time::Duration;
 
-use surefoot_game::{Era, Game};
+use surefoot_game::{Era, Game, Time};
 use surefoot_wire::{Epoch, ShardId};
 
 use crate::context::Context;
@@ -16,6 +16,8 @@ use crate::state::log::Position;
 use crate::store::{Answer, Failure, Op, Request, Serial};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
+/// The floor may be that of a rival who has just taken over. The map shows that within this.
+const REPORT_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct FloorCheck {
@@ -25,10 +27,18 @@ pub(crate) struct FloorCheck {
     question: u64,
     /// Whether the store has such a serial, once it has said.
     is_reached: Option<bool>,
+    reached_at: Option<Time>,
+    is_reported: bool,
     ask_timer: Interval,
+    /// The highest floor that the coordinator has on record.
+    recorded: Serial,
 }
 
 impl FloorCheck {
+    pub fn note_recorded(&mut self, floor: Serial) {
+        self.recorded = self.recorded.max(floor);
+    }
+
     /// Whether the store knows of nothing in `era` beyond `best`. It is asked until it says so.
     pub fn clears<G: Game>(
         &mut self,
@@ -39,13 +49,17 @@ impl FloorCheck {
     ) -> bool {
         let number = Serial::number_at(best.offset.0 + 1);
         let beyond = Serial { era, epoch: best.epoch, number };
+        let recorded = self.recorded;
         if beyond != self.beyond {
-            *self = FloorCheck { beyond, question: self.question + 1, ..FloorCheck::default() };
+            let question = self.question + 1;
+            *self = FloorCheck { beyond, question, recorded, ..FloorCheck::default() };
         }
-        // The store may have gone back together with the disks.
-        let recorded = cx.vitals.store.recorded_write(shard);
+        // The store may have been away, or have gone back together with the disks.
         if recorded >= beyond {
-            self.note_answer(shard, true);
+            self.is_reached = Some(true);
+        }
+        if self.is_reached == Some(true) {
+            self.report_if_it_lasts(cx.env.now, shard);
         }
         let is_clear = self.is_reached == Some(false);
         if !is_clear && recorded < beyond && self.ask_timer.fire(cx.env.now, ASK_EVERY) {
@@ -56,21 +70,22 @@ impl FloorCheck {
         is_clear
     }
 
-    pub fn handle_answer(&mut self, Answer { shard, serial, outcome }: Answer) {
+    pub fn handle_answer(&mut self, Answer { serial, outcome, .. }: Answer) {
         match outcome {
             _ if serial.number != self.question => {}
-            Ok(_) => self.note_answer(shard, true),
-            Err(Failure::Behind) => self.note_answer(shard, false),
+            Ok(_) => self.is_reached = Some(true),
+            Err(Failure::Behind) => self.is_reached = Some(false),
             Err(_) => {}
         }
     }
 
-    fn note_answer(&mut self, shard: ShardId, is_reached: bool) {
-        if self.is_reached.replace(is_reached) != Some(true) && is_reached {
+    fn report_if_it_lasts(&mut self, now: Time, shard: ShardId) {
+        if !self.is_reported && now - *self.reached_at.get_or_insert(now) > REPORT_AFTER {
+            self.is_reported = true;
             tracing::error!(
                 shard = shard.0,
-                "the disks are older than what this shard has written to the player store: bring \
-                 the latest disks back, or run `surefoot accept-loss`"
+                "the disks are older than what this shard has written: bring the latest disks \
+                 back, or run `surefoot accept-loss`"
             );
         }
     }
