@@ -27,3 +27,7 @@ The log grows twice as fast, and is sealed twice as often. Older logs read as be
 ## What is left
 
 With both copies damaged, what is left of [`old-etcd`](bug-old-etcd.md#what-is-left).
+
+## The attack
+
+A cluster on a directory went through 14 rounds of kills, and another started on a log of `9de5545`. Neither was refused. By reading, a torn line, a rotten seal and a rotten newline are all harmless. One bad sector can take a line with its copy, and then the servers refuse the log.

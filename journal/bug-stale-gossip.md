@@ -23,3 +23,7 @@ The simulator has a new fault, `troubled-island`: one of the island's servers is
 ## Cost
 
 Each worker that leads asks every member about twice a second. Without the coordinator, a leader needs direct links to a majority of the members, where gossip through others used to do.
+
+## The attack
+
+A second reader read every path that renews a lease. Each is dated by when its question was asked, so a delay only shortens the lease. Nothing was found, and nothing more was run.

@@ -66,3 +66,12 @@ It also waits for `is_repaired` where it waited for `is_protected`. Two servers 
 
 It now forgets its login before each packet that it hears. **It is as strict.** Otherwise an owner would dismiss the replaced client, which would stop fighting for the session.
 No assertion changed, and no honest client forgets. It can still be dismissed if a Welcome is the last packet that it hears before it logs in again, which is rare, since a State follows each.
+
+## Going back in time
+
+**The simulator's check for false alarms is as strict.** It now leaves out the probes for a floor, whose good answer is `Behind`. Those have the epoch 0, which no leader has, so every request that it judged before is judged as before.
+A floor that wrongly stalls a shard is caught as a needless stall. The simulator never draws two old disks, so only the node's tests show that a floor stalls when it should.
+
+**The reproduction of `two-rotten-frames` is as strict.** It now damages the frame, where it would have found the copy and proved nothing. It still shows the bug on `9de5545`.
+
+**That of `quarantined-again` is as strict.** It only admits the mended build, which would now be refused. With the record of the release hidden, it still shows the bug.
