@@ -88,3 +88,21 @@ fn followers_that_do_not_hear_each_other_protect_nothing() {
     run_seconds(&mut cluster, 1);
     assert_all_say(&cluster, ShardHealth::Protected, None);
 }
+
+#[test]
+fn an_only_follower_protects_nothing_if_it_or_its_leader_hears_no_third_server() {
+    for at in 0..2 {
+        let mut cluster = Cluster::playing_with(Settings { followers: 1, ..Settings::default() });
+        let set = cluster.placement.1.active.clone().unwrap();
+        let members = Vec::from_iter(set.members().map(|it| usize::from(it.worker.server.0)));
+        let spare = (0..SERVERS).find(|it| !members.contains(it)).unwrap();
+        let (member, spare) = (ports(members[at]), ports(spare));
+        for _ in 0..200 {
+            cluster.to_peers.retain(|it| (it.from, it.to) != (member.players, spare.peers));
+            cluster.run(1);
+        }
+        assert_all_say(&cluster, ShardHealth::Unprotected, Some(Exposure::SpareApart));
+        run_seconds(&mut cluster, 1);
+        assert_all_say(&cluster, ShardHealth::Protected, None);
+    }
+}
