@@ -28,8 +28,12 @@ fn stop(rig: &mut Rig, servers: &[usize]) -> Vec<i32> {
 }
 
 fn save_disks(rig: &Rig, disks: &[&str]) -> Result<String, String> {
+    save_disks_with(rig, disks, &[])
+}
+
+fn save_disks_with(rig: &Rig, disks: &[&str], flags: &[&str]) -> Result<String, String> {
     let mut command = surefoot();
-    command.args(["save-disks", "--config"]).arg(rig.file("server-0.toml"));
+    command.args(["save-disks", "--config"]).arg(rig.file("server-0.toml")).args(flags);
     run(command.args(disks.iter().map(|disk| rig.file(disk))))
 }
 
@@ -94,9 +98,12 @@ fn players_who_are_only_on_the_disks_reach_a_new_cluster_when_the_coordinator_is
     wait_until("the store is back, and still the old cluster's", too_soon);
     adopt(&rig, 0, &["--yes"]).unwrap();
     assert!(save_disks(&rig, &["store"]).unwrap_err().contains("no server's"));
+    let refusal = save_disks(&rig, &disks[..2]).unwrap_err();
+    assert!(refusal.contains("nothing was done") && refusal.contains("servers 2"), "{refusal}");
     for _ in 0..2 {
         assert!(save_disks(&rig, &disks).unwrap().contains("has the 12 players"));
     }
+    save_disks_with(&rig, &disks[..2], &["--others-are-lost"]).unwrap();
     rig.start_all();
     assert_eq!(applied(&rig), sessions.len());
     let found = rig.admin(0).players(&sessions).unwrap();

@@ -3,14 +3,18 @@
 //! It runs after `adopt-store`, which has shut the old cluster out and begun a new era, and before
 //! the new cluster's first leader. It writes in epoch 0 of that era, so the store itself refuses it
 //! once a leader has written, and no leader reads before that.
+//!
+//! It wants every disk in one run. A deposed leader's disk can have higher versions, never committed,
+//! than its successor's, and the store would not let a second run replace those.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use surefoot_game::{Era, Loaded};
-use surefoot_node::map::Cluster;
+use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::rescue::{Rescue, Rescued};
 use surefoot_node::store::{Description, Failure, Op, Request, Row, Serial, take_page};
 use surefoot_store::Port;
@@ -18,7 +22,8 @@ use surefoot_wire::{Epoch, ShardId};
 
 use super::say;
 use crate::config::read_world;
-use crate::serve::devices::{cluster_id, of_cluster};
+use crate::serve::devices::{cluster_id, of_cluster, server_id};
+use crate::serve::seen;
 use crate::{Config, Secrets, Served};
 
 const ROWS_PER_WRITE: usize = 256;
@@ -43,6 +48,9 @@ pub struct SaveDisks {
     /// Give up saved steps that this build cannot replay, and write those players as they were before
     #[arg(long)]
     accept_loss: bool,
+    /// Go on without some of the old servers' disks. A later run with those may not undo this one
+    #[arg(long)]
+    others_are_lost: bool,
 }
 
 impl SaveDisks {
@@ -57,10 +65,13 @@ impl SaveDisks {
         let same_game = game.identity().check(&found.cluster.game);
         same_game.context("this build does not match the player store")?;
 
-        let (rescue, old) = read_disks::<G>(&self.disks, &found.cluster)?;
+        let (rescue, old, given) = read_disks::<G>(&self.disks, &found.cluster)?;
         let shards = rescue.finish(&game.shared(), &old);
         check_fit(&shards, &found)?;
         let missing = usize::from(old.shards) - shards.len();
+        if !self.others_are_lost {
+            check_complete(&self.disks, old.id, &given, missing)?;
+        }
         let (port, mut written, mut left_out) = (store.port(), 0, Vec::new());
         for Rescued { shard, mut rows, rewound } in shards {
             match self.accept_loss {
@@ -78,24 +89,27 @@ impl SaveDisks {
         say(&format!(
             "The store has the {written} players of these disks, or later states of them."
         ))?;
+        if missing > 0 {
+            say(&format!(
+                "{missing} shards are on none of them, so their players stay as the store has them."
+            ))?;
+        }
         ensure!(
             left_out.is_empty(),
             "players {} were NOT written, since this build does not replay their last steps. Use \
              the build that made those, or add --accept-loss",
             left_out.join(", ")
         );
-        ensure!(
-            missing == 0,
-            "{missing} shards are on none of these disks, so their players stay as the store has \
-             them. If other disks are left, run this again with all of them"
-        );
         Ok(())
     }
 }
 
-/// Also returns the cluster that wrote them, of which `new` is the heir.
-fn read_disks<G: Served>(disks: &[PathBuf], new: &Cluster) -> Result<(Rescue<G>, Cluster)> {
-    let (mut rescue, mut old) = (Rescue::default(), None);
+/// Also returns the cluster that wrote them, of which `new` is the heir, and whose they are.
+fn read_disks<G: Served>(
+    disks: &[PathBuf],
+    new: &Cluster,
+) -> Result<(Rescue<G>, Cluster, BTreeSet<ServerId>)> {
+    let (mut rescue, mut old, mut servers) = (Rescue::default(), None, BTreeSet::new());
     for dir in disks.iter().map(|data| workers_of(data)).collect::<Result<Vec<_>>>()?.concat() {
         let (name, (identity, held)) = (dir.display(), surefoot_disk::read(&dir)?);
         let id = cluster_id(&identity).with_context(|| format!("{name} is no server's disk"))?;
@@ -110,12 +124,39 @@ fn read_disks<G: Served>(disks: &[PathBuf], new: &Cluster) -> Result<(Rescue<G>,
             "{name} belongs to \"{identity}\", and not to a worker{}",
             of_cluster(old)
         );
+        servers.extend(server_id(&identity));
         for held in held {
             let shard = held.shard.0;
             rescue.add(&held).map_err(|_| anyhow!("cannot read shard {shard} in {name}"))?;
         }
     }
-    Ok((rescue, old.context("no disk was given")?))
+    Ok((rescue, old.context("no disk was given")?, servers))
+}
+
+/// Fails if `disks`, which are those of the `given` servers, know of another, or lack shards.
+fn check_complete(
+    disks: &[PathBuf],
+    cluster: u64,
+    given: &BTreeSet<ServerId>,
+    missing_shards: usize,
+) -> Result<()> {
+    const REMEDY: &str = "Give every disk that is left in one run, and if that is all, add \
+        --others-are-lost";
+    let mut members = BTreeSet::new();
+    for data in disks {
+        members.extend(seen::members(data, cluster)?);
+    }
+    let absent = Vec::from_iter(members.difference(given).map(|it| it.0.to_string()));
+    ensure!(
+        absent.is_empty(),
+        "nothing was done: the disks of servers {} are missing, and may have later states. {REMEDY}",
+        absent.join(", ")
+    );
+    ensure!(
+        missing_shards == 0,
+        "nothing was done: {missing_shards} shards are on none of these disks. {REMEDY}"
+    );
+    Ok(())
 }
 
 fn workers_of(data: &Path) -> Result<Vec<PathBuf>> {
