@@ -22,3 +22,7 @@ It also fails if the server is still a follower. That is so when it is a shard's
 ## Cost
 
 In a cluster of two servers, and during a stall of any shard, no drain succeeds. SIGTERM works as before.
+
+## The attack
+
+Somebody else tried to break this with real processes, and could not. A second drain of a drained server succeeded. One of an unknown or a stopped server failed, and so did one of a drained server once the others had crashed.

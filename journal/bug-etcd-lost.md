@@ -31,6 +31,18 @@ We did not make a server without a coordinator wait for the store for ever. Its 
 
 A new command, for which the old disks must be copied to one machine. A patroni cluster that exists already needs `failsafe_mode` set by hand.
 
+## The attack
+
+Somebody else followed the guide with real processes: with etcd gone, with a crashed server, with a stale disk before and after the others, with deleted players, and twice over. No player was rolled back.
+
+**One case broke it.** A leader was cut off while it took commands for eight offline players, whom its successors then deleted. `save-disks` was given that leader's disk, and then all three. Both runs exited with 0, and six deleted players were back.
+With all three in the first run, none was. The guide allowed a second run, and the command advised one.
+
+It now reads the old cluster's members from the disks, and writes nothing while a member's disk or a shard is missing, unless it is given `--others-are-lost`.
+`players_who_are_only_on_the_disks_reach_a_new_cluster_when_the_coordinator_is_lost` demands that, and failed before. A disk does not know of a server that joined after its own had stopped.
+
+We also let a new cluster serve first, and then began again. A player who had only been kicked or sent a command there kept that cluster's record, and not the old disk's state. The guide had said so only of those who played.
+
 ## What is left
 
 The command has no watchdog, so a game that loops in `position` for a player who is not quarantined hangs it. It does not read copies that were set aside.

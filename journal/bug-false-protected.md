@@ -30,6 +30,14 @@ The node's tests in `protection.rs`. With real processes, `two_servers_are_not_c
 
 Four more bytes for each worker in gossip, and about three heartbeats a second between followers that exchange nothing else. `SurefootShardsUnprotected` now also fires while etcd is down. `status` may take 3 s.
 
+## The attack
+
+Somebody else tried to break this with real processes. In rolling restarts of three, four and five servers under 64 players, all was `protected` within 0.5 s of each start, and stayed so afterwards. Without etcd, nothing was.
+
+**One case broke it.** With `node.followers = 1` and a cut between two servers of three, all 32 shards were `protected`, and the third server's crash stopped them all. Whichever replica survives must recruit a follower, and nobody had checked that link.
+Each of the two replicas now checks its links to three spare servers, and the exposure is `spare_apart` if one hears none of them. That costs about nine heartbeats a second for each worker, with that setting only.
+`an_only_follower_protects_nothing_if_it_or_its_leader_hears_no_third_server` failed before.
+
 ## What is left
 
 The status follows a fault by up to about 1.5 s. The two sets in gossip have 64 bits, so in trouble a shard or a server whose ID differs by a multiple of 64 may be reported too.

@@ -35,3 +35,7 @@ We went through the other messages, exit codes and alerts that call something sa
 ## Cost
 
 None.
+
+## The attack
+
+Somebody else read the preview after the loss of both replicas of every shard. It vouched for nobody, and the command exited with 1.

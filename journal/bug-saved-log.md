@@ -27,3 +27,10 @@ The node's tests in `stopping.rs`, first of all `the_followers_of_a_dead_leader_
 
 Three messages between servers. A stop takes 150 ms longer, or 4 s if a leader is silent. A restart of a shard's only follower writes all of its players.
 The verdict errs towards 4: a server that has restarted into a stalled shard cannot know that its players were written earlier.
+
+## The attack
+
+Somebody else tried to break this with real processes under 64 players, and could not. Every exit code was 0 in 24 rolling restarts, in stops of three to five servers in turn, and in stops of five at gaps of 0 to 1.2 s.
+
+With etcd gone, four servers that stopped together exited with 0, and the store had every player. When they stopped in turn, or one had crashed, some exited with 4, and when in turn the store did lack players.
+A crashed server that got SIGTERM 30 ms to 1 s after its restart exited with 4. At 10 ms the signal ended it.

@@ -75,3 +75,20 @@ A floor that wrongly stalls a shard is caught as a needless stall. The simulator
 **The reproduction of `two-rotten-frames` is as strict.** It now damages the frame, where it would have found the copy and proved nothing. It still shows the bug on `9de5545`.
 
 **That of `quarantined-again` is as strict.** It only admits the mended build, which would now be refused. With the record of the release hidden, it still shows the bug.
+
+## Stops that exit with 4
+
+Another reader checked these, and the next section's, and has changed nothing.
+
+**`an_orderly_stop_says_whether_every_player_was_saved` was wrong.** It demanded 0 of servers that had stopped with the store dead and a player unsaved, which is the bug. **The new one is stricter:** each server's exit code must agree with its log.
+Its first half still demands 0 of all. It would let one server exit with 1 beside another's 4, but the test of a lost coordinator demands exactly 4 of both its servers.
+
+**The reproduction of `large-batch` was wrong in the same way,** since its store takes no write. It now wants exactly 4 of every server, and "stopped, with everything synced" in every log. The failed seal gave 1 and no such line, so **it is as strict.** Its checks of the restart and of every player are unchanged.
+
+## `is_repaired` in place of `protected`
+
+**It is as strict** in the simulator's referee, the lab, the end-to-end rig and the node's tests. `is_repaired` is the old condition: the leader and all followers are up, there is no claim, and the shard has as many followers as the fit servers allow.
+It differs in going by the leader's `node.followers`, and in also needing the leader to commit. The new `protected` could not serve, since these checks time a repair, also where a lasting fault leaves two servers.
+The rig still waits for `protected` unless it has just two.
+
+So the simulator does not test that `protected` is true. Only the node's tests in `protection.rs` and the checks with real processes do.
