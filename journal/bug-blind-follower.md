@@ -26,6 +26,11 @@ The simulator never tells a worker that it lacks the coordinator, so it does not
 
 Two new frames between servers, sent only while one lacks the coordinator.
 
+## The attack
+
+Somebody else cut one real server of four off from etcd, and then crashed and restarted, and stopped and restarted, each of the others. Every shard was served 3 s after each start. Two seconds after one more crash, all 64 players were playing.
+Each of those orderly stops took about 20 s.
+
 ## What is left
 
 A record goes in one datagram. That of a server with over about 90 workers, or 35 with IPv6, is larger than the usual MTU.

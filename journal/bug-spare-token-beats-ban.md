@@ -22,6 +22,10 @@ In the node's `logins.rs`: `a_token_that_was_kept_in_reserve_…`, `a_kick_or_a_
 
 A new entry in the log, so the protocol between servers has changed. Each kick of an unknown ID leaves a small row in the store.
 
+## The attack
+
+Somebody else kicked players who had never played, and then crashed a real server and restarted the cluster. Their earlier tokens were still refused, and reads left them out. Fresh tokens worked, with no report of lost progress.
+
 ## What is left
 
 The bar is a date, and servers' clocks may differ by a second before they are outvoted. So a token from the last moment before a kick may pass, and one from just after it may be refused. [The guide](../docs/api.md#kicks-and-suspects) says to kick a second after the last token.

@@ -22,3 +22,8 @@ The write goes on until 24 s after the signal, unless it has made no progress an
 ## Cost
 
 A stop with unsaved players takes up to 24 s, and 4 s more than before if the store is away.
+
+## The attack
+
+Somebody else stopped three real servers under 64 players with one, two and three signals, and with the store frozen for 3.5 s or throughout. They could not break it.
+After each exit with 0, a new cluster found every player in the store alone. After each exit with 4, a start from the disks gave every player's last confirmed tick, or a later one.
