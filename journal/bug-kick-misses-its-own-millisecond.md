@@ -21,3 +21,14 @@ A worker reads the clock for each request. The API waits 3 ms before it sends a 
 ## Cost
 
 A kick or a deletion takes about 8 ms longer, and each request costs a worker one reading of the clock.
+
+## The attack
+
+By reading, the rounding holds: a worker's date is less than 2 ms behind its clock and less than 1 ms ahead, so 3 ms on each side is enough. The time that a pass hands on only rises, and the pass ends at its last request's.
+
+**A flood of kicks broke the bar, and that is mended.** Each kick or deletion also moved the bar by 1 ms, to get past the token in use. More than one a millisecond pushed it into the future, where it refuses fresh tokens.
+Beyond 2 s it counted as a wrong clock's, and barred nothing: after 3,000 kicks at once, the kicked token logged in. That millisecond is now added once for each login, which costs a deletion one more entry in the log.
+The test is `a_flood_of_kicks_bars_the_tokens_from_before_it_and_none_from_after_it`, in `crates/node/tests/behaviour/missed_news.rs`.
+
+The mends of a deletion that is cut short, a client that sleeps through a loss, an import without `after` and the longer hold on saving were only read. None lost data in a new way.
+One answer is inexact: an import without `after` passes for a repeat if the player has that very state and was spared in this era. It changes nothing, but is not listed as refused.

@@ -203,3 +203,23 @@ fn a_deletion_that_a_takeover_cuts_short_and_that_is_repeated_bars_clients_and_s
         assert_eq!(cluster.count(Count::Logins), logins, "cut after {datagrams}");
     }
 }
+
+/// A bar that lies far in the future counts for nothing, so kicks must not push it there.
+#[test]
+fn a_flood_of_kicks_bars_the_tokens_from_before_it_and_none_from_after_it() {
+    for is_fresh in [false, true] {
+        let mut cluster = Cluster::playing();
+        let mut player = cluster.players.remove(0);
+        for _ in 0..30 {
+            (0..100).for_each(|_| cluster.ask(Request::Kick { session: SessionId(0) }));
+            cluster.run(1);
+        }
+        cluster.run(2);
+        is_fresh.then(|| give_token(&mut player, cluster.now, cluster.now));
+        player.log_in_again(cluster.now);
+        let logins = cluster.count(Count::Logins);
+        cluster.players.push(player);
+        cluster.run(50);
+        assert_eq!(cluster.count(Count::Logins) - logins, u64::from(is_fresh));
+    }
+}
