@@ -92,3 +92,23 @@ It differs in going by the leader's `node.followers`, and in also needing the le
 The rig still waits for `protected` unless it has just two.
 
 So the simulator does not test that `protected` is true. Only the node's tests in `protection.rs` and the checks with real processes do.
+
+## The check of the promises
+
+A reader who wrote none of it compared `testing/promises` with its first version.
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| A stop may exit with 4 | Yes, where the store is away or slow: 0 was false there | It was not. An absent etcd excused 4 too, though the write needs none. `stop-all` demands 0 there again |
+| `adopt` uses `save-disks` | No | It was not: servers that never wrote would have passed. It demands 0 and the store alone again. `adopt-unsaved` covers the disks |
+| `etcd` expects `unprotected` of two servers | Yes: they survive no crash | It was not: a shard with no follower passed. Each must now have one |
+| `store-later` merges | Yes, in that no system could pass it: a write made before anybody can notice is erased with its copy | Yes. It excuses no loss, and also checks a dry run and a repeat. `store-flips` still overwrites |
+| A `moving` shard earns no `accept-loss` | It no longer fits: exit code 3 has come to cover those too | Stricter, since fewer losses are excused, and the shard must still recover |
+| The project's client may count a loss before it had a state | Yes: that is how a player who was away is told | Nearly. The judge asks whether the loss was real, but any count passed. It must now be one, at the first state |
+| The forgeries | Yes: some changed nothing, or broke another promise | Yes. Each old one must still be caught under its own promise, and four are new |
+
+## The simulator's imports
+
+Its restore now sends `after`. **The old request no longer reached its case,** since without `after` every player who has been online since era 0 is refused.
+**The new one is as strict.** It names the shard's era before the restore, which spares the same players as the old default did, and no referee changed.
+The simulator no longer draws an import without `after`. Only the node's own tests cover that.
