@@ -1,6 +1,7 @@
 # The journal
 
 One entry for each key decision: the problem, the options and their numbers, the choice, and what we got wrong.
+[The bugs](bugs.md) have an index of their own.
 
 | The design | |
 | --- | --- |

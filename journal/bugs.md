@@ -1,0 +1,110 @@
+# Bugs
+
+One page for each bug that was known at `9de5545` or found since: how it showed, its cause, its fix, its tests and what the fix cost.
+The worst come first. [The README](../README.md#known-issues) says what the open ones mean for a user.
+
+## Lost data and wrong answers
+
+| Bug | State |
+| --- | --- |
+| [`stale-gossip`](bug-stale-gossip.md) | Mended |
+| [`restore-online`](bug-restore-online.md) | Mended |
+| [`old-etcd`](bug-old-etcd.md) | Mended |
+| [`old-etcd-fork`](bug-old-etcd-fork.md) | Mended |
+| [`two-old-disks`](bug-two-old-disks.md) | Partly mended |
+| [`later-copy`](bug-later-copy.md) | Mended |
+| [`large-batch`](bug-large-batch.md) | Mended |
+| [`release-takes-others`](bug-release-takes-others.md) | Mended |
+| [`etcd-lost`](bug-etcd-lost.md) | Mended |
+| [`stop-gives-up`](bug-stop-gives-up.md) | Mended |
+| [`saved-log`](bug-saved-log.md) | Mended |
+| [`suspended-together`](bug-suspended-together.md) | Partly mended |
+| [`odd-leader`](bug-odd-leader.md) | Mended |
+| [`twice-after-restore`](bug-twice-after-restore.md) | Mended |
+| [`wrong-restore`](bug-wrong-restore.md) | Mended |
+| [`early-receipt`](bug-early-receipt.md) | Mended |
+| [`deleted-outcomes`](bug-deleted-outcomes.md) | Mended |
+| [`late-import`](bug-late-import.md) | Mended |
+| [`extrapolation-fingerprint-collides`](bug-extrapolation-fingerprint-collides.md) | Mended |
+| [`adopt-live`](bug-adopt-live.md) | Mended |
+| [`forgotten-write`](bug-forgotten-write.md) | Mended |
+| [`offline-not-told`](bug-offline-not-told.md) | Mended |
+| [`lose-nothing`](bug-lose-nothing.md) | Mended |
+| [`drain-last-copy`](bug-drain-last-copy.md) | Mended |
+| [`online-saves`](bug-online-saves.md) | Mended |
+| [`false-protected`](bug-false-protected.md) | Mended |
+| [`invisible-player`](bug-invisible-player.md) | Mended |
+| [`crowd-hides-neighbour`](bug-crowd-hides-neighbour.md) | Mended |
+| [`replaced-or-kicked-untold`](bug-replaced-or-kicked-untold.md) | Mended |
+| [`set-token-ends-the-client`](bug-set-token-ends-the-client.md) | Mended |
+| [`rotten-line`](bug-rotten-line.md) | Mended |
+| [`two-rotten-frames`](bug-two-rotten-frames.md) | Mended |
+| [`mul-add-differs-on-windows`](bug-mul-add-differs-on-windows.md) | Mended |
+| [`thawed-server-goes-by-an-old-clock`](bug-thawed-server-goes-by-an-old-clock.md) | Mended |
+
+## Security holes, crashes and hangs
+
+| Bug | State |
+| --- | --- |
+| [`slow-step`](bug-slow-step.md) | Open |
+| [`spare-token-beats-ban`](bug-spare-token-beats-ban.md) | Mended |
+| [`websocket-pings`](bug-websocket-pings.md) | Mended |
+| [`cheat-benches-servers`](bug-cheat-benches-servers.md) | Mended |
+| [`one-account-login-limit`](bug-one-account-login-limit.md) | Mended |
+| [`view-secret-fills-server`](bug-view-secret-fills-server.md) | Mended |
+| [`keys-readable-by-all`](bug-keys-readable-by-all.md) | Mended |
+| [`stranger-locates-player`](bug-stranger-locates-player.md) | Mended |
+| [`large-inputs-starve`](bug-large-inputs-starve.md) | Mended |
+| [`costly-step`](bug-costly-step.md) | Partly mended |
+| [`client-never-asks-for-a-token`](bug-client-never-asks-for-a-token.md) | Mended |
+| [`blind-follower`](bug-blind-follower.md) | Mended |
+| [`followers-cut-then-crash`](bug-followers-cut-then-crash.md) | Mended |
+| [`large-packets`](bug-large-packets.md) | Mended |
+| [`empty-etcd-member`](bug-empty-etcd-member.md) | Open |
+| [`shared-disk-stall-stops-shards`](bug-shared-disk-stall-stops-shards.md) | Mended |
+| [`capped-worker-ignores-logins`](bug-capped-worker-ignores-logins.md) | Mended |
+| [`relay-names`](bug-relay-names.md) | Mended |
+| [`release-ends-servers`](bug-release-ends-servers.md) | Mended |
+| [`poison-without-etcd`](bug-poison-without-etcd.md) | Mended |
+| [`json-view`](bug-json-view.md) | Open |
+| [`silent-exit`](bug-silent-exit.md) | Open |
+| [`may-see`](bug-may-see.md) | Open |
+| [`large-page`](bug-large-page.md) | Partly mended |
+| [`browser-cannot-follow-a-new-view-server`](bug-browser-cannot-follow-a-new-view-server.md) | Mended |
+
+## Broken promises of time
+
+| Bug | State |
+| --- | --- |
+| [`slowing-down-adds-bytes`](bug-slowing-down-adds-bytes.md) | Partly mended |
+| [`refusals-after-a-shortage`](bug-refusals-after-a-shortage.md) | Partly mended |
+| [`retired-members`](bug-retired-members.md) | Open |
+| [`etcd-token`](bug-etcd-token.md) | Mended |
+| [`lossy-server`](bug-lossy-server.md) | Open |
+| [`empty-and-unreachable`](bug-empty-and-unreachable.md) | Open |
+| [`two-lose-players`](bug-two-lose-players.md) | Open |
+| [`minority-cut`](bug-minority-cut.md) | Open |
+| [`handed-to-unreachable`](bug-handed-to-unreachable.md) | Partly mended |
+| [`cut-in-a-shortage`](bug-cut-in-a-shortage.md) | Open |
+| [`handover-in-outage`](bug-handover-in-outage.md) | Open |
+| [`browser-relay-death-pauses`](bug-browser-relay-death-pauses.md) | Mended |
+| [`fillers-before-half-a-second`](bug-fillers-before-half-a-second.md) | Open |
+| [`loss-slider-corrects`](bug-loss-slider-corrects.md) | Open |
+| [`throttle-homes-drops`](bug-throttle-homes-drops.md) | Open |
+| [`quarantined-again`](bug-quarantined-again.md) | Mended |
+| [`returning-players-drop-inputs`](bug-returning-players-drop-inputs.md) | Open |
+| [`ejection-while-all-are-short`](bug-ejection-while-all-are-short.md) | Open |
+| [`false-complaints-from-far-logins`](bug-false-complaints-from-far-logins.md) | Mended |
+| [`doubt-needs-everyone`](bug-doubt-needs-everyone.md) | Open |
+| [`pull-of-log-is-displaced`](bug-pull-of-log-is-displaced.md) | Mended |
+| [`slow-copy`](bug-slow-copy.md) | Open |
+
+## Found since
+
+| Bug | State |
+| --- | --- |
+| [`carried-crowded-out`](bug-carried-crowded-out.md) | Open |
+| [`deposed-receipt`](bug-deposed-receipt.md) | Mended |
+| [`kick-misses-its-own-millisecond`](bug-kick-misses-its-own-millisecond.md) | Mended |
+| [`latest-receipt`](bug-latest-receipt.md) | Open |
+| [`two-old-histories`](bug-two-old-histories.md) | Open |
