@@ -22,8 +22,10 @@ pub const WRITE_LIMIT: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// A connection that is younger than this leads to the present primary.
 const FRESH_FOR: Duration = Duration::from_secs(1);
-/// A batch takes no more requests once it reads or writes this many rows, or writes a page of bytes.
+/// A batch takes no more requests once it reads or writes this many rows.
 const BATCH_ROWS: usize = 1_024;
+/// The most that a batch of writes grows to, on a link that has shown that it is fast enough.
+const BATCH_BYTES: usize = 16 * PAGE_BYTES;
 /// Requests beyond this many are answered [`Failure::Unavailable`] at once.
 const QUEUED_REQUESTS: usize = 65_536;
 
@@ -54,6 +56,8 @@ pub struct Lane {
     tell_other: watch::Sender<()>,
     other_failed: watch::Receiver<()>,
     is_failing: bool,
+    /// A batch takes no more requests once it writes this many bytes.
+    write_budget: usize,
 }
 
 impl Debt {
@@ -77,9 +81,16 @@ impl Lane {
         let ends = [(Kind::Reads, reads.0, writes.1), (Kind::Writes, writes.0, reads.1)];
         ends.map(|(kind, tell_other, other_failed)| {
             let (way_in, queue) = queue::channel(QUEUED_REQUESTS);
-            let (connector, connection, is_failing) = (connector.clone(), None, false);
-            let lane =
-                Lane { kind, queue, connector, connection, tell_other, other_failed, is_failing };
+            let lane = Lane {
+                kind,
+                queue,
+                connector: connector.clone(),
+                connection: None,
+                tell_other,
+                other_failed,
+                is_failing: false,
+                write_budget: PAGE_BYTES,
+            };
             (way_in, lane)
         })
     }
@@ -97,13 +108,13 @@ impl Lane {
             };
             self.log_change(outcomes.as_ref().err());
             if let Ok(outcomes) = outcomes {
-                // Large rows may leave some reads unanswered, and those begin the next batch.
+                // Large rows may leave some reads unanswered, and those go in the next batch.
                 requests.drain(..outcomes.len());
                 let paid = debts.drain(..outcomes.len());
                 paid.zip(outcomes).for_each(|(mut debt, it)| debt.outcome = it);
                 continue;
             }
-            self.connection = None;
+            (self.connection, self.write_budget) = (None, PAGE_BYTES);
             self.tell_other.send_replace(());
             // Those in the queue have waited as long as this batch, and their senders will retry.
             requests.clear();
@@ -117,18 +128,22 @@ impl Lane {
     async fn fill_batch(&mut self, requests: &mut Vec<Request>, debts: &mut Vec<Debt>) -> bool {
         let rows_of = |it: &Request| written(it).len().max(Span::of(&it.op).limit).max(1);
         let mut rows = requests.iter().map(rows_of).fold(0, usize::saturating_add);
-        let mut bytes = 0;
-        while rows < BATCH_ROWS && bytes < PAGE_BYTES {
+        let (mut bytes, left_over) = (0, requests.len());
+        while rows < BATCH_ROWS && bytes < self.write_budget {
             let next = match requests.is_empty() {
                 true => self.queue.recv().await,
                 false => self.queue.try_recv().ok(),
             };
             let Some((request, debt)) = next else { break };
             rows = rows.saturating_add(rows_of(&request));
-            bytes += written(&request).iter().map(Row::bytes).sum::<usize>();
+            bytes += written_bytes(&request);
             requests.push(request);
             debts.push(debt);
         }
+        // A login or a probe must not wait for a long line of large players. Those still get their
+        // turn, because no more requests are taken while a batch's worth is left over.
+        requests.rotate_left(left_over);
+        debts.rotate_left(left_over);
         !requests.is_empty()
     }
 
@@ -151,11 +166,17 @@ impl Lane {
         let mut reads_failed = self.other_failed.clone();
         let connection = self.connected().await?;
         reads_failed.mark_unchanged();
+        let started = Instant::now();
         let outcomes = tokio::select! {
             outcomes = within(WRITE_LIMIT, connection.write(requests)) => outcomes?,
             Ok(()) = reads_failed.changed() => return Err(anyhow!("reads have failed")),
         };
         ensure!(outcomes.len() == requests.len(), "the answer does not fit the question");
+        if started.elapsed() > WRITE_LIMIT / 4 {
+            self.write_budget = PAGE_BYTES.max(self.write_budget / 2);
+        } else if requests.iter().map(written_bytes).sum::<usize>() >= self.write_budget {
+            self.write_budget = BATCH_BYTES.min(self.write_budget * 2);
+        }
         Ok(outcomes)
     }
 
@@ -177,4 +198,8 @@ impl Lane {
             None => {}
         }
     }
+}
+
+fn written_bytes(request: &Request) -> usize {
+    written(request).iter().map(Row::bytes).sum()
 }

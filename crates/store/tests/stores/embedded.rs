@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use surefoot_node::store::Failure::Unavailable;
+use surefoot_node::store::Row;
 use surefoot_store::embedded::Server;
 use surefoot_store::{Client, Config, Credentials};
 use surefoot_wire::{Keyring, Secret};
@@ -144,4 +145,48 @@ fn a_silent_store_never_blocks_a_worker_and_each_request_is_answered_once() {
         it.serial.number == number && it.outcome == Err(Unavailable)
     };
     assert!(answers.iter().zip(0..).all(fits));
+}
+
+/// An address that leads to `to`, at 12 Mbit/s for each connection and direction.
+fn slow_link(to: SocketAddr) -> SocketAddr {
+    let carry = |mut from: TcpStream, mut to: TcpStream| {
+        let (mut buffer, mut free_at) = ([0; 15_000], Instant::now());
+        while let Ok(length @ 1..) = from.read(&mut buffer) {
+            // It may catch up a little, so that a busy machine does not make it slower still.
+            free_at = free_at.max(Instant::now() - Duration::from_millis(50));
+            free_at += Duration::from_millis(10) * length as u32 / 15_000;
+            std::thread::sleep(free_at.saturating_duration_since(Instant::now()));
+            to.write_all(&buffer[..length]).ok();
+        }
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for near in listener.incoming().map(Result::unwrap) {
+            let far = TcpStream::connect(to).unwrap();
+            let (near_too, far_too) = (near.try_clone().unwrap(), far.try_clone().unwrap());
+            std::thread::spawn(move || carry(near, far));
+            std::thread::spawn(move || carry(far_too, near_too));
+        }
+    });
+    address
+}
+
+#[test]
+fn large_players_cross_a_slow_link_and_a_small_read_does_not_wait_for_them_all() {
+    let store = Embedded::start();
+    store.client().found();
+    let client = client_of(slow_link(store.address), SECRET);
+    let large = Vec::from_iter((1..=30).map(|id| Row { rest: vec![7; 135_000], ..row(id, 1) }));
+    let writes = large.chunks(1).zip(1..).map(|(row, number)| write(number, row));
+    assert!(client.ask_all(writes.collect()).iter().all(Result::is_ok));
+    assert!(client.ask(scan(None, 256)).is_ok_and(|page| large.starts_with(&page)));
+
+    let port = client.port();
+    (1..=30).for_each(|id| port.submit(fetch(id)));
+    let mut answers = vec![next_answer(&port)];
+    port.submit(fetch(99));
+    answers.extend((0..30).map(|_| next_answer(&port)));
+    assert!(answers.iter().all(|it| it.outcome.is_ok()));
+    assert!(answers.iter().take(15).any(|it| it.serial.number == 99));
 }
