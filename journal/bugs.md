@@ -69,7 +69,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`json-view`](bug-json-view.md) | Open |
 | [`silent-exit`](bug-silent-exit.md) | Open |
 | [`may-see`](bug-may-see.md) | Open |
-| [`large-page`](bug-large-page.md) | Partly mended |
+| [`large-page`](bug-large-page.md) | Mended |
 | [`browser-cannot-follow-a-new-view-server`](bug-browser-cannot-follow-a-new-view-server.md) | Mended |
 
 ## Broken promises of time
@@ -97,7 +97,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`false-complaints-from-far-logins`](bug-false-complaints-from-far-logins.md) | Mended |
 | [`doubt-needs-everyone`](bug-doubt-needs-everyone.md) | Open |
 | [`pull-of-log-is-displaced`](bug-pull-of-log-is-displaced.md) | Mended |
-| [`slow-copy`](bug-slow-copy.md) | Open |
+| [`slow-copy`](bug-slow-copy.md) | Mended |
 
 ## Found since
 

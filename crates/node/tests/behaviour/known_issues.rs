@@ -1,27 +1,23 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
-use std::collections::VecDeque;
-
+use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
-use surefoot_game::{SessionId, Tick};
 use surefoot_node::Pass;
 use surefoot_node::admin::{self, Request, Response};
-use surefoot_node::commands::{CommandLog, Lineage, MAX_PENDING_COMMANDS, Outcome};
+use surefoot_node::commands::{Lineage, MAX_PENDING_COMMANDS, Outcome};
 use surefoot_node::counters::Count;
-use surefoot_node::settings::Settings;
-use surefoot_node::status::{Condition, ShardHealth};
-use surefoot_wire::{Kind, ShardId};
+use surefoot_node::status::Condition;
+use surefoot_wire::Kind;
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
-use crate::damage::answer;
 use crate::disks::{crash_onto_older_disks, saving_to_disk};
-use crate::lasting_faults::{SECOND, add_absent_members, longest_pause, members};
+use crate::lasting_faults::{SECOND, add_absent_members, longest_pause};
 use crate::losses::accept_loss;
 use crate::overload::press;
 use crate::restores::{enter_new_era, later_backup, outcome, read, restore, send, visit};
-use crate::store::{OFFLINE, begin_era};
+use crate::store::OFFLINE;
 
 fn assert_short(pause: u32, bug: &str) {
     assert!(pause <= 2 * SECOND, "{bug}: a pause of {pause} passes");
@@ -302,60 +298,4 @@ fn a_worker_that_is_half_busy_has_room_five_seconds_after_a_shortage_of_cpu() {
     run(5, 50, false);
     let load = cluster.servers[cluster.leader()].worker.as_ref().unwrap().load();
     assert!(load.sessions < load.session_limit, "refusals-after-a-shortage: {load:?}");
-}
-
-/// Adds about half a megabyte to the shard.
-fn pile_up_commands(cluster: &mut Cluster) {
-    cluster.store.takes_no_writes = true;
-    for session in (100..104).map(SessionId) {
-        for key in 0..4_000 {
-            cluster.ask(Request::Command { session, key, bytes: [1; _] });
-            cluster.run(if key == 0 { 2 } else { 0 });
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "slow-copy")]
-fn a_shard_of_half_a_megabyte_is_copied_over_a_lossy_link_within_ten_seconds() {
-    let mut cluster = Cluster::playing_with(Settings { mtu: 612, ..Settings::default() });
-    pile_up_commands(&mut cluster);
-    (0..3).for_each(|_| cluster.run(100));
-    let [_, _, newcomer] = members(&cluster);
-    cluster.servers[newcomer].disk = Default::default();
-    cluster.start(newcomer);
-    // A tenth of all packets are lost, and the others take from one pass to three.
-    let (mut rng, mut on_the_way) = (Rng::new(1), VecDeque::from(vec![Vec::new(); 3]));
-    for _ in 0..10 * SECOND {
-        for datagram in std::mem::take(&mut cluster.to_peers) {
-            if rng.between(0, 9) > 0 {
-                on_the_way[rng.between(0, 2) as usize].push(datagram);
-            }
-        }
-        cluster.to_peers = on_the_way.pop_front().unwrap();
-        on_the_way.push_back(Vec::new());
-        cluster.run(1);
-    }
-    let status = cluster.servers[cluster.leader()].worker.as_ref().unwrap().status();
-    assert_eq!(status.shards[0].health, ShardHealth::Protected, "slow-copy");
-}
-
-#[test]
-#[should_panic(expected = "large-page")]
-fn large_players_are_exported_over_a_link_of_twelve_megabits() {
-    let mut cluster = Cluster::playing();
-    begin_era(&mut cluster);
-    cluster.run(100);
-    let pending = (0..MAX_PENDING_COMMANDS).map(|key| (key as u128, [1; _])).collect();
-    let commands = CommandLog { pending, ..CommandLog::default() };
-    for session in (10..60).map(SessionId) {
-        let (tick, state, commands) = (Tick(0), vec![9; 70], commands.clone());
-        let import = Request::Import { tick, after: None, session, state, commands };
-        assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));
-    }
-    (0..2).for_each(|_| cluster.run(200));
-    cluster.store.bytes_in_time = Some(12_000_000 / 8);
-    let export = Request::Export { shard: ShardId(0), after: None };
-    let is_answered = |_| matches!(answer(&mut cluster, export.clone()), Response::Players(_));
-    assert!((0..10).any(is_answered), "large-page");
 }

@@ -1,0 +1,57 @@
+//! Copying a shard between servers.
+
+use std::collections::VecDeque;
+
+use surefoot_game::SessionId;
+use surefoot_game::fixed::Rng;
+use surefoot_node::admin::Request;
+use surefoot_node::settings::Settings;
+use surefoot_node::status::ShardHealth;
+
+use crate::cluster::Cluster;
+use crate::lasting_faults::{SECOND, members};
+
+/// Adds about half a megabyte to the shard.
+fn pile_up_commands(cluster: &mut Cluster) {
+    cluster.store.takes_no_writes = true;
+    for session in (100..104).map(SessionId) {
+        for key in 0..4_000 {
+            cluster.ask(Request::Command { session, key, bytes: [1; _] });
+            cluster.run(if key == 0 { 2 } else { 0 });
+        }
+    }
+}
+
+#[test]
+fn a_shard_of_half_a_megabyte_is_copied_over_a_lossy_link_within_ten_seconds() {
+    assert_eq!(copy_over_a_lossy_link(1).pop(), Some(ShardHealth::Protected));
+    for seed in 2..=8 {
+        assert!(copy_over_a_lossy_link(seed).contains(&ShardHealth::Protected), "with seed {seed}");
+    }
+}
+
+/// The shard's health after each pass, for ten seconds from when a follower has lost its disk.
+fn copy_over_a_lossy_link(seed: u64) -> Vec<ShardHealth> {
+    let mut cluster = Cluster::playing_with(Settings { mtu: 612, ..Settings::default() });
+    pile_up_commands(&mut cluster);
+    (0..3).for_each(|_| cluster.run(100));
+    let [_, _, newcomer] = members(&cluster);
+    cluster.servers[newcomer].disk = Default::default();
+    cluster.start(newcomer);
+    // A tenth of all packets are lost, and the others take from one pass to three.
+    let (mut rng, mut on_the_way) = (Rng::new(seed), VecDeque::from(vec![Vec::new(); 3]));
+    let mut healths = Vec::new();
+    for _ in 0..10 * SECOND {
+        for datagram in std::mem::take(&mut cluster.to_peers) {
+            if rng.between(0, 9) > 0 {
+                on_the_way[rng.between(0, 2) as usize].push(datagram);
+            }
+        }
+        cluster.to_peers = on_the_way.pop_front().unwrap();
+        on_the_way.push_back(Vec::new());
+        cluster.run(1);
+        let status = cluster.servers[cluster.leader()].worker.as_ref().unwrap().status();
+        healths.push(status.shards[0].health.clone());
+    }
+    healths
+}
