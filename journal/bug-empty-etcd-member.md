@@ -1,6 +1,6 @@
-# `empty-etcd-member`
+# `empty-etcd-member`: one stray member ended failover on every server
 
-Open. One member of etcd that comes up empty ends failover on every server.
+Mended.
 
 ## How it showed
 
@@ -8,12 +8,22 @@ One of three members ran for 3 s as a cluster of its own. Every server logged th
 
 ## Cause
 
-`open` in `crates/coordinator/src/etcd/mod.rs` takes any one member's snapshot for the truth, and `keep_following` then ends the whole back end.
+`open` in `crates/coordinator/src/etcd/mod.rs` took any one member's snapshot for the truth, and `keep_following` then ended the whole back end.
 
 ## Fix
 
-None has been made yet. A member with another cluster ID should only be skipped.
+Every answer of etcd names its cluster. A connection follows one cluster, and neither reads from nor writes to a member of another.
+
+Skipping alone would hide a restore, which may have a new ID too. So another cluster is taken for the successor of ours, and checked for lost writes as before, in two cases:
+most of the listed members answer for it, or it has records while no member of ours answers.
+
+A server that starts has no cluster yet. If the first answer is empty, it waits up to 2 s for the other members.
 
 ## Tests
 
-`one_member_that_comes_up_empty_does_not_end_the_use_of_the_others`, in `crates/coordinator/tests/kv/etcd.rs`, is expected to fail.
+In `crates/coordinator/tests/kv/etcd.rs`: `one_member_that_comes_up_empty_does_not_end_the_use_of_the_others`, `a_new_connection_does_not_believe_a_member_that_came_up_empty`
+and `an_empty_etcd_in_the_place_of_the_only_member_is_given_up`.
+
+## Cost
+
+The first start of a new cluster takes 2 s longer if it can reach only a minority of etcd's members.

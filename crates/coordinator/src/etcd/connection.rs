@@ -73,11 +73,11 @@ impl Dialer {
 }
 
 impl Connection {
-    /// Every entry, and the revision at which they stood so.
-    pub async fn snapshot(&self) -> Result<(Vec<Entry>, i64)> {
+    /// Every entry, and in which cluster and at which revision they stood so.
+    pub async fn snapshot(&self) -> Result<(Vec<Entry>, Header)> {
         let (key, range_end) = self.range();
         let found: RangeResponse = self.call(RANGE, RangeRequest { key, range_end }).await?;
-        Ok((found.kvs.iter().map(|kv| self.entry(kv)).collect(), found.header.revision))
+        Ok((found.kvs.iter().map(|kv| self.entry(kv)).collect(), found.header))
     }
 
     /// Succeeds only if the member is in touch with a quorum. It also keeps our token alive.

@@ -24,6 +24,8 @@ pub struct AuthenticateResponse {
 
 #[derive(Clone, Message)]
 pub struct Header {
+    #[prost(uint64, tag = "1")]
+    pub cluster_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
@@ -113,6 +115,8 @@ pub struct Event {
 
 #[derive(Clone, Message)]
 pub struct WatchResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     #[prost(bool, tag = "4")]
     pub canceled: bool,
     #[prost(string, tag = "6")]

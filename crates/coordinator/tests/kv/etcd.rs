@@ -73,15 +73,44 @@ fn an_etcd_that_forgets_is_never_written_again() {
     assert!(format!("{error:#}").contains("etcd has lost `key`"), "{error:#}");
 }
 
-/// A known issue, by its name in the README.
 #[test]
-#[should_panic(expected = "empty-etcd-member")]
 fn one_member_that_comes_up_empty_does_not_end_the_use_of_the_others() {
     let mut etcd = EtcdCluster::start(3);
     let kv = connect(&etcd.config(0));
     kv.settle(&write("key", 0, "before")).unwrap();
-    etcd.stray(2, Duration::from_secs(5));
-    kv.settle(&write("key", 1, "after")).expect("empty-etcd-member");
+    etcd.restart_as(2, "stray");
+    std::thread::sleep(Duration::from_secs(5));
+    etcd.restart_as(2, "m2");
+    kv.settle(&write("key", 1, "after")).unwrap();
+}
+
+/// The others are frozen for a moment, so the empty member is the first to answer.
+#[test]
+fn a_new_connection_does_not_believe_a_member_that_came_up_empty() {
+    let mut etcd = EtcdCluster::start(3);
+    connect(&etcd.config(0)).settle(&write("key", 0, "before")).unwrap();
+    etcd.restart_as(2, "stray");
+    (0..2).for_each(|member| etcd.signal(member, Signal::STOP));
+    let config = etcd.config(2);
+    let connecting = std::thread::spawn(move || {
+        let kv = connect(&config);
+        (version(&kv, "key"), kv)
+    });
+    std::thread::sleep(Duration::from_millis(200));
+    (0..2).for_each(|member| etcd.signal(member, Signal::CONT));
+    let (first_read, kv) = connecting.join().unwrap();
+    assert_eq!(first_read, 1);
+    kv.settle(&write("other", 0, "value")).unwrap();
+    assert_eq!(version(&connect(&etcd.config(0)), "other"), 1);
+}
+
+#[test]
+fn an_empty_etcd_in_the_place_of_the_only_member_is_given_up() {
+    let mut etcd = EtcdCluster::start(1);
+    let kv = connect(&etcd.config(0));
+    kv.settle(&write("key", 0, "value")).unwrap();
+    etcd.restart_as(0, "stray");
+    wait_until("it notices", || kv.has_given_up());
 }
 
 #[test]

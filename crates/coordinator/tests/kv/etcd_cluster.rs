@@ -86,22 +86,18 @@ impl EtcdCluster {
         (0..self.members.len()).find(leads).expect("etcd has a leader")
     }
 
-    /// Kills a member, runs an empty cluster of one at its address for a while, and starts it again.
-    pub fn stray(&mut self, member: usize, time: Duration) {
+    /// Kills a member, and starts the one with this `name` at its address. Under a new name that is
+    /// an empty cluster of one.
+    pub fn restart_as(&mut self, member: usize, name: &str) {
         let (clients, peers) =
             [PLAIN_PORT, PEER_PORT].map(|it| format!("http://{}", address(member, it))).into();
-        let start = |name: &str| {
-            let mut etcd = Command::new("etcd");
-            etcd.args(TIMING).args(["--name", name, "--listen-peer-urls", &peers]);
-            etcd.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
-            etcd.current_dir(self.dir.path()).stderr(Stdio::null()).spawn().unwrap()
-        };
-        for (name, time) in [("stray".into(), time), (format!("m{member}"), Duration::ZERO)] {
-            self.members[member].kill().and_then(|()| self.members[member].wait()).unwrap();
-            self.members[member] = start(&name);
-            wait_until("it is up", || http(member, "GET /health", "").contains("true"));
-            std::thread::sleep(time);
-        }
+        self.members[member].kill().and_then(|()| self.members[member].wait()).unwrap();
+        let mut etcd = Command::new("etcd");
+        etcd.args(TIMING).args(["--name", name, "--listen-peer-urls", &peers]);
+        etcd.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
+        etcd.current_dir(self.dir.path()).stderr(Stdio::null());
+        self.members[member] = etcd.spawn().unwrap();
+        wait_until("it is up", || http(member, "GET /health", "").contains("true"));
     }
 
     pub fn signal(&self, member: usize, signal: Signal) {
