@@ -95,7 +95,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`returning-players-drop-inputs`](bug-returning-players-drop-inputs.md) | Open |
 | [`ejection-while-all-are-short`](bug-ejection-while-all-are-short.md) | Open |
 | [`false-complaints-from-far-logins`](bug-false-complaints-from-far-logins.md) | Mended |
-| [`doubt-needs-everyone`](bug-doubt-needs-everyone.md) | Open |
+| [`doubt-needs-everyone`](bug-doubt-needs-everyone.md) | Mended |
 | [`pull-of-log-is-displaced`](bug-pull-of-log-is-displaced.md) | Mended |
 | [`slow-copy`](bug-slow-copy.md) | Mended |
 

@@ -136,19 +136,6 @@ fn servers_that_were_retired_long_ago_do_not_stop_play_in_an_outage_of_the_coord
 }
 
 #[test]
-#[should_panic(expected = "doubt-needs-everyone")]
-fn a_leader_that_wakes_plays_on_without_the_coordinator_if_most_members_are_up() {
-    let mut cluster = warmed_up();
-    let leader = cluster.leader();
-    cluster.coordinator_is_down = true;
-    cluster.servers[(leader + 1) % SERVERS].worker = None;
-    let frozen = cluster.servers[leader].worker.take();
-    cluster.run(70);
-    cluster.servers[leader].worker = frozen;
-    assert_short(longest_pause(&mut cluster, 6 * SECOND, |_| {}), "doubt-needs-everyone");
-}
-
-#[test]
 #[should_panic(expected = "empty-and-unreachable")]
 fn a_login_gets_in_although_its_leader_has_no_players_and_cannot_be_reached() {
     let mut cluster = Cluster::playing();
