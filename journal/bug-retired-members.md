@@ -1,6 +1,6 @@
-# `retired-members`
+# `retired-members`: once half of all IDs were gone, an outage of etcd stopped everybody
 
-Open. Once half of all IDs are retired, an outage of etcd stops everybody.
+Mended.
 
 ## How it showed
 
@@ -8,12 +8,29 @@ Four servers were replaced by four with new IDs. When etcd then stopped for 6 s,
 
 ## Cause
 
-Without etcd, a lease needs a majority of all who ever registered, and nothing removes a member.
+Without etcd, a lease needed a majority of all who ever registered, and nothing removed a member.
 
 ## Fix
 
-None has been made yet. A command could retire a member. `accept-loss` must then allow for leaders that have not heard of a retirement.
+`surefoot retire ID` writes a last record for that member, with no workers. It is a compare-and-set on the key by which the server registers, so a retirement and a start cannot both win.
+A lease then needs a majority of the others.
+
+[The lease's argument](lease.md#two-halves-of-one-quorum) rested on a majority that never shrinks. Three rules keep it sound, whichever retirements a leader has heard of, and even if a retired server still runs.
+
+- **A retired server counts as unaware of every era,** for the takeover. The leader in turn adds the retirements that it knows of to the size of the majority that it gossips.
+  One retirement takes one from that majority at most, so the sum never falls, and old news of it errs on the safe side as before.
+- **A leader counts a retirement only once its map is current.** Otherwise it could hear that the servers which accepted its loss are retired, and not yet of the loss. Peers never pass a retirement on.
+- **A retired ID is never used again,** or the sum could fall.
+
+Nothing retires a server by itself. One that has been down for long cannot be told from one that will be back with the last copy of a shard.
 
 ## Tests
 
-`servers_that_were_retired_long_ago_do_not_stop_play_in_an_outage_of_the_coordinator`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+In the node's `lasting_faults`: `servers_that_were_retired_long_ago_do_not_stop_play_in_an_outage_of_the_coordinator`, `a_retirement_renews_no_lease_until_the_map_is_known_to_be_current`
+and `a_salvage_counts_the_retirements_that_the_old_leader_was_not_heard_to_know_of`. The command has `only_a_server_that_is_gone_can_be_retired_and_it_never_starts_again`, among the end-to-end tests.
+
+[The model of the lease](model-check.md#the-lease) holds with these rules, and breaks without either of the first two. The simulator retires nobody.
+
+## Cost
+
+One more command and route. If nothing was ever heard of a lost leader, each retired server counts as an absent one, so `accept-loss` then asks for `--absent-are-stopped`, as it did before.

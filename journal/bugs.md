@@ -78,7 +78,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | --- | --- |
 | [`slowing-down-adds-bytes`](bug-slowing-down-adds-bytes.md) | Partly mended |
 | [`refusals-after-a-shortage`](bug-refusals-after-a-shortage.md) | Partly mended |
-| [`retired-members`](bug-retired-members.md) | Open |
+| [`retired-members`](bug-retired-members.md) | Mended |
 | [`etcd-token`](bug-etcd-token.md) | Mended |
 | [`lossy-server`](bug-lossy-server.md) | Open |
 | [`empty-and-unreachable`](bug-empty-and-unreachable.md) | Open |

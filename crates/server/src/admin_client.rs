@@ -214,6 +214,11 @@ impl AdminClient {
         self.send(Method::POST, &format!("/v1/servers/{}/drain", server.0), |it| it).map(drop)
     }
 
+    /// Retires a server that is gone for good.
+    pub fn retire(&self, server: ServerId) -> Result<(), AdminError> {
+        self.send(Method::POST, &format!("/v1/servers/{}/retire", server.0), |it| it).map(drop)
+    }
+
     /// What accepting the loss of each stalled shard would keep. It changes nothing.
     pub fn preview_loss(&self) -> Result<Vec<LossPreview>, AdminError> {
         self.get("/v1/loss-preview")

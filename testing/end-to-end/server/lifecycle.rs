@@ -306,3 +306,21 @@ fn up_runs_a_cluster_and_keeps_its_world() {
         last_tick = Some(player.seen().tick);
     }
 }
+
+#[test]
+fn only_a_server_that_is_gone_can_be_retired_and_it_never_starts_again() {
+    let mut rig = Rig::started(4);
+    assert!(rig.cli(&["retire", "3"]).unwrap_err().contains("is up"));
+    assert!(rig.cli(&["retire", "9"]).unwrap_err().contains("there is no server 9"));
+    rig.kill(3);
+    wait_until("it is retired", || rig.cli(&["retire", "3"]).is_ok());
+    rig.cli(&["retire", "3"]).unwrap();
+    for server in 0..3 {
+        let members = || rig.admin(server).status().map(|it| it.servers.len());
+        wait_until("it is no member", || members().is_ok_and(|count| count == 3));
+    }
+    rig.start(3);
+    assert!(!rig.wait(3).success());
+    assert!(rig.log(3).contains("server 3 has been retired"), "{}", rig.log(3));
+    Player::playing(&rig.admin(0), SessionId(1));
+}

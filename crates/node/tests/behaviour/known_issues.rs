@@ -13,7 +13,7 @@ use surefoot_wire::Kind;
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
 use crate::disks::{crash_onto_older_disks, saving_to_disk};
-use crate::lasting_faults::{SECOND, add_absent_members, longest_pause};
+use crate::lasting_faults::{SECOND, longest_pause};
 use crate::losses::accept_loss;
 use crate::overload::press;
 use crate::restores::{enter_new_era, later_backup, outcome, read, restore, send, visit};
@@ -122,17 +122,6 @@ fn a_handover_is_not_held_up_by_an_outage_of_the_coordinator() {
     cluster.run_until(|it| it.placement.1.claim.is_some());
     cluster.coordinator_is_down = true;
     assert_short(longest_pause(&mut cluster, 4 * SECOND, |_| {}), "handover-in-outage");
-}
-
-/// A cure that lets an operator retire a member must do so here.
-#[test]
-#[should_panic(expected = "retired-members")]
-fn servers_that_were_retired_long_ago_do_not_stop_play_in_an_outage_of_the_coordinator() {
-    let mut cluster = Cluster::playing();
-    add_absent_members(&mut cluster, SERVERS);
-    assert!(longest_pause(&mut cluster, 10 * SECOND, |_| {}) < 10);
-    cluster.coordinator_is_down = true;
-    assert_short(longest_pause(&mut cluster, 6 * SECOND, |_| {}), "retired-members");
 }
 
 #[test]

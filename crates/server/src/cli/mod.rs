@@ -87,6 +87,13 @@ enum Command {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Stop counting a server that is gone for good. Its ID can never be used again
+    Retire {
+        /// The server's ID
+        server: u16,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Resume the stalled shards from whatever is left of them. Saved progress may be lost
     AcceptLoss {
         /// Do it. Without this, only list the shards
@@ -230,6 +237,10 @@ fn run<G: Served>(command: Command) -> Result<()> {
             say(&format!("Player {session} is not in quarantine now."))
         }
         Command::Drain { server, remote } => remote::drain(&remote.client()?, ServerId(server)),
+        Command::Retire { server, remote } => {
+            remote.client()?.retire(ServerId(server))?;
+            say(&format!("Server {server} is retired."))
+        }
         Command::AcceptLoss { yes, absent_are_stopped, remote } => {
             remote::accept_loss(&remote.client()?, yes, absent_are_stopped)
         }

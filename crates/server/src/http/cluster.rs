@@ -85,3 +85,36 @@ pub async fn drain(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCode
         Err(error) => Err(Refusal::unavailable(format!("server {id} does not answer: {error}"))),
     }
 }
+
+/// Retire a server that is gone for good.
+///
+/// It then no longer counts among the members, most of whom must be up while the coordinator is
+/// down. Its ID can never be used again.
+#[utoipa::path(post, path = "/v1/servers/{id}/retire", tag = "operate", params(("id" = u16, Path)),
+    responses((status = 204, description = "It is retired"),
+        (status = 404, description = "There is no such server"),
+        (status = 409, description = "It is up, or a shard may still need it")))]
+pub async fn retire(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCode> {
+    if hub.coordinator.read(|map| map.retired.contains(&ServerId(id))) {
+        return Ok(StatusCode::NO_CONTENT);
+    }
+    let status = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
+    let server = status.servers.into_iter().find(|it| it.member.id == ServerId(id));
+    let server = server.ok_or_else(|| Refusal::not_found(format!("there is no server {id}")))?;
+    let refuse = |why| Err(Refusal::new(StatusCode::CONFLICT, format!("server {id} {why}")));
+    let mut replicas = status.shards.iter().flat_map(|it| it.leader.iter().chain(&it.followers));
+    if server.loads.iter().any(|it| it.condition != Condition::Down) {
+        return refuse("is up, or was a moment ago: drain it and stop it first");
+    } else if replicas.any(|it| it.server == ServerId(id))
+        || status.shards.iter().any(|it| !it.is_served())
+    {
+        return refuse("may have a copy that a shard still needs: see the status");
+    }
+    tracing::warn!(id, "an operator is retiring a server");
+    let retiring = tokio::task::spawn_blocking(move || hub.coordinator.retire(&server.member));
+    match retiring.await.unwrap_or_else(|error| Err(error.into())) {
+        Ok(true) => Ok(StatusCode::NO_CONTENT),
+        Ok(false) => refuse("has started again"),
+        Err(error) => Err(Refusal::unavailable(format!("{error:#}"))),
+    }
+}

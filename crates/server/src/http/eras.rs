@@ -172,7 +172,8 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
         };
         let shards = stalled(&status).chain(status.shards.iter().filter(|it| is_resuming(it)));
         let mut leaders = shards.filter_map(|it| it.leader);
-        if leaders.all(|it| absent.len() <= status.too_few_for_lease(it).into()) {
+        let retired = hub.coordinator.read(|map| map.retired.len());
+        if leaders.all(|it| absent.len() + retired <= status.too_few_for_lease(it).into()) {
             return Ok(());
         } else if Instant::now() > deadline {
             let why = format!(

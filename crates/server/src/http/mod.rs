@@ -77,6 +77,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::constants))
         .routes(routes!(cluster::drain))
+        .routes(routes!(cluster::retire))
         .routes(routes!(loss::preview))
         .routes(routes!(store_loss::preview))
         .routes(routes!(eras::accept_loss))

@@ -1,0 +1,42 @@
+//! What a worker is told of the members, and how it learns that its map is current.
+
+use surefoot_game::{Game, Time};
+
+use super::Worker;
+use crate::context::Context;
+use crate::map::Member;
+
+impl<G: Game> Worker<G> {
+    /// Takes a member's record from the coordinator: every one, this server's too, and each change.
+    pub fn handle_member(&mut self, now: Time, member: Member) {
+        self.cx.env.now = now;
+        // After a reconnection, records come in the order of their keys. A leader must not count on
+        // a smaller majority before it has heard of a loss that was accepted earlier.
+        if member.is_retired() && !self.leads_nothing() {
+            self.retirements.push((now, member));
+        } else {
+            admit(&mut self.cx, &member);
+        }
+    }
+
+    /// Whether it needs [`Worker::handle_current_map`], as after it has been frozen or cut off.
+    pub fn needs_current_map(&self) -> bool {
+        let Context { absence, lease, env, .. } = &self.cx;
+        absence.needs_map(env.now) || lease.is_due(env.now) || !self.retirements.is_empty()
+    }
+
+    /// Says that it has been given every placement that the coordinator held at `as_of`.
+    pub fn handle_current_map(&mut self, as_of: Time) {
+        self.cx.absence.handle_current_map(as_of);
+        self.cx.lease.renew(as_of);
+        for (_, member) in self.retirements.extract_if(.., |(heard_at, _)| *heard_at <= as_of) {
+            admit(&mut self.cx, &member);
+        }
+    }
+}
+
+pub(super) fn admit<G: Game>(cx: &mut Context<G>, member: &Member) {
+    if cx.gossip.admit(cx.env.now, member) {
+        cx.io.links.connect(cx.env.now, member);
+    }
+}
