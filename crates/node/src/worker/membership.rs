@@ -5,6 +5,7 @@ use surefoot_game::{Game, Time};
 use super::Worker;
 use crate::context::Context;
 use crate::map::Member;
+use crate::shard::era_sum;
 
 impl<G: Game> Worker<G> {
     /// Takes a member's record from the coordinator: every one, this server's too, and each change.
@@ -21,8 +22,11 @@ impl<G: Game> Worker<G> {
 
     /// Whether it needs [`Worker::handle_current_map`], as after it has been frozen or cut off.
     pub fn needs_current_map(&self) -> bool {
-        let Context { absence, lease, env, .. } = &self.cx;
-        absence.needs_map(env.now) || lease.is_due(env.now) || !self.retirements.is_empty()
+        let Context { absence, lease, canvass, env, .. } = &self.cx;
+        absence.needs_map(env.now)
+            || lease.is_due(env.now)
+            || canvass.is_overdue(env.now)
+            || !self.retirements.is_empty()
     }
 
     /// Says that it has been given every placement that the coordinator held at `as_of`.
@@ -32,6 +36,15 @@ impl<G: Game> Worker<G> {
         for (_, member) in self.retirements.extract_if(.., |(heard_at, _)| *heard_at <= as_of) {
             admit(&mut self.cx, &member);
         }
+    }
+
+    /// Answers wait for the lease, so it is renewed in this pass and not by the clock.
+    pub(super) fn hurry_renewal(&mut self) {
+        let Context { lease, canvass, gossip, io, env, .. } = &mut self.cx;
+        if std::mem::take(&mut canvass.has_news) {
+            lease.renew_by_peers(env.now, gossip.view(), canvass, era_sum(&self.shards));
+        }
+        canvass.ask_if_awaited(env.now, &mut io.links, gossip.view(), *lease);
     }
 }
 

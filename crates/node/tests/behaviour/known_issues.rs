@@ -14,7 +14,6 @@ use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
 use crate::disks::{crash_onto_older_disks, saving_to_disk};
 use crate::lasting_faults::{SECOND, longest_pause};
-use crate::losses::accept_loss;
 use crate::overload::press;
 use crate::restores::{enter_new_era, later_backup, outcome, read, restore, send, visit};
 use crate::store::OFFLINE;
@@ -45,20 +44,6 @@ fn disks_that_go_back_by_less_than_a_second_roll_nobody_back() {
     crash_onto_older_disks(&mut cluster, 30, |_| {});
     (0..3).for_each(|_| cluster.run(200));
     assert!(cluster.placement == placement, "two-old-disks: the shard goes on from the copies");
-}
-
-/// No time passes for the leader and its follower, and they wake out of the others' reach.
-#[test]
-#[should_panic(expected = "suspended-together")]
-fn servers_that_were_paused_with_all_their_clocks_confirm_nothing_after_an_accepted_loss() {
-    let mut cluster = warmed_up();
-    cluster.servers[(cluster.leader() + 2) % SERVERS].worker = None;
-    cluster.lacks_coordinator = [true; SERVERS];
-    accept_loss(&mut cluster);
-    cluster.ask(Request::Command { session: SessionId(0), key: 1, bytes: [0; _] });
-    cluster.run(50);
-    let is_refused = cluster.responses.iter().all(|it| matches!(it, Response::Failed(_)));
-    assert!(is_refused, "suspended-together: a command is confirmed in the ended era");
 }
 
 #[test]

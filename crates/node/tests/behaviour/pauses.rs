@@ -1,0 +1,106 @@
+//! A hypervisor pauses a leader and its follower with all their clocks, and their loss is accepted.
+
+use surefoot_game::SessionId;
+use surefoot_node::admin::{Request, Response};
+use surefoot_node::map::Version;
+use surefoot_node::settings::Settings;
+
+use crate::cluster::{Cluster, Datagram, ports};
+use crate::lasting_faults::{SECOND, add_absent_members, members};
+
+/// Runs while only the players reach the `paused` servers, and reach no others.
+fn run_apart(cluster: &mut Cluster<5>, paused: [usize; 2], passes: u32) {
+    for _ in 0..passes {
+        let is_paused = |address| {
+            paused.iter().any(|&it| [ports(it).players, ports(it).peers].contains(&address))
+        };
+        cluster.to_peers.retain(|it| is_paused(it.from) == is_paused(it.to));
+        cluster.from_players.retain(|it| is_paused(it.to));
+        cluster.run(1);
+    }
+}
+
+/// Returns once the others serve a new era, and the two have woken out of their reach. `network`
+/// takes what the players sent meanwhile, and returns what arrives then.
+fn pause_through_a_loss(
+    players_sleep: bool,
+    network: fn(Vec<Datagram>) -> Vec<Datagram>,
+) -> (Cluster<5>, [usize; 2]) {
+    let mut cluster = Cluster::<5>::new(Settings::default());
+    cluster.run(200);
+    let [leader, follower, _] = members(&cluster);
+    let (paused, paused_at) = ([leader, follower], cluster.now);
+    let workers = paused.map(|server| cluster.servers[server].worker.take());
+    let asleep = if players_sleep { std::mem::take(&mut cluster.players) } else { Vec::new() };
+    let (version, placement) = cluster.placement.clone();
+    cluster.placement = (Version(version.0 + 1), placement.with_loss_accepted(0, 2));
+    let mut sent = Vec::new();
+    for _ in 0..5 * SECOND {
+        sent.append(&mut cluster.from_players);
+        cluster.run(1);
+    }
+    assert!(!cluster.placement.1.loss_accepted);
+    for (server, worker) in paused.into_iter().zip(workers) {
+        cluster.servers[server].worker = worker;
+        cluster.servers[server].clock_lag = cluster.now - paused_at;
+        cluster.lacks_coordinator[server] = true;
+    }
+    cluster.players.extend(asleep);
+    cluster.from_players = network(sent);
+    (cluster, paused)
+}
+
+#[test]
+fn servers_that_were_paused_with_all_their_clocks_confirm_nothing_after_an_accepted_loss() {
+    let (mut cluster, paused) = pause_through_a_loss(false, |_| Vec::new());
+    for key in 0..30 {
+        let session = SessionId(0);
+        cluster.ask_server(paused[0], Request::Command { session, key, bytes: [0; _] });
+        cluster.ask_server(paused[0], Request::Read { session });
+        run_apart(&mut cluster, paused, 10);
+    }
+    assert!(cluster.responses.iter().all(|it| matches!(it, Response::Failed(_))));
+}
+
+#[test]
+fn a_client_that_waited_or_slept_through_the_pause_is_confirmed_no_move() {
+    for players_sleep in [false, true] {
+        let (mut cluster, paused) = pause_through_a_loss(players_sleep, |_| Vec::new());
+        let confirmed = cluster.confirmed(0);
+        run_apart(&mut cluster, paused, 3 * SECOND);
+        assert_eq!(cluster.confirmed(0), confirmed);
+    }
+}
+
+#[test]
+fn of_the_inputs_that_were_queued_during_the_pause_only_the_first_are_confirmed() {
+    let (mut cluster, paused) = pause_through_a_loss(false, |sent| sent);
+    let confirmed = cluster.confirmed(0).unwrap();
+    run_apart(&mut cluster, paused, 3 * SECOND);
+    assert!(cluster.confirmed(0).unwrap() < confirmed + SECOND.into());
+}
+
+#[test]
+fn a_new_client_is_shown_no_state_of_the_ended_era() {
+    let (mut cluster, paused) = pause_through_a_loss(false, |_| Vec::new());
+    cluster.players[0].log_in_again(cluster.now);
+    run_apart(&mut cluster, paused, 3 * SECOND);
+    assert!(cluster.players[0].client.endpoint().is_some());
+    assert_eq!(cluster.confirmed(0), None);
+}
+
+#[test]
+fn requests_and_logins_need_only_the_coordinator_or_only_most_members() {
+    for coordinator_is_down in [false, true] {
+        let mut cluster = Cluster::playing();
+        cluster.coordinator_is_down = coordinator_is_down;
+        add_absent_members(&mut cluster, if coordinator_is_down { 2 } else { 3 });
+        cluster.run(1);
+        cluster.ask(Request::Read { session: SessionId(0) });
+        cluster.players[0].log_in_again(cluster.now);
+        cluster.run(4);
+        assert!(matches!(cluster.responses[..], [Response::Players(_)]));
+        cluster.run(10);
+        assert!(cluster.confirmed(0).is_some());
+    }
+}
