@@ -3,19 +3,22 @@
 //! Old copies of a shard's disks agree with each other as well as the current ones would. But the
 //! serial of each write to the store says how much of the log was committed by then. That is the
 //! shard's floor: disks that end below it are old. The coordinator is told of it too.
+//! What was committed since the last floor is known only to the players, so they get a hearing.
 
 use std::time::Duration;
 
 use surefoot_game::{Era, Game, Time};
 use surefoot_wire::{Epoch, ShardId};
 
+use super::quorum::RecoveryQuorum;
 use crate::context::Context;
 use crate::interval::Interval;
 use crate::outbox::Outbox;
-use crate::state::log::Position;
 use crate::store::{Answer, Failure, Op, Request, Serial};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
+/// A client that hears nothing probes each replica at least twice in this time.
+const HEARING: Duration = Duration::from_millis(400);
 /// The floor may be that of a rival who has just taken over. The map shows that within this.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
 
@@ -27,7 +30,9 @@ pub(crate) struct FloorCheck {
     question: u64,
     /// Whether the store has such a serial, once it has said.
     is_reached: Option<bool>,
-    reached_at: Option<Time>,
+    /// When the disks first gave this answer, and since when they have seemed old.
+    offered_at: Time,
+    old_since: Option<Time>,
     is_reported: bool,
     ask_timer: Interval,
     /// The highest floor that the coordinator has on record.
@@ -39,26 +44,28 @@ impl FloorCheck {
         self.recorded = self.recorded.max(floor);
     }
 
-    /// Whether the store knows of nothing in `era` beyond `best`. It is asked until it says so.
+    /// Whether neither the store nor the players know of anything in `era` beyond the best answer in
+    /// `quorum`. The store is asked until it says so.
     pub fn clears<G: Game>(
         &mut self,
         cx: &Context<G>,
         (shard, era): (ShardId, Era),
-        best: Position,
+        quorum: &RecoveryQuorum,
         out: &mut Outbox,
     ) -> bool {
+        let Some((best, _)) = quorum.best() else { return false };
         let number = Serial::number_at(best.offset.0 + 1);
         let beyond = Serial { era, epoch: best.epoch, number };
         let recorded = self.recorded;
         if beyond != self.beyond {
-            let question = self.question + 1;
-            *self = FloorCheck { beyond, question, recorded, ..FloorCheck::default() };
+            let (question, offered_at) = (self.question + 1, cx.env.now);
+            *self = FloorCheck { beyond, question, offered_at, recorded, ..FloorCheck::default() };
         }
         // The store may have been away, or have gone back together with the disks.
         if recorded >= beyond {
             self.is_reached = Some(true);
         }
-        if self.is_reached == Some(true) {
+        if self.is_reached == Some(true) || quorum.is_contradicted() {
             self.report_if_it_lasts(cx.env.now, shard);
         }
         let is_clear = self.is_reached == Some(false);
@@ -67,7 +74,7 @@ impl FloorCheck {
             let cluster = cx.env.cluster.id;
             out.to_store.push(Request { cluster, shard, serial, after: beyond, op: Op::PROBE });
         }
-        is_clear
+        is_clear && !quorum.is_contradicted() && cx.env.now - self.offered_at >= HEARING
     }
 
     pub fn handle_answer(&mut self, Answer { serial, outcome, .. }: Answer) {
@@ -80,7 +87,7 @@ impl FloorCheck {
     }
 
     fn report_if_it_lasts(&mut self, now: Time, shard: ShardId) {
-        if !self.is_reported && now - *self.reached_at.get_or_insert(now) > REPORT_AFTER {
+        if !self.is_reported && now - *self.old_since.get_or_insert(now) > REPORT_AFTER {
             self.is_reported = true;
             tracing::error!(
                 shard = shard.0,

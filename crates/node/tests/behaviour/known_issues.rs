@@ -12,7 +12,7 @@ use surefoot_wire::Kind;
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
-use crate::disks::{crash_onto_older_disks, saving_to_disk};
+use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, longest_pause};
 use crate::overload::press;
 use crate::restores::{enter_new_era, later_backup, outcome, read, restore, send, visit};
@@ -32,16 +32,14 @@ fn cut_from_players(cluster: &mut Cluster, servers: &[usize]) {
     cluster.from_players.retain(|it| servers.iter().all(|server| it.to != ports(*server).players));
 }
 
-/// The copies are taken just after a floor, and are 0.3 s old at the crash.
+/// The one player who is online cannot be told from a cheat.
 #[test]
 #[should_panic(expected = "two-old-disks")]
-fn disks_that_go_back_by_less_than_a_second_roll_nobody_back() {
+fn disks_that_go_back_by_less_than_a_second_are_noticed_without_two_witnesses() {
     let mut cluster = saving_to_disk();
-    let floor = |it: &Cluster| it.store.contents.describe().unwrap().serials;
-    let before = floor(&cluster);
-    cluster.run_until(|it| floor(it) != before);
+    cluster.players.truncate(1);
     let placement = cluster.placement.clone();
-    crash_onto_older_disks(&mut cluster, 30, |_| {});
+    lose_the_time_since_a_floor(&mut cluster);
     (0..3).for_each(|_| cluster.run(200));
     assert!(cluster.placement == placement, "two-old-disks: the shard goes on from the copies");
 }
