@@ -1,4 +1,4 @@
-//! Clients that are new, or back from a silence, get no state until the lease has been renewed.
+//! Clients that are new, silent or back from a silence get no state until the lease has been renewed.
 //!
 //! A hypervisor may pause this machine and its follower with all their clocks, for long enough that
 //! their loss is accepted. Nothing here shows that afterwards. But a client's clock has run on: it
@@ -8,33 +8,39 @@ use surefoot_game::Game;
 use surefoot_wire::Slot;
 use surefoot_wire::input::{Header, Report, SILENCE_PACKETS};
 
-use super::reply::reply;
+use super::reply::reply_unasked;
 use super::serving::Serving;
 
-/// Takes an authentic packet, which came after `missed` that did not.
+/// Takes an authentic packet, which came after `missed` that did not. Returns whether its inputs may
+/// be stepped: the state that an absentee waits for must hold none that came after it began to wait.
 #[inline]
-pub(super) fn note_packet<G: Game>(
+pub(super) fn admit_packet<G: Game>(
     serving: &mut Serving<G>,
     header: Header,
     report: &Report,
     missed: u32,
-) {
+) -> bool {
     let local = serving.local(header.slot);
     let unanswered = missed.saturating_add(u32::from(local.unanswered) + u32::from(header.probe));
-    let is_answered = !header.probe && report.confirmed > local.confirmed;
-    let was_absent = unanswered >= SILENCE_PACKETS;
-    local.unanswered = if is_answered || was_absent { 0 } else { unanswered as u8 };
-    if was_absent {
+    local.unanswered = unanswered.min(SILENCE_PACKETS) as u8;
+    if local.is_absentee {
+        return false;
+    } else if unanswered >= SILENCE_PACKETS {
+        local.unanswered = 0;
         add(serving, header.slot);
+    } else if !header.probe && report.confirmed > local.confirmed {
+        local.unanswered = 0;
     }
+    true
 }
 
+/// One that waits already keeps its place, or slow renewals might never release it.
 #[cold]
 pub(super) fn add<G: Game>(serving: &mut Serving<G>, slot: Slot) {
-    let now = serving.cx.env.now;
-    serving.local(slot).is_absentee = true;
-    serving.players.absentees.insert(slot, now);
-    serving.cx.canvass.await_renewal(now);
+    if !std::mem::replace(&mut serving.local(slot).is_absentee, true) {
+        serving.players.absentees.insert(slot, serving.cx.env.now);
+        serving.cx.canvass.await_renewal(serving.cx.env.now);
+    }
 }
 
 /// Sends a state to each whose wait is over.
@@ -47,7 +53,7 @@ pub fn answer<G: Game>(serving: &mut Serving<G>) {
     let due = serving.players.absentees.extract_if(.., |_, since| lease.was_renewed_since(*since));
     for (slot, _) in Vec::from_iter(due) {
         if std::mem::take(&mut serving.local(slot).is_absentee) {
-            reply(serving, slot, None);
+            reply_unasked(serving, slot);
         }
     }
 }

@@ -20,10 +20,18 @@ fn run_apart(cluster: &mut Cluster<5>, paused: [usize; 2], passes: u32) {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Clients {
+    Wait,
+    Sleep,
+    /// They learn of the new leader, so the old one hears no more of them and makes fillers.
+    TurnAway,
+}
+
 /// Returns once the others serve a new era, and the two have woken out of their reach. `network`
 /// takes what the players sent meanwhile, and returns what arrives then.
 fn pause_through_a_loss(
-    players_sleep: bool,
+    clients: Clients,
     network: fn(Vec<Datagram>) -> Vec<Datagram>,
 ) -> (Cluster<5>, [usize; 2]) {
     let mut cluster = Cluster::<5>::new(Settings::default());
@@ -31,7 +39,8 @@ fn pause_through_a_loss(
     let [leader, follower, _] = members(&cluster);
     let (paused, paused_at) = ([leader, follower], cluster.now);
     let workers = paused.map(|server| cluster.servers[server].worker.take());
-    let asleep = if players_sleep { std::mem::take(&mut cluster.players) } else { Vec::new() };
+    let asleep = Vec::from_iter(cluster.players.extract_if(.., |_| clients == Clients::Sleep));
+    cluster.players.iter_mut().for_each(|it| it.held = (clients == Clients::Wait).then(Vec::new));
     let (version, placement) = cluster.placement.clone();
     cluster.placement = (Version(version.0 + 1), placement.with_loss_accepted(0, 2));
     let mut sent = Vec::new();
@@ -46,35 +55,37 @@ fn pause_through_a_loss(
         cluster.lacks_coordinator[server] = true;
     }
     cluster.players.extend(asleep);
+    cluster.players.iter_mut().for_each(|it| it.held = None);
     cluster.from_players = network(sent);
     (cluster, paused)
 }
 
 #[test]
 fn servers_that_were_paused_with_all_their_clocks_confirm_nothing_after_an_accepted_loss() {
-    let (mut cluster, paused) = pause_through_a_loss(false, |_| Vec::new());
+    let (mut cluster, paused) = pause_through_a_loss(Clients::Wait, |_| Vec::new());
     for key in 0..30 {
+        run_apart(&mut cluster, paused, 10);
         let session = SessionId(0);
         cluster.ask_server(paused[0], Request::Command { session, key, bytes: [0; _] });
         cluster.ask_server(paused[0], Request::Read { session });
-        run_apart(&mut cluster, paused, 10);
     }
     assert!(cluster.responses.iter().all(|it| matches!(it, Response::Failed(_))));
 }
 
 #[test]
-fn a_client_that_waited_or_slept_through_the_pause_is_confirmed_no_move() {
-    for players_sleep in [false, true] {
-        let (mut cluster, paused) = pause_through_a_loss(players_sleep, |_| Vec::new());
+fn a_client_that_was_playing_before_the_pause_is_confirmed_no_step_after_it() {
+    for meanwhile in [Clients::Wait, Clients::Sleep, Clients::TurnAway] {
+        let (mut cluster, paused) = pause_through_a_loss(meanwhile, |_| Vec::new());
         let confirmed = cluster.confirmed(0);
         run_apart(&mut cluster, paused, 3 * SECOND);
-        assert_eq!(cluster.confirmed(0), confirmed);
+        // Two ticks were on their way when the pause began.
+        assert!(cluster.confirmed(0).unwrap() <= confirmed.unwrap() + 2, "{meanwhile:?}");
     }
 }
 
 #[test]
 fn of_the_inputs_that_were_queued_during_the_pause_only_the_first_are_confirmed() {
-    let (mut cluster, paused) = pause_through_a_loss(false, |sent| sent);
+    let (mut cluster, paused) = pause_through_a_loss(Clients::Wait, |sent| sent);
     let confirmed = cluster.confirmed(0).unwrap();
     run_apart(&mut cluster, paused, 3 * SECOND);
     assert!(cluster.confirmed(0).unwrap() < confirmed + SECOND.into());
@@ -82,7 +93,7 @@ fn of_the_inputs_that_were_queued_during_the_pause_only_the_first_are_confirmed(
 
 #[test]
 fn a_new_client_is_shown_no_state_of_the_ended_era() {
-    let (mut cluster, paused) = pause_through_a_loss(false, |_| Vec::new());
+    let (mut cluster, paused) = pause_through_a_loss(Clients::Wait, |_| Vec::new());
     cluster.players[0].log_in_again(cluster.now);
     run_apart(&mut cluster, paused, 3 * SECOND);
     assert!(cluster.players[0].client.endpoint().is_some());
