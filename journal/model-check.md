@@ -72,9 +72,14 @@ That was not enough: two claims, a change and a restart did not finish in 25 s o
 as soon as it has its log, so the last one need not go on. Hence, with shortcuts, N claims means N proofs
 and N − 1 new owners. The cuts are argued, not proved, so the tests also run small bounds without them.
 
+## The lease
+
+`testing/model/src/lease.rs` is a second model, of an accepted loss among up to six servers that start and [are retired](bug-retired-members.md). News of each may reach the old leader late or never, and news of the leader may be old.
+It asks that once the takeover has begun its wait, no round of questions can renew the old leader's lease. That holds, and it breaks without either rule for retirements. It has no clock, so it says nothing of the wait's length.
+
 ## What it does not say
 
-- Nothing on liveness or time, the first owner of a shard, an accepted loss, or offline players.
+- Nothing on liveness or time, the first owner of a shard, what an accepted loss keeps, or offline players.
 - A kept disk has all that its server held. The code makes that so by acking after the sync, or by
   vouching only after an orderly stop. A disk that does not vouch is modelled only as empty or refilled.
 - The code can drop a copy when its owner releases it. The model has no such step.

@@ -2,8 +2,10 @@
 //!
 //! It shares no code with `surefoot-node`: it checks the protocol, and the simulator checks the
 //! program. `state` has the nouns, `rules` the protocol, `steps` all that can happen, and
-//! `properties` what must hold. `journal/model-check.md` has the results.
+//! `properties` what must hold. `journal/model-check.md` has the results. `lease` is a second,
+//! smaller model, of an accepted loss.
 
+pub mod lease;
 mod log;
 mod properties;
 mod rules;

@@ -14,7 +14,7 @@ impl<G: Game> Worker<G> {
         // After a reconnection, records come in the order of their keys. A leader must not count on
         // a smaller majority before it has heard of a loss that was accepted earlier.
         if member.is_retired() && !self.leads_nothing() {
-            self.retirements.push((now, member));
+            self.cx.retirements.push((now, member));
         } else {
             admit(&mut self.cx, &member);
         }
@@ -26,14 +26,15 @@ impl<G: Game> Worker<G> {
         absence.needs_map(env.now)
             || lease.is_due(env.now)
             || canvass.is_overdue(env.now)
-            || !self.retirements.is_empty()
+            || !self.cx.retirements.is_empty()
     }
 
     /// Says that it has been given every placement that the coordinator held at `as_of`.
     pub fn handle_current_map(&mut self, as_of: Time) {
         self.cx.absence.handle_current_map(as_of);
         self.cx.lease.renew(as_of);
-        for (_, member) in self.retirements.extract_if(.., |(heard_at, _)| *heard_at <= as_of) {
+        let due = self.cx.retirements.extract_if(.., |(heard_at, _)| *heard_at <= as_of);
+        for (_, member) in Vec::from_iter(due) {
             admit(&mut self.cx, &member);
         }
     }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use surefoot_node::map::{Cluster, ServerId};
-use surefoot_node::status::Condition;
+use surefoot_node::status::{Condition, ShardStatus};
 
 use super::{Answer, Refusal, Shared};
 use crate::api::{ClusterStatus, Readiness, ReadinessCheck, StoreStatus};
@@ -102,12 +102,13 @@ pub async fn retire(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCod
     let server = status.servers.into_iter().find(|it| it.member.id == ServerId(id));
     let server = server.ok_or_else(|| Refusal::not_found(format!("there is no server {id}")))?;
     let refuse = |why| Err(Refusal::new(StatusCode::CONFLICT, format!("server {id} {why}")));
-    let mut replicas = status.shards.iter().flat_map(|it| it.leader.iter().chain(&it.followers));
+    let may_need_it = |shard: &ShardStatus| {
+        let mut replicas = shard.leader.iter().chain(&shard.followers);
+        !shard.is_served() || replicas.any(|it| it.server == ServerId(id))
+    };
     if server.loads.iter().any(|it| it.condition != Condition::Down) {
         return refuse("is up, or was a moment ago: drain it and stop it first");
-    } else if replicas.any(|it| it.server == ServerId(id))
-        || status.shards.iter().any(|it| !it.is_served())
-    {
+    } else if status.shards.iter().any(may_need_it) {
         return refuse("may have a copy that a shard still needs: see the status");
     }
     tracing::warn!(id, "an operator is retiring a server");
