@@ -53,4 +53,7 @@ No server was refused in 42 rounds of restarts, alone and together, some with th
 - **A server that the store had warned left no objection,** because it ended before it read its own disk. One that could not reach the store ran on: `going_back::a_server_that_cannot_reach_the_store_ends_once_one_that_can_is_back_with_its_disk`.
 - **A restart took back an objection that rested on the store,** if that was away: `going_back::an_objection_that_rests_on_the_store_is_not_taken_back_while_the_store_is_away`.
 
-What is left cannot be noticed while a minority of the servers may start without the store, as it may today. By reading, a disk from a clone of the cluster that has run further ends every server, until its server starts without it.
+What is left cannot be noticed while a minority of the servers may start without the store, as it may today.
+
+**A disk from a clone of the cluster that has run further ends every server,** and must. Call the clone the original and the original a restored copy, and every byte is the same, but then the servers are running on a fork.
+They seal their disks, and lose nothing once that server has started without the disk: `going_back::a_disk_from_a_clone_that_ran_further_ends_every_server_and_loses_nothing`.

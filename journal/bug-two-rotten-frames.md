@@ -37,4 +37,4 @@ If the frame and its copy are both damaged, on both disks, and both heads lag, t
 ## The attack
 
 Two clusters went through 14 rounds of kills each, and disks of `9de5545` were opened after a crash. Every player was kept. By reading, neither a stale copy nor a repair that is cut short harms a frame.
-What is left needs four bad blocks. Syncing the head would notice it, and it is part of [the last second](bug-two-old-disks.md#the-attack) that disks can lose.
+What is left needs four bad blocks. Syncing the head would notice it, and it is part of [the last second](bug-two-old-disks.md#what-is-left) that disks can lose.

@@ -18,7 +18,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`etcd-lost`](bug-etcd-lost.md) | Mended |
 | [`stop-gives-up`](bug-stop-gives-up.md) | Mended |
 | [`saved-log`](bug-saved-log.md) | Mended |
-| [`suspended-together`](bug-suspended-together.md) | Partly mended |
+| [`suspended-together`](bug-suspended-together.md) | Mended |
 | [`odd-leader`](bug-odd-leader.md) | Mended |
 | [`twice-after-restore`](bug-twice-after-restore.md) | Mended |
 | [`wrong-restore`](bug-wrong-restore.md) | Mended |
