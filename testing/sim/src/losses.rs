@@ -84,14 +84,23 @@ impl<G: Playtest> World<G> {
         for (shard, (worker, era)) in self.losses.old_leaders.clone() {
             let Placement { active, loss_accepted, .. } = self.coordinator.placement(shard);
             if !loss_accepted && active.as_ref().is_some_and(|it| it.leader.worker != worker) {
-                let id = self.ask_worker(worker, Request::Era { shard }, None);
-                self.losses.eras_asked.insert(id, era);
+                // A glance waits for no renewal, so it shows whether the lease itself has ended.
+                let region = [(); 3].map(|()| i64::MIN..=i64::MAX);
+                for request in [Request::Era { shard }, Request::Glance { shard, region }] {
+                    let id = self.ask_worker(worker, request, None);
+                    self.losses.eras_asked.insert(id, era);
+                }
             }
         }
     }
 
     pub fn judge_era(&mut self, id: RequestId, response: &Response) {
-        if let (Some(begun), &Response::Era(era)) = (self.losses.eras_asked.remove(&id), response)
+        let shown = match response {
+            Response::Era(era) => Some(*era),
+            Response::Positions(seen) => seen.iter().map(|(_, tick, _)| tick.era()).max(),
+            _ => None,
+        };
+        if let (Some(begun), Some(era)) = (self.losses.eras_asked.remove(&id), shown)
             && era < begun
         {
             self.breach(

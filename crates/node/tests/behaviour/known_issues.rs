@@ -4,7 +4,7 @@
 use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
 use surefoot_node::Pass;
-use surefoot_node::admin::{self, Request, Response};
+use surefoot_node::admin;
 use surefoot_node::commands::{Lineage, MAX_PENDING_COMMANDS, Outcome};
 use surefoot_node::counters::Count;
 use surefoot_node::status::Condition;
