@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::thread::scope;
 
 use surefoot_coordinator::{Config, Coordinator, Kv};
-use surefoot_node::map::{Incarnation, Member, ServerId};
+use surefoot_node::map::{Incarnation, Member, Ports, ServerId};
 
 use crate::{time_a_failover, version, wait_until, write};
 
@@ -67,7 +67,10 @@ fn twins_never_share_an_incarnation(config: &Config) {
         incarnation: Incarnation(0),
         zone: String::new(),
         admin: ([127, 0, 0, 1], 1).into(),
-        workers: Vec::new(),
+        workers: vec![Ports {
+            players: ([127, 0, 0, 1], 2).into(),
+            peers: ([127, 0, 0, 1], 3).into(),
+        }],
     };
     let config = Config { prefix: "twins/".into(), ..config.clone() };
     let twins = [(); 6].map(|()| Coordinator::connect(&config, None).unwrap());
