@@ -44,6 +44,11 @@ impl RttEstimator {
         self.smoothed
     }
 
+    /// How much of the round trip is spent in queues.
+    pub fn queued(&self) -> Duration {
+        self.smoothed.saturating_sub(self.base())
+    }
+
     /// How much later than its successor a datagram that is not lost may well come.
     pub fn jitter(&self) -> Duration {
         (4 * self.variation).min(HEARTBEAT)
