@@ -195,17 +195,6 @@ fn a_server_that_loses_most_of_its_packets_gives_its_shards_away() {
 }
 
 #[test]
-#[should_panic(expected = "fillers-before-half-a-second")]
-fn a_frame_of_less_than_half_a_second_costs_no_filler() {
-    let mut cluster = warmed_up();
-    let players = std::mem::take(&mut cluster.players);
-    cluster.run(45);
-    cluster.players = players;
-    cluster.run(100);
-    assert_eq!(cluster.count(Count::Fillers), 0, "fillers-before-half-a-second");
-}
-
-#[test]
 #[should_panic(expected = "loss-slider-corrects")]
 fn a_short_link_that_loses_half_of_its_packets_costs_no_input() {
     let mut cluster = warmed_up();

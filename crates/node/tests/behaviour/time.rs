@@ -343,3 +343,45 @@ fn a_first_state_that_overtakes_the_welcome_is_not_lost() {
         assert!(now < Duration::from_secs(60).into());
     }
 }
+
+#[test]
+fn a_frame_of_less_than_half_a_second_costs_no_filler() {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    let players = std::mem::take(&mut cluster.players);
+    cluster.run(45);
+    cluster.players = players;
+    cluster.run(100);
+    assert_eq!(cluster.count(Count::Fillers), 0);
+}
+
+#[test]
+fn fillers_wait_for_half_a_second_whenever_the_silence_begins() {
+    for played in (30..35).chain(600..605) {
+        let mut cluster = Cluster::playing();
+        (0..played).for_each(|_| cluster.run(1));
+        let players = std::mem::take(&mut cluster.players);
+        // With the pass that makes the next input, 50 go by.
+        cluster.run(49);
+        cluster.players = players;
+        cluster.run(100);
+        assert_eq!(cluster.count(Count::Fillers), 0, "after {played} passes");
+    }
+}
+
+#[test]
+fn a_session_that_sends_no_input_never_trails_by_over_half_a_second() {
+    let mut cluster = alone();
+    cluster.players[0].client.leave();
+    cluster.run(150);
+    let (before, logins) = (steps(&cluster), cluster.count(Count::Logins));
+    cluster.players[0].log_in_again(cluster.now);
+    while cluster.count(Count::Logins) == logins {
+        run_without_inputs(&mut cluster, 1);
+    }
+    for passed in 1..300 {
+        run_in_silence(&mut cluster, 1);
+        let made = steps(&cluster) - before;
+        assert!(made + 50 >= passed, "{made} steps in {passed} ticks");
+    }
+}

@@ -74,7 +74,7 @@ fn the_emulated_path_is_subtracted_and_nothing_else() {
 #[test]
 fn what_a_burst_costs_is_put_down_to_a_throttle_whenever_the_player_feels_that() {
     let scenario = "duration_s = 13\n[defaults]\nnetwork = 'poor'\n[network.poor]\nrtt_ms = 300\n\
-        loss = 0.1\nloss_burst_packets = [36, 38]\n\
+        loss = 0.1\nloss_burst_packets = [51, 53]\n\
         [fault]\nat_s = 2\nfor_s = 6\naction = 'throttle'\nresource = 'cpu'\nshare = 0.9\n";
     let unfelt = Rig::new(scenario).play().report.faults.remove(0);
     assert!(unfelt.inputs_lost_to_bursts > 10 * unfelt.inputs_dropped.max(1), "{unfelt:?}");
@@ -95,11 +95,11 @@ fn bursts_hide_neither_a_throttles_losses_nor_a_short_delay() {
         assert!(fault.inputs_dropped > idle.inputs_dropped, "{fault:?} {idle:?}");
         assert!(fault.inputs_lost_to_bursts <= idle.inputs_lost_to_bursts, "{fault:?} {idle:?}");
     };
-    let loses = |it: &Passing| (it.to_player || !during(it, 4.0, 4.45)).then_some(0);
+    let loses = |it: &Passing| (it.to_player || !during(it, 4.0, 4.6)).then_some(0);
     throttled("rtt_ms = 20\nloss = 0.15\nloss_burst_packets = [3, 4]", loses);
     throttled("rtt_ms = 300\nloss = 0.15\nloss_burst_packets = [3, 4]", loses);
     let delays = |it: &Passing| Some(if it.to_player && it.at_s > 2.0 { 60 } else { 0 });
-    throttled("rtt_ms = 300\nloss = 0.03\nloss_burst_packets = [36, 38]", delays);
+    throttled("rtt_ms = 300\nloss = 0.03\nloss_burst_packets = [51, 53]", delays);
 }
 
 #[test]
