@@ -195,44 +195,6 @@ fn a_server_that_loses_most_of_its_packets_gives_its_shards_away() {
 }
 
 #[test]
-#[should_panic(expected = "loss-slider-corrects")]
-fn a_short_link_that_loses_half_of_its_packets_costs_no_input() {
-    let mut cluster = warmed_up();
-    let (player, mut rng) = (cluster.players[0].address, Rng::new(1));
-    for _ in 0..120 * SECOND {
-        cluster.from_players.retain(|it| it.from != player || rng.between(0, 1) == 0);
-        cluster.players[0].held = (rng.between(0, 1) == 0).then(Vec::new);
-        cluster.run(1);
-    }
-    assert_eq!(cluster.count(Count::Fillers), 0, "loss-slider-corrects");
-}
-
-/// One of the ways in which a burst on a poor link costs more inputs than it took.
-#[test]
-#[should_panic(expected = "throttle-homes-drops")]
-fn inputs_that_a_probe_has_overtaken_are_still_applied() {
-    let mut cluster = Cluster::playing();
-    let (player, owner) = (cluster.players[0].address, ports(cluster.leader()));
-    let mut held = Vec::new();
-    let is_probe = |it: &Datagram| Kind::of(&it.bytes) == Ok(Kind::Probe);
-    // A burst takes all of its packets, until it probes the owner.
-    while !held.last().is_some_and(is_probe) {
-        let its_own = cluster.from_players.extract_if(.., |it| it.from == player);
-        held.extend(its_own.filter(|it| it.to == owner.players));
-        cluster.run(1);
-    }
-    // Only that probe and the packet before it get through, and jitter swaps them.
-    let before = cluster.confirmed(0);
-    cluster.from_players.retain(|it| it.from != player);
-    cluster.from_players.extend(held.into_iter().rev().take(2));
-    for _ in 0..8 {
-        cluster.run(1);
-        cluster.from_players.retain(|it| it.from != player);
-    }
-    assert!(cluster.confirmed(0) > before, "throttle-homes-drops");
-}
-
-#[test]
 #[should_panic(expected = "refusals-after-a-shortage")]
 fn a_worker_that_is_half_busy_has_room_five_seconds_after_a_shortage_of_cpu() {
     let mut cluster = Cluster::playing();

@@ -275,7 +275,7 @@ fn a_follower_that_lacks_the_session_does_not_stop_a_client_that_probes() {
     let (follower, logins) = ((cluster.leader() + 1) % SERVERS, cluster.count(Count::Logins));
     run_in_silence(&mut cluster, 15);
     let (from, mut bytes) = (cluster.players[0].address, Vec::new());
-    cluster.players[0].client.uplink().unwrap().write_probe(&Report::default(), &mut bytes);
+    cluster.players[0].client.uplink().unwrap().write_probe(&Report::default(), [], &mut bytes);
     cluster.servers[follower].disk = Default::default();
     cluster.start(follower);
     cluster.from_players = vec![Datagram { from, to: ports(follower).players, bytes }];
