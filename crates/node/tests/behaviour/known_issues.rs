@@ -194,18 +194,3 @@ fn a_server_that_loses_most_of_its_packets_gives_its_shards_away() {
     }
 }
 
-#[test]
-#[should_panic(expected = "refusals-after-a-shortage")]
-fn a_worker_that_is_half_busy_has_room_five_seconds_after_a_shortage_of_cpu() {
-    let mut cluster = Cluster::playing();
-    cluster.players.extend((2..250).map(|number| Player::new(cluster.now, number)));
-    let mut run = |seconds, busy_percent, backlogged| {
-        (0..SERVERS).for_each(|server| press(&mut cluster, server, busy_percent, backlogged));
-        (0..seconds).for_each(|_| cluster.run(100));
-    };
-    run(3, 50, false);
-    run(20, 99, true);
-    run(5, 50, false);
-    let load = cluster.servers[cluster.leader()].worker.as_ref().unwrap().load();
-    assert!(load.sessions < load.session_limit, "refusals-after-a-shortage: {load:?}");
-}
