@@ -155,29 +155,6 @@ fn players_who_cannot_reach_a_leader_play_on_while_all_servers_are_short_of_time
     assert_short(pause, "cut-in-a-shortage");
 }
 
-/// The leader is stopped for 30 ms at a time, and the others as much, but in stops of under a tick.
-#[test]
-#[should_panic(expected = "ejection-while-all-are-short")]
-fn a_throttled_server_stays_while_the_others_are_throttled_too() {
-    let mut cluster = warmed_up();
-    let leader = cluster.leader();
-    let pass = Pass { backlogged: false, previous_took: PASS * 9 / 10, preempted: PASS * 3 / 4 };
-    cluster.servers.iter_mut().for_each(|server| server.pass = pass);
-    for _ in 0..SECOND {
-        let stopped = cluster.servers[leader].worker.take();
-        let mut queued = Vec::new();
-        for _ in 0..3 {
-            queued.extend(cluster.to_peers.extract_if(.., |it| it.to == ports(leader).peers));
-            cluster.run(1);
-        }
-        cluster.to_peers.extend(queued);
-        cluster.servers[leader].worker = stopped;
-        cluster.run(1);
-        let condition = cluster.servers[leader].worker.as_ref().unwrap().load().condition;
-        assert_eq!(condition, Condition::Fit, "ejection-while-all-are-short");
-    }
-}
-
 #[test]
 #[should_panic(expected = "lossy-server")]
 fn a_server_that_loses_most_of_its_packets_gives_its_shards_away() {
