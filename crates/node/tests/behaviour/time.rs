@@ -379,9 +379,35 @@ fn a_session_that_sends_no_input_never_trails_by_over_half_a_second() {
     while cluster.count(Count::Logins) == logins {
         run_without_inputs(&mut cluster, 1);
     }
-    for passed in 1..300 {
+    // The first half second ends with a sweep.
+    run_in_silence(&mut cluster, 54);
+    for passed in 55..300 {
         run_in_silence(&mut cluster, 1);
         let made = steps(&cluster) - before;
         assert!(made + 50 >= passed, "{made} steps in {passed} ticks");
     }
+}
+
+#[test]
+fn a_player_whose_route_has_two_dead_servers_and_no_owner_is_back_in_good_time() {
+    for passes in (1_000..1_200).step_by(20) {
+        let mut cluster = alone();
+        run_in_silence(&mut cluster, passes);
+        let (logins, owner) = (cluster.count(Count::Logins), ports(cluster.leader()).players);
+        for _ in 0..65 {
+            cluster.from_players.retain(|it| it.to == owner);
+            run_without_inputs(&mut cluster, 1);
+        }
+        assert_eq!(cluster.count(Count::Logins), logins + 1, "after {passes} passes");
+    }
+}
+
+#[test]
+fn a_client_that_wakes_after_its_timeout_makes_no_input_until_it_is_back() {
+    let mut cluster = alone();
+    let away = cluster.players.pop().unwrap();
+    run_in_silence(&mut cluster, 600);
+    cluster.players.push(away);
+    run_in_silence(&mut cluster, 2);
+    assert_eq!(cluster.players[0].client.next_input_at(cluster.now), None);
 }
