@@ -1,6 +1,6 @@
-# `ejection-while-all-are-short`
+# A throttled server ejected itself onto throttled peers
 
-Open. A throttled server ejects itself onto peers that are throttled too.
+Mended. A worker that is kept from its core in many short stops no longer says that it is calm.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ With three servers all at 75% of their CPU, one ejected itself in 8 runs of 19. 
 
 ## Cause
 
-By reading: `Controller::note_pass` counts only stops of over a tick, so peers that are throttled in shorter stops say that they are calm.
+`Controller::note_pass` counted only stops of over a tick, so peers that were throttled in shorter stops said that they were calm.
 
 ## Fix
 
-None has been made yet. `Pass::preempted` could count against calm.
+An interval counts against calm if the worker was preempted for over a quarter of it.
 
 ## Tests
 
-`a_throttled_server_stays_while_the_others_are_throttled_too`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+The node's `a_throttled_server_stays_while_the_others_are_throttled_too`.
+
+## Cost
+
+While servers share their cores so heavily, no shard moves for balance.

@@ -1,6 +1,6 @@
-# `loss-slider-corrects`
+# Heavy loss on a short link cost inputs
 
-Open. Heavy loss on a short link costs inputs.
+Mended. A client on a link that loses bursts goes on sending at its full rate through a short silence.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ With 50% loss and no lag, Skyreach's page had 15 corrections in 30 s. With 200 m
 
 ## Cause
 
-By reading: `RoundTrip::gap` takes a short link's losses for an overloaded owner, and spaces packets up to 100 ms apart. A few more losses then outlast the grace.
+`RoundTrip::gap` took a short link's losses for an overloaded owner, and spaced packets up to 100 ms apart. A few more losses then outlasted the grace.
 
 ## Fix
 
-None has been made yet. A client should not back off on a link that loses bursts, while its owner has asked for no slowdown.
+Once its owner has told it of a burst, a client does not back off for silence, until its oldest input has waited for 0.6 s. [The longer grace](bug-fillers-before-half-a-second.md) helps too.
 
 ## Tests
 
-`a_short_link_that_loses_half_of_its_packets_costs_no_input`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+The node's `a_short_link_that_loses_half_of_its_packets_costs_no_input`.
+
+## Cost
+
+In the first 0.6 s of a failover, such a client sends up to 100 packets a second, where it sent 10 to 15.

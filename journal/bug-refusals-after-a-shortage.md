@@ -1,6 +1,6 @@
-# `refusals-after-a-shortage`
+# Newcomers were refused long after a shortage
 
-Partly mended. Newcomers were refused long after a shortage, while there was room.
+Mended. A shortage of network does not lower a worker's limit, and one of CPU is forgotten 2 s after it has ended.
 
 ## How it showed
 
@@ -12,16 +12,12 @@ Admission counted a worker as fully busy whenever it slowed its players down, an
 
 ## Fix
 
-Intervals in which only the network was short are left out of the limit.
+Intervals in which only the network was short are left out of the limit. After a shortage of CPU, a second average begins, and replaces the first once it has gone 2 s without another.
 
 ## Tests
 
-The trial that showed it now lets every newcomer in. `a_worker_that_is_half_busy_has_room_five_seconds_after_a_shortage_of_cpu`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+The trial that showed it now lets every newcomer in. The node's `a_worker_that_is_half_busy_has_room_five_seconds_after_a_shortage_of_cpu`.
 
 ## Cost
 
-One more average for each worker. The change was not tried at full load.
-
-## What is left
-
-After a shortage of CPU, the limit still stays low for longer than the 5 s that T6 allows.
+Two more averages for each worker. Just after a shortage the limit rests on 2 s, so a lucky moment counts for more. The change was not tried at full load.

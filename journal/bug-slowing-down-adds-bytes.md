@@ -1,39 +1,34 @@
 # Slowing down added more bytes than it saved
 
-Partly mended. Skyreach now keeps T6 with 75% of its inbound bandwidth, but a game with 100 random bytes in each input does not.
+Mended. A slowed client sends a large input once, and a leader whose network is still full sends the log to one follower instead of two.
 
 ## How it showed
 
-With Skyreach at 30 frames a second and 75% of the inbound bandwidth, throughput fell to a sixth, and players paused for 7 to 9 s. The game `heavy` collapsed even at 90%.
+With Skyreach at 30 frames a second and 75% of the inbound bandwidth, throughput fell to a sixth, and players paused for 7 to 9 s. The game `heavy` collapsed even at 90%. With the first fix alone, 300 of its players at 75% paused for 2.4 s and lost 18,359 inputs, and 900 paused for 10.9 s.
 
 ## Cause
 
 A slowed client sent each input twice, where on a short link it had sent it once. With few packets to save, or large inputs, that added bytes, and the queue never drained.
 
+For `heavy`, no slowing down could be enough. Each input brings the servers 478 bytes: 124 from its client, and 354 of replication. Three quarters of that is 358,
+and three copies of the input with two shares of a logged state are 324 already.
+
 ## Fix
 
-A slowed client repeats a packet's inputs only if they take 32 bytes or less. With 3,000 players of Skyreach, the same trial then had a worst pause of 155 ms, and dropped nothing.
+A slowed client repeats a packet's inputs only if they take 32 bytes or less.
+
+A commit needs only one follower, and a takeover hears from both. So from level 8, at either end, a leader *skips* a follower whose link has a queue: it sends it nothing for 1.5 to 3 s, and then a snapshot.
+If the other follower stops answering, that snapshot leaves at once. A game whose state is larger than 150 inputs, such as Skyreach, would save nothing, and skips nobody.
+
+Smaller formats for inputs and the log were not tried. They would lower the need too, and 75% of that would be below the three copies.
 
 ## Tests
 
-The client's `a_slowed_client_sends_a_large_input_once`. The test in `games/heavy/bin/tests/known_issues.rs` shows what is left, and is expected to break T6.
+The client's `a_slowed_client_sends_a_large_input_once`. The node's `behind_a_lasting_queue_only_one_follower_is_sent_the_log` and `a_crash_while_a_follower_is_skipped_loses_nothing_and_pauses_nobody_for_long`.
+`games/heavy/bin/tests/shortage.rs` is the trial itself. Its worst pause was 0.4 s, and no input was dropped.
 
 ## Cost
 
-While it is slowed, such a client needs a round trip to make up for a lost packet.
+While it is slowed, a client with large inputs needs a round trip to make up for a lost packet.
 
-## What is left
-
-These are single runs of `heavy` on three servers, bundled, with the inbound links throttled:
-
-| Share | Players | For | Worst pause | Inputs dropped |
-| --- | --- | --- | --- | --- |
-| 90% | 300 | 9 s | 0.8 s | 0 |
-| 85% | 300 | 9 s | 0.2 s | 0 |
-| 75% | 300 | 9 s | 2.4 s | 18,359 |
-| 75% | 900 | 15 s | 10.9 s | 617,899, and 26 players were logged out |
-
-The first three ran at once, on shared cores. All four were on time again 3 s after the throttle. Neither run at 75% broke a promise of safety.
-
-Unthrottled, each input brings the servers 478 bytes: 124 from its client, and 354 of replication. Three quarters of that is 358. Three copies of the input and two shares of a logged state are 324 already,
-so all headers, masks, tags and acks would have to fit into 34 bytes. Yet the masks of changed bytes take 13 in a client's packet alone. A cure needs new formats for inputs and the log, and has not been tried.
+While a follower is skipped, the last 3 s at most are on two servers, not three. If the other follower dies then, the shard pauses for a snapshot, where it would not have paused at all. A drain may wait 3 s longer.

@@ -1,6 +1,6 @@
-# `throttle-homes-drops`
+# Across a throttle, players on poor links lost a few inputs
 
-Open. Across a throttle, players on poor links lose a few inputs.
+Mended. A burst on a player's own link is outlasted by a longer grace, a client that does not back off, and Probes that carry inputs.
 
 ## How it showed
 
@@ -8,12 +8,18 @@ The scenarios `throttle-*-homes` missed T6 in 14 of 18 runs, by 2 to 13 inputs.
 
 ## Cause
 
-In five traced cases the player's own link had failed for 250 ms or more, which is nearly all of the grace that is left to it. In three of them a Probe overtook the first Input to get through, which was then dropped as a replay.
+In five traced cases the player's own link had failed for 250 ms or more, which was nearly all of the grace that was left to it. In three of them a Probe overtook the first Input to get through, which was then dropped as a replay.
 
 ## Fix
 
-None has been made yet. A trial that accepted such an Input did not cure the scenario: 9 of 11 runs still dropped inputs. [The short grace](bug-fillers-before-half-a-second.md) and [backing off](bug-loss-slider-corrects.md) may be the cause.
+[The short grace](bug-fillers-before-half-a-second.md) and [backing off](bug-loss-slider-corrects.md) are mended. A Probe now has the oldest unconfirmed inputs in what was its padding, so it stands in for an Input that it overtakes. Servers already stepped such inputs.
+
+An earlier trial had the owner accept the overtaken Input instead. By itself that did not cure the scenario: 9 of 11 runs still dropped inputs.
 
 ## Tests
 
-`inputs_that_a_probe_has_overtaken_are_still_applied`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail. It shows only that one of the causes.
+The node's `inputs_that_a_probe_has_overtaken_are_still_applied`.
+
+## Cost
+
+None in bytes. An input of over about 65 bytes does not fit into a Probe.

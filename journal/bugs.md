@@ -76,8 +76,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 
 | Bug | State |
 | --- | --- |
-| [`slowing-down-adds-bytes`](bug-slowing-down-adds-bytes.md) | Partly mended |
-| [`refusals-after-a-shortage`](bug-refusals-after-a-shortage.md) | Partly mended |
+| [`slowing-down-adds-bytes`](bug-slowing-down-adds-bytes.md) | Mended |
+| [`refusals-after-a-shortage`](bug-refusals-after-a-shortage.md) | Mended |
 | [`retired-members`](bug-retired-members.md) | Mended |
 | [`etcd-token`](bug-etcd-token.md) | Mended |
 | [`lossy-server`](bug-lossy-server.md) | Open |
@@ -88,12 +88,12 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`cut-in-a-shortage`](bug-cut-in-a-shortage.md) | Open |
 | [`handover-in-outage`](bug-handover-in-outage.md) | Open |
 | [`browser-relay-death-pauses`](bug-browser-relay-death-pauses.md) | Mended |
-| [`fillers-before-half-a-second`](bug-fillers-before-half-a-second.md) | Open |
-| [`loss-slider-corrects`](bug-loss-slider-corrects.md) | Open |
-| [`throttle-homes-drops`](bug-throttle-homes-drops.md) | Open |
+| [`fillers-before-half-a-second`](bug-fillers-before-half-a-second.md) | Mended |
+| [`loss-slider-corrects`](bug-loss-slider-corrects.md) | Mended |
+| [`throttle-homes-drops`](bug-throttle-homes-drops.md) | Mended |
 | [`quarantined-again`](bug-quarantined-again.md) | Mended |
-| [`returning-players-drop-inputs`](bug-returning-players-drop-inputs.md) | Open |
-| [`ejection-while-all-are-short`](bug-ejection-while-all-are-short.md) | Open |
+| [`returning-players-drop-inputs`](bug-returning-players-drop-inputs.md) | Mended |
+| [`ejection-while-all-are-short`](bug-ejection-while-all-are-short.md) | Mended |
 | [`false-complaints-from-far-logins`](bug-false-complaints-from-far-logins.md) | Mended |
 | [`doubt-needs-everyone`](bug-doubt-needs-everyone.md) | Mended |
 | [`pull-of-log-is-displaced`](bug-pull-of-log-is-displaced.md) | Mended |

@@ -4,7 +4,7 @@
 
 use std::io::Write;
 use std::panic::{catch_unwind, resume_unwind};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::Duration;
 
 use surefoot_game::SessionId;
@@ -132,27 +132,5 @@ fn two_servers_of_six_that_lose_their_players_both_hand_over() {
         crowd.unreachable = [0, 3].map(|server| rig.configs[server].players.bind.ip()).into();
         let pause = crowd.play(6, |_| {});
         assert!(pause <= LIMIT || before > LIMIT, "two-lose-players: a pause of {pause:?}");
-    });
-}
-
-#[test]
-fn players_who_come_back_after_two_kills_lose_no_input() {
-    fails_in_most_runs("returning-players-drop-inputs", || {
-        // It runs no server, but keeps the other tests' clusters off the cores.
-        let rig = Rig::new(0);
-        std::fs::write(rig.file("scenario.toml"), include_str!("back-after-two-kills.toml"))
-            .unwrap();
-        let flags =
-            "trial scenario.toml --sessions 1500 --servers 5 --no-pin --rigour safety_and_pause";
-        let mut lab = Command::new(env!("CARGO_BIN_EXE_surefoot-lab"));
-        lab.args(flags.split(' ')).arg("--report=report.json").current_dir(rig.file(""));
-        lab.env("TMPDIR", rig.file("")).output().unwrap();
-        let report = std::fs::read(rig.file("report.json")).unwrap();
-        let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
-        assert_eq!(report["violations"], 0);
-        let mut verdicts = report["verdicts"].as_array().unwrap().iter();
-        let verdict =
-            verdicts.find(|it| it.to_string().contains("dropped on clean links")).unwrap();
-        assert!(verdict["held"] == true, "returning-players-drop-inputs: {verdict}");
     });
 }

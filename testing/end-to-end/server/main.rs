@@ -13,6 +13,7 @@ mod mistakes;
 mod player;
 mod quarantine;
 mod relays;
+mod returning;
 mod rig;
 mod stopping;
 mod store;

@@ -1,6 +1,5 @@
-//! A bug that is still open, and that only a game with large inputs shows.
+//! T6 for a game whose inputs take most of the bandwidth.
 
-use std::io::Write;
 use std::path::Path;
 use std::process::Command;
 
@@ -15,8 +14,6 @@ target = 'all'
 resource = 'network_in'
 share = 0.75";
 
-/// It is expected to break T6, and nothing of safety. That depends on timing, so a run in which T6
-/// holds only says so.
 #[test]
 fn play_slows_down_and_goes_on_with_three_quarters_of_the_bandwidth() {
     let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("heavy-{}", std::process::id()));
@@ -29,10 +26,5 @@ fn play_slows_down_and_goes_on_with_three_quarters_of_the_bandwidth() {
     std::fs::remove_dir_all(dir).unwrap();
     let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(report.contains(" 0 violations in "), "{report}");
-    if !report.contains("FAILED T6") {
-        // Unlike `eprintln!`, this is not hidden when the test passes.
-        let note =
-            "\nknown issue slowing-down-adds-bytes did not show. If it never does, it is mended\n";
-        std::io::stderr().write_all(note.as_bytes()).unwrap();
-    }
+    assert!(report.contains("ok     T6") && !report.contains("FAILED T6"), "{report}");
 }
