@@ -18,7 +18,8 @@ An earlier trial had the owner accept the overtaken Input instead. By itself tha
 
 ## Tests
 
-The node's `inputs_that_a_probe_has_overtaken_are_still_applied`.
+The node's `inputs_that_a_probe_has_overtaken_are_still_applied`, and `long_bursts_on_a_players_link_cost_no_input_that_got_through_in_time` in `testing/load`.
+The lab used to excuse what a burst cost a player who had not felt the throttle. It no longer does.
 
 ## Cost
 

@@ -52,3 +52,5 @@ and a silence or steady lateness of 100 ms counts as feeling the throttle.
 saw held up while its owner saw no trouble of its own, often in the throttle's first second. A few, we think, were on links that had not yet been told of a burst when the owner became overloaded and stopped telling.
 
 We thought of a longer grace instead. It would let a cheat hang in the air for longer, and no length would cover every burst.
+
+The grace turned out to be shorter than promised. Since [that was mended](bug-throttle-homes-drops.md), the lab excuses nothing for a burst, and `inputs_lost_to_bursts` is gone.

@@ -99,7 +99,6 @@ impl Tally {
             bystanders_disturbed: impact.bystanders_disturbed,
             pause_max_ms: impact.pause_max.ms(),
             inputs_dropped: impact.inputs_dropped,
-            inputs_lost_to_bursts: impact.inputs_lost_to_bursts,
             corrections: impact.corrections,
             protected_after_ms: servers.protected_after_ms.get(index).copied().flatten(),
             moves_while_all_were_short: servers.moves_while_all_were_short.get(&index).copied(),

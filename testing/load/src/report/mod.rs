@@ -322,8 +322,6 @@ pub struct FaultFigures {
     pub pause_max_ms: f64,
     /// Inputs that were never applied.
     pub inputs_dropped: u64,
-    /// The inputs that bursts on emulated links cost players who did not feel this throttle.
-    pub inputs_lost_to_bursts: u64,
     /// States that changed a client's prediction.
     pub corrections: u64,
     /// How many times a client that was playing had to log in again.

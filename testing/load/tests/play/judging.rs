@@ -71,35 +71,29 @@ fn the_emulated_path_is_subtracted_and_nothing_else() {
     assert!(slow.report.players.on_time_share < 0.01);
 }
 
-#[test]
-fn what_a_burst_costs_is_put_down_to_a_throttle_whenever_the_player_feels_that() {
-    let scenario = "duration_s = 13\n[defaults]\nnetwork = 'poor'\n[network.poor]\nrtt_ms = 300\n\
-        loss = 0.1\nloss_burst_packets = [51, 53]\n\
-        [fault]\nat_s = 2\nfor_s = 6\naction = 'throttle'\nresource = 'cpu'\nshare = 0.9\n";
-    let unfelt = Rig::new(scenario).play().report.faults.remove(0);
-    assert!(unfelt.inputs_lost_to_bursts > 10 * unfelt.inputs_dropped.max(1), "{unfelt:?}");
-    let slow = |it: &Passing| Some(if it.to_player && it.at_s > 2.0 { 120 } else { 0 });
-    let felt = Rig::new(scenario).meddling(slow).play().report.faults.remove(0);
-    assert!(felt.inputs_dropped > felt.inputs_lost_to_bursts, "{felt:?}");
+/// The inputs that are put down to a throttle, for players on this link.
+fn dropped_in_throttle(network: &str, meddle: fn(&Passing) -> Option<u64>) -> u64 {
+    let scenario = format!(
+        "duration_s = 13\n[defaults]\nnetwork = 'poor'\n[network.poor]\n{network}\n\
+        [fault]\nat_s = 2\nfor_s = 6\naction = 'throttle'\nresource = 'cpu'\nshare = 0.9\n"
+    );
+    Rig::new(&scenario).meddling(meddle).play().report.faults[0].inputs_dropped
 }
 
 #[test]
-fn bursts_hide_neither_a_throttles_losses_nor_a_short_delay() {
-    let throttled = |network: &str, meddle: fn(&Passing) -> Option<u64>| {
-        let scenario = format!(
-            "duration_s = 13\n[defaults]\nnetwork = 'poor'\n[network.poor]\n{network}\n\
-            [fault]\nat_s = 3\nfor_s = 5\naction = 'throttle'\nresource = 'cpu'\nshare = 0.9\n"
-        );
-        let fault = Rig::new(&scenario).meddling(meddle).play().report.faults.remove(0);
-        let idle = Rig::new(&scenario).play().report.faults.remove(0);
-        assert!(fault.inputs_dropped > idle.inputs_dropped, "{fault:?} {idle:?}");
-        assert!(fault.inputs_lost_to_bursts <= idle.inputs_lost_to_bursts, "{fault:?} {idle:?}");
-    };
+fn long_bursts_on_a_players_link_cost_no_input_that_got_through_in_time() {
+    let network = "rtt_ms = 300\nloss = 0.1\nloss_burst_packets = [36, 38]";
+    assert_eq!(dropped_in_throttle(network, |_| Some(0)), 0);
+}
+
+#[test]
+fn bursts_do_not_hide_a_throttles_losses() {
     let loses = |it: &Passing| (it.to_player || !during(it, 4.0, 4.6)).then_some(0);
-    throttled("rtt_ms = 20\nloss = 0.15\nloss_burst_packets = [3, 4]", loses);
-    throttled("rtt_ms = 300\nloss = 0.15\nloss_burst_packets = [3, 4]", loses);
-    let delays = |it: &Passing| Some(if it.to_player && it.at_s > 2.0 { 60 } else { 0 });
-    throttled("rtt_ms = 300\nloss = 0.03\nloss_burst_packets = [51, 53]", delays);
+    for rtt_ms in [20, 300] {
+        let network = format!("rtt_ms = {rtt_ms}\nloss = 0.15\nloss_burst_packets = [3, 4]");
+        let idle = dropped_in_throttle(&network, |_| Some(0));
+        assert!(dropped_in_throttle(&network, loses) > idle, "{rtt_ms} ms");
+    }
 }
 
 #[test]
