@@ -3,15 +3,11 @@
 
 use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
-use surefoot_node::Pass;
 use surefoot_node::admin;
 use surefoot_node::commands::{Lineage, MAX_PENDING_COMMANDS, Outcome};
-use surefoot_node::counters::Count;
-use surefoot_node::status::Condition;
-use surefoot_wire::Kind;
 
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
+use crate::cluster::{Cluster, Datagram, SERVERS, ports};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, longest_pause};
 use crate::overload::press;
@@ -158,7 +154,7 @@ fn players_who_cannot_reach_a_leader_play_on_while_all_servers_are_short_of_time
 #[test]
 #[should_panic(expected = "lossy-server")]
 fn a_server_that_loses_most_of_its_packets_gives_its_shards_away() {
-    for seed in 0..10 {
+    for seed in 0..40 {
         let mut cluster = warmed_up();
         let (leader, mut rng) = (cluster.leader(), Rng::new(seed));
         let crosses =
@@ -170,4 +166,3 @@ fn a_server_that_loses_most_of_its_packets_gives_its_shards_away() {
         assert_ne!(cluster.leader(), leader, "lossy-server, with seed {seed}");
     }
 }
-
