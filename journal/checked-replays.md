@@ -60,7 +60,7 @@ A follower that repeats the steps makes it two builds against one. So a candidat
 
 | Question | Options | Chosen |
 | --- | --- | --- |
-| What is proof? | Any state that fits the digest. But the old leader always has one, and so has a follower that was sent a snapshot. An odd leader that handed its shards over would then turn each successor odd | The follower says which ticks it replayed, and they must include all that failed here |
+| What is proof? | Any state that fits the digest. But the old leader always has one, and so has a follower that was sent a snapshot. An odd leader that handed its shards over would then turn each successor odd | The follower says how many steps it replayed, and they must include all that failed here |
 | How does a candidate give up its claim? | Wait 1.2 s to be displaced. Or lead and hand over, but the clients' resent inputs are stepped in the first pass | It sends the offer that a leader sends for a planned move. Followers needed no change. After 600 ms it leads, so that the shard cannot stall |
 | What of its other shards, and of later moves? | Refuse only the shard whose replay failed. But the next player to reach the spot may be in any shard | The whole server is unfit, as `other_rules`. Its other workers learn that by gossip |
 | What if the odd build is the mended one? | Stay unfit until restarted. Then the last old server would carry everybody, and could not be drained | The verdict lasts only while the follower that gave the proof is fit. Only the outvoted server with the lowest ID stands aside, since a cluster has room for the loss of one. `/readyz` still passes, or a rolling update would halt |
@@ -74,4 +74,4 @@ In that one run, at most one server stood aside whenever we looked, nobody was q
 in which it takes over a shard whose steps it replays alike, just before the verdict on another. A second odd server leads on, though `status` shows it as outvoted.
 Only a follower that ran every step could prevent these, and that is the cost that deferring them saves.
 
-A follower tells of its replay once. If that datagram is lost, or it had replayed the steps earlier, the candidate gets the state and no verdict.
+Such a build must now [be admitted](bug-odd-leader.md) by an operator. And [a verdict can no longer be lost](bug-verdict-told-once.md) on its way.

@@ -110,6 +110,24 @@ fn an_outvoted_successor_gives_way_and_makes_no_step() {
 }
 
 #[test]
+fn a_successor_is_outvoted_though_its_followers_first_answers_are_lost() {
+    let (mut cluster, [leader, odd, other]) = with_odd_successor(&DRIFTS);
+    let (old_epoch, _) = log_position(&mut cluster, other);
+    cluster.servers[leader].worker = None;
+    while log_position(&mut cluster, other).0 == old_epoch {
+        cluster.run(1);
+    }
+    for _ in 0..15 {
+        cluster.run(1);
+        cluster.to_peers.retain(|it| it.to != ports(odd).peers);
+    }
+    cluster.run_until(|it| it.placement.1.claim.is_none());
+    cluster.run(20);
+    assert_eq!(cluster.count(Count::Quarantines), 0);
+    assert!(load(&cluster, odd).outvoted);
+}
+
+#[test]
 fn an_outvoted_server_leads_again_once_the_server_that_outvoted_it_leaves() {
     let (mut cluster, [leader, odd, other]) = with_odd_successor(&DRIFTS);
     cluster.servers[leader].worker = None;
