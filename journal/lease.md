@@ -85,4 +85,4 @@ was accepted after the last free renewal, just as if the coordinator had made th
 
 ## What remains
 
-The operator's word is trusted, both in the flag and in starting a server under an old ID. The lease also trusts clocks to run at nearly the same rate, unless an answer [waits for a renewal](bug-suspended-together.md).
+The operator's word is trusted in the flag, but no longer [in starting a server under an old ID](bug-reused-id.md). The lease also trusts clocks to run at nearly the same rate, unless an answer [waits for a renewal](bug-suspended-together.md).

@@ -247,6 +247,28 @@ fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
 }
 
 #[test]
+fn an_id_that_is_started_at_another_address_does_not_vouch_that_its_old_server_has_stopped() {
+    let mut rig = Rig::started(3);
+    let admin = rig.admin(2);
+    wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+    // To the others, this is how it looks if the two are cut off and play on.
+    [0, 1].into_iter().for_each(|server| rig.signal(server, Signal::STOP));
+    [0, 1].into_iter().for_each(|server| rig.kill(server));
+    fs::remove_dir_all(&rig.configs[1].data).unwrap();
+    let mut elsewhere = rig.configs[1].admin.advertised();
+    elsewhere.set_port(elsewhere.port() + 1);
+    rig.configs[1].admin = elsewhere.into();
+    rig.start(1);
+    wait_until("shards have stalled, and the new server is up", || {
+        admin.preview_loss().is_ok_and(|all| !all.is_empty())
+            && admin.status().is_ok_and(|it| it.endpoints().len() == 4)
+    });
+    let refusal = rig.cli(&["accept-loss", "--yes"]).unwrap_err();
+    assert!(refusal.contains("servers 0, 1 (at its former address) may only be"), "{refusal}");
+    rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap();
+}
+
+#[test]
 fn every_secret_is_rotated_while_a_player_plays() {
     let mut rig = Rig::started(3);
     let (old, new) = (rig.secrets.clone(), Secrets::generate());

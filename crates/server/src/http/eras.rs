@@ -11,10 +11,10 @@ use axum::http::StatusCode;
 use surefoot_coordinator::Map;
 use surefoot_game::Era;
 use surefoot_node::admin::{Request, Response};
-use surefoot_node::map::{Placement, Proposal};
+use surefoot_node::map::{Placement, Proposal, ServerId};
 use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus, Status};
 use surefoot_node::store::Assignment;
-use surefoot_wire::ShardId;
+use surefoot_wire::{Epoch, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Refusal, Shared, store_loss};
@@ -134,14 +134,18 @@ async fn resume_stalled(hub: &Hub, absent_are_stopped: bool) -> Answer<Vec<Shard
         // Versions first: a shard that recovers after it was judged must fail its compare.
         let map = hub.coordinator.read(Map::clone);
         let status = status(hub).await?;
+        let moves = Moves::of_present_servers(hub, &status);
         let still_stalled: Vec<_> = stalled(&status).collect();
         let mut waiting = 0;
         old_eras.retain(|&shard, &mut old_era| {
             let at = still_stalled.binary_search_by_key(&shard, |it| it.id).ok();
             let leader = status.shards.get(usize::from(shard.0)).and_then(|it| it.leader);
+            let moved = moves.unknown_to_leader(&map, shard).len() as u16;
             let may_be_unaware = leader
                 .filter(|_| !absent_are_stopped)
-                .map_or(Placement::ABSENT_ARE_STOPPED, |it| status.too_few_for_lease(it));
+                .map_or(Placement::ABSENT_ARE_STOPPED, |it| {
+                    status.too_few_for_lease(it).saturating_sub(moved)
+                });
             let judged = at.map(|at| still_stalled[at]);
             let progress = advance(hub, &map, shard, old_era, judged, may_be_unaware);
             waiting += usize::from(progress == Progress::Waiting);
@@ -171,19 +175,44 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
                 .read(|map| map.placements.get(&shard.id).is_some_and(|(_, it)| it.loss_accepted))
         };
         let shards = stalled(&status).chain(status.shards.iter().filter(|it| is_resuming(it)));
-        let mut leaders = shards.filter_map(|it| it.leader);
-        let retired = hub.coordinator.read(|map| map.retired.len());
-        if leaders.all(|it| absent.len() + retired <= status.too_few_for_lease(it).into()) {
-            return Ok(());
-        } else if Instant::now() > deadline {
+        let (map, moves) =
+            (hub.coordinator.read(Map::clone), Moves::of_present_servers(hub, &status));
+        let enough =
+            shards.filter_map(|it| Some((it.id, it.leader?))).find_map(|(shard, leader)| {
+                let moved = moves.unknown_to_leader(&map, shard).into_iter();
+                let moved = moved.map(|it| format!("{} (at its former address)", it.0));
+                let unaware = Vec::from_iter(absent.iter().cloned().chain(moved));
+                (unaware.len() + map.retired.len() > status.too_few_for_lease(leader).into())
+                    .then_some(unaware)
+            });
+        let Some(unaware) = enough else { return Ok(()) };
+        if Instant::now() > deadline {
             let why = format!(
                 "nothing was done: servers {} may only be cut off, and are enough to go on \
                  confirming. Bring some back, or stop them all and add --absent-are-stopped",
-                absent.join(", ")
+                unaware.join(", ")
             );
             return Err(Refusal::new(StatusCode::CONFLICT, why));
         }
         sleep(CHECK_EVERY).await;
+    }
+}
+
+/// For each server that is up, the shards' epochs when its ID last started at a new address.
+struct Moves(Vec<(ServerId, BTreeMap<ShardId, Epoch>)>);
+
+impl Moves {
+    fn of_present_servers(hub: &Hub, status: &Status) -> Moves {
+        let present = status.servers.iter().filter(|it| !is_absent(it)).map(|it| it.member.id);
+        Moves(present.map(|id| (id, hub.coordinator.epochs_at_move(id))).collect())
+    }
+
+    /// The servers whose former processes may still run, and renew the lease of the shard's leader.
+    fn unknown_to_leader(&self, map: &Map, shard: ShardId) -> Vec<ServerId> {
+        let led = map.placements.get(&shard).and_then(|(_, it)| Some(it.active.as_ref()?.epoch));
+        let is_later =
+            |epochs: &BTreeMap<_, _>| led.is_some() && led <= epochs.get(&shard).copied();
+        self.0.iter().filter(|(_, epochs)| is_later(epochs)).map(|(id, _)| *id).collect()
     }
 }
 

@@ -1,0 +1,31 @@
+# `reused-id`
+
+Mended. `accept-loss` took a new server under an old ID for proof that the old one had stopped.
+
+## How it showed
+
+Two servers of three fall silent, and an operator starts one of their IDs on another machine. Only one server is then absent, so `accept-loss --yes` went ahead with no flag.
+Had the two only been cut off, they would have renewed each other's [leases](lease.md), and confirmed a second history. We reproduced the acceptance with real processes. The second history follows from the lease's rule, and was not run.
+
+## Cause
+
+The takeover counts the IDs that are unaware of the new era. But a leader that is cut off counts the processes that it knows, and one ID then stands on both sides.
+
+## Fix
+
+A server that registers at another address than its ID last had notes each shard's latest epoch, under `moved/ID` in the coordinator. A leader of a later epoch has read the registration.
+For any other leader, `accept-loss` counts that ID as absent, both in its refusal and in the number that the takeover waits for. `--absent-are-stopped` vouches for those too.
+
+A restart at the same address needs nothing: the old process has given that address up.
+
+## Tests
+
+`an_id_that_is_started_at_another_address_does_not_vouch_that_its_old_server_has_stopped`, with real processes.
+
+## Cost
+
+Two more writes to the coordinator when a server starts at a new address. Where addresses change at each restart, `accept-loss` needs the flag more often.
+
+## What is left
+
+Giving a new machine the address of one that still runs counts as a restart in place. An ID that is reused while an accepted loss is already waiting for absent servers counts as present.
