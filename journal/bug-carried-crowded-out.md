@@ -1,6 +1,6 @@
 # `carried-crowded-out`
 
-Open. Commands that are sent again after a loss can crowd out one that was pending at a new era, which is then called `lost` although it was applied.
+Mended. Commands that were sent again after a loss could crowd out one that was pending at a new era, which was then called `lost` although it was applied.
 
 ## How it showed
 
@@ -8,16 +8,25 @@ A command was pending at a new era, was applied, and its key left the recent one
 
 ## Cause
 
-Both kinds now share `CommandLog::carried` and its bound of 4,096. The guide says so, but that of `9de5545` gave the whole bound to the first kind.
+Both kinds shared `CommandLog::carried` and its bound of 4,096. The guide said so, but that of `9de5545` gave the whole bound to the first kind.
 
 ## Fix
 
-None yet. Each kind needs a list and a bound of its own, in rows and in backups.
+Each kind has a list and a bound of its own: `carried`, `resent`, and `salvaged` for those that were [applied just before a loss](bug-deposed-receipt.md).
+
+A full list used to give a false answer too, and now gives `unknown`. If `carried` or `salvaged` lets a key go, the log notes the era (`overflowed`), and calls no command of that era or an earlier one `lost` that may be among the [nameless](bug-latest-receipt.md).
+If it lets go of a receipt whose place another command may have taken, it notes that era as `disputed`, and calls no command of it `applied` by its place alone.
 
 ## Tests
 
-`commands_that_are_sent_again_do_not_crowd_out_one_that_was_pending_at_a_new_era`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+`commands_that_are_sent_again_do_not_crowd_out_one_that_was_pending_at_a_new_era`, in `crates/node/tests/behaviour/restores.rs`, and the model's `no_answer_is_false_once_the_lists_of_keys_are_full`.
+
+We also ran the model with bounds of 6 and of 20 in place of 4,096, for 24,000 orders each. That found several kinds of false answer in our first version, each after a list had overflowed, and none in the last.
 
 ## Cost
 
-None yet.
+The largest possible row is larger, by two lists of 4,096 keys with their receipts. An ordinary one grows by six bytes.
+
+## What is left
+
+In 5 of those 48,000 orders, all with full lists, a repeated import changed the log's lists of lost or pending commands. We did not trace that.

@@ -22,4 +22,4 @@ In `crates/node/tests/behaviour/restores.rs`, `a_lost_command_stays_lost_though_
 
 ## Cost
 
-About 45 bytes in a player's row for each such command, for good. They count towards the 4,096 carried commands that a player keeps.
+About 45 bytes in a player's row for each such command, for good. A player keeps 4,096 of them, in [a list of their own](bug-carried-crowded-out.md).

@@ -31,4 +31,5 @@ Beyond 2 s it counted as a wrong clock's, and barred nothing: after 3,000 kicks 
 The test is `a_flood_of_kicks_bars_the_tokens_from_before_it_and_none_from_after_it`, in `crates/node/tests/behaviour/missed_news.rs`.
 
 The mends of a deletion that is cut short, a client that sleeps through a loss, an import without `after` and the longer hold on saving were only read. None lost data in a new way.
-One answer is inexact: an import without `after` passes for a repeat if the player has that very state and was spared in this era. It changes nothing, but is not listed as refused.
+One answer was wrong: an import without `after` passed for a repeat if the player had that very state and was spared in this era. It counted as saved, though the backup's commands were not taken.
+A repeat must now find the backup's commands there too. The test is `an_import_that_names_no_restore_is_refused_for_a_spared_player_who_has_its_state`.

@@ -1,6 +1,6 @@
 # `latest-receipt`
 
-Open. A backend that keeps only a command's latest receipt can be told `lost` of a command that is applied.
+Mended. A backend that kept only a command's latest receipt could be told `lost` of a command that was applied.
 
 ## How it showed
 
@@ -13,12 +13,35 @@ The newer backup has forgotten the key, and the history in between never knew th
 
 ## Fix
 
-None. A true answer needs every key to be kept for ever. A fourth answer, `unknown`, would at least not be false, and has not been tried. A backend that keeps every receipt, as the guide now says, is safe.
+**The truth is kept for longer.** A log keeps 64 bits of the keys of the 512 commands before those that it lists. Such a *fingerprint* says `applied` whatever the receipt is. Commands before those are *nameless*.
+
+**Beyond that, the answer is `unknown`.** Once a key is gone, a command that was sent again and a new one leave the same bytes everywhere but at the backend. So no bounded log can tell them apart.
+To keep that answer rare, a log notes for each era how many of its first commands that era's history had too (`CommandLog::shared`). Only a command that it lacked can have been sent again there.
+So a restore that goes back leaves nothing unknown, and neither does the loss of an era in which the saved player had played.
+
+**A backend that keeps every receipt says so,** with `all_receipts`, and gets the answers that it got before.
+
+A restore prints no `Lost:` line for a command whose fate is unknown.
+
+| Option | Why not |
+| --- | --- |
+| Keep every key | A row would grow for ever, and it goes through the log at each login |
+| A Bloom filter of the forgotten keys | It can never say `applied` |
+| `unknown` for any receipt of an era that the log does not know | Every second restore would give it, for commands that are plainly lost |
 
 ## Tests
 
-`the_latest_receipt_of_a_command_that_was_sent_again_tells_its_fate_after_a_second_restore`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+In `crates/node/tests/behaviour/restores.rs`: `the_latest_receipt_of_a_command_that_was_sent_again_tells_its_fate_after_a_second_restore`, and the tests after it.
+With real processes, `a_fate_is_unknown_only_to_a_backend_that_may_have_dropped_a_receipt`.
+
+The model in `crates/node/src/commands/model.rs` now also has a backend that keeps only the latest receipt, and bursts that make commands nameless. With every receipt, it allows no `unknown` while no list is full.
+We also ran it with 2 listed keys and 2 fingerprints, for 24,000 orders of 60 acts. No answer was false.
 
 ## Cost
 
-None yet.
+Eight bytes in a row for each command beyond the listed ones, up to 4 KB, and a few for each era. A read and a backup show them too. Older rows, disks and backups still load.
+A backend must expect a fourth answer. Without `all_receipts`, it gets that for some commands that are really lost: in particular for a player with over 576 commands, if all its play in an era was lost.
+
+## What is left
+
+Two raw imports of different backups in one era, with commands between them, count as one history. `surefoot restore` begins an era each time.

@@ -36,8 +36,8 @@ About 20 bytes in a row for each carried command, and 35 for each lost one. Olde
 
 ## What is left
 
-A backend that keeps only the latest receipt can still be told `lost` in that one case. Beyond 4,096 carried or lost commands for one player, the oldest count as lost.
+In that one case, a backend that keeps only the latest receipt can be told `unknown`. So can any, beyond 4,096 carried or lost commands for one player.
 
 ## The attack
 
-Both leftovers give a wrong answer to a backend that follows the guide of `9de5545`. They are open as [`latest-receipt`](bug-latest-receipt.md) and [`carried-crowded-out`](bug-carried-crowded-out.md), each with a test.
+Both leftovers at first gave a wrong answer to a backend that follows the guide of `9de5545`. They are mended as [`latest-receipt`](bug-latest-receipt.md) and [`carried-crowded-out`](bug-carried-crowded-out.md).

@@ -1,6 +1,6 @@
 # `two-old-histories`
 
-Open. A command that a restore undid can be called `applied`, if `9de5545` began the player's history in two clusters.
+Partly mended. A command that a restore undid could be called `applied`, if `9de5545` began the player's history in two clusters.
 
 ## How it showed
 
@@ -12,12 +12,25 @@ This is [`early-receipt`](bug-early-receipt.md), in data that has no lineage. Th
 
 ## Fix
 
-None. Such receipts and backups do not say which cluster made them. An answer of `unknown` would not be false, and has not been tried.
+A restore is the one moment at which both logs are at hand. If both have lineage 0, and they share neither a command nor a later era, it marks era 0 as `disputed`. That mark stays through later restores and backups.
+A receipt of that era then gets `applied` or `lost` if the log has the key or [the fingerprint](bug-latest-receipt.md) of the command in its place, and otherwise `unknown`.
+A pending command of unknown fate is given up, and not applied twice.
+
+No better answer exists for a place whose key `9de5545` forgot. An old dump of the same history, with the backup restored over it, gives the same two logs, and there the command is applied.
 
 ## Tests
 
-`a_command_of_one_history_without_a_lineage_is_not_taken_for_one_of_another`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+In `crates/node/tests/behaviour/restores.rs`, `a_command_of_one_history_without_a_lineage_is_not_taken_for_one_of_another` and `a_command_whose_place_is_among_the_nameless_of_another_old_history_is_not_called_applied`.
+The model has `no_answer_is_false_after_a_restore_has_joined_two_histories_without_a_lineage`.
 
 ## Cost
 
-None yet.
+A restore in one cluster can look the same, if `9de5545` began the player and none of the backup's commands is still known. Commands of era 0 that the backup had long forgotten are then `unknown`, where they were rightly `applied`.
+Those since the backup, which are what a backend asks about, stay `lost`.
+
+## What is left
+
+The two logs may never meet: the cluster that gave the receipt is gone, and another's backup fills a third. Or `9de5545` itself made the restore.
+The log and the question are then, byte for byte, those of a command that the backup's own cluster applied and forgot. So the only answer that is never false is `unknown` for every command that `9de5545` forgot, which would break the promise for every upgraded cluster.
+
+`a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_backups`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.

@@ -24,4 +24,4 @@ Nothing beyond that of the other fix.
 
 ## The attack
 
-The answer after two restores is still wrong for a backend that asks with only its latest receipt: see [`latest-receipt`](bug-latest-receipt.md).
+The answer after two restores was still wrong for a backend that asks with only its latest receipt: see [`latest-receipt`](bug-latest-receipt.md).

@@ -103,8 +103,10 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 
 | Bug | State |
 | --- | --- |
-| [`carried-crowded-out`](bug-carried-crowded-out.md) | Open |
+| [`carried-crowded-out`](bug-carried-crowded-out.md) | Mended |
 | [`deposed-receipt`](bug-deposed-receipt.md) | Mended |
 | [`kick-misses-its-own-millisecond`](bug-kick-misses-its-own-millisecond.md) | Mended |
-| [`latest-receipt`](bug-latest-receipt.md) | Open |
-| [`two-old-histories`](bug-two-old-histories.md) | Open |
+| [`latest-receipt`](bug-latest-receipt.md) | Mended |
+| [`reused-id`](bug-reused-id.md) | Mended |
+| [`two-old-histories`](bug-two-old-histories.md) | Partly mended |
+| [`verdict-told-once`](bug-verdict-told-once.md) | Mended |

@@ -130,7 +130,11 @@ impl<G: Playtest> World<G> {
             self.tell_players_of_import(session, &state, &commands);
             let shard = self.cluster.shard_of(session);
             let after = eras.get(&shard).copied();
-            self.ask(shard, Request::Import { session, tick, state, commands, after }, None);
+            self.ask(
+                shard,
+                Request::Import { session, tick, state, commands: commands.into(), after },
+                None,
+            );
         }
     }
 

@@ -7,7 +7,10 @@ use surefoot_game::fixed::mix;
 use surefoot_game::{Era, Tick};
 use surefoot_wire::codec::Reader;
 
-use super::{CommandLog, Lineage, Outcome, RECENT_TICKS, REMEMBERED_COMMANDS, Receipt};
+use super::{
+    CommandLog, Lineage, MAX_FINGERPRINTS, MAX_KEPT_KEYS, Outcome, RECENT_TICKS,
+    REMEMBERED_COMMANDS, Receipt,
+};
 
 #[derive(Clone, Default)]
 struct Player {
@@ -27,6 +30,10 @@ struct World {
     /// The backend's record.
     receipts: BTreeMap<u128, Vec<(Receipt, Lineage)>>,
     next_key: u128,
+    /// How many commands come at once, now and then.
+    burst: usize,
+    /// The backend follows the older guide.
+    keeps_only_latest: bool,
 }
 
 impl World {
@@ -38,7 +45,7 @@ impl World {
     fn act(&mut self) {
         match self.below(16) {
             0..=2 => self.send_new(1),
-            3 => self.send_new(REMEMBERED_COMMANDS),
+            3 => self.send_new(self.burst),
             4 => self.play(1),
             5 | 6 => {
                 self.play(RECENT_TICKS + 1);
@@ -46,7 +53,10 @@ impl World {
                 self.play(1);
             }
             7 | 8 => self.copies.push(self.player.clone()),
-            9 | 10 => self.restore(),
+            9 | 10 => {
+                let backup = self.any_copy();
+                self.restore(backup);
+            }
             11 => self.go_back(),
             12 | 13 => self.send_lost_again(),
             _ => match self.below(5) {
@@ -74,13 +84,15 @@ impl World {
         if log.receipt(key, *tick).is_none() {
             log.push(key, [0; _]);
         }
-        self.receipts.entry(key).or_default().extend(log.receipt(key, *tick));
+        let receipts = self.receipts.entry(key).or_default();
+        receipts.retain(|_| !self.keeps_only_latest);
+        receipts.extend(log.receipt(key, *tick));
     }
 
     /// It also repeats some that are pending, as after a timeout.
     fn send_lost_again(&mut self) {
         for (key, outcome) in self.outcomes() {
-            if outcome != Outcome::Applied && self.below(2) == 0 {
+            if matches!(outcome, Outcome::Pending | Outcome::Lost) && self.below(2) == 0 {
                 self.send(key);
             }
         }
@@ -105,7 +117,7 @@ impl World {
 
     fn begin_era(&mut self) {
         self.last_era = self.last_era.next(0);
-        self.player.log.carry_pending(self.player.tick);
+        self.player.log.leave_era(self.player.tick);
         self.player.tick = self.last_era.first_tick();
     }
 
@@ -133,9 +145,8 @@ impl World {
         self.begin_era();
     }
 
-    fn restore(&mut self) {
-        let mut backup = self.any_copy();
-        backup.log.carry_pending(backup.tick);
+    fn restore(&mut self, mut backup: Player) {
+        backup.log.leave_era(backup.tick);
         self.begin_era();
         let is_sent_meanwhile = self.below(3) == 0;
         is_sent_meanwhile.then(|| self.send_lost_again());
@@ -148,23 +159,28 @@ impl World {
     fn outcomes(&self) -> Vec<(u128, Outcome)> {
         let outcomes = self.player.log.outcomes();
         let judge = |(&key, receipts): (_, &Vec<_>)| {
-            let mut each =
-                receipts.iter().map(|&(it, lineage)| outcomes.of(key, it, Some(lineage)));
-            (key, each.find(|it| *it != Outcome::Lost).unwrap_or(Outcome::Lost))
+            let each = receipts.iter().map(|&(it, lineage)| match self.keeps_only_latest {
+                true => outcomes.of(key, it, Some(lineage)),
+                false => outcomes.by_one_of_all(key, it, Some(lineage)),
+            });
+            (key, each.min().unwrap())
         };
         self.receipts.iter().map(judge).collect()
     }
 
-    fn check(&self) -> Result<(), String> {
+    /// Returns how many answers are unknown.
+    fn check(&self) -> Result<usize, String> {
         let Player { log, state, .. } = &self.player;
         let mut times = BTreeMap::<u128, (u32, u32)>::new();
         state.iter().for_each(|key| times.entry(*key).or_default().0 += 1);
         log.pending.iter().for_each(|(key, _)| times.entry(*key).or_default().1 += 1);
+        let mut unknown = 0;
         for (key, outcome) in self.outcomes() {
             match (outcome, times.get(&key).copied().unwrap_or_default()) {
                 (Outcome::Applied, (1, 0))
                 | (Outcome::Pending, (0, 1))
                 | (Outcome::Lost, (0, 0)) => {}
+                (Outcome::Unknown, (0 | 1, 0)) if log.nameless() > 0 => unknown += 1,
                 (_, times) => {
                     return Err(format!("{key} is {outcome:?}; taken, waiting: {times:?}"));
                 }
@@ -174,17 +190,81 @@ impl World {
         CommandLog::write(&mut bytes, log);
         assert_eq!(CommandLog::read(&mut Reader::new(&bytes)).as_ref(), Ok(log));
         assert!(log.is_plausible());
-        Ok(())
+        Ok(unknown)
+    }
+
+    fn new(seed: u64, burst: usize, keeps_only_latest: bool) -> World {
+        World { random: seed << 32, cluster_id: 1, burst, keeps_only_latest, ..World::default() }
+    }
+
+    /// Returns how many answers were unknown.
+    fn run(&mut self, steps: u32) -> usize {
+        let seed = self.random >> 32;
+        let step = |step| {
+            self.act();
+            self.check().unwrap_or_else(|why| panic!("seed {seed}, step {step}: command {why}"))
+        };
+        (0..steps).map(step).sum()
+    }
+
+    /// An older build began the player in two clusters. The first one's backup is restored into the
+    /// second, whose backend has only that cluster's receipts.
+    fn restore_another_old_history(&mut self) {
+        for _ in 0..2 {
+            self.copies = vec![std::mem::take(&mut self.player)];
+            self.receipts.clear();
+            for _ in 0..=self.below(4) {
+                let count = [1, self.burst][self.below(2)];
+                self.send_new(count);
+                let steps = self.below(2) as u64 * RECENT_TICKS + 1;
+                self.play(steps);
+            }
+            let pending = self.below(2);
+            self.send_new(pending);
+            self.player.log.lineage = Lineage(0);
+            self.player.log.fingerprints.clear();
+        }
+        self.receipts.values_mut().flatten().for_each(|(_, lineage)| *lineage = Lineage(0));
+        let backup = self.copies.remove(0);
+        self.restore(backup);
     }
 }
 
 #[test]
 fn an_applied_command_is_in_the_state_exactly_once_and_a_lost_one_is_not() {
     for seed in 0..400 {
-        let mut world = World { random: seed << 32, cluster_id: 1, ..World::default() };
-        for step in 0..80 {
-            world.act();
-            world.check().unwrap_or_else(|why| panic!("seed {seed}, step {step}: command {why}"));
-        }
+        assert_eq!(World::new(seed, REMEMBERED_COMMANDS, false).run(80), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_latest_receipt_alone_gets_no_false_answer_and_seldom_an_unknown_one() {
+    let has_unknown = |seed: &u64| World::new(*seed, REMEMBERED_COMMANDS, true).run(80) > 0;
+    assert!((0..400).filter(has_unknown).count() <= 4);
+}
+
+#[test]
+fn no_answer_is_false_once_commands_have_become_nameless() {
+    let burst = REMEMBERED_COMMANDS + MAX_FINGERPRINTS;
+    for seed in 0..30 {
+        World::new(seed, burst, true).run(80);
+        assert_eq!(World::new(seed, burst, false).run(80), 0, "seed {seed}, with every receipt");
+    }
+}
+
+#[test]
+fn no_answer_is_false_once_the_lists_of_keys_are_full() {
+    for seed in 0..6 {
+        World::new(seed, MAX_KEPT_KEYS * 2 / 3, seed % 2 == 0).run(60);
+    }
+}
+
+#[test]
+fn no_answer_is_false_after_a_restore_has_joined_two_histories_without_a_lineage() {
+    for seed in 0..400 {
+        let mut world = World::new(seed, REMEMBERED_COMMANDS, seed % 2 == 0);
+        world.restore_another_old_history();
+        world.check().unwrap_or_else(|why| panic!("seed {seed}: command {why}"));
+        world.run(20);
     }
 }

@@ -4,9 +4,9 @@
 //! dump, it reflects commands that this history has pending or lost, and it may have forgotten
 //! their keys. Those are recognised by the receipts that they were given.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use surefoot_game::Tick;
+use surefoot_game::{Era, Tick};
 
 use super::{CommandLog, Lineage, Outcome, Receipt};
 
@@ -15,27 +15,42 @@ impl CommandLog {
     /// backup lacks stays pending if it was, and is otherwise lost with the state that it changed.
     /// Restoring again changes nothing, so a repeated request reports the same losses.
     ///
-    /// The backup's own pending commands must have been carried.
+    /// The backup must have left its era.
     pub(crate) fn restored(&self, tick: Tick, backup: &CommandLog) -> CommandLog {
+        if self == backup && self.pending.is_empty() {
+            return self.clone();
+        }
         let mut ours = self.clone();
-        ours.carry_pending(tick);
+        ours.leave_era(tick);
         let in_this_history = |(key, receipt): (u128, Receipt)| (key, (receipt, ours.lineage));
         let applied = ours.applied.iter().copied().map(in_this_history);
 
-        let outcomes = backup.outcomes();
+        let mut log = backup.clone();
+        if ours.lineage == backup.lineage {
+            log.disputed.extend(&ours.disputed);
+        }
+        if ours.may_be_confused_with(backup) {
+            log.disputed.insert(Era(0));
+        }
+        let in_doubt = log.clone();
+        let outcomes = in_doubt.outcomes();
         let (mut recognised, mut numbers) = (BTreeSet::new(), BTreeSet::new());
+        let mut unknown = BTreeSet::new();
         for (key, (receipt, lineage)) in ours.earlier.iter().copied().chain(applied) {
-            if outcomes.has_forgotten(key, receipt, Some(lineage)) {
-                recognised.insert(key);
-                numbers.insert(receipt.number);
+            match outcomes.by_place(key, receipt, Some(lineage)) {
+                Outcome::Applied => {
+                    recognised.insert(key);
+                    numbers.insert(receipt.number);
+                }
+                Outcome::Unknown if outcomes.by_name(key).is_none() => drop(unknown.insert(key)),
+                _ => {}
             }
         }
+        unknown.retain(|key| !recognised.contains(key));
         let lacks = |key: &u128| {
-            !recognised.contains(key)
-                && outcomes.by_key.get(key).is_none_or(|outcome| *outcome == Outcome::Lost)
+            !recognised.contains(key) && !unknown.contains(key) && outcomes.by_name(*key).is_none()
         };
 
-        let mut log = backup.clone();
         if backup.applied.is_empty() && backup.lineage == Lineage::default() {
             log.lineage = ours.lineage;
         }
@@ -56,20 +71,101 @@ impl CommandLog {
         log.lost.extend(ours.earlier.iter().map(|&(key, (receipt, _))| (key, receipt)));
         let pending = BTreeSet::from_iter(log.pending.iter().map(|(key, _)| *key));
         log.lost.retain(|(key, _)| lacks(key) && !pending.contains(key));
+        // A pending command of unknown fate must not run, nor pass for the one that takes its place.
+        log.earlier.retain(|(key, (it, _))| !unknown.contains(key) || it.tick.era() == tick.era());
+        let given_up = || ours.pending_receipts(tick).filter(|(key, _)| unknown.contains(key));
+        log.earlier.extend(given_up().map(in_this_history));
         let lost = BTreeSet::from_iter(log.lost.iter().map(|(key, _)| *key));
         let is_placed =
             |key: &&u128| [&recognised, &pending, &lost].iter().any(|it| it.contains(key));
         log.carried.extend(ours.carried.iter().filter(is_placed));
+        // These stay, and we may have had no room to keep their first receipts.
+        if pending.len() > backup.pending.len() || !recognised.is_empty() {
+            log.overflowed = log.overflowed.max(ours.overflowed);
+        }
+        log.resent.extend(ours.resent.iter().filter(is_placed));
+        log.salvaged.extend(ours.salvaged.iter().filter(is_placed));
         // The backup's own list was wrong about these, and a repeat must not believe it.
         log.carried
             .extend(backup.lost.iter().map(|(key, _)| key).filter(|it| recognised.contains(it)));
-        log.trim();
+        log.lost.extend(given_up());
+
+        // The later receipts of those whose fate is unknown must not pass for lost.
+        let common = if unknown.is_empty() { ours.count_in_common(backup) } else { 0 };
+        ours.hand_on_shared(&mut log, common, tick.era());
+        log.trim(tick.era());
         log
+    }
+
+    /// Tells `log`, which replaces this one in `era`, what the eras that this history knows had of
+    /// its commands. The two have their first `common` ones in common.
+    fn hand_on_shared(&self, log: &mut CommandLog, common: u64, era: Era) {
+        // Commands that were confirmed in this era before the import were confirmed by our history.
+        let has_confirmed = !self.pending.is_empty()
+            || self.earlier.iter().any(|(_, (receipt, _))| receipt.tick.era() == era);
+        let all = log.next_number() - 1;
+        for (earlier, count) in self.shared.iter().filter(|_| common > 0) {
+            let known = log.shared.entry(*earlier).or_default();
+            *known = common.min(*count).max(*known);
+        }
+        if all > 0 {
+            log.shared.entry(era).or_insert(if has_confirmed { common } else { all });
+        }
+    }
+
+    /// Whether it has the backup's commands, as it does after that backup's import.
+    pub(crate) fn includes(&self, backup: &CommandLog) -> bool {
+        self.applied == backup.applied && self.pending.starts_with(&backup.pending)
+    }
+
+    /// Those of `lost` that cannot be among the nameless.
+    pub(crate) fn surely_lost(&self) -> Vec<(u128, Receipt)> {
+        let outcomes = self.outcomes();
+        let is_lost = |(key, receipt): &(u128, Receipt)| {
+            let lineages = outcomes.displaced_in(*key, receipt.tick.era());
+            lineages.iter().all(|it| outcomes.of(*key, *receipt, Some(*it)) == Outcome::Lost)
+        };
+        self.lost.iter().copied().filter(is_lost).collect()
+    }
+
+    /// The number of the last command in each era, but for those that a deposed leader may have applied.
+    fn last_numbers(&self) -> BTreeMap<Era, u64> {
+        let salvaged = BTreeSet::from_iter(&self.salvaged);
+        let listed = self.applied.iter().filter(|(key, _)| !salvaged.contains(key));
+        let receipts = self.forgotten.iter().chain(listed.map(|(_, receipt)| receipt));
+        receipts.map(|it| (it.tick.era(), it.number)).collect()
+    }
+
+    /// How many first commands the two histories are known to have in common.
+    fn count_in_common(&self, other: &CommandLog) -> u64 {
+        let theirs = other.last_numbers();
+        let ours = self.last_numbers().into_iter().filter(|_| self.lineage == other.lineage);
+        ours.filter_map(|(era, last)| Some(last.min(*theirs.get(&era)?))).max().unwrap_or(0)
+    }
+
+    /// Whether this history may have begun in another cluster than the backup's, with no lineage to
+    /// tell their receipts apart. Every cluster has an era 0, but names its later ones by the date.
+    fn may_be_confused_with(&self, backup: &CommandLog) -> bool {
+        if self.lineage != Lineage::default() || backup.lineage != Lineage::default() {
+            return false;
+        }
+        let (ours, theirs) = (self.last_numbers(), backup.last_numbers());
+        let has_same_era = ours.keys().any(|era| *era > Era(0) && theirs.contains_key(era));
+        let last_in_both = self.next_number().min(backup.next_number()) - 1;
+        let has_same_command = self
+            .fingerprint_of(last_in_both)
+            .is_some_and(|it| Some(it) == backup.fingerprint_of(last_in_both));
+        let has_receipts = self.listed_keys().next().is_some() || !self.lost.is_empty();
+        has_receipts && !backup.applied.is_empty() && !has_same_era && !has_same_command
     }
 
     /// Whether each command that `backup` has forgotten is one that this log has forgotten too, or
     /// has one of these `numbers`.
     fn accounts_for_forgotten(&self, backup: &CommandLog, numbers: &BTreeSet<u64>) -> bool {
+        // A command that a full list let go may not be counted among the forgotten.
+        if backup.overflowed.is_some() && self.count_in_common(backup) < backup.nameless() {
+            return false;
+        }
         let in_both = backup.forgotten.iter().filter_map(|theirs| {
             let ours = self.last_forgotten_in(theirs.tick.era())?;
             (self.lineage == backup.lineage).then_some(ours.number.min(theirs.number))

@@ -13,7 +13,7 @@ fn log(applied: impl IntoIterator<Item = u128>, pending: &[u128]) -> CommandLog 
 /// Both the player and its backup are at tick 10.
 fn restore(log: &CommandLog, backup: &CommandLog) -> CommandLog {
     let mut backup = backup.clone();
-    backup.carry_pending(Tick(10));
+    backup.leave_era(Tick(10));
     log.restored(Tick(10), &backup)
 }
 
@@ -61,7 +61,7 @@ fn a_receipt_tells_a_lost_command_from_a_forgotten_one() {
     let receipts = [1, 2, 3].map(|key| (key, ahead.listed_receipt(key, Tick(10)).unwrap()));
     let outcomes =
         |log: &CommandLog| receipts.map(|(key, receipt)| log.outcomes().of(key, receipt, None));
-    saved.carry_pending(Tick(10));
+    saved.leave_era(Tick(10));
     assert_eq!(outcomes(&saved), [Outcome::Applied, Outcome::Pending, Outcome::Lost]);
 
     // Others take the lost command's number, and push out every key.
@@ -73,7 +73,7 @@ fn a_receipt_tells_a_lost_command_from_a_forgotten_one() {
     assert_eq!(outcomes(&saved), [Outcome::Applied, Outcome::Applied, Outcome::Lost]);
 
     saved.push(300, [0; _]);
-    saved.carry_pending(Tick(10));
+    saved.leave_era(Tick(10));
     let mut bytes = Vec::new();
     CommandLog::write(&mut bytes, &saved);
     assert_eq!(CommandLog::read(&mut Reader::new(&bytes)), Ok(saved));

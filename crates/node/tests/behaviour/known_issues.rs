@@ -3,16 +3,14 @@
 
 use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
-use surefoot_node::admin;
-use surefoot_node::commands::{Lineage, MAX_PENDING_COMMANDS, Outcome};
+use surefoot_node::commands::{Lineage, Outcome};
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, longest_pause};
 use crate::overload::press;
-use crate::restores::{enter_new_era, later_backup, outcome, read, restore, send, visit};
-use crate::store::OFFLINE;
+use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
 
 fn assert_short(pause: u32, bug: &str) {
     assert!(pause <= 2 * SECOND, "{bug}: a pause of {pause} passes");
@@ -40,57 +38,16 @@ fn disks_that_go_back_by_less_than_a_second_are_noticed_without_two_witnesses() 
     assert!(cluster.placement == placement, "two-old-disks: the shard goes on from the copies");
 }
 
-#[test]
-#[should_panic(expected = "latest-receipt")]
-fn the_latest_receipt_of_a_command_that_was_sent_again_tells_its_fate_after_a_second_restore() {
-    let mut cluster = Cluster::playing();
-    let older = admin::Player { session: OFFLINE, ..read(&mut cluster, SessionId(0)).unwrap() };
-    let first = send(&mut cluster, 1);
-    let newer = later_backup(&mut cluster);
-    restore(&mut cluster, &older);
-    let latest = send(&mut cluster, 1);
-    restore(&mut cluster, &newer);
-    assert_eq!(outcome(&mut cluster, first), Outcome::Applied);
-    assert_eq!(outcome(&mut cluster, latest), Outcome::Applied, "latest-receipt");
-}
-
+/// The cluster that gave the receipt is gone, and its log never meets the backup.
 #[test]
 #[should_panic(expected = "two-old-histories")]
-fn a_command_of_one_history_without_a_lineage_is_not_taken_for_one_of_another() {
-    let without_lineage = |mut player: admin::Player| {
-        player.commands.as_mut().unwrap().lineage = Lineage(0);
-        player
-    };
-    let backup = without_lineage(later_backup(&mut Cluster::playing()));
+fn a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_backups() {
+    let backup = as_older_builds_left(later_backup(&mut Cluster::playing()));
+    let (key, receipt, _) = send(&mut Cluster::playing(), 1);
     let mut cluster = Cluster::playing();
-    let (key, receipt, _) = send(&mut cluster, 1);
-    visit(&mut cluster, |_| {});
-    let as_older_builds_left_it = without_lineage(read(&mut cluster, OFFLINE).unwrap());
-    let mut cluster = Cluster::playing();
-    restore(&mut cluster, &as_older_builds_left_it);
     restore(&mut cluster, &backup);
     let told = outcome(&mut cluster, (key, receipt, Lineage(0)));
-    assert_eq!(told, Outcome::Lost, "two-old-histories");
-}
-
-#[test]
-#[should_panic(expected = "carried-crowded-out")]
-fn commands_that_are_sent_again_do_not_crowd_out_one_that_was_pending_at_a_new_era() {
-    let mut cluster = Cluster::playing();
-    let gift = send(&mut cluster, 1);
-    enter_new_era(&mut cluster);
-    let backup = later_backup(&mut cluster);
-    assert_eq!(outcome(&mut cluster, gift), Outcome::Applied);
-    let send_burst = |cluster: &mut Cluster| {
-        for key in (1_000..).take(MAX_PENDING_COMMANDS) {
-            send(cluster, key);
-        }
-    };
-    send_burst(&mut cluster);
-    visit(&mut cluster, |_| {});
-    restore(&mut cluster, &backup);
-    send_burst(&mut cluster);
-    assert_eq!(outcome(&mut cluster, gift), Outcome::Applied, "carried-crowded-out");
+    assert_ne!(told, Outcome::Applied, "two-old-histories");
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::MemoryDisk;
 use surefoot_node::admin::{self, Failure, Request, Response};
-use surefoot_node::commands::{Lineage, Outcome, Receipt};
+use surefoot_node::commands::{
+    CommandLog, Lineage, MAX_FINGERPRINTS, MAX_PENDING_COMMANDS, Outcome, Receipt,
+};
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, SERVERS};
@@ -27,7 +29,7 @@ pub fn enter_new_era(cluster: &mut Cluster) {
 
 fn import_of(backup: &admin::Player, after: Era) -> Request {
     let admin::Player { session, tick, state, commands, .. } = backup.clone();
-    let commands = commands.unwrap_or_default();
+    let commands = Box::new(commands.unwrap_or_default());
     Request::Import { session, tick, state, commands, after: Some(after) }
 }
 
@@ -77,6 +79,22 @@ pub fn later_backup(cluster: &mut Cluster) -> admin::Player {
     let backup = read(cluster, OFFLINE).unwrap();
     assert!(!backup.commands.as_ref().unwrap().forgotten.is_empty());
     backup
+}
+
+fn commands(cluster: &mut Cluster) -> CommandLog {
+    read(cluster, OFFLINE).unwrap().commands.unwrap()
+}
+
+/// A backup from after so many commands that nothing is left of the earlier ones' keys.
+fn much_later_backup(cluster: &mut Cluster) -> admin::Player {
+    (10_000..).take(MAX_FINGERPRINTS).for_each(|key| command(cluster, key));
+    later_backup(cluster)
+}
+
+pub fn as_older_builds_left(mut player: admin::Player) -> admin::Player {
+    let log = player.commands.as_mut().unwrap();
+    (log.lineage, log.fingerprints) = (Lineage(0), Vec::new());
+    player
 }
 
 #[test]
@@ -242,4 +260,107 @@ fn a_lost_command_stays_lost_though_a_deposed_leader_gave_its_place_to_another()
     later_backup(&mut cluster);
     assert_eq!(outcome(&mut cluster, purchase), Outcome::Lost);
     assert_eq!(outcome(&mut cluster, (key, its_place, purchase.2)), Outcome::Applied);
+}
+
+#[test]
+fn the_latest_receipt_of_a_command_that_was_sent_again_tells_its_fate_after_a_second_restore() {
+    let mut cluster = Cluster::playing();
+    let older = admin::Player { session: OFFLINE, ..read(&mut cluster, SessionId(0)).unwrap() };
+    let first = send(&mut cluster, 1);
+    let newer = later_backup(&mut cluster);
+    restore(&mut cluster, &older);
+    let latest = send(&mut cluster, 1);
+    restore(&mut cluster, &newer);
+    assert_eq!(outcome(&mut cluster, first), Outcome::Applied);
+    assert_eq!(outcome(&mut cluster, latest), Outcome::Applied);
+}
+
+#[test]
+fn a_command_of_one_history_without_a_lineage_is_not_taken_for_one_of_another() {
+    let without_lineage = |mut player: admin::Player| {
+        player.commands.as_mut().unwrap().lineage = Lineage(0);
+        player
+    };
+    let backup = without_lineage(later_backup(&mut Cluster::playing()));
+    let mut cluster = Cluster::playing();
+    let (key, receipt, _) = send(&mut cluster, 1);
+    visit(&mut cluster, |_| {});
+    let as_older_builds_left_it = without_lineage(read(&mut cluster, OFFLINE).unwrap());
+    let mut cluster = Cluster::playing();
+    restore(&mut cluster, &as_older_builds_left_it);
+    restore(&mut cluster, &backup);
+    let told = outcome(&mut cluster, (key, receipt, Lineage(0)));
+    assert_eq!(told, Outcome::Lost);
+}
+
+#[test]
+fn commands_that_are_sent_again_do_not_crowd_out_one_that_was_pending_at_a_new_era() {
+    let mut cluster = Cluster::playing();
+    let gift = send(&mut cluster, 1);
+    enter_new_era(&mut cluster);
+    let backup = later_backup(&mut cluster);
+    assert_eq!(outcome(&mut cluster, gift), Outcome::Applied);
+    let send_burst = |cluster: &mut Cluster| {
+        for key in (1_000..).take(MAX_PENDING_COMMANDS) {
+            send(cluster, key);
+        }
+    };
+    send_burst(&mut cluster);
+    visit(&mut cluster, |_| {});
+    restore(&mut cluster, &backup);
+    send_burst(&mut cluster);
+    assert_eq!(outcome(&mut cluster, gift), Outcome::Applied);
+}
+
+#[test]
+fn a_command_that_may_have_had_an_earlier_receipt_among_the_nameless_is_not_called_lost() {
+    let mut cluster = Cluster::playing();
+    let older = admin::Player { session: OFFLINE, ..read(&mut cluster, SessionId(0)).unwrap() };
+    send(&mut cluster, 1);
+    let newer = much_later_backup(&mut cluster);
+    restore(&mut cluster, &older);
+    let (resent, fresh) = (send(&mut cluster, 1), send(&mut cluster, 2));
+    assert_eq!(restore(&mut cluster, &newer), []);
+    assert_eq!([resent, fresh].map(|it| outcome(&mut cluster, it)), [Outcome::Unknown; 2]);
+    let by_all = commands(&mut cluster).outcomes().by_one_of_all(fresh.0, fresh.1, Some(fresh.2));
+    assert_eq!(by_all, Outcome::Lost);
+}
+
+#[test]
+fn restores_that_only_go_back_leave_no_fate_unknown() {
+    let mut cluster = Cluster::playing();
+    let gift = send(&mut cluster, 1);
+    let backup = much_later_backup(&mut cluster);
+    let mut undone = Vec::new();
+    for key in 2..5 {
+        undone.push(send(&mut cluster, key));
+        visit(&mut cluster, |_| {});
+        assert_eq!(restore(&mut cluster, &backup), Vec::from_iter(2..=key));
+        assert!(undone.iter().all(|it| outcome(&mut cluster, *it) == Outcome::Lost));
+        assert_eq!(outcome(&mut cluster, gift), Outcome::Applied);
+    }
+}
+
+#[test]
+fn a_command_whose_place_is_among_the_nameless_of_another_old_history_is_not_called_applied() {
+    let backup = as_older_builds_left(later_backup(&mut Cluster::playing()));
+    let mut cluster = Cluster::playing();
+    let (key, receipt, _) = send(&mut cluster, 1);
+    visit(&mut cluster, |_| {});
+    let ours = as_older_builds_left(read(&mut cluster, OFFLINE).unwrap());
+    let mut cluster = Cluster::playing();
+    restore(&mut cluster, &ours);
+    restore(&mut cluster, &backup);
+    assert_eq!(outcome(&mut cluster, (key, receipt, Lineage(0))), Outcome::Unknown);
+}
+
+#[test]
+fn an_import_that_names_no_restore_is_refused_for_a_spared_player_who_has_its_state() {
+    let mut cluster = Cluster::playing();
+    cluster.players.clear();
+    enter_new_era(&mut cluster);
+    let admin::Player { session, tick, state, .. } = read(&mut cluster, SessionId(1)).unwrap();
+    let commands = CommandLog { pending: vec![(1, [0; _])], ..CommandLog::default() };
+    let import = Request::Import { session, tick, state, commands: commands.into(), after: None };
+    assert_eq!(answer(&mut cluster, import), REFUSED);
 }

@@ -1,7 +1,7 @@
 //! A player's commands, as the API and a backup show them.
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::{MAX_COMMAND_BYTES, SessionId, Tick};
+use surefoot_game::{Era, MAX_COMMAND_BYTES, SessionId, Tick};
 use surefoot_node::commands::{CommandLog, Lineage, Outcome, Receipt};
 use utoipa::ToSchema;
 
@@ -19,7 +19,7 @@ pub struct Commands {
     /// For each era, the last applied command that is no longer listed.
     #[serde(default)]
     pub forgotten: Vec<Commanded>,
-    /// The hashes of the keys of those that were pending at a new era, applied just before a loss, or sent again.
+    /// The hashes of the keys of those that were pending at a new era.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub carried: Vec<KeyHash>,
@@ -27,10 +27,47 @@ pub struct Commands {
     #[serde(default)]
     #[schema(value_type = u32)]
     pub lineage: Lineage,
-    /// Receipts that carried and lost commands were given, by which a restore recognises them.
+    /// Receipts that carried, resent, salvaged and lost commands were given, by which a restore recognises them.
     #[serde(default)]
     pub earlier: Vec<EarlierReceipt>,
+    /// The hashes of the keys of those that were listed as lost, and then sent again.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub resent: Vec<KeyHash>,
+    /// The hashes of the keys of those that were applied just before an accepted loss.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub salvaged: Vec<KeyHash>,
+    /// The first halves of the key hashes of the last commands that are no longer listed as applied.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub fingerprints: Vec<Fingerprint>,
+    /// For each era, the first commands of this history that the history of that era had too.
+    #[serde(default)]
+    pub shared: Vec<SharedCommands>,
+    /// The eras in which the receipt of an applied command may also have been given to a lost one.
+    #[serde(default)]
+    #[schema(value_type = Vec<u32>)]
+    pub disputed: Vec<Era>,
+    /// The last era in which `carried` or `salvaged` had no room for a command.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u32>)]
+    pub overflowed: Option<Era>,
 }
+
+/// What another era's history had in common with a player's present one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SharedCommands {
+    /// The era.
+    #[schema(value_type = u32)]
+    pub era: Era,
+    /// How many of the first commands.
+    pub count: u64,
+}
+
+/// The first 8 bytes of the BLAKE3 hash of a command's key, in hex.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fingerprint(#[serde(with = "hex")] pub [u8; 8]);
 
 /// A receipt that no longer says where its command is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -57,6 +94,10 @@ pub struct ConfirmedCommand {
     pub key: String,
     /// The answer that confirmed it.
     pub receipt: Commanded,
+    /// Says that the request has every receipt which the command was ever given. An answer is then
+    /// not `unknown` just because the command might have had an earlier one.
+    #[serde(default)]
+    pub all_receipts: bool,
 }
 
 /// What has become of a confirmed command.
@@ -69,6 +110,8 @@ pub enum CommandOutcome {
     Pending,
     /// The state does not reflect it, and will not unless it is sent again.
     Lost,
+    /// It is applied or lost, and the player has had too many commands since for anyone to tell which.
+    Unknown,
 }
 
 impl From<Outcome> for CommandOutcome {
@@ -77,6 +120,7 @@ impl From<Outcome> for CommandOutcome {
             Outcome::Applied => CommandOutcome::Applied,
             Outcome::Pending => CommandOutcome::Pending,
             Outcome::Lost => CommandOutcome::Lost,
+            Outcome::Unknown => CommandOutcome::Unknown,
         }
     }
 }
@@ -129,6 +173,11 @@ impl Commands {
             + self.forgotten.len()
             + self.carried.len()
             + self.earlier.len()
+            + self.resent.len()
+            + self.salvaged.len()
+            + self.fingerprints.len()
+            + self.shared.len()
+            + self.disputed.len()
     }
 }
 
@@ -157,6 +206,7 @@ impl From<CommandLog> for Commands {
             key_hash: KeyHash(key.to_le_bytes()),
             receipt: receipt.into(),
         };
+        let hashes = |keys: &[u128]| keys.iter().map(|key| KeyHash(key.to_le_bytes())).collect();
         Commands {
             applied: log.applied.into_iter().map(PastCommand::from).collect(),
             pending: log.pending.into_iter().map(pending).collect(),
@@ -166,9 +216,19 @@ impl From<CommandLog> for Commands {
                 .iter()
                 .map(|&Receipt { tick, number }| Commanded { tick, number, lineage: None })
                 .collect(),
-            carried: log.carried.iter().map(|key| KeyHash(key.to_le_bytes())).collect(),
+            carried: hashes(&log.carried),
             lineage: log.lineage,
             earlier: log.earlier.into_iter().map(earlier).collect(),
+            resent: hashes(&log.resent),
+            salvaged: hashes(&log.salvaged),
+            fingerprints: log.fingerprints.iter().map(|it| Fingerprint(it.to_le_bytes())).collect(),
+            shared: log
+                .shared
+                .into_iter()
+                .map(|(era, count)| SharedCommands { era, count })
+                .collect(),
+            disputed: log.disputed.into_iter().collect(),
+            overflowed: log.overflowed,
         }
     }
 }
@@ -182,14 +242,21 @@ impl From<&Commands> for CommandLog {
         let earlier = |&EarlierReceipt { key_hash: KeyHash(key), receipt }: &_| {
             (u128::from_le_bytes(key), (receipt.into(), receipt.lineage.unwrap_or_default()))
         };
+        let keys = |hashes: &[KeyHash]| hashes.iter().map(|it| u128::from_le_bytes(it.0)).collect();
         CommandLog {
             applied: commands.applied.iter().map(past).collect(),
             pending: commands.pending.iter().map(pending).collect(),
             lost: commands.lost.iter().map(past).collect(),
             forgotten: commands.forgotten.iter().map(|&receipt| receipt.into()).collect(),
-            carried: commands.carried.iter().map(|key| u128::from_le_bytes(key.0)).collect(),
+            carried: keys(&commands.carried),
             lineage: commands.lineage,
             earlier: commands.earlier.iter().map(earlier).collect(),
+            resent: keys(&commands.resent),
+            salvaged: keys(&commands.salvaged),
+            fingerprints: commands.fingerprints.iter().map(|it| u64::from_le_bytes(it.0)).collect(),
+            shared: commands.shared.iter().map(|it| (it.era, it.count)).collect(),
+            disputed: commands.disputed.iter().copied().collect(),
+            overflowed: commands.overflowed,
         }
     }
 }
