@@ -73,6 +73,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Imports and salvaged copies](told-imports.md) | How the checker's last two excuses became replays, and the false alarm of seed 288560 |
 | [A checker that is told](told-commands.md) | How the checker learns where commands were applied, what it verifies, and why slowed sessions get digests |
 | [Replaced fault tests](replaced-tests.md) | Which had become weaker, and whether the jump out of a call is sound |
+| [The ledger of losses](ledger-of-losses.md) | Each loss and wrong answer that the documents of `9de5545` admitted, and where it is mended or why it is no bug |
 | [What 100,000 seeds found](long-sweeps.md) | Two bugs in takeovers, some false alarms, and what is still open |
 | [Four seeds of 100,800](four-seeds.md) | False alarms, a handover that an outage of etcd still holds up, and three seeds of a shortage |
 | [Flap damping](flap-damping.md) | Why one player can no longer turn out worker after worker, and how long a server waits for the store after an outage |

@@ -57,7 +57,7 @@ and the scenario has an operator who takes it, 16 s after the second loss.
 
 **Patroni lost commits.** In one of three trials with a frozen primary, patroni 3.0.2 lost three seconds of confirmed commits. Its `etcd3` code renews the leader's key with a plain put if its cached view says that it leads,
 so the machine that woke overwrote its successor's key. The successor demoted itself, and both standbys went back to the old primary. The servers noticed at once, as they should, but the writes were gone.
-We had taken `synchronous_mode_strict` for enough. Patroni's code for etcd's older API renews the key by compare-and-set, so the lab and `deploy/` now use that. One frozen and one cut-off primary have passed with it, which is too few to show that the race is gone: the evidence is the code.
+We had taken `synchronous_mode_strict` for enough. Patroni's code for etcd's older API renews the key by compare-and-set, so the lab and `deploy/` now use that. One frozen and one cut-off primary have passed with it, which is too few to show that the race is gone. [A test of the race itself](ledger-of-losses.md#patroni) does.
 
 Logins come back before writes do. A promoted standby answers reads at once, but commits only when the other has found it, which took 1.4 s more in the first trial. The lab counts the store as away until it commits.
 

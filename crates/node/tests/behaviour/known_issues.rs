@@ -1,7 +1,6 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
-use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
 use surefoot_node::commands::{Lineage, Outcome};
 
