@@ -68,6 +68,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Why the checkers missed ten bugs](why-the-checkers-missed-ten.md) | Their common blind spots, and a check of the cures and of the changed tests |
 | [A search around eras and backups](search-after-loss.md) | What a restore and an accepted loss could still lose |
 | [Five findings left open](open-findings.md) | A stalled disk, many commands in flight, and the slow hover: which were the system's fault, and which the checker's |
+| [What the checker took on trust](stricter-checker.md) | New eras and late replies, and what it still cannot decide |
 | [A stale clock, and guessed commands](stale-clock-and-guessed-commands.md) | How a stalled follower made credit, and why the checker saw forks after a loss that were none |
 | [Waking after a loss](waking-after-a-loss.md) | Why a frozen leader waits before it answers, and how a backend learns of lost commands |
 | [Imports and salvaged copies](told-imports.md) | How the checker's last two excuses became replays, and the false alarm of seed 288560 |

@@ -26,6 +26,11 @@ impl Presence {
         }
     }
 
+    /// Whether so many accepted `losses` are enough for the new era that has just been shown.
+    pub fn is_explained_by(&self, losses: u32) -> bool {
+        losses >= self.losses_felt.max(1)
+    }
+
     /// Whether one of so many accepted `losses` can have ended `era`.
     pub fn may_have_left(&self, era: Era, losses: u32) -> bool {
         self.losses_felt < losses || self.shown.is_some_and(|(newest, _)| newest > era)

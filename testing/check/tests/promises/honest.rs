@@ -98,6 +98,19 @@ fn a_deposed_owner_is_still_judged_long_afterwards() {
 }
 
 #[test]
+fn a_relay_that_froze_is_still_judged_long_afterwards() {
+    let mut rig = Rig::new(HONEST);
+    rig.play(300);
+    rig.step_next();
+    let late = rig.reply();
+    rig.port = 2;
+    rig.play(3_000);
+    rig.port = 1;
+    rig.deliver(late);
+    rig.passes();
+}
+
+#[test]
 fn a_stalled_link_is_not_mistaken_for_a_fast_clock() {
     let mut rig = Rig::new(HONEST);
     rig.play(10);

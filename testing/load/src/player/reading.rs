@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use surefoot_game::{Playtest, SessionId, Time};
+use surefoot_game::{Playtest, SessionId, Tick, Time};
 use surefoot_node::admin::{Player, Request};
 use surefoot_node::commands::CommandLog;
 use surefoot_node::outbox::CommandList;
@@ -19,6 +19,10 @@ impl<G: Playtest> VirtualUser<G> {
 
     pub(super) fn read_all(&self, now: Time, stage: &mut Stage<G>) {
         self.sessions.iter().for_each(|session| self.read(now, session, stage));
+    }
+
+    pub fn saved_ticks(&self) -> impl Iterator<Item = (SessionId, Tick)> {
+        self.sessions.iter().filter_map(|it| Some((it.id, it.checker.saved()?.0)))
     }
 
     /// A player who has no saved state yet may rightly be missing, so it is not asked for.

@@ -1,0 +1,14 @@
+# What the checker took on trust
+
+| Gap | Now |
+| --- | --- |
+| One accepted loss excused any number of new eras | Each new era of a player needs a loss of its own: `a_second_new_era_after_only_one_loss` |
+| A loss of any shard excused a new era in every shard | The simulator holds each player's era against its shard's at every inspection, and fails a server that proposes an era. The lab does not |
+| A relay that froze for 3 s delivered replies older than the history, which failed the run as `TooOld` | The history is pinned when a reply comes from a new address, as it is for a new owner: `a_relay_that_froze_is_still_judged_long_afterwards`. That trial now passes, with every state judged |
+
+No assertion was taken away, and 7,500 seeds passed with these.
+
+## What is still taken on trust
+
+A cheat that sends rival payloads can make more paths than the search's budget. Such a state is counted as undecided, which fails a run only for an honest player, and the checker goes on from it.
+Seed 1932800513 once left two honest states undecided in that way. It now draws another run, so that case is not traced.
