@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::io;
+use std::mem::offset_of;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Release;
 use std::time::Duration;
@@ -11,8 +12,15 @@ use super::check;
 /// What [`hold_on_crash`] stores for a call to `exit`. Every signal's number is higher.
 pub(crate) const EXITED: i32 = -1;
 
-const FATAL_SIGNALS: [libc::c_int; 6] =
-    [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT];
+const FATAL_SIGNALS: [libc::c_int; 7] = [
+    libc::SIGSEGV,
+    libc::SIGBUS,
+    libc::SIGILL,
+    libc::SIGFPE,
+    libc::SIGTRAP,
+    libc::SIGABRT,
+    libc::SIGSYS,
+];
 
 // It is constant at first and has no destructor, so a signal handler may read it.
 thread_local! {
@@ -21,13 +29,21 @@ thread_local! {
 
 /// The time that a thread of this process has spent in user space.
 pub(crate) fn user_time(thread: libc::pid_t) -> io::Result<Duration> {
+    read_clock(thread, 1)
+}
+
+/// The time that it has run at all. Unlike its time in user space, this is exact.
+pub(crate) fn cpu_time(thread: libc::pid_t) -> io::Result<Duration> {
+    read_clock(thread, 2)
+}
+
+fn read_clock(thread: libc::pid_t, kind: libc::clockid_t) -> io::Result<Duration> {
     // The kernel's encoding of a thread's clock, as in `MAKE_THREAD_CPUCLOCK`. The C library's
     // `pthread_getcpuclockid` offers only the clock that includes time in the kernel.
     const PER_THREAD: libc::clockid_t = 4;
-    const USER_TIME: libc::clockid_t = 1;
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the kernel writes one `timespec`, and refuses a clock that does not exist.
-    check(unsafe { libc::clock_gettime(!thread << 3 | PER_THREAD | USER_TIME, &raw mut time) })?;
+    check(unsafe { libc::clock_gettime(!thread << 3 | PER_THREAD | kind, &raw mut time) })?;
     Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
@@ -45,6 +61,42 @@ pub(crate) fn hold_on_crash(crash: &'static AtomicI32) -> io::Result<()> {
     }
     // SAFETY: the handler takes nothing, and does not unwind.
     check(unsafe { libc::atexit(on_exit) }).map(drop)
+}
+
+/// From now on, a system call by which this thread would end, replace or signal a process raises
+/// SIGSYS instead. No handler could see the first two. Threads that it starts inherit this.
+pub(crate) fn trap_exits() -> io::Result<()> {
+    let mut filter = exit_filter();
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    rustix::thread::set_no_new_privs(true)?;
+    // Without the flag, older kernels take a filter for a sandbox, and slow the thread's stores down.
+    let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW);
+    // SAFETY: the kernel copies `program`, which points to `len` instructions.
+    let result = unsafe { libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program) };
+    check(result as libc::c_int).map(drop)
+}
+
+/// It guards against mistakes and not against malice, so it ignores other architectures' calls.
+fn exit_filter() -> Vec<libc::sock_filter> {
+    let op = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let load = |offset: usize| op(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset as u32, 0);
+    let skip_unless = |value, count| op(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, value, count);
+    let [allow, trap] =
+        [libc::SECCOMP_RET_ALLOW, libc::SECCOMP_RET_TRAP].map(|it| op(libc::BPF_RET, it, 0));
+    let mut filter = vec![load(offset_of!(libc::seccomp_data, nr))];
+    for call in [libc::SYS_exit_group, libc::SYS_execve, libc::SYS_execveat] {
+        filter.extend([skip_unless(call as u32, 1), trap]);
+    }
+    for (call, argument) in [(libc::SYS_kill, 1), (libc::SYS_tkill, 1), (libc::SYS_tgkill, 2)] {
+        // `abort` sends a fatal signal, and so does `on_signal` when it passes one on.
+        let mut by_signal = vec![load(offset_of!(libc::seccomp_data, args) + 8 * argument)];
+        by_signal.extend(FATAL_SIGNALS.iter().flat_map(|it| [skip_unless(*it as u32, 1), allow]));
+        by_signal.push(trap);
+        filter.push(skip_unless(call as u32, by_signal.len() as u8));
+        filter.extend(by_signal);
+    }
+    filter.push(allow);
+    filter
 }
 
 extern "C" fn on_signal(signal: libc::c_int, info: *mut libc::siginfo_t, _: *mut libc::c_void) {
