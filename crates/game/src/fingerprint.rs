@@ -19,6 +19,8 @@ const PLAYERS: u64 = 8;
 const INPUTS_PER_PLAYER: u32 = 16;
 /// Each input is held for long enough that a player gathers speed and meets obstacles.
 const STEPS_PER_INPUT: u32 = 32;
+/// How many steps the run makes. Each input's are followed by one with a filler.
+pub const FINGERPRINT_STEPS: u32 = PLAYERS as u32 * INPUTS_PER_PLAYER * (STEPS_PER_INPUT + 1);
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A call has failed if this many looks find it unfinished. A clock would also count the time for

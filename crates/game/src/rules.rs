@@ -31,7 +31,7 @@ impl std::fmt::Display for SessionId {
 ///
 /// No method should fail, whatever the bytes of an input or a command, because inputs come straight
 /// from players. If one does, that player is quarantined: a panic costs nothing more, and a loop or
-/// a crash also costs the server that met it.
+/// a crash also costs the server that met it. Steps that keep taking over 2 ms fail too.
 pub trait Game: Send + Sync + Sized + 'static {
     /// Names the game in logs and backups.
     const NAME: &'static str;

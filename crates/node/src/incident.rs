@@ -35,6 +35,8 @@ pub enum Cause {
     Crash,
     /// It returned another state than the server that first made the steps had.
     Mismatch,
+    /// It returned, but call after call took far too long. The server went on.
+    Slow,
 }
 
 /// What the game was asked to do.
@@ -52,6 +54,8 @@ pub enum Call {
     Position,
     /// To repeat the saved steps of a server that it was taking over from.
     Replay,
+    /// To show a state as JSON, or to read a command from JSON.
+    Json,
 }
 
 impl Incident {

@@ -18,6 +18,8 @@ pub struct Player {
     pub audit: Audit<Toy>,
     /// Whether the client's steps come out wrong.
     pub drifts: bool,
+    /// If set, it sends this for every tick.
+    pub input: Option<[u8; 3]>,
     /// If set, what it is sent is kept here, and not heard.
     pub held: Option<Vec<Vec<u8>>>,
     /// The last datagram that it was sent.
@@ -51,6 +53,7 @@ impl Player {
             client,
             audit,
             drifts: false,
+            input: None,
             held: None,
             heard,
             told_by: None,
@@ -71,6 +74,7 @@ impl Player {
         DRIFTS.set(self.drifts);
         while let Some(scheduled) = self.client.next_input_at(now).filter(|at| *at <= now)
             && let Some(input) = self.client.predicted().map(|(_, state)| Toy.play(&mut (), state))
+            && let input = self.input.unwrap_or(input)
             && let Some(tick) = self.client.push_input(now, input)
         {
             let sent = Sent { tick, scheduled, sent: now, client: self.id };

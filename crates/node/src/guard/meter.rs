@@ -1,0 +1,188 @@
+//! What each session's calls into the game cost, while some of them are long.
+//!
+//! Two clocks are kept apart. Time on the wall decides only what harms nobody: who waits for the next
+//! pass, and when a state is logged. A verdict goes by the time that the calls themselves have spent,
+//! for each step, so neither a starved worker nor a player who catches up can earn one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surefoot_game::{SessionId, TICK};
+
+/// A call that takes this long opens an account for its session.
+const LONG_CALL: Duration = Duration::from_micros(250);
+/// Calls are timed, and an account is kept, for this long after the last long one.
+const MEMORY: Duration = Duration::from_secs(1);
+/// What any step may spend: a fifth of a core for one player.
+const LEAST_ALLOWANCE: Duration = Duration::from_millis(2);
+/// Where all steps are costly, one may spend this many times the usual, up to a whole tick.
+const USUAL_STEPS_ALLOWED: u32 = 4;
+/// A session that has spent this much beyond its allowances is too slow.
+const MOST_EXCESS: Duration = Duration::from_millis(100);
+/// One call counts for no more, since a virtual machine may charge its own pause to the thread.
+const MOST_CHARGED: Duration = Duration::from_millis(20);
+/// Long calls may take this much of a pass. Heartbeats leave only at its end.
+const PASS_BUDGET: Duration = Duration::from_millis(20);
+/// Beyond the budget each session still gets so many steps, or the first in the queue would get all.
+const LEAST_STEPS_IN_PASS: u32 = 2;
+/// A takeover should have about this much to repeat for one session, at most.
+const MOST_REPLAY: Duration = Duration::from_millis(2);
+/// A game is cheap if that is enough for so many of its steps.
+const CHEAP_STEPS: u128 = 500;
+
+/// The clocks of the thread that calls the game. Each may start anywhere.
+pub trait Clocks: Send {
+    /// Real time. It is read around every timed call, so it must be cheap.
+    fn wall(&self) -> Duration;
+    /// The time that the thread has run, or has chosen to sleep. It stands still while the thread is
+    /// starved, throttled or frozen.
+    fn spent(&self) -> Duration;
+}
+
+pub(super) struct Meter {
+    clocks: Box<dyn Clocks>,
+    accounts: BTreeMap<SessionId, Account>,
+    /// A running estimate of the lower quartile of the steps' times.
+    usual_step: Option<Duration>,
+    /// Their mean, in which none counts for more than [`LONG_CALL`].
+    mean_step: Duration,
+    /// What the sessions with accounts have taken of this pass.
+    pass_took: Duration,
+    timing_until: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Account {
+    last_long_call_at: Duration,
+    excess: Duration,
+    /// What its steps have taken since this meter last asked for its state to be logged.
+    unlogged: Duration,
+    pass_took: Duration,
+    steps_in_pass: u32,
+}
+
+/// The clocks at the start of a call. The costlier one is read only for a session with an account.
+#[derive(Clone, Copy)]
+pub(super) struct Start {
+    wall: Duration,
+    spent: Option<Duration>,
+}
+
+impl Meter {
+    pub fn new(clocks: Box<dyn Clocks>) -> Meter {
+        Meter {
+            clocks,
+            accounts: BTreeMap::new(),
+            usual_step: None,
+            mean_step: Duration::ZERO,
+            pass_took: Duration::ZERO,
+            timing_until: None,
+        }
+    }
+
+    pub fn start(&self, session: SessionId) -> Start {
+        let spent = self.accounts.contains_key(&session).then(|| self.clocks.spent());
+        Start { spent, wall: self.clocks.wall() }
+    }
+
+    /// Charges a call that has returned. If the session is too slow, the error says why.
+    pub fn finish(
+        &mut self,
+        session: SessionId,
+        is_step: bool,
+        start: Start,
+    ) -> Result<(), String> {
+        let now = self.clocks.wall();
+        let took = now.saturating_sub(start.wall);
+        let usual = self.usual_step.unwrap_or_default();
+        if is_step {
+            self.note_step(took);
+        }
+        if took >= LONG_CALL {
+            self.accounts.entry(session).or_default().last_long_call_at = now;
+        }
+        let Some(account) = self.accounts.get_mut(&session) else { return Ok(()) };
+        self.pass_took += took;
+        account.pass_took += took;
+        account.steps_in_pass += u32::from(is_step);
+        account.unlogged += took * u32::from(is_step);
+        let Some(before) = start.spent else { return Ok(()) };
+        let spent = match took >= LONG_CALL {
+            true => self.clocks.spent().saturating_sub(before).min(MOST_CHARGED),
+            false => Duration::ZERO,
+        };
+        if spent >= LONG_CALL {
+            self.timing_until = Some(now + MEMORY);
+        }
+        let allowance = (usual * USUAL_STEPS_ALLOWED).clamp(LEAST_ALLOWANCE, TICK);
+        // Only a step pays an excess off, since the other calls come in any number.
+        account.excess = match is_step {
+            true => (account.excess + spent).saturating_sub(allowance),
+            false => account.excess + spent.saturating_sub(allowance),
+        };
+        if account.excess < MOST_EXCESS {
+            return Ok(());
+        }
+        self.accounts.remove(&session);
+        Err(format!("call after call took over {allowance:.1?}, and the last one {took:.1?}"))
+    }
+
+    fn note_step(&mut self, took: Duration) {
+        let usual = self.usual_step.unwrap_or(took).clamp(LONG_CALL, TICK);
+        self.usual_step = Some(if took > usual { usual * 9 / 8 } else { usual * 7 / 10 });
+        self.mean_step = (self.mean_step * 63 + took.min(LONG_CALL)) / 64;
+    }
+
+    pub fn expect_step_cost(&mut self, cost: Duration) {
+        (self.usual_step, self.mean_step) = (Some(cost), cost.min(LONG_CALL));
+    }
+
+    pub fn step_cost(&self) -> Duration {
+        self.usual_step.filter(|it| *it > LONG_CALL).unwrap_or(self.mean_step)
+    }
+
+    pub fn has_accounts(&self) -> bool {
+        !self.accounts.is_empty()
+    }
+
+    pub fn is_over_budget(&self) -> bool {
+        self.pass_took >= PASS_BUDGET
+    }
+
+    /// Whether the session may step in a pass that is over its budget.
+    pub fn has_share_left(&self, session: SessionId) -> bool {
+        self.accounts.get(&session).is_none_or(|it| {
+            it.excess.is_zero()
+                && it.steps_in_pass < LEAST_STEPS_IN_PASS
+                && it.pass_took < LEAST_ALLOWANCE
+        })
+    }
+
+    /// After how many steps of the mean cost a state should be logged. It is a power of two.
+    pub fn state_interval(&self) -> u64 {
+        let steps = MOST_REPLAY.as_nanos() / self.mean_step.as_nanos().max(1);
+        // A cheap game is left to the interval that its sizes call for.
+        1 << if steps < CHEAP_STEPS { steps.max(1).ilog2() } else { 63 }
+    }
+
+    /// Whether the session's own steps have cost so much that its state should be logged now.
+    pub fn poll_state_due(&mut self, session: SessionId) -> bool {
+        let account = self.accounts.get_mut(&session).filter(|it| it.unlogged >= MOST_REPLAY);
+        account.map(|it| it.unlogged = Duration::ZERO).is_some()
+    }
+
+    /// Ends a pass in which every call was timed. Returns whether that should go on.
+    pub fn end_pass(&mut self) -> bool {
+        let now = self.clocks.wall();
+        if *self.timing_until.get_or_insert(now + MEMORY) < now {
+            self.timing_until = None;
+            self.accounts.clear();
+        }
+        self.pass_took = Duration::ZERO;
+        self.accounts.retain(|_, it| {
+            (it.pass_took, it.steps_in_pass) = (Duration::ZERO, 0);
+            now <= it.last_long_call_at + MEMORY
+        });
+        self.timing_until.is_some()
+    }
+}
