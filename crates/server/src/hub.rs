@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 
 use crate::failovers::Failovers;
 use crate::rules::Rules;
+use crate::translator::Translator;
 use crate::view_servers::ViewServers;
 use crate::worker::{Control, Handle, Report};
 use crate::{Config, Secrets};
@@ -26,6 +27,7 @@ pub struct Hub {
     pub cluster: Cluster,
     pub me: Member,
     pub rules: Arc<dyn Rules>,
+    pub translator: Translator,
     pub coordinator: Coordinator,
     pub store: surefoot_store::Client,
     pub workers: Vec<Handle>,

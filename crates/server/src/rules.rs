@@ -6,14 +6,13 @@ use serde_json::Value;
 use surefoot_game::{Game, bytemuck};
 use surefoot_wire::view::Range;
 
-use crate::serve::process::catch_panic;
-
 /// A [`Game`] whose states can be shown, and whose commands can be written, as JSON.
 /// Deriving the two serde traits is all that it takes.
 pub trait Served: Game<State: Serialize, Command: DeserializeOwned> {}
 
 impl<G: Game<State: Serialize, Command: DeserializeOwned>> Served for G {}
 
+/// Only a [`crate::translator::Translator`] may call the methods that take a state or a command.
 pub(crate) trait Rules: Send + Sync {
     fn name(&self) -> &str;
     fn state_bytes(&self) -> usize;
@@ -38,20 +37,18 @@ impl<G: Served> Rules for G {
     }
 
     fn parse_command(&self, json: Value) -> serde_json::Result<Vec<u8>> {
-        let parsed = catch_panic(|| serde_json::from_value::<G::Command>(json));
-        let command =
-            parsed.ok_or_else(|| serde::de::Error::custom("the game's code panicked"))??;
+        let command = serde_json::from_value::<G::Command>(json)?;
         Ok(bytemuck::bytes_of(&command).to_vec())
     }
 
     fn view(&self, state: &[u8]) -> Option<Value> {
         let state = bytemuck::try_pod_read_unaligned::<G::State>(state).ok()?;
-        catch_panic(|| serde_json::to_value(state))?.ok()
+        serde_json::to_value(state).ok()
     }
 
     fn position_mm(&self, state: &[u8]) -> Option<[i64; 3]> {
         let state = bytemuck::try_pod_read_unaligned(state).ok()?;
-        catch_panic(|| self.position(&state))
+        Some(self.position(&state))
     }
 
     fn view_range(&self) -> Range {

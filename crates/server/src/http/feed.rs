@@ -20,6 +20,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use super::{Answer, Refusal, Shared, is_admitted};
 use crate::api::{Frame, Sighting, Subscription};
 use crate::hub::Hub;
+use crate::translator::Calls;
 use crate::unix_ms;
 
 /// A frame goes without the shards that take longer than this.
@@ -94,9 +95,10 @@ impl Subscriber {
         let mut frame = Frame { unix_ms: unix_ms(), players, missing_shards: vec![] };
         for (shard, response) in shards.into_iter().zip(self.hub.ask(&requests, PATIENCE).await) {
             match response {
-                Response::Players(players) => {
-                    frame.players.extend(players.iter().filter_map(|it| self.sighting(it)));
-                }
+                Response::Players(players) => match self.sightings(players).await {
+                    Some(sightings) => frame.players.extend(sightings),
+                    None => frame.missing_shards.push(shard),
+                },
                 Response::Positions(seen) => {
                     frame.players.extend(seen.into_iter().map(|(session, tick, position_mm)| {
                         Sighting { session, tick, position_mm, view: None, state: None }
@@ -108,14 +110,20 @@ impl Subscriber {
         self.frame = frame;
     }
 
-    fn sighting(&self, Player { session, tick, state, .. }: &Player) -> Option<Sighting> {
-        let rules = &self.hub.rules;
-        Some(Sighting {
-            session: *session,
-            tick: *tick,
-            position_mm: rules.position_mm(state)?,
-            view: (self.wants.view == Some(true)).then(|| rules.view(state)).flatten(),
-            state: (self.wants.state == Some(true)).then(|| hex::encode(state)),
-        })
+    async fn sightings(&self, players: Vec<Player>) -> Option<Vec<Sighting>> {
+        let (wants_view, wants_state) =
+            (self.wants.view == Some(true), self.wants.state == Some(true));
+        let sighting = move |game: &Calls, Player { session, tick, state, .. }| {
+            Some(Sighting {
+                session,
+                tick,
+                position_mm: game.position_mm(session, &state)?,
+                view: wants_view.then(|| game.view(session, &state)).flatten(),
+                state: wants_state.then(|| hex::encode(state)),
+            })
+        };
+        let all =
+            move |game: &Calls| players.into_iter().filter_map(|it| sighting(game, it)).collect();
+        self.hub.translator.run(all).await
     }
 }

@@ -2,11 +2,13 @@
 
 use std::cell::{Cell, OnceCell};
 use std::io::{self, IsTerminal};
+use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use surefoot_net::thread::{allowed_cores, pin_to_cores};
+use surefoot_net::thread::{allowed_cores, pin_to_cores, unpin};
 use surefoot_node::guard::Guard;
 use tokio::runtime::{Builder, Runtime};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -20,6 +22,9 @@ const DISK_THREADS: [&str; 2] = [OPENING_THREAD, "journal"];
 
 /// The other threads take about a fifteenth as much time as the workers.
 const WORKERS_PER_OTHER_CORE: usize = 8;
+
+/// Time for the log's thread to write the last lines.
+pub const LAST_WORDS: Duration = Duration::from_millis(10);
 
 thread_local! {
     /// The guard of the worker that runs on this thread.
@@ -71,6 +76,19 @@ pub fn catch_panic<T>(code: impl FnOnce() -> T) -> Option<T> {
     let outcome = catch_unwind(AssertUnwindSafe(code));
     IS_CATCHING.set(false);
     outcome.ok()
+}
+
+/// Replaces the process with a new run of the same command, with these variables added to its
+/// environment. Returns only if that fails.
+pub fn start_afresh(variables: &[(&str, String)]) {
+    std::thread::sleep(LAST_WORDS);
+    let run = |program| {
+        let mut command = std::process::Command::new(program);
+        command.args(std::env::args_os().skip(1)).envs(variables.iter().cloned()).exec()
+    };
+    // The new run would inherit this thread's cores, which leave out those of the workers.
+    let error = unpin().and_then(|()| std::env::current_exe()).map_or_else(|error| error, run);
+    tracing::error!("cannot start afresh: {error}");
 }
 
 /// Keeps this thread, and all that it starts, off the workers' cores, where each would make a few

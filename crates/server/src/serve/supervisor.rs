@@ -1,13 +1,22 @@
 //! Leaves the fingerprint's run behind if the game's code loops or crashes in it, so that the server starts.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
-use surefoot_game::Supervisor;
-use surefoot_net::thread::Watched;
+use surefoot_game::{FINGERPRINT_STEPS, Supervisor};
+use surefoot_net::thread::{Watched, cpu_time, trap_exits};
 
 #[derive(Default)]
 pub struct FingerprintSupervisor {
     thread: OnceLock<Watched>,
+    cpu_time: OnceLock<Duration>,
+}
+
+impl FingerprintSupervisor {
+    /// What a step cost in that run, if it came to its end.
+    pub fn step_cost(&self) -> Option<Duration> {
+        self.cpu_time.get().map(|all| *all / FINGERPRINT_STEPS)
+    }
 }
 
 impl Supervisor for FingerprintSupervisor {
@@ -15,8 +24,11 @@ impl Supervisor for FingerprintSupervisor {
         // If threads cannot be watched, the first worker fails to start and says so.
         if let Ok(thread) = Watched::this_thread() {
             self.thread.get_or_init(|| thread);
+            trap_exits().ok();
         }
+        let before = cpu_time();
         run();
+        self.cpu_time.get_or_init(|| cpu_time() - before);
     }
 
     fn has_crashed(&self) -> bool {

@@ -1,0 +1,140 @@
+//! Looking at a thread that runs the game's code, for a call that crashes, never returns, or is long.
+
+use std::time::Duration;
+
+use surefoot_net::thread::{Watched, sleep};
+
+pub const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// A call that has run for this long is taken for a loop. A step takes about a microsecond.
+const LOOP_AFTER: Duration = Duration::from_millis(40);
+/// A call that has slept for this long will never wake. A game has no cause to sleep at all, but one
+/// that allocates may wait briefly for the allocator's lock.
+pub const HUNG_AFTER: Duration = Duration::from_millis(150);
+/// A call is long if it goes on for this time after a look, and runs for half of that or sleeps.
+const SECOND_LOOK_AFTER: Duration = Duration::from_micros(500);
+
+/// `Call` tells one call from every other.
+pub struct Lookout<Call> {
+    thread: Watched,
+    hung_after: Duration,
+    running: Stopwatch<Call>,
+    sleeping: Stopwatch<Call>,
+    slept: Duration,
+    /// What the last look took beyond its wait, so that looks stay [`LOOK_EVERY`] apart.
+    overran: Duration,
+}
+
+pub enum Finding<Call> {
+    Nothing,
+    /// The thread has ended, outside any call.
+    Ended,
+    Long {
+        is_asleep: bool,
+    },
+    /// It loops or hangs, as the text says.
+    Stuck(Call, String),
+    /// It is being held, for the reason given.
+    Crashed(String),
+}
+
+impl<Call: Copy + PartialEq> Lookout<Call> {
+    pub fn new(thread: Watched, hung_after: Duration) -> Self {
+        let (running, sleeping) = (Stopwatch::NEW, Stopwatch::NEW);
+        Lookout {
+            thread,
+            hung_after,
+            running,
+            sleeping,
+            slept: Duration::ZERO,
+            overran: Duration::ZERO,
+        }
+    }
+
+    /// Waits until the next look is due, and takes it.
+    pub fn look(&mut self, current_call: impl Fn() -> Option<Call>) -> Finding<Call> {
+        std::thread::sleep(LOOK_EVERY - std::mem::take(&mut self.overran));
+        if let Some(how) = self.thread.crash() {
+            return Finding::Crashed(how);
+        }
+        let Ok(user_time) = self.thread.user_time() else {
+            let crashed = current_call().map(|_| Finding::Crashed("it ended its thread".into()));
+            return crashed.unwrap_or(Finding::Ended);
+        };
+        let call = current_call();
+        let finding =
+            call.map_or(Finding::Nothing, |it| self.look_again(|| current_call() == Some(it)));
+        if matches!(finding, Finding::Long { is_asleep: true }) {
+            self.slept += LOOK_EVERY;
+        }
+        let (ran, waited) =
+            (self.running.observe(call, user_time), self.sleeping.observe(call, self.slept));
+        let stuck = |after| format!("it had not returned after {after}");
+        match call {
+            Some(call) if ran >= LOOP_AFTER => {
+                Finding::Stuck(call, stuck(format!("{LOOP_AFTER:?} of CPU time")))
+            }
+            Some(call) if waited >= self.hung_after => {
+                Finding::Stuck(call, stuck(format!("{:?} asleep", self.hung_after)))
+            }
+            _ => finding,
+        }
+    }
+
+    /// A thread that has only lost its core in a call neither runs nor sleeps.
+    fn look_again(&mut self, goes_on: impl Fn() -> bool) -> Finding<Call> {
+        let cpu_time = |it: &Self| it.thread.cpu_time().unwrap_or_default();
+        let before = cpu_time(self);
+        sleep(SECOND_LOOK_AFTER);
+        self.overran = SECOND_LOOK_AFTER;
+        let is_asleep = goes_on() && self.thread.is_asleep();
+        let has_run = cpu_time(self).saturating_sub(before) >= SECOND_LOOK_AFTER / 2;
+        if (is_asleep || has_run) && goes_on() {
+            Finding::Long { is_asleep }
+        } else {
+            Finding::Nothing
+        }
+    }
+}
+
+/// How long one call has really run. A worker that is frozen, starved or waiting for a page may be
+/// in an innocent player's step for any length of wall time, so only time in user space counts.
+struct Stopwatch<Call> {
+    call: Option<Call>,
+    user_time: Duration,
+    ran: Duration,
+}
+
+impl<Call: PartialEq> Stopwatch<Call> {
+    const NEW: Self = Stopwatch { call: None, user_time: Duration::ZERO, ran: Duration::ZERO };
+
+    fn observe(&mut self, call: Option<Call>, user_time: Duration) -> Duration {
+        // A virtual machine that was paused may charge the whole pause to the thread at once.
+        let gained = user_time.saturating_sub(self.user_time).min(LOOK_EVERY);
+        let ran =
+            if call.is_some() && call == self.call { self.ran + gained } else { Duration::ZERO };
+        *self = Stopwatch { call, user_time, ran };
+        ran
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each look is the call that the worker was in, and its user time in milliseconds.
+    fn is_a_loop(looks: impl IntoIterator<Item = (Option<u64>, u64)>) -> bool {
+        let mut stopwatch = Stopwatch::NEW;
+        let mut looks = looks.into_iter();
+        looks.any(|(call, ms)| stopwatch.observe(call, Duration::from_millis(ms)) >= LOOP_AFTER)
+    }
+
+    #[test]
+    fn only_one_call_that_keeps_running_is_a_loop() {
+        assert!(is_a_loop((0..6).map(|nth| (Some(1), nth * 10))));
+        assert!(is_a_loop((0..60).map(|nth| (Some(1), nth))), "a loop on a crowded core");
+        assert!(!is_a_loop((0..500).map(|_| (Some(1), 7))), "starved in a step");
+        assert!(!is_a_loop([(Some(1), 0), (Some(1), 5_000), (Some(1), 5_000)]), "a paused machine");
+        assert!(!is_a_loop((0..500).map(|nth| (Some(nth), nth * 10))), "busy with many steps");
+        assert!(!is_a_loop((0..500).map(|nth| (None, nth * 10))), "busy in the engine");
+    }
+}

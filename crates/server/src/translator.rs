@@ -1,0 +1,169 @@
+//! The thread that runs the game's code for the HTTP API: states to JSON, and JSON to commands.
+//!
+//! It has a watchdog, as a worker does. Once a player has been reported, no server shows the game that
+//! player's state again, so a backend that tries the next server does not end that one too.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use parking_lot::Mutex;
+use serde_json::Value;
+use surefoot_coordinator::{Coordinator, Record};
+use surefoot_game::SessionId;
+use surefoot_node::guard::Guard;
+use surefoot_node::incident::{Call, Cause};
+use surefoot_node::map::{ServerId, Version};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::rules::Rules;
+use crate::serve::process;
+use crate::worker::disks::Disks;
+use crate::worker::watchdog;
+
+const QUEUED_JOBS: usize = 256;
+/// Longer than a worker's, since this code allocates all the time, and a starved thread may hold the
+/// allocator's lock. No input waits meanwhile.
+const HUNG_AFTER: Duration = Duration::from_secs(1);
+/// The thread is stuck for as long as its watchdog waits for the coordinator.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+type Job = Box<dyn FnOnce(&Calls) + Send>;
+
+pub struct Translator(mpsc::Sender<Job>);
+
+/// The game, as a job may call it.
+pub struct Calls {
+    rules: Arc<dyn Rules>,
+    guard: Arc<Guard>,
+    reports: Arc<Mutex<Reports>>,
+    server: ServerId,
+    coordinator: Coordinator,
+}
+
+#[derive(Default)]
+struct Reports {
+    last: Version,
+    /// Of each player who has not been released since.
+    by_session: BTreeMap<SessionId, (Version, Call)>,
+}
+
+impl Translator {
+    pub fn start(
+        rules: Arc<dyn Rules>,
+        server: ServerId,
+        coordinator: Coordinator,
+        disks: Disks,
+    ) -> Result<Translator> {
+        let (sender, mut jobs) = mpsc::channel::<Job>(QUEUED_JOBS);
+        let (guard, reports) = (Arc::new(Guard::new(1)), Arc::<Mutex<Reports>>::default());
+        let followed = reports.clone();
+        coordinator.subscribe(move |record| followed.lock().follow(record));
+        let run = move || {
+            watchdog::watch_this_thread(
+                &guard,
+                server,
+                &coordinator,
+                disks,
+                Disks::default(),
+                HUNG_AFTER,
+            );
+            process::catch_panics_under(guard.clone());
+            let calls = Calls { rules, guard, reports, server, coordinator };
+            while let Some(job) = jobs.blocking_recv() {
+                job(&calls);
+            }
+        };
+        let thread = std::thread::Builder::new().name("translator".into());
+        thread.spawn(run).context("cannot start a thread")?;
+        Ok(Translator(sender))
+    }
+
+    /// `None` if the thread is stuck.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Calls) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        let job = move |calls: &Calls| {
+            if !reply.is_closed() {
+                reply.send(job(calls)).ok();
+            }
+        };
+        let asked = async {
+            self.0.send(Box::new(job)).await.ok()?;
+            answer.await.ok()
+        };
+        tokio::time::timeout(PATIENCE, asked).await.ok()?
+    }
+}
+
+impl Calls {
+    pub fn view(&self, session: SessionId, state: &[u8]) -> Option<Value> {
+        self.look_at(session, Call::Json, || self.rules.view(state))
+    }
+
+    pub fn position_mm(&self, session: SessionId, state: &[u8]) -> Option<[i64; 3]> {
+        self.look_at(session, Call::Position, || self.rules.position_mm(state))
+    }
+
+    pub fn parse_command(&self, session: SessionId, json: Value) -> Result<Vec<u8>> {
+        if self.reported_call(session) == Some(Call::Json) {
+            bail!("the game's JSON code has failed on this player: release it, or give `hex`");
+        }
+        Ok(self.call(session, Call::Json, || self.rules.parse_command(json))??)
+    }
+
+    fn look_at<T>(
+        &self,
+        session: SessionId,
+        call: Call,
+        code: impl FnOnce() -> Option<T>,
+    ) -> Option<T> {
+        match self.reported_call(session) {
+            Some(_) => None,
+            None => self.call(session, call, code).ok()?,
+        }
+    }
+
+    /// It also tells the guard which reports this answer has taken into account.
+    fn reported_call(&self, session: SessionId) -> Option<Call> {
+        let reports = self.reports.lock();
+        self.guard.note_report(reports.last);
+        reports.by_session.get(&session).map(|(_, call)| *call)
+    }
+
+    fn call<T>(&self, session: SessionId, call: Call, code: impl FnOnce() -> T) -> Result<T> {
+        let outcome = self.guard.run(session, call, code);
+        self.guard.end_pass();
+        let incident = match outcome {
+            Ok(value) => return Ok(value),
+            Err(incident) => incident,
+        };
+        let error = anyhow!("the game's code failed: {}", incident.message);
+        if incident.cause == Cause::Slow {
+            // It holds up every other player's reads, and only a report can reach its owner.
+            let (coordinator, server) = (self.coordinator.clone(), self.server);
+            let last_read = self.guard.last_report();
+            let report = move || coordinator.report_crash(server, last_read, &incident);
+            std::thread::Builder::new().name("report".into()).spawn(report)?;
+        }
+        Err(error)
+    }
+}
+
+impl Reports {
+    fn follow(&mut self, record: Record) {
+        match record {
+            Record::CrashReport(report, incident) => {
+                self.last = report;
+                self.by_session.insert(incident.session, (report, incident.call));
+            }
+            Record::Release(report, session) => {
+                self.by_session.retain(|it, (last, _)| *it != session || *last > report);
+            }
+            _ => {}
+        }
+    }
+}
