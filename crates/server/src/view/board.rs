@@ -8,6 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use surefoot_game::Time;
 use surefoot_view::{Counters, Snapshot, ViewServer};
 
+use super::bars::Bars;
 use crate::Secrets;
 
 pub struct Board {
@@ -16,6 +17,7 @@ pub struct Board {
     /// The latest. Readers clone the pointer, and let go of the lock.
     pub snapshot: Mutex<Arc<Snapshot>>,
     pub report: Mutex<Report>,
+    pub bars: Mutex<Bars>,
     pub feed_bytes: AtomicU64,
     started_at: Instant,
 }
@@ -36,6 +38,7 @@ impl Board {
             secrets: secrets.into(),
             snapshot: Mutex::default(),
             report: Mutex::default(),
+            bars: Bars::inherited().into(),
             feed_bytes: 0.into(),
             started_at: Instant::now(),
         }

@@ -114,7 +114,8 @@ impl Feed {
     /// One frame, and when it was asked for.
     async fn ask(&self, server: &str) -> Result<(Time, Frame)> {
         let (ViewServer { players, admin }, asked_at) = (self.board.me, self.board.now());
-        let request = self.get(server, FRAME_PATH).query(&Asker { players, admin });
+        let barred = self.board.bars.lock().players();
+        let request = self.get(server, FRAME_PATH).query(&Asker { players, admin, barred });
         let bytes = request.send().await?.error_for_status()?.bytes().await?;
         self.board.feed_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok((asked_at, Frame::read(&bytes).context("the frame cannot be read")?))

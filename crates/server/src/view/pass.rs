@@ -1,5 +1,6 @@
 //! The thread that serves clients: it takes their packets, and sends the views that are due.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_game::{Game, Presence, Time};
@@ -7,7 +8,7 @@ use surefoot_net::{Endpoint, Inbox, UdpEndpoint, thread, wait_readable};
 use surefoot_view::Watchers;
 
 use super::board::{Board, Report};
-use crate::serve::process::catch_panic;
+use super::watchdog::{Asking, watch_this_thread};
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 /// The sleep after catching up. It makes batches.
@@ -15,11 +16,16 @@ const GATHER: Duration = Duration::from_millis(1);
 /// Batches received before sending gets a turn, so that a flood cannot stop the views.
 const RECEIVE_TURN: usize = 8;
 
-pub fn run(game: &impl Game, mut watchers: Watchers, mut endpoint: UdpEndpoint, board: &Board) {
-    // Otherwise one player's state could end every view server in turn.
-    let may_see = |viewer: &Presence, other: &Presence| {
-        catch_panic(|| game.may_see(viewer, other)).unwrap_or(false)
-    };
+pub fn run(
+    game: Arc<impl Game>,
+    mut watchers: Watchers,
+    mut endpoint: UdpEndpoint,
+    board: Arc<Board>,
+) {
+    let asking = Arc::<Asking>::default();
+    if let Err(error) = watch_this_thread(game.clone(), board.clone(), asking.clone()) {
+        tracing::error!("a loop or a crash in the game's code could spread: {error:#}");
+    }
     let (mut inbox, mut reported_at) = (Inbox::default(), Time(0));
     loop {
         let (world, now) = (board.latest(), board.now());
@@ -31,6 +37,11 @@ pub fn run(game: &impl Game, mut watchers: Watchers, mut endpoint: UdpEndpoint, 
             }
             inbox.is_full()
         });
+        asking.world.lock().clone_from(&world);
+        let bars = board.bars.lock().clone();
+        let may_see = |viewer: &Presence, other: &Presence| {
+            !bars.covers(viewer.session, other.session) && asking.may_see(&*game, viewer, other)
+        };
         watchers.advance(now, &world, may_see, |to, bytes| endpoint.send(to, bytes));
         endpoint.flush();
         if now - reported_at >= REPORT_EVERY {
