@@ -1,6 +1,6 @@
 # `costly-step`
 
-Partly mended. With a costly step, one crash overloaded the survivors for good.
+Mended. The costlier a step is, the more often states are logged, so a takeover repeats about 2 ms of steps for each player.
 
 ## How it showed
 
@@ -12,16 +12,18 @@ A pass made up to 12,000 deferred steps, whatever they cost. So long a pass look
 
 ## Fix
 
-A worker makes fewer deferred steps in a pass after they have made one long. One whose passes are long anyway keeps its pace.
+A worker makes fewer deferred steps in a pass after they have made one long. That was enough for 30 µs, but not for 300 µs: up to 500 steps a player are 2.5 s of the dead server's work on average, whatever one costs.
+
+So the leader now measures its steps, with the meter of [`slow-step`](bug-slow-step.md), and logs a state after about 2 ms of them. That changes nothing for steps under 4 µs.
+The same meter shares a pass among players who catch up, so a survivor is not taken for dead.
+
+Admission also took 200 players a worker on trust, which is twenty cores' work at 1 ms a step. It now trusts only as many as step in 2 ms. Until players have been timed, it goes by the fingerprint's run.
 
 ## Tests
 
-The reproduction with a step of 30 µs now recovers. `a_crash_pauses_a_game_with_a_costly_step_no_longer_than_any_other`, with a step of 1 ms, in `testing/end-to-end/server/known_issues.rs`, is expected to fail. It depends on timing, so it only says so if the bug does not show.
+`no_pass_is_long_while_a_costly_game_is_taken_over_and_its_players_catch_up` in the node's tests, with 30 µs, 300 µs and 1 ms, and
+`a_crash_pauses_a_game_with_a_costly_step_no_longer_than_any_other` with real servers. `a_worker_takes_on_trust_only_as_many_players_as_it_can_step` is for admission.
 
 ## Cost
 
-A takeover of a costly game is spread over more passes.
-
-## What is left
-
-With steps of 300 µs and 1 ms, a crash still pauses players for 3 to 4 s, because a takeover must repeat up to 500 steps for each player. The interval between logged states would have to follow the step's cost.
+A costly game sends its followers more bytes for each input. It has as many fewer inputs: a worker logs at most about 1,000 more states a second.

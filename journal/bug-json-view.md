@@ -1,6 +1,6 @@
 # `json-view`
 
-Open. Reading a player on whom the game's `Serialize` crashes ends each server that is asked.
+Mended. The game's JSON code runs on a watched thread, and a player on whom it fails costs one server.
 
 ## How it showed
 
@@ -12,8 +12,18 @@ A backend that tried the next server ended three of four. No disk was sealed, so
 
 ## Fix
 
-None has been made yet. They should run on a watched thread, whose watchdog seals the disks and reports the player.
+`crates/server/src/translator.rs` runs all of the game's code that the HTTP API needs, with a watchdog like a worker's. A crash or a loop is reported, with the call `json`, and the disks are sealed. Slow calls are reported too, and end nothing.
+
+Until a reported player is released, no server shows the game its state, so a read has no `view`. If the call was `json`, its commands must be given as `hex`.
 
 ## Tests
 
-`reading_a_player_whose_json_crashes_costs_one_server`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.
+`reading_a_player_whose_json_crashes_costs_one_server` and `a_player_whose_json_loops_or_is_slow_is_quarantined_and_can_still_be_read`, with real servers.
+
+## Cost
+
+One thread makes all of a server's JSON views, where two did. A player who was quarantined for a loop or a crash is read without its `view`.
+
+## What is left
+
+A command whose JSON crashes the game's `Deserialize` is blamed on the player that it was for. Sent to many players, it ends a server for each.

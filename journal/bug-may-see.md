@@ -1,6 +1,6 @@
 # `may-see`
 
-Open. A player on whom `may_see` crashes ends every view server.
+Mended. A player on whom `may_see` crashes, loops or is slow is barred from views, and no view server is lost.
 
 ## How it showed
 
@@ -12,8 +12,19 @@ All three view servers ended in turn, and nobody was quarantined. After a loop, 
 
 ## Fix
 
-None has been made yet. The view server should watch that thread, and name the pair to the cluster.
+`crates/server/src/view/watchdog.rs` watches that thread. A call has two players, so after a failure it tries each without the other, on threads that it can abandon, and bars the one that still fails.
+If neither does, it bars only the pair. It names barred players in every request for a frame, and the servers leave them out of all view servers' frames. After a crash or a loop it starts afresh in the same process, with its bars.
+
+The player is not quarantined. That would let whoever holds the view secret stop any player, and [that secret](../SECURITY.md) can only withhold views.
 
 ## Tests
 
-`a_player_on_whom_may_see_crashes_costs_one_view_server`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.
+`a_player_on_whom_may_see_crashes_costs_one_view_server`, and `only_the_player_on_whom_may_see_fails_is_barred_from_views_however_it_fails`, with real servers.
+
+## Cost
+
+Four stores for each call. The clients of a view server that starts afresh get no views until it has built its world again.
+
+## What is left
+
+A barred player plays on, unseen and blind, until an operator acts on the log's line. View servers that meet the player at the same moment, on a tile's border, each start afresh.

@@ -1,6 +1,6 @@
 # `silent-exit`
 
-Open. A step that ends the process without a signal ends every server in turn.
+Mended. `_exit`, `exec` and `kill` in the game's code count as a crash, and cost one server.
 
 ## How it showed
 
@@ -12,8 +12,18 @@ No handler runs, so no report is written and no disk is sealed. The client takes
 
 ## Fix
 
-None has been made yet. The call in progress could be kept in a mapped file, and reported at the next start.
+Each thread that runs the game has a seccomp filter, which turns those system calls into SIGSYS. The thread is held as after any crash, and its watchdog reports the player and seals the disks. A call that ends only its thread is a crash too.
+
+A mapped file that names the call at the next start would come too late: the client reaches the next leader within 300 ms. It would also blame a player for any `kill -9`.
 
 ## Tests
 
-`a_step_that_ends_the_process_without_a_signal_costs_one_server`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.
+`a_step_that_ends_the_process_without_a_signal_costs_one_server`, with real servers, and `a_thread_that_would_end_the_process_without_a_handler_is_held`.
+
+## Cost
+
+The kernel consults the filter at a worker's system calls. The game cannot start another program.
+
+## What is left
+
+Where seccomp is refused, as under an emulator, the server logs an error and runs without the filter. The kernel's own SIGKILL, as when memory runs out, is a crash that names nobody.

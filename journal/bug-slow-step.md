@@ -1,6 +1,6 @@
 # `slow-step`
 
-Open. One player whose step takes 15 ms stops every other.
+Mended. A player whose steps take over 2 ms each is quarantined, and no server ends or is taken for dead.
 
 ## How it showed
 
@@ -12,8 +12,24 @@ The watchdog blames only a single call of 40 ms. The busy owner is taken for dea
 
 ## Fix
 
-None has been made yet. A trial that quarantined whoever took a tenth of a worker's second was dropped: it also quarantined honest players who were catching up after a crash, 9 of 9 with a step of 1 ms. A step must be judged against the game's usual one.
+`crates/node/src/guard/meter.rs` times calls. It times one step in 128, and every call for a second after that sample or the watchdog has found a long one.
+
+- **The verdict.** Each step may spend 2 ms, or four times the worker's usual step up to 10 ms. A player who is 100 ms beyond that is quarantined, between two steps, as after a panic.
+  What counts is the thread's CPU time and the sleep that the watchdog saw. Neither grows while a server is starved, throttled or frozen. One call counts for at most 20 ms, so it takes six.
+- **The pass.** Long calls get 20 ms of a pass, and then each such player gets at most two more steps. Clients send the rest again. So heartbeats leave while any number of players are being judged.
+- **The takeover.** A slow step is logged by its state, so nobody repeats it.
+
+A first attempt quarantined whoever took a tenth of a worker's second. It also caught honest players who were catching up after a crash, 9 of 9 with a step of 1 ms. The cost of each step does not change with their number.
 
 ## Tests
 
-`a_player_whose_step_is_slow_pauses_nobody_else`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail. It depends on timing, so it only says so if the bug does not show.
+In `crates/node/tests/behaviour/slow_steps.rs`, on clocks that move by hand: slow players, and six kinds of innocent ones through a crash.
+In `testing/end-to-end/server/brittle_game.rs`: `a_player_whose_step_is_slow_pauses_nobody_else`, twelve such players at once, and a costly game on servers that are frozen 150 times.
+
+## Cost
+
+A few instructions for each call. A game can no longer let one player spend over 2 ms a step while others' steps are cheap.
+
+## What is left
+
+A step just under its allowance counts as load. Five players with such steps fill a core, and the worker's other players then get their replies late.

@@ -46,7 +46,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 
 | Bug | State |
 | --- | --- |
-| [`slow-step`](bug-slow-step.md) | Open |
+| [`slow-step`](bug-slow-step.md) | Mended |
 | [`spare-token-beats-ban`](bug-spare-token-beats-ban.md) | Mended |
 | [`websocket-pings`](bug-websocket-pings.md) | Mended |
 | [`cheat-benches-servers`](bug-cheat-benches-servers.md) | Mended |
@@ -55,7 +55,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`keys-readable-by-all`](bug-keys-readable-by-all.md) | Mended |
 | [`stranger-locates-player`](bug-stranger-locates-player.md) | Mended |
 | [`large-inputs-starve`](bug-large-inputs-starve.md) | Mended |
-| [`costly-step`](bug-costly-step.md) | Partly mended |
+| [`costly-step`](bug-costly-step.md) | Mended |
 | [`client-never-asks-for-a-token`](bug-client-never-asks-for-a-token.md) | Mended |
 | [`blind-follower`](bug-blind-follower.md) | Mended |
 | [`followers-cut-then-crash`](bug-followers-cut-then-crash.md) | Mended |
@@ -66,9 +66,9 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`relay-names`](bug-relay-names.md) | Mended |
 | [`release-ends-servers`](bug-release-ends-servers.md) | Mended |
 | [`poison-without-etcd`](bug-poison-without-etcd.md) | Mended |
-| [`json-view`](bug-json-view.md) | Open |
-| [`silent-exit`](bug-silent-exit.md) | Open |
-| [`may-see`](bug-may-see.md) | Open |
+| [`json-view`](bug-json-view.md) | Mended |
+| [`silent-exit`](bug-silent-exit.md) | Mended |
+| [`may-see`](bug-may-see.md) | Mended |
 | [`large-page`](bug-large-page.md) | Mended |
 | [`browser-cannot-follow-a-new-view-server`](bug-browser-cannot-follow-a-new-view-server.md) | Mended |
 

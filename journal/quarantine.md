@@ -63,7 +63,7 @@ The simulator draws panics only. It runs in one thread, so it cannot play a loop
 The jump out of a call, which the first line below led to, has [since been removed](sealed-disks.md).
 
 - The report raced the takeover, and rules that block without running were not noticed. [A later search](search-in-rare-paths.md) mended both.
-- A loop in a game's own `Serialize` is not noticed.
+- [Slow steps](bug-slow-step.md), [`_exit`](bug-silent-exit.md), [a game's own `Serialize`](bug-json-view.md) and [`may_see`](bug-may-see.md) were not watched. They are now.
 - Rules that corrupt memory and fail later may blame the wrong player, or nobody.
 - After an accepted loss, a shard may have forgotten acting on its reports, and quarantine those players once more.
 - Each account that knows a loop or a crash can end one server.

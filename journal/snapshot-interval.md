@@ -18,6 +18,7 @@ step once its leader has been silent for 80 ms, at 3,000 steps a millisecond, an
 
 Only the interval of 500 and the last row were run with this log; the other rows are computed. 500 is about the only interval within both limits.
 A game whose inputs are large beside its state logs states more often, down to every 100 ticks, since they then add little and the kept inputs take memory.
+So does [one whose steps are costly](bug-costly-step.md).
 
 **Followers that step** were `node.follow = "replay"`, and were last built at `7d52e1a`, where they stepped a few ticks of one session at a time.
 They save 3.3 of about 80 bytes on the network, and pay two more steps, about 280 ns, of a server's budget of 500. If only the preferred successor

@@ -14,9 +14,15 @@ pub static IS_SERVER: AtomicBool = AtomicBool::new(false);
 
 pub const SLEEPS_15_MS: u64 = u64::from_le_bytes(*b"sleeping");
 pub const WORKS_1_MS: u64 = u64::from_le_bytes(*b"spinning");
+pub const WORKS_15_MS: u64 = u64::from_le_bytes(*b"grinding");
 pub const ENDS_SILENTLY: u64 = u64::from_le_bytes(*b"silently");
 pub const CRASHES_JSON: u64 = u64::from_le_bytes(*b"bad json");
 pub const CRASHES_MAY_SEE: u64 = u64::from_le_bytes(*b"bad view");
+pub const CRASHES_AS_VIEWER: u64 = u64::from_le_bytes(*b"bad eyes");
+pub const LOOPS_MAY_SEE: u64 = u64::from_le_bytes(*b"for ever");
+pub const SLOWS_MAY_SEE: u64 = u64::from_le_bytes(*b"slow eye");
+pub const LOOPS_JSON: u64 = u64::from_le_bytes(*b"all json");
+pub const SLOWS_JSON: u64 = u64::from_le_bytes(*b"big json");
 
 pub struct Brittle;
 
@@ -30,10 +36,19 @@ fn is_sprung(value: u64, trap: u64) -> bool {
     value == trap && IS_SERVER.load(Ordering::Relaxed)
 }
 
+fn work(millis: u64) {
+    let started = Instant::now();
+    while started.elapsed() < Duration::from_millis(millis) {}
+}
+
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if is_sprung(self.0, CRASHES_JSON) {
             abort();
+        } else if is_sprung(self.0, LOOPS_JSON) {
+            work(60_000);
+        } else if is_sprung(self.0, SLOWS_JSON) {
+            work(15);
         }
         to.serialize_u64(self.0)
     }
@@ -58,8 +73,9 @@ impl Game for Brittle {
         if is_sprung(input, SLEEPS_15_MS) {
             std::thread::sleep(Duration::from_millis(15));
         } else if is_sprung(input, WORKS_1_MS) {
-            let started = Instant::now();
-            while started.elapsed() < Duration::from_millis(1) {}
+            work(1);
+        } else if is_sprung(input, WORKS_15_MS) {
+            work(15);
         } else if is_sprung(input, ENDS_SILENTLY) {
             // As with `_exit`, there is no signal, and no handler runs.
             _ = Command::new("/bin/false").exec();
@@ -81,9 +97,15 @@ impl Game for Brittle {
         state.0
     }
 
-    fn may_see(&self, _: &Presence, other: &Presence) -> bool {
-        if is_sprung(other.visibility, CRASHES_MAY_SEE) {
+    fn may_see(&self, viewer: &Presence, other: &Presence) -> bool {
+        if is_sprung(other.visibility, CRASHES_MAY_SEE)
+            || is_sprung(viewer.visibility, CRASHES_AS_VIEWER)
+        {
             abort();
+        } else if is_sprung(other.visibility, LOOPS_MAY_SEE) {
+            work(60_000);
+        } else if is_sprung(other.visibility, SLOWS_MAY_SEE) {
+            work(15);
         }
         true
     }

@@ -53,6 +53,12 @@ impl Crowd {
         self.started.elapsed().into()
     }
 
+    /// Lets each member receive and send once.
+    pub fn frame(&mut self) {
+        let now = self.now();
+        self.members.iter_mut().for_each(|it| it.frame(now, &self.unreachable));
+    }
+
     /// Plays for so many seconds, or until an honest player has paused for over 2 s, and returns the
     /// longest such pause. The honest are all but the first.
     pub fn play(&mut self, seconds: u64, mut each_frame: impl FnMut(&mut Crowd)) -> Duration {

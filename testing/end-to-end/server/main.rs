@@ -2,6 +2,7 @@
 
 mod api;
 mod brittle;
+mod brittle_game;
 mod builds;
 mod commands;
 mod crowd;

@@ -1,0 +1,197 @@
+//! One player costs one player, however the game's code fails on it, and wherever that code runs.
+
+use std::collections::BTreeSet;
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use surefoot_game::SessionId;
+use surefoot_node::incident::{Call, Cause};
+use surefoot_server::AdminClient;
+use surefoot_server::api::TokenRequest;
+
+use crate::brittle::*;
+use crate::crowd::Crowd;
+use crate::rig::Rig;
+use crate::views::{Running, view_of};
+use crate::wait_until;
+
+const LIMIT: Duration = Duration::from_secs(2);
+
+pub fn brittle(servers: u16) -> Rig {
+    let mut rig = Rig::new(servers);
+    rig.program = env!("CARGO_BIN_EXE_surefoot-brittle");
+    rig.configs.iter_mut().for_each(|config| config.workers = 1);
+    rig.start_all();
+    rig
+}
+
+/// Starts each server that has ended again, with its disk, and returns how many there were.
+fn supervise(rig: &mut Rig) -> usize {
+    rig.ended().into_iter().map(|server| rig.start(server)).count()
+}
+
+#[test]
+fn a_player_whose_step_is_slow_pauses_nobody_else() {
+    let mut rig = brittle(4);
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..40);
+    crowd.members[0].input = SLEEPS_15_MS;
+    let pause = crowd.play(30, |_| _ = supervise(&mut rig));
+    assert!(pause <= LIMIT, "others paused for {pause:?}");
+}
+
+#[test]
+fn a_crash_pauses_a_game_with_a_costly_step_no_longer_than_any_other() {
+    let mut rig = brittle(3);
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..9);
+    crowd.members.iter_mut().for_each(|it| it.input = WORKS_1_MS);
+    let before = crowd.play(6, |_| {});
+    let victim = rig.owner(SessionId(1));
+    rig.kill(victim);
+    let pause = crowd.play(10, |_| {});
+    assert!(pause <= LIMIT || before > LIMIT, "a pause of {pause:?}");
+    assert!(rig.admin((victim + 1) % 3).quarantine().unwrap().is_empty());
+}
+
+#[test]
+fn a_step_that_ends_the_process_without_a_signal_costs_one_server() {
+    let mut rig = brittle(4);
+    let (mut crowd, mut ends) = (Crowd::playing(&rig.admin(0), 0..1), 0);
+    crowd.members[0].input = ENDS_SILENTLY;
+    crowd.play(20, |_| {
+        ends += supervise(&mut rig);
+        assert!(ends <= 1, "one player has ended {ends} servers");
+    });
+}
+
+#[test]
+fn reading_a_player_whose_json_crashes_costs_one_server() {
+    let mut rig = brittle(4);
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..1);
+    crowd.members[0].input = CRASHES_JSON;
+    wait_until("the trap is saved", || {
+        crowd.play(1, |_| {});
+        crowd.members[0].player.client().confirmed().is_some_and(|it| it.1.0 == CRASHES_JSON)
+    });
+    let admins = [0, 1].map(|server| rig.admin(server));
+    let mut ends = 0;
+    for admin in admins {
+        // A backend tries the next server.
+        let read = std::thread::spawn(move || admin.player(SessionId(0)).is_ok());
+        while !read.is_finished() {
+            crowd.play(1, |_| {});
+        }
+        crowd.play(1, |_| {});
+        ends += supervise(&mut rig);
+    }
+    assert!(ends <= 1, "reading one player has ended {ends} servers");
+}
+
+#[test]
+fn a_player_on_whom_may_see_crashes_costs_one_view_server() {
+    let rig = brittle(3);
+    let start = |number| {
+        let mut command = view_of(rig.program, &rig, number, &rig.secrets.views[0]);
+        Running(command.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let mut views = [0, 1, 2].map(start);
+    let request = TokenRequest { session: SessionId(0), valid_s: None, relayed: false };
+    wait_until("tokens name all", || rig.admin(0).token(&request).unwrap().views.len() == 3);
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..2);
+    crowd.members[0].input = CRASHES_MAY_SEE;
+    for _ in 0..30 {
+        crowd.play(1, |_| {});
+        let ends = views.iter_mut().flat_map(|it| it.0.try_wait().unwrap()).count();
+        assert!(ends <= 1, "one player has ended {ends} view servers");
+    }
+}
+
+#[test]
+fn several_players_whose_steps_sleep_or_spin_are_quarantined_and_end_no_server() {
+    let mut rig = brittle(3);
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..40);
+    let mut slow = Crowd::playing(&rig.admin(0), 100..112);
+    let inputs = [SLEEPS_15_MS, WORKS_15_MS].into_iter().cycle();
+    slow.members.iter_mut().zip(inputs).for_each(|(it, input)| it.input = input);
+    let pause = crowd.play(8, |_| slow.frame());
+    assert!(pause <= LIMIT, "others paused for {pause:?}");
+    let mut held = Vec::new();
+    wait_until("all are quarantined", || {
+        crowd.play(1, |_| slow.frame());
+        held = rig.admin(0).quarantine().unwrap();
+        held.len() >= slow.members.len()
+    });
+    assert!(held.iter().all(|it| it.session.0 >= 100 && it.cause == Cause::Slow), "{held:?}");
+    assert!(rig.ended().is_empty());
+}
+
+#[test]
+fn no_player_of_a_costly_game_is_quarantined_because_its_server_is_frozen_again_and_again() {
+    let rig = brittle(3);
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..6);
+    crowd.members.iter_mut().for_each(|it| it.input = WORKS_1_MS);
+    for _ in 0..150 {
+        (0..3).for_each(|server| rig.signal(server, Signal::STOP));
+        sleep(Duration::from_millis(25));
+        (0..3).for_each(|server| rig.signal(server, Signal::CONT));
+        crowd.frame();
+        sleep(Duration::from_millis(2));
+    }
+    crowd.play(1, |_| {});
+    assert!(rig.admin(0).quarantine().unwrap().is_empty());
+}
+
+#[test]
+fn a_player_whose_json_loops_or_is_slow_is_quarantined_and_can_still_be_read() {
+    for (trap, cause, most_ends) in [(LOOPS_JSON, Cause::Loop, 1), (SLOWS_JSON, Cause::Slow, 0)] {
+        let mut rig = brittle(4);
+        let mut crowd = Crowd::playing(&rig.admin(0), 0..2);
+        crowd.members[0].input = trap;
+        let mut ends = 0;
+        wait_until("it is read without its view", || {
+            crowd.frame();
+            let addresses = Vec::from_iter(rig.configs.iter().map(|it| it.admin.bind));
+            let backend = AdminClient::new(&addresses, &rig.secrets.admin[0]).unwrap();
+            let read = backend.player(SessionId(0));
+            ends += supervise(&mut rig);
+            matches!(read, Ok(Some(it)) if it.quarantined && it.view.is_none())
+        });
+        assert!(ends <= most_ends, "{ends} servers have ended");
+        let [incident] = rig.admin(3).quarantine().unwrap().try_into().unwrap();
+        assert_eq!((incident.cause, incident.call), (cause, Call::Json));
+        assert!(rig.admin(3).player(SessionId(1)).unwrap().unwrap().view.is_some());
+    }
+}
+
+#[test]
+fn only_the_player_on_whom_may_see_fails_is_barred_from_views_however_it_fails() {
+    let rig = brittle(3);
+    let start = |number| {
+        let mut command = view_of(rig.program, &rig, number, &rig.secrets.views[0]);
+        Running(command.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let mut views = [10, 11].map(start);
+    let request = TokenRequest { session: SessionId(0), valid_s: None, relayed: false };
+    wait_until("tokens name all", || rig.admin(0).token(&request).unwrap().views.len() == 2);
+    let traps = [CRASHES_MAY_SEE, CRASHES_AS_VIEWER, LOOPS_MAY_SEE, SLOWS_MAY_SEE];
+    let players = traps.len() + 3;
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..players as u64);
+    let wait_until_all_see_all_from = |crowd: &mut Crowd, first: usize| {
+        let expected = BTreeSet::from_iter(first as u64..players as u64);
+        wait_until("the others see each other, and nobody else", || {
+            crowd.play(1, |_| {});
+            let now = crowd.now();
+            crowd.members.iter_mut().zip(0..).skip(first).all(|(member, own)| {
+                let seen = member.player.neighbours(now).map(|it| it.session.0);
+                BTreeSet::from_iter(seen.chain([own])) == expected
+            })
+        });
+    };
+    wait_until_all_see_all_from(&mut crowd, 0);
+    for (culprit, trap) in traps.into_iter().enumerate() {
+        crowd.members[culprit].input = trap;
+        wait_until_all_see_all_from(&mut crowd, culprit + 1);
+    }
+    assert!(views.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()));
+}
