@@ -11,6 +11,7 @@
 
 mod connection_ids;
 pub mod counters;
+mod detours;
 mod relay;
 mod relay_io;
 mod routes;

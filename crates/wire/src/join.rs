@@ -72,6 +72,9 @@ pub struct Body {
     pub cookie: Option<Cookie>,
     /// The stamp of this client's last welcome, if it is logging in again by itself.
     pub resumes: Option<Stamp>,
+    /// The low byte of the version of a route whose leader does not answer. It asks a follower to
+    /// carry the request there.
+    pub unanswered_route: Option<u8>,
 }
 
 /// Why a client that has played may not log in again. The values are those of the notices.
@@ -210,6 +213,7 @@ impl Request {
         key.seal_at_random(rng, out, start, |out| {
             out.put_option(body.cookie, Cookie::write);
             out.put_option(body.resumes, |out, stamp| stamp.write(out));
+            out.put_option(body.unanswered_route, |out, route| out.put_u8(route));
             out.resize(start + REQUEST_BYTES - TAG_BYTES, 0);
         });
     }
@@ -232,7 +236,11 @@ impl Request {
     /// Checks that the sender holds the token's key.
     pub fn open(packet: &mut [u8], token_key: &Key) -> Result<Body, Rejected> {
         let body = &mut token_key.open_at_random(packet, NONCE_AT)?;
-        Ok(Body { cookie: body.option(Cookie::read)?, resumes: body.option(Stamp::read)? })
+        Ok(Body {
+            cookie: body.option(Cookie::read)?,
+            resumes: body.option(Stamp::read)?,
+            unanswered_route: body.option(Reader::u8)?,
+        })
     }
 }
 

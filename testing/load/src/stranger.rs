@@ -217,7 +217,7 @@ impl Strangers {
             None,
             token.sealed,
         );
-        request.write(Body { cookie, resumes: None }, &token.key, &mut self.entropy, out);
+        request.write(Body { cookie, ..Body::default() }, &token.key, &mut self.entropy, out);
         Some((*token.endpoints.first()?, None))
     }
 }

@@ -11,12 +11,17 @@ use crate::rng::Rng;
 const SERVER_NET: [u8; 2] = [10, 0];
 const PLAYER_PORTS: u16 = 7_000;
 const PEER_PORTS: u16 = 8_000;
+/// The players are spread over so many networks, each with its own links to the servers.
+pub(crate) const PROVIDERS: u32 = 4;
 
 /// One end of a link.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum End {
     Server(ServerId),
+    /// All of them.
     Players,
+    /// The players of one of the [`PROVIDERS`].
+    Provider(u32),
     Coordinator,
 }
 
@@ -58,7 +63,8 @@ impl Network {
     }
 
     pub fn is_open(&self, link: Link) -> bool {
-        !self.cuts.contains_key(&link)
+        let whole = |end| if let End::Provider(_) = end { End::Players } else { end };
+        [link, Link(whole(link.0), whole(link.1))].iter().all(|it| !self.cuts.contains_key(it))
     }
 
     /// How long each copy of a datagram takes. There may be none, or two.
@@ -96,6 +102,7 @@ impl std::fmt::Debug for End {
         match self {
             End::Server(server) => server.0.fmt(f),
             End::Players => f.write_str("players"),
+            End::Provider(provider) => write!(f, "provider {provider}"),
             End::Coordinator => f.write_str("coordinator"),
         }
     }

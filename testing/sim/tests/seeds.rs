@@ -50,6 +50,16 @@ fn the_last_fit_server_has_somewhere_to_send_its_players() {
 }
 
 #[test]
+fn players_who_cannot_reach_some_servers_play_on() {
+    use Fault::*;
+    let faults = Some(vec![CutSomePlayers, CutPlayersFromTwo, Crash]);
+    let fixed = Fixed { story: Some(Story::Within), faults, ..Fixed::default() };
+    check(fixed.clone(), 0..200);
+    // A handover whose first route has only servers that the players cannot hear.
+    check(fixed, 1_137..1_138);
+}
+
+#[test]
 fn servers_short_of_time_keep_every_promise() {
     use Fault::*;
     let faults = Some(vec![Limp, Limp, Rush, Crash, Pause, Isolate, Drain]);

@@ -3,4 +3,5 @@
 pub mod links;
 pub mod message;
 mod order;
+pub mod parcel;
 pub mod rtt;

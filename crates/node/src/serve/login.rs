@@ -22,6 +22,8 @@ pub(crate) struct Login {
     pub cookie: Option<Cookie>,
     /// The stamp of the client's last welcome, if it is logging in again by itself.
     pub resumes: Option<Stamp>,
+    /// See [`surefoot_wire::join::Body::unanswered_route`].
+    pub unanswered_route: Option<u8>,
 }
 
 impl Login {
@@ -39,7 +41,7 @@ impl Login {
 
     pub(super) fn cookie_for<G: Game>(&self, cx: &Context<G>, stamp: Stamp) -> Cookie {
         let mac = cx.env.mac((
-            self.from,
+            self.from.via(None),
             self.claims.key.0,
             self.echo.attempt.0,
             stamp.epoch,

@@ -7,8 +7,9 @@
 use std::time::Duration;
 
 use surefoot_game::Game;
-use surefoot_wire::Slot;
 use surefoot_wire::input::Header;
+use surefoot_wire::state::{Downlink, PathChallenge};
+use surefoot_wire::{Key, Slot};
 
 use super::local_session::PathValidation;
 use super::serving::Serving;
@@ -20,6 +21,36 @@ use crate::state::entry::Change;
 const WATCH_FOR: Duration = Duration::from_millis(250);
 /// Someone who has drawn the replies away once must wait this long to try again.
 const WATCH_AFTER_RETURN: Duration = Duration::from_secs(2);
+/// The first round of probes may only mark the end of a gap in the player's own link. This is less
+/// than the time to the second.
+const DETOUR_AFTER: Duration = Duration::from_millis(40);
+
+/// What a client must send back from `address`, to show that it receives there.
+pub(super) fn proof<G: Game>(serving: &Serving<G>, address: PlayerAddress, key: &Key) -> u64 {
+    serving.cx.env.mac((address, key.0, serving.epoch))
+}
+
+/// A follower says that this session's client cannot hear us. If that goes on, a challenge by way
+/// of that follower, to `detour`, shows the client a path that works.
+pub fn handle_complaint<G: Game>(
+    serving: &mut Serving<G>,
+    slot: Slot,
+    detour: Option<PlayerAddress>,
+) {
+    let Some(connection) = serving.replica.sessions.get(slot).and_then(|it| it.connection) else {
+        return;
+    };
+    let (now, key, epoch) = (serving.cx.env.now, &connection.key, serving.epoch);
+    if serving.local(slot).note_complaint(now) >= DETOUR_AFTER
+        && !serving.is_stalled()
+        && let Some(detour) = detour
+        && let Some(number) = serving.local(slot).next_packet_number()
+    {
+        let challenge = PathChallenge(proof(serving, detour, key));
+        let write = |out: &mut _| challenge.write(Downlink { key, epoch, number }, out);
+        serving.out.to_players.push(detour, write);
+    }
+}
 
 /// A new packet has come from elsewhere than `home`, where the replies go. Moves them if the
 /// challenge has been answered and nothing speaks against it.
@@ -75,5 +106,6 @@ pub(super) fn handle_duplicate<G: Game>(
 
 fn move_to<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress) {
     serving.cx.io.count(Count::AddressChanges);
+    serving.local(slot).carried_since = address.carrier.map(|_| serving.cx.env.now);
     serving.change(slot, Change::Move(address));
 }

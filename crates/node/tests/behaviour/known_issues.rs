@@ -8,7 +8,6 @@ use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, longest_pause};
-use crate::overload::press;
 use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
 
 fn assert_short(pause: u32, bug: &str) {
@@ -19,10 +18,6 @@ fn warmed_up() -> Cluster {
     let mut cluster = Cluster::playing();
     cluster.run(200);
     cluster
-}
-
-fn cut_from_players(cluster: &mut Cluster, servers: &[usize]) {
-    cluster.from_players.retain(|it| servers.iter().all(|server| it.to != ports(*server).players));
 }
 
 /// The one player who is online cannot be told from a cheat.
@@ -57,54 +52,6 @@ fn a_handover_is_not_held_up_by_an_outage_of_the_coordinator() {
     cluster.run_until(|it| it.placement.1.claim.is_some());
     cluster.coordinator_is_down = true;
     assert_short(longest_pause(&mut cluster, 4 * SECOND, |_| {}), "handover-in-outage");
-}
-
-#[test]
-#[should_panic(expected = "empty-and-unreachable")]
-fn a_login_gets_in_although_its_leader_has_no_players_and_cannot_be_reached() {
-    let mut cluster = Cluster::playing();
-    cluster.players.clear();
-    (0..4).for_each(|_| cluster.run(200));
-    let leader = cluster.leader();
-    cluster.players.push(Player::new(cluster.now, 2));
-    let wait = longest_pause(&mut cluster, 6 * SECOND, |it| cut_from_players(it, &[leader]));
-    assert_short(wait, "empty-and-unreachable");
-}
-
-#[test]
-#[should_panic(expected = "minority-cut")]
-fn a_player_who_alone_cannot_reach_its_leader_plays_on() {
-    let mut cluster = warmed_up();
-    let (player, unreachable) = (cluster.players[0].address, ports(cluster.leader()).players);
-    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| {
-        it.from_players.retain(|it| (it.from, it.to) != (player, unreachable))
-    });
-    assert_short(pause, "minority-cut");
-}
-
-#[test]
-#[should_panic(expected = "handed-to-unreachable")]
-fn players_who_cannot_reach_their_next_leader_either_play_on() {
-    let mut cluster = warmed_up();
-    let first = cluster.leader();
-    while cluster.leader() == first {
-        cut_from_players(&mut cluster, &[first]);
-        cluster.run(1);
-    }
-    let both = [first, cluster.leader()];
-    let pause = longest_pause(&mut cluster, 15 * SECOND, |it| cut_from_players(it, &both));
-    assert_short(pause, "handed-to-unreachable");
-}
-
-#[test]
-#[should_panic(expected = "cut-in-a-shortage")]
-fn players_who_cannot_reach_a_leader_play_on_while_all_servers_are_short_of_time() {
-    let mut cluster = warmed_up();
-    (0..SERVERS).for_each(|server| press(&mut cluster, server, 99, true));
-    cluster.run(100);
-    let leader = cluster.leader();
-    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| cut_from_players(it, &[leader]));
-    assert_short(pause, "cut-in-a-shortage");
 }
 
 #[test]

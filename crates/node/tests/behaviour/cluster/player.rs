@@ -22,6 +22,8 @@ pub struct Player {
     pub input: Option<[u8; 3]>,
     /// If set, what it is sent is kept here, and not heard.
     pub held: Option<Vec<Vec<u8>>>,
+    /// What comes from these endpoints is lost.
+    pub deaf_to: Vec<SocketAddr>,
     /// The last datagram that it was sent.
     pub heard: Vec<u8>,
     /// What the last reply told its state by.
@@ -55,6 +57,7 @@ impl Player {
             drifts: false,
             input: None,
             held: None,
+            deaf_to: Vec::new(),
             heard,
             told_by: None,
             corrections: 0,
@@ -88,6 +91,9 @@ impl Player {
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
+        if self.deaf_to.contains(&from) {
+            return;
+        }
         if let Some(held) = &mut self.held {
             return held.push(packet.to_vec());
         }

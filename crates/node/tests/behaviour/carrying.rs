@@ -1,0 +1,270 @@
+//! Players who cannot reach their leader, and the followers that carry their packets.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use surefoot_node::counters::Count;
+use surefoot_node::settings::Settings;
+use surefoot_relay::{Limits, Relay, Setup, Shape};
+use surefoot_wire::Kind;
+use surefoot_wire::input::Report;
+
+use crate::cluster::player::Player;
+use crate::cluster::{Cluster, Datagram, SERVERS, ports, relay_keys};
+use crate::lasting_faults::{SECOND, longest_pause, members};
+use crate::overload::press;
+
+/// Whether the way up is cut, and whether the way down is.
+const WAYS: [(bool, bool); 3] = [(true, false), (false, true), (true, true)];
+
+fn assert_short(pause: u32) {
+    assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
+}
+
+fn warmed_up() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    cluster
+}
+
+fn cut_from_players(cluster: &mut Cluster, servers: &[usize]) {
+    cluster.from_players.retain(|it| servers.iter().all(|server| it.to != ports(*server).players));
+}
+
+/// Plays for three seconds while the first player alone is cut off. Returns its longest pause.
+fn play_cut_off(cluster: &mut Cluster, servers: &[usize], (up, down): (bool, bool)) -> u32 {
+    let endpoints = Vec::from_iter(servers.iter().map(|it| ports(*it).players));
+    let player = cluster.players[0].address;
+    cluster.players[0].deaf_to = if down { endpoints.clone() } else { Vec::new() };
+    let pause = longest_pause(cluster, 3 * SECOND, |it| {
+        it.from_players.retain(|it| !(up && it.from == player && endpoints.contains(&it.to)))
+    });
+    assert_eq!(cluster.players[0].audit.findings().violations, []);
+    pause
+}
+
+/// The server to which the first player sends.
+fn endpoint(cluster: &Cluster) -> usize {
+    let endpoint = cluster.players[0].client.endpoint();
+    (0..SERVERS).find(|it| Some(ports(*it).players) == endpoint).unwrap()
+}
+
+#[test]
+fn a_login_gets_in_although_its_leader_has_no_players_and_cannot_be_reached() {
+    let mut cluster = Cluster::playing();
+    cluster.players.clear();
+    (0..4).for_each(|_| cluster.run(200));
+    let leader = cluster.leader();
+    cluster.players.push(Player::new(cluster.now, 2));
+    let wait = longest_pause(&mut cluster, 6 * SECOND, |it| cut_from_players(it, &[leader]));
+    assert_short(wait);
+}
+
+#[test]
+fn a_player_who_alone_cannot_reach_its_leader_plays_on() {
+    let mut cluster = warmed_up();
+    let (player, unreachable) = (cluster.players[0].address, ports(cluster.leader()).players);
+    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| {
+        it.from_players.retain(|it| (it.from, it.to) != (player, unreachable))
+    });
+    assert_short(pause);
+}
+
+#[test]
+fn players_who_cannot_reach_their_next_leader_either_play_on() {
+    let mut cluster = warmed_up();
+    let first = cluster.leader();
+    while cluster.leader() == first {
+        cut_from_players(&mut cluster, &[first]);
+        cluster.run(1);
+    }
+    let both = [first, cluster.leader()];
+    let pause = longest_pause(&mut cluster, 15 * SECOND, |it| cut_from_players(it, &both));
+    assert_short(pause);
+}
+
+#[test]
+fn players_who_cannot_reach_a_leader_play_on_while_all_servers_are_short_of_time() {
+    let mut cluster = warmed_up();
+    (0..SERVERS).for_each(|server| press(&mut cluster, server, 99, true));
+    cluster.run(100);
+    let leader = cluster.leader();
+    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| cut_from_players(it, &[leader]));
+    assert_short(pause);
+}
+
+#[test]
+fn a_cut_either_way_costs_no_filler_login_or_move_and_the_direct_path_is_taken_up_again() {
+    for way in WAYS {
+        let mut cluster = warmed_up();
+        let (leader, placement) = (cluster.leader(), cluster.placement.clone());
+        let pause = play_cut_off(&mut cluster, &[leader], way);
+        assert!(pause < SECOND / 2, "a pause of {pause} passes with {way:?}");
+        assert_ne!(endpoint(&cluster), leader);
+
+        assert!(play_cut_off(&mut cluster, &[], way) < 5);
+        let carried = cluster.count(Count::Carried);
+        cluster.run(100);
+        assert_eq!((endpoint(&cluster), cluster.count(Count::Carried)), (leader, carried));
+        let counts = [Count::Fillers, Count::Logins, Count::AddressChanges];
+        assert_eq!(counts.map(|it| cluster.count(it)), [0, 2, 2]);
+        assert_eq!(cluster.placement, placement);
+    }
+}
+
+#[test]
+fn states_that_tell_of_fillers_do_not_hide_a_cut_on_the_way_up() {
+    let mut cluster = warmed_up();
+    let (leader, player) = (cluster.leader(), cluster.players[0].address);
+    longest_pause(&mut cluster, SECOND, |it| it.from_players.retain(|it| it.from != player));
+    play_cut_off(&mut cluster, &[leader], (true, false));
+    let fillers = cluster.count(Count::Fillers);
+    play_cut_off(&mut cluster, &[leader], (true, false));
+    assert!((1..100).contains(&fillers) && cluster.count(Count::Fillers) == fillers);
+}
+
+#[test]
+fn one_follower_within_reach_is_enough_to_log_in_and_play() {
+    for (way, follower) in WAYS.into_iter().flat_map(|way| [(way, 1), (way, 2)]) {
+        let mut cluster = warmed_up();
+        let cut = [cluster.leader(), members(&cluster)[follower]];
+        cluster.players.insert(0, Player::new(cluster.now, 2));
+        assert_short(play_cut_off(&mut cluster, &cut, way));
+    }
+}
+
+#[test]
+fn a_carried_player_plays_on_whichever_server_dies() {
+    for (way, dead) in WAYS.into_iter().flat_map(|way| (0..SERVERS).map(move |it| (way, it))) {
+        let mut cluster = warmed_up();
+        let leader = cluster.leader();
+        play_cut_off(&mut cluster, &[leader], way);
+        cluster.servers[dead].worker = None;
+        assert_short(play_cut_off(&mut cluster, &[leader], way));
+    }
+}
+
+#[test]
+fn a_carrier_that_loses_the_leader_is_left_for_the_other_follower() {
+    let mut cluster = warmed_up();
+    let (leader, player) = (cluster.leader(), cluster.players[0].address);
+    play_cut_off(&mut cluster, &[leader], (true, true));
+    let ends = [leader, endpoint(&cluster)].map(|server| ports(server).peers.ip());
+    assert_short(longest_pause(&mut cluster, 6 * SECOND, |it| {
+        it.from_players.retain(|it| (it.from, it.to) != (player, ports(leader).players));
+        it.to_peers.retain(|it| !(ends.contains(&it.from.ip()) && ends.contains(&it.to.ip())));
+    }));
+}
+
+#[test]
+fn a_carried_player_follows_its_shard_to_another_leader_that_it_cannot_reach() {
+    let mut cluster = warmed_up();
+    let [leader, successor, _] = members(&cluster);
+    play_cut_off(&mut cluster, &[leader, successor], (true, true));
+    cluster.servers[leader].worker = None;
+    assert_short(play_cut_off(&mut cluster, &[leader, successor], (true, true)));
+    assert_eq!(cluster.leader(), successor);
+}
+
+#[test]
+fn a_packet_that_is_larger_than_the_servers_datagrams_is_carried() {
+    let mut cluster = Cluster::playing_with(Settings { mtu: 612, ..Settings::default() });
+    let (follower, mut bytes) = (ports(members(&cluster)[1]).players, Vec::new());
+    let (route, confirmed) = (cluster.placement.0.0 as u8, cluster.confirmed(0));
+    let inputs = Vec::from_iter((0..235).map(|nth| [nth; 3]));
+    let uplink = cluster.players[0].client.uplink().unwrap();
+    let report = Report { route, confirmed, ..Report::default() };
+    uplink.write_inputs(&report, inputs.iter().map(|it| &it[..]), &mut bytes);
+    assert!(bytes.len() > 900);
+    let from = cluster.players.remove(0).address;
+    cluster.players.clear();
+    cluster.from_players = vec![Datagram { from, to: follower, bytes }];
+    let before = cluster.count(Count::Inputs);
+    cluster.run(1);
+    assert!(cluster.to_peers.iter().all(|it| it.bytes.len() < 612));
+    cluster.run(1);
+    assert!(cluster.count(Count::Inputs) > before);
+}
+
+#[test]
+fn one_account_cannot_flood_the_link_to_its_leader() {
+    let mut cluster = warmed_up();
+    let to = ports(members(&cluster)[1]).players;
+    for _ in 0..SECOND {
+        let flood = Vec::from_iter((0..100).map(|_| cluster.forge(1, Report::default(), 200)));
+        cluster.from_players.extend(flood.into_iter().map(|it| Datagram { to, ..it }));
+        cluster.run(1);
+    }
+    assert!((1..=505).contains(&cluster.count(Count::Carried)));
+}
+
+#[test]
+fn a_stranger_who_sends_copies_to_the_followers_gets_no_state_and_no_more_bytes_than_it_sent() {
+    let mut cluster = warmed_up();
+    let ([leader, followers @ ..], victim) = (members(&cluster), cluster.players[0].address);
+    let (mut balance, mut answers) = (BTreeMap::<SocketAddr, usize>::new(), 0);
+    for pass in 0..6 * SECOND as u16 {
+        if pass == 300 {
+            cluster.players[0].log_in_again(cluster.now);
+        }
+        let originals = cluster.from_players.iter().filter(|it| it.from == victim).cloned();
+        for (nth, original) in (0..).zip(Vec::from_iter(originals)) {
+            let from = SocketAddr::from(([10, 6, 6, nth], pass));
+            let to = ports(followers[usize::from(pass % 2)]).players;
+            balance.insert(from, original.bytes.len());
+            cluster.from_players.insert(0, Datagram { from, to, ..original });
+        }
+        cluster.from_players.retain(|it| (it.from, it.to) != (victim, ports(leader).players));
+        cluster.run(1);
+        for Datagram { to, bytes, .. } in std::mem::take(&mut cluster.to_strangers) {
+            assert_ne!(Kind::of(&bytes), Ok(Kind::State));
+            let left = balance.get_mut(&to).unwrap();
+            *left = left.checked_sub(bytes.len()).expect("no amplification");
+            answers += 1;
+        }
+    }
+    assert!(answers > 0);
+}
+
+/// A pass in which the first player's packets go through `relay`, which is cut off from `server`.
+fn relay_pass(cluster: &mut Cluster, relay: &mut Relay<()>, server: usize, way: (bool, bool)) {
+    let (address, cut) = (SocketAddr::from(([192, 0, 2, 9], 1)), ports(server).players);
+    let (now, player) = (cluster.now, &mut cluster.players[0]);
+    for Datagram { from, mut bytes, .. } in cluster.to_strangers.drain(..) {
+        if !(way.1 && from == cut) {
+            relay.handle_server(now, from, &mut bytes, |(), it| player.hear(now, address, it));
+        }
+    }
+    let sent = Vec::from_iter(cluster.from_players.extract_if(.., |it| it.from == player.address));
+    let mut send = |to, bytes: &[u8]| {
+        let bundle = Datagram { from: address, to, bytes: bytes.into() };
+        cluster.from_players.extend((!(way.0 && to == cut)).then_some(bundle));
+    };
+    sent.iter().for_each(|it| relay.handle_player(now, (), &it.bytes, &mut send));
+    relay.end_pass(now, send);
+}
+
+#[test]
+fn a_relay_goes_round_a_leader_that_it_cannot_reach_and_then_back() {
+    for way in WAYS {
+        let mut cluster = warmed_up();
+        let (leader, placement) = (cluster.leader(), cluster.placement.clone());
+        let seeds = (0..SERVERS).map(|it| ports(it).players).collect();
+        let (limits, shape) = (Limits::default(), Shape::default());
+        let setup = Setup { keys: relay_keys(), seeds, limits, shape };
+        let relay = std::cell::RefCell::new(Relay::new(cluster.now, setup, [9; 32]));
+        let mut player = Player::new(cluster.now, 2);
+        (player.token.relayed, player.token.endpoints) = (true, vec![([192, 0, 2, 9], 1).into()]);
+        player.log_in_again(cluster.now);
+        cluster.players.insert(0, player);
+        // The first cut meets a login, and the second a player.
+        for way in [way, (false, false), way, (false, false)] {
+            let pass = |it: &mut Cluster| relay_pass(it, &mut relay.borrow_mut(), leader, way);
+            assert_short(longest_pause(&mut cluster, 3 * SECOND, pass));
+            let carried = cluster.count(Count::Carried);
+            assert!(longest_pause(&mut cluster, SECOND, pass) < 5);
+            assert_eq!(cluster.count(Count::Carried) > carried, way.0 || way.1);
+        }
+        assert_eq!(cluster.placement, placement);
+    }
+}
