@@ -77,6 +77,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [The ledger of losses](ledger-of-losses.md) | Each loss and wrong answer that the documents of `9de5545` admitted, and where it is mended or why it is no bug |
 | [What 100,000 seeds found](long-sweeps.md) | Two bugs in takeovers, some false alarms, and what is still open |
 | [Four seeds of 100,800](four-seeds.md) | False alarms, a handover that an outage of etcd still holds up, and three seeds of a shortage |
+| [Carrying](carrying.md) | Why a follower passes on the packets of players who cannot reach their leader |
 | [Flap damping](flap-damping.md) | Why one player can no longer turn out worker after worker, and how long a server waits for the store after an outage |
 | [A third check of them](replaced-tests-third-check.md) | What a million random histories found in the checker, which tests had become weaker, and whether five bugs' tests bite |
 | [A fourth check](replaced-tests-fourth-check.md) | Which later changes to tests and verdicts were looser, with cause and without |

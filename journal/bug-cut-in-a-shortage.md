@@ -1,6 +1,6 @@
 # `cut-in-a-shortage`
 
-Open. A worker that has slowed its players down ignores their complaints.
+Mended. A worker that had slowed its players down ignored their complaints.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ With every server at 75% of its bandwidth, one server's replies stopped reaching
 
 ## Fix
 
-None has been made yet. A follower that hears such a player could carry its packets to the leader and back, as a relay does.
+It still keeps its shards, since a move would only pass the overload on. [Followers carry the packets](carrying.md), also those of relays.
 
 ## Tests
 
-`players_who_cannot_reach_a_leader_play_on_while_all_servers_are_short_of_time`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+`players_who_cannot_reach_a_leader_play_on_while_all_servers_are_short_of_time` and `a_relay_goes_round_a_leader_that_it_cannot_reach_and_then_back`, in `crates/node/tests/behaviour/carrying.rs`.
+
+## Cost
+
+Carried packets cross the network twice, while it may be short already. Clients and relays must be rebuilt to get this.

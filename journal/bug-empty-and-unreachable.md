@@ -1,6 +1,6 @@
 # `empty-and-unreachable`
 
-Open. Logins hang for good at a server that has no players and cannot be reached.
+Mended. Logins hung for good at a server that had no players and could not be reached.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Only a connected session can complain. A login is just sent back to the leader.
 
 ## Fix
 
-None has been made yet. A follower that hears such a player could carry its packets to the leader and back, as a relay does.
+A client whose leader has not answered for 250 ms says so in its Join, and [a follower carries it](carrying.md).
 
 ## Tests
 
-`a_login_gets_in_although_its_leader_has_no_players_and_cannot_be_reached`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+`a_login_gets_in_although_its_leader_has_no_players_and_cannot_be_reached` and `one_follower_within_reach_is_enough_to_log_in_and_play`, in `crates/node/tests/behaviour/carrying.rs`.
+
+## Cost
+
+Such a login takes about half a second longer. Clients and relays must be rebuilt to get this.

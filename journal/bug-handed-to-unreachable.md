@@ -1,6 +1,6 @@
 # `handed-to-unreachable`
 
-Partly mended. Players who were moved to a server that they could not reach were never believed.
+Mended. Players who were moved to a server that they could not reach waited for 10 s, or for good.
 
 ## How it showed
 
@@ -12,16 +12,14 @@ Damping ignores their complaints for 10 s, but their connections were closed aft
 
 ## Fix
 
-A session stays open while its player complains.
+A session stays open while its player complains, which brought the pause down to 10 s. Now [a follower carries its packets](carrying.md), whether or not the shard may move again.
+
+A lone player in the simulator was never heard again, because its complaints had ended. One cause of that is mended too: a client took the states that tell of its fillers for answers, and so did not probe.
 
 ## Tests
 
-`players_who_cannot_reach_their_next_leader_either_are_believed_after_ten_seconds`, among the node's tests. `players_who_cannot_reach_their_next_leader_either_play_on`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+`players_who_cannot_reach_their_next_leader_either_play_on` and `states_that_tell_of_fillers_do_not_hide_a_cut_on_the_way_up`, in `crates/node/tests/behaviour/carrying.rs`.
 
 ## Cost
 
-A player who only complains keeps its place on the worker.
-
-## What is left
-
-The pause is 10 s, where the promise is 2 s. In one run of the simulator, a lone player who was handed to such a server was not heard again in 25 s; we did not trace why its complaints had ended. A follower that hears such a player could carry its packets to the leader and back, as a relay does.
+A player who only complains keeps its place on the worker. Each new leader tries the direct path first, which costs a carried player 200 ms more. Clients and relays must be rebuilt to get this.

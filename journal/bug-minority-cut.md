@@ -1,6 +1,6 @@
 # `minority-cut`
 
-Open. A minority of players that is cut off from its owner waits for good.
+Mended. A minority of players that was cut off from its owner waited for good.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ A worker steps aside only if more players complain than are content, since other
 
 ## Fix
 
-None has been made yet. A follower that hears such a player could carry its packets to the leader and back, as a relay does.
+[A follower carries their packets](carrying.md), and no shard moves.
 
 ## Tests
 
-`a_player_who_alone_cannot_reach_its_leader_plays_on`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+`a_player_who_alone_cannot_reach_its_leader_plays_on` and its neighbours in `crates/node/tests/behaviour/carrying.rs`, and the simulator's fault `cut-some-players`.
+
+## Cost
+
+A pause of about 200 ms, and then one more hop each way. Clients and relays must be rebuilt to get this.

@@ -1,6 +1,6 @@
 # `two-lose-players`
 
-Open. When two servers lose their players, only one hands over.
+Mended. When two servers lost their players, only one handed over, and the players of the other waited.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Two servers of six lost their players for 8 s. Those of the second paused for al
 
 ## Fix
 
-None has been made yet. A follower that hears such a player could carry its packets to the leader and back, as a relay does.
+[Followers carry the packets](carrying.md) of both. It is still true that only one may hand over, but no player waits for that.
 
 ## Tests
 
-`two_servers_of_six_that_lose_their_players_both_hand_over`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail. It depends on timing, so it only says so if the bug does not show.
+`the_players_of_two_servers_of_six_that_they_cannot_reach_play_on`, in `testing/end-to-end/server/carrying.rs`, and the simulator's fault `cut-players-from-two`.
+
+## Cost
+
+The players of the second server stay carried while the cut lasts. Clients and relays must be rebuilt to get this.

@@ -81,11 +81,11 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`retired-members`](bug-retired-members.md) | Mended |
 | [`etcd-token`](bug-etcd-token.md) | Mended |
 | [`lossy-server`](bug-lossy-server.md) | Open |
-| [`empty-and-unreachable`](bug-empty-and-unreachable.md) | Open |
-| [`two-lose-players`](bug-two-lose-players.md) | Open |
-| [`minority-cut`](bug-minority-cut.md) | Open |
-| [`handed-to-unreachable`](bug-handed-to-unreachable.md) | Partly mended |
-| [`cut-in-a-shortage`](bug-cut-in-a-shortage.md) | Open |
+| [`empty-and-unreachable`](bug-empty-and-unreachable.md) | Mended |
+| [`two-lose-players`](bug-two-lose-players.md) | Mended |
+| [`minority-cut`](bug-minority-cut.md) | Mended |
+| [`handed-to-unreachable`](bug-handed-to-unreachable.md) | Mended |
+| [`cut-in-a-shortage`](bug-cut-in-a-shortage.md) | Mended |
 | [`handover-in-outage`](bug-handover-in-outage.md) | Open |
 | [`browser-relay-death-pauses`](bug-browser-relay-death-pauses.md) | Mended |
 | [`fillers-before-half-a-second`](bug-fillers-before-half-a-second.md) | Mended |

@@ -1,0 +1,36 @@
+# Carrying the packets of players who cannot reach their leader
+
+## The problem
+
+The only answer to such a cut was to count complaints and move whole shards. That cannot help a minority, or a login, and every rule that kept cheats from
+moving shards also kept some honest players waiting. Five bugs came of it, from [`minority-cut`](bug-minority-cut.md) to [`cut-in-a-shortage`](bug-cut-in-a-shortage.md).
+
+## The design
+
+A follower passes the sealed packets on. [The guide](../docs/carrying.md) has the steps.
+
+- **The carrier is part of the player's address,** as a relay's connection ID is. So the challenge, the defence against copied packets and the limit on moves apply unchanged.
+- **The carrier is not replicated.** No format on disk changes, and a new leader tries the direct path first.
+- **Only followers carry,** since they hold the connection's key. They open each packet first, so a stranger can put nothing on the servers' links.
+- **The leader invites, by a challenge through the follower.** That proves the whole way back before the client turns. Carrying the probe itself would fail when only the way down is cut: the direct packets overtake it, and it counts as a replay.
+- **A login asks to be carried.** If followers carried every Join, each login would race two handshakes.
+- **Handovers stay.** A server that most players cannot reach should not lead, and older clients have no other help. A player who stays carried counts as complaining, but no longer depends on being believed.
+
+## Wrong guesses
+
+| Guess | What happened |
+| --- | --- |
+| A cookie can be bound to the carrier, as a path proof is | A login that the leader had put off got a new cookie from each endpoint in turn, so its wait never ended and it was never refused |
+| A follower can count a carried Join with a cookie as a first request | It came within 10 ms of the first, and was dropped every time |
+| A client that hears states is heard | With only the way up cut, the states that tell of fillers kept it from probing |
+| A client needs to know only its route | A new leader first names one follower. A player who could reach neither heard of no later route |
+| The simulator can watch nonces as packets leave a server | Carried states leave out of order. It now watches them as the leader makes them |
+
+## Cost
+
+The protocol between servers has one more frame, and a Join one more field. A session is 8 bytes larger. Nothing was timed.
+
+## What is left
+
+A player who can reach none of its shard's replicas still waits. With `node.followers = 1`, two servers are enough for that.
+A follower that lacks the coordinator, and so the latest route, carries nothing. A relay does not notice that, and keeps to it.
