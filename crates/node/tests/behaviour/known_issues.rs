@@ -4,8 +4,7 @@
 use surefoot_game::fixed::Rng;
 use surefoot_node::commands::{Lineage, Outcome};
 
-use crate::cluster::player::Player;
-use crate::cluster::{Cluster, Datagram, SERVERS, ports};
+use crate::cluster::{Cluster, Datagram, ports};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, longest_pause};
 use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
