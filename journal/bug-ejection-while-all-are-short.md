@@ -16,7 +16,7 @@ An interval counts against calm if the worker was preempted for over a quarter o
 
 ## Tests
 
-The node's `a_throttled_server_stays_while_the_others_are_throttled_too`.
+The node's `a_throttled_server_stays_while_the_others_are_throttled_too`. No server ejected itself in 11 real runs, but nor did one in four runs of the old build on that machine.
 
 ## Cost
 

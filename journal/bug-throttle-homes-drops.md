@@ -1,6 +1,6 @@
 # Across a throttle, players on poor links lost a few inputs
 
-Mended. A burst on a player's own link is outlasted by a longer grace, a client that does not back off, and Probes that carry inputs.
+Partly mended. Three causes are gone, but one run in six with many mobile players still drops some inputs across a throttle of CPU.
 
 ## How it showed
 
@@ -24,3 +24,8 @@ The lab used to excuse what a burst cost a player who had not felt the throttle.
 ## Cost
 
 None in bytes. An input of over about 65 bytes does not fit into a Probe.
+
+## What is left
+
+`throttle-in-homes` and `throttle-out-homes` dropped nothing in five runs each. With 3,000 players, most of them mobile, and 75% of the CPU, one run of six dropped 63 inputs. Before the fixes, three of four dropped from 8 to 327.
+That run was not traced, so it may be what the lab used to excuse. `players_on_mobile_links_lose_no_input_across_a_throttle`, in `testing/end-to-end/server/poor_links.rs`, is that trial, and says so when the bug does not show.

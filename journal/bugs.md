@@ -90,7 +90,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`browser-relay-death-pauses`](bug-browser-relay-death-pauses.md) | Mended |
 | [`fillers-before-half-a-second`](bug-fillers-before-half-a-second.md) | Mended |
 | [`loss-slider-corrects`](bug-loss-slider-corrects.md) | Mended |
-| [`throttle-homes-drops`](bug-throttle-homes-drops.md) | Mended |
+| [`throttle-homes-drops`](bug-throttle-homes-drops.md) | Partly mended |
 | [`quarantined-again`](bug-quarantined-again.md) | Mended |
 | [`returning-players-drop-inputs`](bug-returning-players-drop-inputs.md) | Mended |
 | [`ejection-while-all-are-short`](bug-ejection-while-all-are-short.md) | Mended |

@@ -12,6 +12,7 @@ mod going_back;
 mod lifecycle;
 mod mistakes;
 mod player;
+mod poor_links;
 mod quarantine;
 mod relays;
 mod returning;
