@@ -1,6 +1,7 @@
 //! A coordinator that is restored from a copy, and the ways back.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -163,4 +164,46 @@ fn an_objection_that_rests_on_the_store_is_not_taken_back_while_the_store_is_awa
     assert_ends(&mut rig, 0, "a write which server 0 has seen");
     rig.kill_store();
     assert_refuses(&mut rig, 0, "a write which server 0 has seen");
+}
+
+/// The whole cluster is copied while it is stopped. One copy runs on, and the other is the original.
+#[test]
+fn a_disk_from_a_clone_that_ran_further_ends_every_server_and_loses_nothing() {
+    let mut rig = Rig::started(4);
+    let before = change_and_stop(&mut rig);
+    rig.kill(0);
+    rig.kill_store();
+    let original = tempfile::tempdir().unwrap();
+    let copy_all = |from: &Path, to: &Path| {
+        run(Command::new("cp").arg("-a").arg(from.join(".")).arg(to)).unwrap();
+    };
+    copy_all(&rig.file(""), original.path());
+    rig.start_store();
+    rig.start_all();
+    for _ in 0..2 {
+        rig.kill(0);
+        rig.start(0);
+        wait_until("it runs", || rig.admin(0).status().is_ok());
+    }
+    rig.stop_all();
+    rig.kill_store();
+    let (disk, cloned) = (rig.configs[0].data.clone(), tempfile::tempdir().unwrap());
+    copy_all(&disk, cloned.path());
+    fs::remove_dir_all(rig.file("")).unwrap();
+    copy_all(original.path(), &rig.file(""));
+    rig.start_store();
+    rig.start_all();
+
+    rig.kill(0);
+    fs::remove_dir_all(&disk).unwrap();
+    copy_all(cloned.path(), &disk);
+    assert_refuses(&mut rig, 0, "the coordinator lacks version");
+    (1..4).for_each(|server| assert_ends(&mut rig, server, "a write which server 0 has seen"));
+
+    fs::remove_dir_all(&disk).unwrap();
+    rig.start(0);
+    wait_until("it runs", || rig.admin(0).status().is_ok());
+    (1..4).for_each(|server| rig.start(server));
+    wait_until("all is protected", || rig.admin(1).status().is_ok_and(|it| it.is_protected()));
+    assert_have_their_commands(&rig, &before);
 }
