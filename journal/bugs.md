@@ -86,7 +86,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`minority-cut`](bug-minority-cut.md) | Mended |
 | [`handed-to-unreachable`](bug-handed-to-unreachable.md) | Mended |
 | [`cut-in-a-shortage`](bug-cut-in-a-shortage.md) | Mended |
-| [`handover-in-outage`](bug-handover-in-outage.md) | Open |
+| [`handover-in-outage`](bug-handover-in-outage.md) | Mended |
 | [`browser-relay-death-pauses`](bug-browser-relay-death-pauses.md) | Mended |
 | [`fillers-before-half-a-second`](bug-fillers-before-half-a-second.md) | Mended |
 | [`loss-slider-corrects`](bug-loss-slider-corrects.md) | Mended |

@@ -1,6 +1,6 @@
 # Four seeds of 100,800
 
-A sweep of the default seeds at `79fe349` failed four. Three were false alarms. The fourth is real, and **is not mended**.
+A sweep of the default seeds at `79fe349` failed four. Three were false alarms. The fourth was real, and [has since been mended](bug-handover-in-outage.md).
 
 ## Copies that the network made
 
@@ -36,7 +36,7 @@ The simulator seldom shows it, since it keeps an outage under 700 ms if the map 
 | Keep the outage short until the new leader has heard, too | The seed would pass, and the player would wait as long as before |
 | Have a follower that has heard pass the news on | It helps only if one has |
 | Let the old leader go on | It cannot know whether the naming was written |
-| Let the candidate lead before it hears, and commit only what the old leader also holds | We think that this is the cure, since a takeover from either replica set would then find every entry. Not built |
+| Let the candidate lead before it hears, and commit only what the old leader also holds | We think that this is the cure, since a takeover from either replica set would then find every entry. Built later |
 
 The last changes the rule for commits, the route that clients and relays follow, and [the argument for a new leader's lease](lease.md#a-worker-that-leads-nothing), which rests on the naming.
 It also needs the old leader to serve until it is fenced, and not only until it sees the claim. A mistake there would give a wrong answer, where today's gap costs only time, so it needs a sweep and a review of its own.

@@ -33,12 +33,14 @@ rule now is that a disk counts only if it is unbroken since the incarnation that
 | A restarted server is not the one that the record names | 7 |
 | A pending change needs an ack from both sets | 9 |
 | A proposal waits until its set holds all that is saved | 9 |
+| A candidate that is not named yet saves only what the old leader holds | not counted |
+| Only a follower serves before it is named | not counted |
 | At most one server has an old disk (an assumption, not a rule) | 9 |
 | A refilled disk does not vouch for its predecessor | 18 |
 
 ## What was covered
 
-No promise broke. `cargo test -p surefoot-model -- --nocapture` took 38 s on two cores. The other rows
+No promise broke. The counts are from before a candidate could [serve without being named](bug-handover-in-outage.md), and only the rows of the tests have been run since. `cargo test -p surefoot-model -- --nocapture` took 38 s on two cores. The other rows
 are from `cargo run --release -p surefoot-model --example explore`, with a flag for each column.
 
 | Servers | Claims | Appends | Changes | Restarts | States | Where |

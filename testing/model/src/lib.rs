@@ -54,6 +54,10 @@ pub enum Flaw {
     UncheckedPull,
     /// A disk that was emptied and then fed again vouches for the incarnations before it.
     RefilledDiskVouches,
+    /// A candidate serves before it is named with the followers that it has proposed.
+    ActWithoutOldLeader,
+    /// One that was no follower serves before it is named.
+    OutsiderActs,
 }
 
 /// The protocol, within bounds, perhaps with a flaw.

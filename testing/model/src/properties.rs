@@ -27,6 +27,7 @@ pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
         (claims > 0, Property::sometimes("every claim leads to a takeover", all_claims_serve)),
         (claims > 0 && appends > 0, Property::sometimes("a new leader saves", new_leader_saves)),
         (claims > 0 && appends > 0, Property::sometimes("an unsaved entry is lost", entry_lost)),
+        (claims > 0 && appends > 0, Property::sometimes("a candidate saves", candidate_saves)),
         (changes > 0, Property::sometimes("the followers change", followers_change)),
         (restarts > 1, Property::sometimes("disks make a proof", proof_by_disks)),
         (claims > 0 && restarts > 0, Property::sometimes("a restarted server follows", rejoins)),
@@ -58,6 +59,11 @@ fn all_claims_serve(protocol: &Protocol, state: &State) -> bool {
 
 fn new_leader_saves(_: &Protocol, state: &State) -> bool {
     state.terms[1..].iter().any(|term| term.saved > term.log.through_epoch_entry())
+}
+
+fn candidate_saves(_: &Protocol, state: &State) -> bool {
+    let saves = |term: &&Term| term.saved > term.log.through_epoch_entry();
+    state.terms.iter().filter(saves).any(|term| matches!(term.phase, Phase::Spreading(_)))
 }
 
 fn entry_lost(_: &Protocol, state: &State) -> bool {

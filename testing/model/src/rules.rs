@@ -49,6 +49,17 @@ impl Protocol {
             && proposal.is_none_or(|proposal| some_hold(term, proposal.followers, len))
     }
 
+    /// Whether a candidate may serve before it sees itself named.
+    pub(crate) fn may_act(&self, candidate: Member, active: Active) -> bool {
+        active.followers.iter().any(|it| it == candidate) || self.has(Flaw::OutsiderActs)
+    }
+
+    /// Who stands in for such a candidate's followers.
+    pub(crate) fn helpers(&self, term: &Term, old_leader: Member) -> Followers {
+        let proposal = term.proposal.filter(|_| self.has(Flaw::ActWithoutOldLeader));
+        proposal.map_or(Followers(old_leader, None), |it| it.followers)
+    }
+
     /// Whether a leader may ask the register to name these followers.
     pub(crate) fn may_propose(&self, term: &Term, followers: Followers) -> bool {
         followers.iter().all(|member| term.acked(member) >= term.log.through_epoch_entry())

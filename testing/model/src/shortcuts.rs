@@ -19,7 +19,7 @@ pub fn is_needed(state: &State, step: Step) -> bool {
     let last = state.record.claimed + state.left.claims;
     match step {
         Step::Propose { epoch, .. } => epoch == state.record.claimed && epoch != last,
-        Step::Deliver { epoch, .. } => epoch != last,
+        Step::Deliver { epoch, .. } | Step::Append { epoch } => epoch != last,
         Step::Restart { .. } => state.terms[usize::from(last)].log.len() == 0,
         _ => true,
     }
@@ -29,7 +29,7 @@ pub fn is_needed(state: &State, step: Step) -> bool {
 pub fn forget(state: &mut State) {
     for (epoch, term) in (0..).zip(&mut state.terms) {
         let overtaken = epoch < state.record.claimed && term.proposal.is_none();
-        if term.phase == Phase::Spreading && overtaken {
+        if term.phase == Phase::Spreading(None) && overtaken {
             term.end();
         }
         // Until a server restarts, its own log and promise turn older messages away.

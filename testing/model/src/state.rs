@@ -76,8 +76,9 @@ pub enum Phase {
     Idle,
     /// Collecting answers from the members that were active when the claim landed.
     Fencing { of: Active, answers: [Standing; SERVERS], highest: Position, source: Server },
-    /// Getting its epoch entry to others.
-    Spreading,
+    /// Getting its epoch entry to others. One that was a follower may serve meanwhile, with the help
+    /// of this old leader.
+    Spreading(Option<Member>),
     /// Appending and saving, with the followers that it last saw in the record.
     Serving(Followers),
 }

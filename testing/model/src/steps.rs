@@ -76,7 +76,7 @@ impl Protocol {
                     );
                 }
             }
-            if let Phase::Serving(_) = term.phase {
+            if let Phase::Serving(_) | Phase::Spreading(Some(_)) = term.phase {
                 steps.extend([Step::Append { epoch }, Step::Save { epoch }]);
             }
         }
@@ -117,7 +117,11 @@ impl Protocol {
             }
             Step::Save { epoch } => {
                 let term = state.term(epoch);
-                let Phase::Serving(followers) = term.phase else { return None };
+                let followers = match term.phase {
+                    Phase::Serving(followers) => followers,
+                    Phase::Spreading(Some(old_leader)) => self.helpers(term, old_leader),
+                    _ => return None,
+                };
                 self.may_save(term, followers, term.saved + 1).then(|| term.saved += 1)
             }
             Step::Restart { server, disk } => restart(state, server, disk),
@@ -152,7 +156,7 @@ impl Protocol {
             log = state.replica(source).copy;
             require(self.accepts_pull(&log, highest))?;
         }
-        state.term(epoch).phase = Phase::Spreading;
+        state.term(epoch).phase = Phase::Spreading(self.may_act(leader, of).then_some(of.leader));
         append(state, epoch, log);
         Some(())
     }

@@ -87,6 +87,16 @@ fn a_pull_must_reach_the_position_that_was_answered() {
     breaks(Bounds { restarts: 1, ..LEAST }, Some(Flaw::UncheckedPull));
 }
 
+#[test]
+fn a_candidate_that_is_not_named_needs_the_old_leader() {
+    breaks(Bounds { claims: 2, shortcuts: false, ..LEAST }, Some(Flaw::ActWithoutOldLeader));
+}
+
+#[test]
+fn only_a_follower_may_serve_before_it_is_named() {
+    breaks(Bounds { claims: 2, ..LEAST }, Some(Flaw::OutsiderActs));
+}
+
 /// The search that found this run takes most of a minute, so the test only replays it.
 #[test]
 fn a_refilled_disk_must_not_vouch_for_its_predecessor() {

@@ -145,7 +145,10 @@ impl<G: Playtest> World<G> {
         let leader =
             placement.active.as_ref().map(|it| it.leader).filter(|it| self.is_running(*it));
         let may_be_unaware = leader.map_or(Placement::ABSENT_ARE_STOPPED, |leader| {
-            self.any_status().map_or(1, |it| it.too_few_for_lease(leader.worker))
+            let heir = placement.heir().unwrap_or(leader);
+            self.any_status().map_or(1, |it| {
+                it.too_few_for_lease(leader.worker).min(it.too_few_for_lease(heir.worker))
+            })
         });
         placement.with_loss_accepted(self.unix_ms() / 1_000, may_be_unaware)
     }

@@ -6,12 +6,8 @@ use surefoot_node::commands::{Lineage, Outcome};
 
 use crate::cluster::{Cluster, Datagram, ports};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
-use crate::lasting_faults::{SECOND, longest_pause};
+use crate::lasting_faults::SECOND;
 use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
-
-fn assert_short(pause: u32, bug: &str) {
-    assert!(pause <= 2 * SECOND, "{bug}: a pause of {pause} passes");
-}
 
 fn warmed_up() -> Cluster {
     let mut cluster = Cluster::playing();
@@ -41,16 +37,6 @@ fn a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_
     restore(&mut cluster, &backup);
     let told = outcome(&mut cluster, (key, receipt, Lineage(0)));
     assert_ne!(told, Outcome::Applied, "two-old-histories");
-}
-
-#[test]
-#[should_panic(expected = "handover-in-outage")]
-fn a_handover_is_not_held_up_by_an_outage_of_the_coordinator() {
-    let mut cluster = Cluster::playing();
-    cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain();
-    cluster.run_until(|it| it.placement.1.claim.is_some());
-    cluster.coordinator_is_down = true;
-    assert_short(longest_pause(&mut cluster, 4 * SECOND, |_| {}), "handover-in-outage");
 }
 
 #[test]

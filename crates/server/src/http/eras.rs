@@ -141,11 +141,12 @@ async fn resume_stalled(hub: &Hub, absent_are_stopped: bool) -> Answer<Vec<Shard
             let at = still_stalled.binary_search_by_key(&shard, |it| it.id).ok();
             let leader = status.shards.get(usize::from(shard.0)).and_then(|it| it.leader);
             let moved = moves.unknown_to_leader(&map, shard).len() as u16;
-            let may_be_unaware = leader
-                .filter(|_| !absent_are_stopped)
-                .map_or(Placement::ABSENT_ARE_STOPPED, |it| {
-                    status.too_few_for_lease(it).saturating_sub(moved)
-                });
+            let heir = map.placements.get(&shard).and_then(|(_, it)| Some(it.heir()?.worker));
+            let leaders = leader.into_iter().chain(heir).filter(|_| !absent_are_stopped);
+            let may_be_unaware = leaders
+                .map(|it| status.too_few_for_lease(it).saturating_sub(moved))
+                .min()
+                .unwrap_or(Placement::ABSENT_ARE_STOPPED);
             let judged = at.map(|at| still_stalled[at]);
             let progress = advance(hub, &map, shard, old_era, judged, may_be_unaware);
             waiting += usize::from(progress == Progress::Waiting);
