@@ -27,7 +27,10 @@ pub(crate) struct Deletions {
 
 impl Deletions {
     pub fn note_stored(&mut self, session: SessionId, now: Time) {
-        self.stored_at.entry(session).or_insert(now);
+        // A kick leaves a tombstone for a player who has never played, and who may yet log in.
+        if IDS.contains(&session.0) {
+            self.stored_at.entry(session).or_insert(now);
+        }
     }
 }
 
