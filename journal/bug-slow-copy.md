@@ -23,7 +23,7 @@ The larger window showed a second fault. Going back to a gap looked like having 
 
 ## Tests
 
-`a_shard_of_half_a_megabyte_is_copied_over_a_lossy_link_within_ten_seconds`, in `crates/node/tests/behaviour/copies.rs`. With other seeds, late replies make the players complain, which moves the shard and begins the copy again. Three tests of large datagrams fail without the second mend.
+`a_shard_of_half_a_megabyte_is_copied_over_a_lossy_link_within_ten_seconds`, in `crates/node/tests/behaviour/copies.rs`, with eight seeds. Those found [another bug](bug-late-replies-move-shards.md). Three tests of large datagrams fail without the second mend.
 
 ## Cost
 

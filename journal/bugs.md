@@ -110,3 +110,4 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`reused-id`](bug-reused-id.md) | Mended |
 | [`two-old-histories`](bug-two-old-histories.md) | Partly mended |
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |
+| [`late-replies-move-shards`](bug-late-replies-move-shards.md) | Mended |
