@@ -1,6 +1,6 @@
 # `lossy-server`
 
-Open. A server that loses most of its packets keeps its shards.
+Mended. A server that lost most of its packets kept its shards.
 
 ## How it showed
 
@@ -12,8 +12,19 @@ One echo in 220 ms keeps a link alive, and no measure of health looks at loss.
 
 ## Fix
 
-None has been made yet. A worker whose commits are slow on all of its links, while the fleet is calm, could step aside.
+Each end of a link counts the gaps in its sequence, and tells the other if over 30% are lost, and whether it has a clean link to someone else. A worker that has no clean link,
+and lossy ones to two servers that have, becomes `losing_packets` after 300 ms. It hands its shards over, and is replaced as a follower if another server can be.
+It goes on measuring by heartbeats, and is fit again 2 s after the loss has fallen below 10%. One lossy link, or loss that strikes all, turns nobody out.
 
 ## Tests
 
-`a_server_that_loses_most_of_its_packets_gives_its_shards_away`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+`a_server_that_loses_most_of_its_packets_gives_its_shards_away` and its neighbours, in `crates/node/tests/behaviour/lossy_links.rs`.
+
+## Cost
+
+Two more flags in each datagram between servers, which sometimes take one more byte, and a few more heartbeats while a link is lossy.
+
+## What is left
+
+The players stutter for the second or two that it takes to be sure. The handover may then pause them for over a second, since the successor pulls the end of the log over the lossy link.
+A server that loses less than 30% stays, and so does one in a cluster of two, or one that is slowing its players down for want of network. The simulator does not draw this fault.

@@ -80,7 +80,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`refusals-after-a-shortage`](bug-refusals-after-a-shortage.md) | Mended |
 | [`retired-members`](bug-retired-members.md) | Mended |
 | [`etcd-token`](bug-etcd-token.md) | Mended |
-| [`lossy-server`](bug-lossy-server.md) | Open |
+| [`lossy-server`](bug-lossy-server.md) | Mended |
 | [`empty-and-unreachable`](bug-empty-and-unreachable.md) | Mended |
 | [`two-lose-players`](bug-two-lose-players.md) | Mended |
 | [`minority-cut`](bug-minority-cut.md) | Mended |

@@ -4,5 +4,6 @@ pub mod admission;
 pub mod controller;
 pub mod ejection;
 pub mod fitness;
+pub mod loss_watch;
 pub mod store_watch;
 pub mod vitals;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
+use super::loss::Loss;
 use crate::counters::Dropped;
 
 /// A link is expected to reorder for this long after it last did.
@@ -27,6 +28,7 @@ pub(super) struct Place {
 #[derive(Default)]
 pub(super) struct Resequencer {
     delivered: Option<Place>,
+    pub loss: Loss,
     reordered_at: Option<Time>,
     /// By number: the sequence, when it came, and its body.
     held: BTreeMap<u64, (u8, Time, Vec<u8>)>,
@@ -38,6 +40,7 @@ impl Resequencer {
     pub fn admit(&mut self, now: Time, place: Place, body: &[u8]) -> Result<bool, Dropped> {
         if self.delivered.is_some_and(|last| place.number <= last.number) {
             self.reordered_at = Some(now);
+            self.loss.note_latecomer();
             return Err(Dropped::Replayed);
         }
         let is_first = self.held.first_key_value().is_none_or(|(first, _)| place.number < *first);
@@ -46,11 +49,18 @@ impl Resequencer {
         }
         let may_fill = || self.reordered_at.is_some_and(|at| now - at < REORDERS_FOR);
         if is_first && (self.is_next(place.sequence) || !may_fill()) {
-            self.delivered = Some(place);
+            self.deliver(place);
             return Ok(true);
         }
         self.held.entry(place.number).or_insert_with(|| (place.sequence, now, body.to_vec()));
         Ok(false)
+    }
+
+    #[inline]
+    fn deliver(&mut self, place: Place) {
+        if let Some(last) = self.delivered.replace(place) {
+            self.loss.note(place.sequence.wrapping_sub(last.sequence).wrapping_sub(1));
+        }
     }
 
     fn is_next(&self, sequence: u8) -> bool {
@@ -65,7 +75,7 @@ impl Resequencer {
             return None;
         }
         let (number, (sequence, _, body)) = self.held.pop_first()?;
-        self.delivered = Some(Place { number, sequence });
+        self.deliver(Place { number, sequence });
         Some(body)
     }
 

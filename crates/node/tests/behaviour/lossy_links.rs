@@ -1,0 +1,86 @@
+//! Links between servers that lose many of their packets, but not all.
+
+use std::cell::RefCell;
+
+use surefoot_game::fixed::Rng;
+use surefoot_node::settings::Settings;
+use surefoot_node::status::Condition;
+
+use crate::cluster::{Cluster, Datagram, ports};
+use crate::lasting_faults::{SECOND, longest_pause, members};
+
+fn warmed_up() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    cluster
+}
+
+/// Loses `percent` of the datagrams between the servers that `is_lossy` picks, as sender and receiver.
+fn lose<const N: usize>(
+    seed: u64,
+    percent: i64,
+    is_lossy: impl Fn(usize, usize) -> bool,
+) -> impl Fn(&mut Cluster<N>) {
+    let rng = RefCell::new(Rng::new(seed));
+    let server = |ip| (0..N).find(|it| ports(*it).peers.ip() == ip).unwrap();
+    move |cluster| {
+        cluster.to_peers.retain(|it| {
+            !is_lossy(server(it.from.ip()), server(it.to.ip()))
+                || rng.borrow_mut().between(0, 99) >= percent
+        })
+    }
+}
+
+fn losing<const N: usize>(cluster: &Cluster<N>) -> Vec<usize> {
+    let condition = |it: usize| cluster.servers[it].worker.as_ref().unwrap().load().condition;
+    (0..N).filter(|it| condition(*it) == Condition::LosingPackets).collect()
+}
+
+#[test]
+fn a_server_that_loses_most_of_its_packets_gives_its_shards_away() {
+    for seed in 0..40 {
+        let mut cluster = warmed_up();
+        let (leader, mut rng) = (cluster.leader(), Rng::new(seed));
+        let crosses =
+            |it: &Datagram| [it.from.ip(), it.to.ip()].contains(&ports(leader).peers.ip());
+        for _ in 0..10 * SECOND {
+            cluster.to_peers.retain(|it| !crosses(it) || rng.between(0, 99) >= 60);
+            cluster.run(1);
+        }
+        assert_ne!(cluster.leader(), leader, "with seed {seed}");
+    }
+}
+
+#[test]
+fn a_lossy_server_is_out_within_three_seconds_and_stays_out_until_it_is_well() {
+    for (seed, percent) in (0..10).flat_map(|seed| [(seed, 50), (seed, 70)]) {
+        for (outward, inward) in [(true, true), (true, false), (false, true)] {
+            let mut cluster = Cluster::<4>::new(Settings::default());
+            cluster.run(200);
+            let lossy = cluster.leader();
+            let fault =
+                lose(seed, percent, |from, to| outward && from == lossy || inward && to == lossy);
+            let case = format!("seed {seed}, {percent}%, out {outward}, in {inward}");
+            assert!(longest_pause(&mut cluster, 3 * SECOND, &fault) <= 2 * SECOND, "{case}");
+            assert!(longest_pause(&mut cluster, 10 * SECOND, &fault) < 10, "{case}");
+            assert!(!members(&cluster).contains(&lossy), "{case}");
+            longest_pause(&mut cluster, 5 * SECOND, |_| {});
+            assert_eq!(losing(&cluster), [0; 0], "{case}");
+        }
+    }
+}
+
+#[test]
+fn no_server_steps_aside_for_one_lossy_link_or_for_loss_that_strikes_all() {
+    for (seed, strikes_all) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut cluster = warmed_up();
+        let ends = [members(&cluster)[0], members(&cluster)[1]];
+        let fault =
+            lose(seed, 50, |from, to| strikes_all || ends.contains(&from) && ends.contains(&to));
+        for _ in 0..10 * SECOND {
+            fault(&mut cluster);
+            cluster.run(1);
+            assert_eq!(losing(&cluster), [0; 0], "seed {seed}, all: {strikes_all}");
+        }
+    }
+}
