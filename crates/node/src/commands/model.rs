@@ -82,7 +82,7 @@ impl World {
             log.lineage = Lineage::of(self.cluster_id);
         }
         if log.receipt(key, *tick).is_none() {
-            log.push(key, [0; _]);
+            log.push(key, [0; _], tick.era());
         }
         let receipts = self.receipts.entry(key).or_default();
         receipts.retain(|_| !self.keeps_only_latest);

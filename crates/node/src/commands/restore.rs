@@ -13,7 +13,8 @@ use super::{CommandLog, Lineage, Outcome, Receipt};
 impl CommandLog {
     /// The log for a player at `tick` whose state is replaced by a backup's. A command that the
     /// backup lacks stays pending if it was, and is otherwise lost with the state that it changed.
-    /// Restoring again changes nothing, so a repeated request reports the same losses.
+    /// Restoring again changes nothing, so a repeated request reports the same losses, unless a list
+    /// has overflowed.
     ///
     /// The backup must have left its era.
     pub(crate) fn restored(&self, tick: Tick, backup: &CommandLog) -> CommandLog {
@@ -71,6 +72,10 @@ impl CommandLog {
         log.lost.extend(ours.earlier.iter().map(|&(key, (receipt, _))| (key, receipt)));
         let pending = BTreeSet::from_iter(log.pending.iter().map(|(key, _)| *key));
         log.lost.retain(|(key, _)| lacks(key) && !pending.contains(key));
+        // Only its place among the lost kept such a key from counting as applied.
+        for list in [&mut log.carried, &mut log.resent, &mut log.salvaged] {
+            list.retain(|key| !unknown.contains(key));
+        }
         // A pending command of unknown fate must not run, nor pass for the one that takes its place.
         log.earlier.retain(|(key, (it, _))| !unknown.contains(key) || it.tick.era() == tick.era());
         let given_up = || ours.pending_receipts(tick).filter(|(key, _)| unknown.contains(key));

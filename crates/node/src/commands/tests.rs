@@ -4,9 +4,9 @@ use super::*;
 
 fn log(applied: impl IntoIterator<Item = u128>, pending: &[u128]) -> CommandLog {
     let mut log = CommandLog::default();
-    applied.into_iter().for_each(|key| log.push(key, [0; _]));
+    applied.into_iter().for_each(|key| log.push(key, [0; _], Era(0)));
     log.note_applied(Tick(10));
-    pending.iter().for_each(|key| log.push(*key, [0; _]));
+    pending.iter().for_each(|key| log.push(*key, [0; _], Era(0)));
     log
 }
 
@@ -33,7 +33,7 @@ fn a_restore_leaves_each_command_applied_or_pending_or_lost() {
     assert_eq!(keys(&restored.pending), [2, 4]);
     assert_eq!(keys(&restored.lost), [3]);
     assert_eq!(restore(&restored, &backup), restored);
-    restored.push(3, [0; _]);
+    restored.push(3, [0; _], Era(0));
     assert_eq!(restored.lost, []);
 }
 
@@ -42,12 +42,12 @@ fn a_newer_backup_after_an_older_one_neither_repeats_nor_loses_what_it_has_forgo
     let older = log([1], &[2]);
     let mut newer = older.clone();
     newer.note_applied(Tick(20));
-    (3..100).for_each(|key| newer.push(key, [0; _]));
+    (3..100).for_each(|key| newer.push(key, [0; _], Era(0)));
     newer.note_applied(Tick(21 + RECENT_TICKS));
     assert!(!knows(&newer, 1) && !knows(&newer, 2));
 
     let mut mistaken = restore(&newer, &older);
-    mistaken.push(100, [0; _]);
+    mistaken.push(100, [0; _], Era(0));
     let restored = restore(&mistaken, &newer);
     assert_eq!((keys(&restored.pending), keys(&restored.lost)), (vec![100], vec![]));
     assert_eq!(restore(&restored, &newer), restored);
@@ -57,7 +57,7 @@ fn a_newer_backup_after_an_older_one_neither_repeats_nor_loses_what_it_has_forgo
 fn a_receipt_tells_a_lost_command_from_a_forgotten_one() {
     let mut saved = log([1], &[2]);
     let mut ahead = saved.clone();
-    ahead.push(3, [0; _]);
+    ahead.push(3, [0; _], Era(0));
     let receipts = [1, 2, 3].map(|key| (key, ahead.listed_receipt(key, Tick(10)).unwrap()));
     let outcomes =
         |log: &CommandLog| receipts.map(|(key, receipt)| log.outcomes().of(key, receipt, None));
@@ -66,13 +66,13 @@ fn a_receipt_tells_a_lost_command_from_a_forgotten_one() {
 
     // Others take the lost command's number, and push out every key.
     for (minute, keys) in [(1, 10..100), (2, 100..200), (4, 200..300)] {
-        keys.for_each(|key| saved.push(key, [0; _]));
+        keys.for_each(|key| saved.push(key, [0; _], Era(0)));
         saved.note_applied(Era(5).first_tick() + minute * RECENT_TICKS);
     }
     assert!(!knows(&saved, 1) && !knows(&saved, 2));
     assert_eq!(outcomes(&saved), [Outcome::Applied, Outcome::Applied, Outcome::Lost]);
 
-    saved.push(300, [0; _]);
+    saved.push(300, [0; _], Era(0));
     saved.leave_era(Tick(10));
     let mut bytes = Vec::new();
     CommandLog::write(&mut bytes, &saved);
@@ -84,7 +84,7 @@ fn a_new_era_does_not_age_the_keys_of_a_burst() {
     let mut log = log(1..=1_000, &[1_001]);
     log.note_applied(Era(5).first_tick() + 1);
     assert!(knows(&log, 1));
-    log.push(1_002, [0; _]);
+    log.push(1_002, [0; _], Era(0));
     log.note_applied(Era(5).first_tick() + RECENT_TICKS + 1);
     assert_eq!(log.applied.len(), REMEMBERED_COMMANDS);
 }
@@ -94,7 +94,7 @@ fn the_keys_of_a_burst_are_remembered_for_a_minute_of_play() {
     let mut log = log(1..=1_000, &[1_001]);
     log.note_applied(Tick(10 + RECENT_TICKS));
     assert_eq!(log.listed_receipt(1, Tick(0)), Some(Receipt { tick: Tick(10), number: 1 }));
-    log.push(1_002, [0; _]);
+    log.push(1_002, [0; _], Era(0));
     log.note_applied(Tick(11 + RECENT_TICKS));
     assert_eq!((log.applied.len(), log.next_number()), (REMEMBERED_COMMANDS, 1_003));
 }
@@ -111,4 +111,44 @@ fn a_log_that_an_older_build_wrote_is_read() {
     assert_eq!((keys(&log.pending), log.next_number()), (log.carried.clone(), 66));
     let first = Receipt { tick: Tick(1), number: 1 };
     assert_eq!(log.outcomes().of(1, first, None), Outcome::Applied);
+}
+
+#[test]
+fn a_command_that_the_backup_lists_as_lost_is_not_called_applied_because_its_fate_is_in_doubt() {
+    // An older build began this history, and has forgotten its first commands.
+    let mut backup = log(100..200, &[200]);
+    backup.note_applied(Tick(10) + RECENT_TICKS + 1);
+    backup.fingerprints.clear();
+    backup.push(1, [0; _], Era(0));
+    let tick = Era(1).first_tick();
+    backup.leave_era(tick);
+    backup.drop_pending(tick);
+
+    let another_history = log([1], &[]);
+    let restored = restore(&another_history, &backup);
+    let (key, receipt) = another_history.applied[0];
+    assert_eq!(restored.outcomes().of(key, receipt, None), Outcome::Unknown);
+}
+
+#[test]
+fn a_dropped_command_does_not_pass_for_the_one_in_its_first_place_once_the_resent_are_too_many() {
+    let send = |log: &mut CommandLog, keys: std::ops::Range<u128>| {
+        keys.for_each(|key| log.push(key, [0; _], Era(0)));
+    };
+    let mut log = log([], &[1]);
+    let first = log.listed_receipt(1, Tick(10)).unwrap();
+    log.drop_pending(Tick(10));
+    // Another takes its place, and becomes nameless.
+    send(&mut log, 1_000..2_000);
+    log.note_applied(Tick(11));
+    send(&mut log, 2_000..2_001);
+    log.note_applied(Tick(10_000));
+
+    // It is sent again in a later era, and is the next to leave the list of such commands.
+    log.push(1, [0; _], Era(1));
+    log.resent.extend(10_000..10_000 + MAX_KEPT_KEYS as u128 - 1);
+    log.lost.push((2, Receipt { tick: Tick(9_000), number: 1_001 }));
+    log.push(2, [0; _], Era(1));
+    log.drop_pending(Era(1).first_tick());
+    assert_ne!(log.outcomes().by_one_of_all(1, first, None), Outcome::Applied);
 }
