@@ -29,6 +29,8 @@ const LONG_LOOKS: u32 = 5;
 const TRIAL_CALLS: usize = 200;
 /// If neither player fails alone, each is tried with up to so many others.
 const BYSTANDERS: usize = 4;
+/// If both fail alone, up to so many others are tried, to see whether everybody does.
+const CONTROLS: usize = 8;
 /// Time for a request to tell each server of a new bar.
 const TELL_SERVERS_FOR: Duration = Duration::from_millis(150);
 
@@ -109,15 +111,12 @@ impl<G: Game> Watchdog<G> {
                 (Finding::Stuck(call, _), _) if self.asking.current_call() != Some(call) => {}
                 (Finding::Crashed(how) | Finding::Stuck(_, how), Some(pair)) => {
                     self.has_lost_thread = true;
-                    let bar = self.find_culprit(pair).unwrap_or(Bar::pair(pair));
-                    self.bar(bar, &how);
+                    self.bar_culprits(pair, &how);
                 }
                 (Finding::Long { .. }, Some(pair)) if long_looks.count_ones() >= LONG_LOOKS => {
                     long_looks = 0;
-                    if self.fails(pair)
-                        && let Some(bar) = self.find_culprit(pair)
-                    {
-                        self.bar(bar, "it is slow");
+                    if self.fails(pair) {
+                        self.bar_culprits(pair, "it is slow");
                     }
                 }
                 _ => {}
@@ -129,29 +128,40 @@ impl<G: Game> Watchdog<G> {
         std::process::abort();
     }
 
-    fn bar(&self, bar: Bar, why: &str) {
-        tracing::error!(?bar, why, "the game's `may_see` has failed: barring that from views");
-        self.board.bars.lock().add(bar);
+    fn bar_culprits(&mut self, pair: [Presence; 2], why: &str) {
+        for bar in self.find_culprits(pair) {
+            tracing::error!(?bar, why, "the game's `may_see` has failed: barring that from views");
+            self.board.bars.lock().add(bar);
+        }
     }
 
-    /// `None` if every trial fails, as all do for a game whose `may_see` is slow for everybody.
-    fn find_culprit(&mut self, pair @ [viewer, other]: [Presence; 2]) -> Option<Bar> {
+    /// There are none in a game whose `may_see` is slow for everybody.
+    fn find_culprits(&mut self, pair @ [viewer, other]: [Presence; 2]) -> Vec<Bar> {
         let world = self.asking.world.lock().clone();
         let is_bystander = |it: &Presence| ![viewer.session, other.session].contains(&it.session);
         let bystanders =
             world.nearest(viewer.position_mm, u32::MAX.into(), BYSTANDERS, is_bystander);
+        let are_alone = bystanders.is_empty();
         let with_bystanders = bystanders.into_iter().map(|(_, it)| [[viewer, *it], [*it, other]]);
         let mut have_both_passed = false;
         // A player beside itself may well be a case that the game has not thought of, so that is last.
         for trials in with_bystanders.chain([[[viewer; 2], [other; 2]]]) {
             match trials.map(|it| self.fails(it)) {
-                [true, false] => return Some(Bar::Player(viewer.session)),
-                [false, true] => return Some(Bar::Player(other.session)),
+                [true, false] => return vec![Bar::Player(viewer.session)],
+                [false, true] => return vec![Bar::Player(other.session)],
                 [false, false] => have_both_passed = true,
                 [true, true] => {}
             }
         }
-        have_both_passed.then(|| Bar::pair(pair))
+        if have_both_passed || (are_alone && self.has_lost_thread) {
+            return vec![Bar::pair(pair)];
+        }
+        // Both fail with anybody. Barred by pairs, a group of such would cost the square of its size.
+        let mut controls = world.sample(CONTROLS).filter(|it| is_bystander(it));
+        match self.has_lost_thread || controls.any(|it| !self.fails([*it; 2])) {
+            true => pair.map(|it| Bar::Player(it.session)).into(),
+            false => Vec::new(),
+        }
     }
 
     /// Whether the call crashes, loops or is slow, on a thread of its own.
