@@ -19,6 +19,7 @@ pub struct Incident {
     pub message: String,
     /// For a [`Call::Step`], the inputs after the committed state. The last one failed.
     /// For a [`Call::Replay`], all of the saved inputs that were to be replayed.
+    /// For a [`Call::Parse`], a hash of the command's JSON, at tick 0.
     pub inputs: Vec<(Tick, Vec<u8>)>,
 }
 
@@ -54,8 +55,10 @@ pub enum Call {
     Position,
     /// To repeat the saved steps of a server that it was taking over from.
     Replay,
-    /// To show a state as JSON, or to read a command from JSON.
+    /// To show a state as JSON.
     Json,
+    /// To read a command from JSON.
+    Parse,
 }
 
 impl Incident {

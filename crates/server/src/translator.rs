@@ -1,7 +1,8 @@
 //! The thread that runs the game's code for the HTTP API: states to JSON, and JSON to commands.
 //!
 //! It has a watchdog, as a worker does. Once a player has been reported, no server shows the game that
-//! player's state again, so a backend that tries the next server does not end that one too.
+//! player's state again, so a backend that tries the next server does not end that one too. Nor is the
+//! game given a command again that it has failed to read, whomever that is for.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,12 +12,13 @@ use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::Mutex;
 use serde_json::Value;
 use surefoot_coordinator::{Coordinator, Record};
-use surefoot_game::SessionId;
+use surefoot_game::{SessionId, Tick};
 use surefoot_node::guard::Guard;
-use surefoot_node::incident::{Call, Cause};
+use surefoot_node::incident::{Call, Cause, Incident};
 use surefoot_node::map::{ServerId, Version};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::api::hash_key;
 use crate::rules::Rules;
 use crate::serve::process;
 use crate::worker::disks::Disks;
@@ -46,7 +48,7 @@ pub struct Calls {
 struct Reports {
     last: Version,
     /// Of each player who has not been released since.
-    by_session: BTreeMap<SessionId, (Version, Call)>,
+    by_session: BTreeMap<SessionId, (Version, Incident)>,
 }
 
 impl Translator {
@@ -57,7 +59,8 @@ impl Translator {
         disks: Disks,
     ) -> Result<Translator> {
         let (sender, mut jobs) = mpsc::channel::<Job>(QUEUED_JOBS);
-        let (guard, reports) = (Arc::new(Guard::new(1)), Arc::<Mutex<Reports>>::default());
+        let (guard, reports) =
+            (Arc::new(Guard::new(size_of::<u128>())), Arc::<Mutex<Reports>>::default());
         let followed = reports.clone();
         coordinator.subscribe(move |record| followed.lock().follow(record));
         let run = move || {
@@ -109,10 +112,15 @@ impl Calls {
     }
 
     pub fn parse_command(&self, session: SessionId, json: Value) -> Result<Vec<u8>> {
-        if self.reported_call(session) == Some(Call::Json) {
+        if matches!(self.reported_call(session), Some(Call::Json | Call::Parse)) {
             bail!("the game's JSON code has failed on this player: release it, or give `hex`");
         }
-        Ok(self.call(session, Call::Json, || self.rules.parse_command(json))??)
+        let hash = hash_key(&json.to_string()).to_le_bytes();
+        if let Some(other) = self.reports.lock().player_who_was_sent(&hash) {
+            bail!("the game's JSON code has failed on this command, for player {other}");
+        }
+        self.guard.note_input(session, Tick(0), &hash);
+        Ok(self.call(session, Call::Parse, || self.rules.parse_command(json))??)
     }
 
     fn look_at<T>(
@@ -131,11 +139,15 @@ impl Calls {
     fn reported_call(&self, session: SessionId) -> Option<Call> {
         let reports = self.reports.lock();
         self.guard.note_report(reports.last);
-        reports.by_session.get(&session).map(|(_, call)| *call)
+        reports.by_session.get(&session).map(|(_, incident)| incident.call)
     }
 
     fn call<T>(&self, session: SessionId, call: Call, code: impl FnOnce() -> T) -> Result<T> {
-        let outcome = self.guard.run(session, call, code);
+        // Otherwise an excess would never be paid off, and reads alone could quarantine anybody.
+        let outcome = match call {
+            Call::Json => self.guard.step(session, call, code),
+            _ => self.guard.run(session, call, code),
+        };
         self.guard.end_pass();
         let incident = match outcome {
             Ok(value) => return Ok(value),
@@ -154,11 +166,20 @@ impl Calls {
 }
 
 impl Reports {
+    /// Who was reported for the command with this hash.
+    fn player_who_was_sent(&self, hash: &[u8]) -> Option<SessionId> {
+        let mut incidents = self.by_session.values().map(|(_, incident)| incident);
+        let is_for_it = |it: &&Incident| {
+            it.call == Call::Parse && it.inputs.iter().any(|(_, input)| input == hash)
+        };
+        incidents.find(is_for_it).map(|it| it.session)
+    }
+
     fn follow(&mut self, record: Record) {
         match record {
             Record::CrashReport(report, incident) => {
                 self.last = report;
-                self.by_session.insert(incident.session, (report, incident.call));
+                self.by_session.insert(incident.session, (report, incident));
             }
             Record::Release(report, session) => {
                 self.by_session.retain(|it, (last, _)| *it != session || *last > report);

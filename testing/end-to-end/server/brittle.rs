@@ -5,7 +5,7 @@ use std::process::{Command, abort};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use surefoot_game::bytemuck::{Pod, Zeroable};
 use surefoot_game::{Game, Presence, SessionId};
 
@@ -23,6 +23,8 @@ pub const LOOPS_MAY_SEE: u64 = u64::from_le_bytes(*b"for ever");
 pub const SLOWS_MAY_SEE: u64 = u64::from_le_bytes(*b"slow eye");
 pub const LOOPS_JSON: u64 = u64::from_le_bytes(*b"all json");
 pub const SLOWS_JSON: u64 = u64::from_le_bytes(*b"big json");
+pub const COSTLY_JSON: u64 = u64::from_le_bytes(*b"fat json");
+pub const CRASHES_PARSER: u8 = 13;
 
 pub struct Brittle;
 
@@ -31,6 +33,11 @@ pub struct Brittle;
 #[bytemuck(crate = "surefoot_game::bytemuck")]
 #[repr(C)]
 pub struct State(pub u64, [u64; 63]);
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[bytemuck(crate = "surefoot_game::bytemuck")]
+#[repr(C)]
+pub struct Order(u8);
 
 fn is_sprung(value: u64, trap: u64) -> bool {
     value == trap && IS_SERVER.load(Ordering::Relaxed)
@@ -41,6 +48,25 @@ fn work(millis: u64) {
     while started.elapsed() < Duration::from_millis(millis) {}
 }
 
+/// Like [`work`], but the time for which the thread has no core does not count.
+fn run_for(millis: u64) {
+    let (mut ran, mut last) = (Duration::ZERO, Instant::now());
+    while ran < Duration::from_millis(millis) {
+        let now = Instant::now();
+        (ran, last) = (ran + (now - last).min(Duration::from_micros(50)), now);
+    }
+}
+
+impl<'de> Deserialize<'de> for Order {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Order, D::Error> {
+        let order = u8::deserialize(from)?;
+        if is_sprung(order.into(), CRASHES_PARSER.into()) {
+            abort();
+        }
+        Ok(Order(order))
+    }
+}
+
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if is_sprung(self.0, CRASHES_JSON) {
@@ -48,7 +74,9 @@ impl Serialize for State {
         } else if is_sprung(self.0, LOOPS_JSON) {
             work(60_000);
         } else if is_sprung(self.0, SLOWS_JSON) {
-            work(15);
+            run_for(15);
+        } else if is_sprung(self.0, COSTLY_JSON) {
+            run_for(3);
         }
         to.serialize_u64(self.0)
     }
@@ -59,7 +87,7 @@ impl Game for Brittle {
     const VERSION: u32 = 1;
     type State = State;
     type Input = u64;
-    type Command = u8;
+    type Command = Order;
 
     fn new(_: u64) -> Self {
         Brittle
@@ -87,7 +115,7 @@ impl Game for Brittle {
         0
     }
 
-    fn command(&self, _: &mut State, _: &u8) {}
+    fn command(&self, _: &mut State, _: &Order) {}
 
     fn position(&self, _: &State) -> [i64; 3] {
         [1_000; 3]

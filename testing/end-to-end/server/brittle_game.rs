@@ -1,6 +1,7 @@
 //! One player costs one player, however the game's code fails on it, and wherever that code runs.
 
 use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use rustix::process::Signal;
 use surefoot_game::SessionId;
 use surefoot_node::incident::{Call, Cause};
 use surefoot_server::AdminClient;
-use surefoot_server::api::TokenRequest;
+use surefoot_server::api::{CommandRequest, TokenRequest};
 
 use crate::brittle::*;
 use crate::crowd::Crowd;
@@ -63,6 +64,8 @@ fn a_step_that_ends_the_process_without_a_signal_costs_one_server() {
         ends += supervise(&mut rig);
         assert!(ends <= 1, "one player has ended {ends} servers");
     });
+    // A server that starts afresh does not end, so the count alone could miss an endless round.
+    wait_until("it is quarantined", || rig.admin(0).quarantine().is_ok_and(|it| it.len() == 1));
 }
 
 #[test]
@@ -194,4 +197,63 @@ fn only_the_player_on_whom_may_see_fails_is_barred_from_views_however_it_fails()
         wait_until_all_see_all_from(&mut crowd, culprit + 1);
     }
     assert!(views.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()));
+}
+
+#[test]
+fn nobody_is_quarantined_for_being_read_in_a_game_whose_json_is_costly_for_all() {
+    let rig = brittle(3);
+    let (admin, mut crowd) = (rig.admin(0), Crowd::playing(&rig.admin(0), 0..2));
+    crowd.members.iter_mut().for_each(|it| it.input = COSTLY_JSON);
+    crowd.play(1, |_| {});
+    for read in 0..600 {
+        crowd.frame();
+        let player = admin.player(SessionId(read % 2)).unwrap().unwrap();
+        assert!(player.view.is_some() && !player.quarantined, "after {read} reads");
+    }
+}
+
+#[test]
+fn a_command_that_crashes_the_parser_costs_one_server_however_many_players_it_is_sent_to() {
+    let mut rig = brittle(4);
+    let send = |rig: &Rig, server, session, order: u8| {
+        let request =
+            CommandRequest { key: order.to_string(), command: Some(order.into()), hex: None };
+        rig.admin(server).send_command(SessionId(session), &request)
+    };
+    send(&rig, 0, 0, CRASHES_PARSER).unwrap_err();
+    wait_until("it has ended a server", || supervise(&mut rig) > 0);
+    for server in 0..4 {
+        let session = 1 + server as u64;
+        wait_until("it has the report, and takes other commands", || {
+            send(&rig, server, 0, 1).is_err_and(|it| it.to_string().contains("release it"))
+                && send(&rig, server, session, 1).is_ok()
+        });
+        let refusal = send(&rig, server, session, CRASHES_PARSER).unwrap_err().to_string();
+        assert!(refusal.contains("on this command, for player 0"), "{refusal}");
+    }
+    let [incident] = rig.admin(3).quarantine().unwrap().try_into().unwrap();
+    assert_eq!(incident.session, SessionId(0));
+    assert!(rig.ended().is_empty());
+}
+
+#[test]
+fn players_who_crash_may_see_among_themselves_cost_one_fresh_start_each_at_most() {
+    const PLAYERS: usize = 8;
+    let rig = brittle(3);
+    let log = rig.file("view.log");
+    let mut command = view_of(rig.program, &rig, 20, &rig.secrets.views[0]);
+    let _view = Running(command.stderr(File::create(&log).unwrap()).spawn().unwrap());
+    let request = TokenRequest { session: SessionId(0), valid_s: None, relayed: false };
+    wait_until("tokens name it", || rig.admin(0).token(&request).unwrap().views.len() == 1);
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..PLAYERS as u64);
+    crowd.members.iter_mut().for_each(|it| it.input = CRASHES_MAY_SEE);
+    let starts = || fs::read_to_string(&log).unwrap().matches("starting afresh").count();
+    wait_until("it has met one", || {
+        crowd.play(1, |_| {});
+        starts() > 0
+    });
+    for _ in 0..12 {
+        crowd.play(1, |_| {});
+        assert!(starts() <= PLAYERS, "{} fresh starts", starts());
+    }
 }
