@@ -27,6 +27,15 @@ We also ran the model with bounds of 6 and of 20 in place of 4,096, for 24,000 o
 
 The largest possible row is larger, by two lists of 4,096 keys with their receipts. An ordinary one grows by six bytes.
 
+## The attack
+
+A second reader ran the model with 2 listed keys, 2 fingerprints and bounds of 6 and 12, for several hundred thousand orders of 80 acts. Three gave `applied` for a command that was not in the state. They had two causes, and both are mended.
+
+- **A restore took a command of unknown fate off the backup's `lost`,** and left it in `carried`, where it counted as applied. It now leaves those lists too. This needed no full list, since [two old histories](bug-two-old-histories.md) also put a fate in doubt.
+- **A full `resent` let a command's first receipt go, and did not mark its era as `disputed`.** Once an operator had dropped that command, it passed for the one in its first place.
+
+The last two tests in `crates/node/src/commands/tests.rs` show them with the true bounds, and fail without the fixes.
+
 ## What is left
 
-In 5 of those 48,000 orders, all with full lists, a repeated import changed the log's lists of lost or pending commands. We did not trace that.
+Once a list has overflowed, a repeated import can list other commands as lost than the first did: it takes up the backup's keys again, which the first had let go. In 69 such cases it never changed the pending commands. Half of the orders above went on from the repeat, and it made no answer false.

@@ -27,3 +27,17 @@ Admission also took 200 players a worker on trust, which is twenty cores' work a
 ## Cost
 
 A costly game sends its followers more bytes for each input. It has as many fewer inputs: a worker logs at most about 1,000 more states a second.
+
+## The attack
+
+A second reader sent storms of logins to three servers, with busy loops on all their cores.
+
+| Step | Loops on each core | Logins | Refused |
+| --- | --- | --- | --- |
+| Skyreach's | 2 and 5 | 200 and 300 | 0 |
+| The heavy game's | 3 | 150 | 0 |
+| 300 µs | 0 | 30 | 0 |
+| 1 ms | 0 | 9 | 0 |
+| 1 ms | 1 and 2 | 9 | 1 |
+
+The lab counts those last refusals as made despite room, but there was none. Three such players take 60% of half a core, and admission keeps a third back for a crash. With two loops, hardly an input was on time.

@@ -12,9 +12,9 @@ A backend that tried the next server ended three of four. No disk was sealed, so
 
 ## Fix
 
-`crates/server/src/translator.rs` runs all of the game's code that the HTTP API needs, with a watchdog like a worker's. A crash or a loop is reported, with the call `json`, and the disks are sealed. Slow calls are reported too, and end nothing.
+`crates/server/src/translator.rs` runs all of the game's code that the HTTP API needs, with a watchdog like a worker's. A crash or a loop is reported, with the call `json` or `parse`, and the disks are sealed. Slow calls are reported too, and end nothing.
 
-Until a reported player is released, no server shows the game its state, so a read has no `view`. If the call was `json`, its commands must be given as `hex`.
+Until a reported player is released, no server shows the game its state, so a read has no `view`. If the call was `json` or `parse`, its commands must be given as `hex`.
 
 ## Tests
 
@@ -24,6 +24,16 @@ Until a reported player is released, no server shows the game its state, so a re
 
 One thread makes all of a server's JSON views, where two did. A player who was quarantined for a loop or a crash is read without its `view`.
 
+## The attack
+
+A second reader found two faults, and both are mended. Each has a test with real servers, which fails without its fix.
+
+**Reads could quarantine honest players.** Only a step paid an excess off or counted as usual, and this thread made none. So in a game whose JSON takes 3 ms, any player who was read often enough was quarantined.
+A view now counts as a step does: `nobody_is_quarantined_for_being_read_in_a_game_whose_json_is_costly_for_all`.
+
+**One command that was sent to everybody ended a server for each.** Its report now has a hash of its JSON, and every server refuses that command until the player is released:
+`a_command_that_crashes_the_parser_costs_one_server_however_many_players_it_is_sent_to`.
+
 ## What is left
 
-A command whose JSON crashes the game's `Deserialize` is blamed on the player that it was for. Sent to many players, it ends a server for each.
+A command whose JSON crashes the game's `Deserialize` is blamed on the player that it was for. Commands that differ, or that reach several servers at one moment, end a server for each player.

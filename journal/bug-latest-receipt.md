@@ -42,6 +42,10 @@ We also ran it with 2 listed keys and 2 fingerprints, for 24,000 orders of 60 ac
 Eight bytes in a row for each command beyond the listed ones, up to 4 KB, and a few for each era. A read and a backup show them too. Older rows, disks and backups still load.
 A backend must expect a fourth answer. Without `all_receipts`, it gets that for some commands that are really lost: in particular for a player with over 576 commands, if all its play in an era was lost.
 
+## The attack
+
+A second reader ran the model with small bounds, for half of the orders with only the latest receipt. It found no fault in this fix, and [two beside it](bug-carried-crowded-out.md#the-attack).
+
 ## What is left
 
 Two raw imports of different backups in one era, with commands between them, count as one history. `surefoot restore` begins an era each time.

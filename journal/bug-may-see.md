@@ -25,6 +25,14 @@ The player is not quarantined. That would let whoever holds the view secret stop
 
 Four stores for each call. The clients of a view server that starts afresh get no views until it has built its world again.
 
+## The attack
+
+A second reader tried a group of players who all crash `may_see`, with nobody else near. Every trial failed, so only one pair was barred at each fresh start. Eight such players could cost 56 starts, and 17 have more pairs than a view server keeps.
+A group that was only slow was never barred.
+
+If both players fail with every bystander and by themselves, both are now barred. For a slow call, some other player must pass first, or the game is slow for everybody.
+`players_who_crash_may_see_among_themselves_cost_one_fresh_start_each_at_most` fails without that. The slow group has no test.
+
 ## What is left
 
 A barred player plays on, unseen and blind, until an operator acts on the log's line. View servers that meet the player at the same moment, on a tile's border, each start afresh.

@@ -26,6 +26,10 @@ A restart at the same address needs nothing: the old process has given that addr
 
 Two more writes to the coordinator when a server starts at a new address. Where addresses change at each restart, `accept-loss` needs the flag more often.
 
+## The attack
+
+A second reader went through a second move, a restart after a move, a crash between the two notes and a claim between them, and found nothing beyond what is left. That was by reading alone.
+
 ## What is left
 
 Giving a new machine the address of one that still runs counts as a restart in place. An ID that is reused while an accepted loss is already waiting for absent servers counts as present.

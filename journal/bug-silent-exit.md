@@ -24,6 +24,11 @@ A mapped file that names the call at the next start would come too late: the cli
 
 The kernel consults the filter at a worker's system calls. The game cannot start another program.
 
+## The attack
+
+A second reader looked for a lawful call that the filter traps, and found none. No thread that has it, or inherits it, exits or starts a program: a watchdog starts before the filter, and `up` runs no game.
+An orderly stop and restart of a library game passed, as did a view server's fresh starts. `cargo xtask cost` starts no server. The container image was not run.
+
 ## What is left
 
 Where seccomp is refused, as under an emulator, the server logs an error and runs without the filter. The kernel's own SIGKILL, as when memory runs out, is a crash that names nobody.

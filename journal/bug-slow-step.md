@@ -30,6 +30,11 @@ In `testing/end-to-end/server/brittle_game.rs`: `a_player_whose_step_is_slow_pau
 
 A few instructions for each call. A game can no longer let one player spend over 2 ms a step while others' steps are cheap.
 
+## The attack
+
+A second reader tried to have an honest player quarantined, with a library game on cores that a compiler and other clusters shared. Its steps took 1 ms through a throttle, a kill and a freeze, and 3 ms for two players through a kill. Nobody was.
+The same meter did [misjudge a game's JSON](bug-json-view.md#the-attack).
+
 ## What is left
 
 A step just under its allowance counts as load. Five players with such steps fill a core, and the worker's other players then get their replies late.

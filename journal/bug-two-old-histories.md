@@ -28,6 +28,10 @@ The model has `no_answer_is_false_after_a_restore_has_joined_two_histories_witho
 A restore in one cluster can look the same, if `9de5545` began the player and none of the backup's commands is still known. Commands of era 0 that the backup had long forgotten are then `unknown`, where they were rightly `applied`.
 Those since the backup, which are what a backend asks about, stay `lost`.
 
+## The attack
+
+The mark itself could give a false `applied`, for a command that the backup listed as lost. [That is mended](bug-carried-crowded-out.md#the-attack).
+
 ## What is left
 
 The two logs may never meet: the cluster that gave the receipt is gone, and another's backup fills a third. Or `9de5545` itself made the restore.

@@ -22,6 +22,10 @@ A replica remembers its last replay of each session. Every part of a state says 
 
 32 bytes for each session of a replica that has replayed any. The protocol between servers has one message less.
 
+## The attack
+
+A second reader read the change for a verdict that is stale, or that counts other steps than those which failed, and found none. Nothing was run but the node's tests.
+
 ## What is left
 
 In a planned move the old leader answers too. If its state arrives and the follower's is lost, the successor asks no more, and has no verdict until its next failed replay.
