@@ -29,12 +29,13 @@ The largest possible row is larger, by two lists of 4,096 keys with their receip
 
 ## The attack
 
-A second reader ran the model with 2 listed keys, 2 fingerprints and bounds of 6 and 12, for several hundred thousand orders of 80 acts. Three gave `applied` for a command that was not in the state. They had two causes, and both are mended.
+A second reader ran the model with 2 listed keys, 2 fingerprints and bounds of 6 and 12, for several hundred thousand orders of 80 acts. Four gave `applied` for a command that was not in the state. They had three causes, which are mended.
 
 - **A restore took a command of unknown fate off the backup's `lost`,** and left it in `carried`, where it counted as applied. It now leaves those lists too. This needed no full list, since [two old histories](bug-two-old-histories.md) also put a fate in doubt.
 - **A full `resent` let a command's first receipt go, and did not mark its era as `disputed`.** Once an operator had dropped that command, it passed for the one in its first place.
+- **A restore did the same,** for a command that the backup listed as lost and that was waiting again behind a full `carried`.
 
-The last two tests in `crates/node/src/commands/tests.rs` show them with the true bounds, and fail without the fixes.
+The last three tests in `crates/node/src/commands/tests.rs` show them with the true bounds, and fail without the fixes.
 
 ## What is left
 

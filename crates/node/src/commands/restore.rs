@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use surefoot_game::{Era, Tick};
 
-use super::{CommandLog, Lineage, Outcome, Receipt};
+use super::{CommandLog, Lineage, Outcome, Outcomes, Receipt};
 
 impl CommandLog {
     /// The log for a player at `tick` whose state is replaced by a backup's. A command that the
@@ -24,7 +24,6 @@ impl CommandLog {
         let mut ours = self.clone();
         ours.leave_era(tick);
         let in_this_history = |(key, receipt): (u128, Receipt)| (key, (receipt, ours.lineage));
-        let applied = ours.applied.iter().copied().map(in_this_history);
 
         let mut log = backup.clone();
         if ours.lineage == backup.lineage {
@@ -35,19 +34,7 @@ impl CommandLog {
         }
         let in_doubt = log.clone();
         let outcomes = in_doubt.outcomes();
-        let (mut recognised, mut numbers) = (BTreeSet::new(), BTreeSet::new());
-        let mut unknown = BTreeSet::new();
-        for (key, (receipt, lineage)) in ours.earlier.iter().copied().chain(applied) {
-            match outcomes.by_place(key, receipt, Some(lineage)) {
-                Outcome::Applied => {
-                    recognised.insert(key);
-                    numbers.insert(receipt.number);
-                }
-                Outcome::Unknown if outcomes.by_name(key).is_none() => drop(unknown.insert(key)),
-                _ => {}
-            }
-        }
-        unknown.retain(|key| !recognised.contains(key));
+        let (recognised, numbers, unknown) = ours.look_up_in(&outcomes);
         let lacks = |key: &u128| {
             !recognised.contains(key) && !unknown.contains(key) && outcomes.by_name(*key).is_none()
         };
@@ -99,7 +86,35 @@ impl CommandLog {
         let common = if unknown.is_empty() { ours.count_in_common(backup) } else { 0 };
         ours.hand_on_shared(&mut log, common, tick.era());
         log.trim(tick.era());
+        log.dispute_what_is_gone_of(backup, tick.era());
         log
+    }
+
+    /// The keys of our commands that another log reflects by their places, the numbers of those
+    /// places, and the keys of those whose fate it cannot tell.
+    fn look_up_in(&self, outcomes: &Outcomes) -> (BTreeSet<u128>, BTreeSet<u64>, BTreeSet<u128>) {
+        let applied = self.applied.iter().map(|&(key, receipt)| (key, (receipt, self.lineage)));
+        let (mut recognised, mut numbers) = (BTreeSet::new(), BTreeSet::new());
+        let mut unknown = BTreeSet::new();
+        for (key, (receipt, lineage)) in self.earlier.iter().copied().chain(applied) {
+            match outcomes.by_place(key, receipt, Some(lineage)) {
+                Outcome::Applied => {
+                    recognised.insert(key);
+                    numbers.insert(receipt.number);
+                }
+                Outcome::Unknown if outcomes.by_name(key).is_none() => drop(unknown.insert(key)),
+                _ => {}
+            }
+        }
+        unknown.retain(|key| !recognised.contains(key));
+        (recognised, numbers, unknown)
+    }
+
+    /// A key that has left the backup's `lost` may be in no list now, so that `trim` overlooks it.
+    fn dispute_what_is_gone_of(&mut self, backup: &CommandLog, era: Era) {
+        let kept = BTreeSet::from_iter(self.earlier.iter().map(|(key, (it, _))| (*key, it.tick)));
+        let gone = backup.earlier.iter().filter(|(key, (it, _))| !kept.contains(&(*key, it.tick)));
+        self.dispute(gone.copied().collect(), era);
     }
 
     /// Tells `log`, which replaces this one in `era`, what the eras that this history knows had of

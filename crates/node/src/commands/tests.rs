@@ -152,3 +152,24 @@ fn a_dropped_command_does_not_pass_for_the_one_in_its_first_place_once_the_resen
     log.drop_pending(Era(1).first_tick());
     assert_ne!(log.outcomes().by_one_of_all(1, first, None), Outcome::Applied);
 }
+
+#[test]
+fn a_restore_that_lets_go_of_a_displaced_receipt_no_longer_goes_by_its_place() {
+    let mut backup = log([], &[1]);
+    let first = backup.listed_receipt(1, Tick(10)).unwrap();
+    backup.drop_pending(Tick(10));
+    (1_000..2_000).for_each(|key| backup.push(key, [0; _], Era(0)));
+    backup.note_applied(Tick(11));
+    backup.lineage = Lineage(1);
+    backup.earlier.iter_mut().for_each(|(_, (_, lineage))| *lineage = Lineage(1));
+
+    // Another cluster has it waiting again, before so many others that no list keeps its key.
+    let waiting = Vec::from_iter([1].into_iter().chain((10_000..).take(MAX_KEPT_KEYS)));
+    let ours = CommandLog { lineage: Lineage(2), ..log([], &waiting) };
+    let tick = Era(1).first_tick();
+    let mut restored = ours.restored(tick, &backup);
+    restored.drop_pending(tick + 1);
+    restored.push(2_000, [0; _], Era(1));
+    restored.note_applied(tick + 10_000);
+    assert_ne!(restored.outcomes().by_one_of_all(1, first, Some(Lineage(1))), Outcome::Applied);
+}
