@@ -69,6 +69,13 @@ fn servers_short_of_time_keep_every_promise() {
 }
 
 #[test]
+fn named_faults_are_told_only_in_stories_that_allow_them() {
+    use Fault::*;
+    let faults = Some(vec![Rush, Gale, Crash, Pause, Bounce, Limp]);
+    check(Fixed { faults, ..Fixed::default() }, 0..100);
+}
+
+#[test]
 fn no_lost_player_comes_back_with_a_server_that_was_absent() {
     let (story, faults) = (Some(Story::Beyond), Some(vec![Fault::Disaster, Fault::Restore]));
     check(Fixed { story, faults, ..Fixed::default() }, 0..100);
