@@ -10,7 +10,7 @@ use surefoot_node::counters::Count;
 use surefoot_wire::input::Report;
 use surefoot_wire::{Claims, Entropy, Keyring, Slot};
 
-use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, UNIX_MS, ports};
+use crate::cluster::{Cluster, Datagram, PASS, SECRET, SERVERS, UNIX_MS, ports};
 use crate::overload::press;
 
 const YEAR_MS: u64 = 365 * 86_400_000;
@@ -371,20 +371,36 @@ fn fillers_wait_for_half_a_second_whenever_the_silence_begins() {
 
 #[test]
 fn a_session_that_sends_no_input_never_trails_by_over_half_a_second() {
-    let mut cluster = alone();
-    cluster.players[0].client.leave();
-    cluster.run(150);
-    let (before, logins) = (steps(&cluster), cluster.count(Count::Logins));
-    cluster.players[0].log_in_again(cluster.now);
-    while cluster.count(Count::Logins) == logins {
-        run_without_inputs(&mut cluster, 1);
+    for phase in 0..5 {
+        let mut cluster = alone();
+        cluster.players[0].client.leave();
+        cluster.run(150 + phase);
+        let (before, logins) = (steps(&cluster), cluster.count(Count::Logins));
+        cluster.players[0].log_in_again(cluster.now);
+        while cluster.count(Count::Logins) == logins {
+            run_without_inputs(&mut cluster, 1);
+        }
+        for passed in 1..300 {
+            run_in_silence(&mut cluster, 1);
+            let made = steps(&cluster) - before;
+            assert!(made + 50 >= passed, "{made} steps in {passed} ticks");
+        }
     }
-    // The first half second ends with a sweep.
-    run_in_silence(&mut cluster, 54);
-    for passed in 55..300 {
-        run_in_silence(&mut cluster, 1);
-        let made = steps(&cluster) - before;
-        assert!(made + 50 >= passed, "{made} steps in {passed} ticks");
+}
+
+#[test]
+fn a_cheat_that_is_heard_but_sends_no_input_never_trails_by_over_half_a_second() {
+    for played in 600..605 {
+        let mut cluster = alone();
+        let (began, before) = (cluster.now, steps(&cluster));
+        (0..played).for_each(|_| cluster.run(1));
+        for _ in 0..300 {
+            cluster.from_players = vec![cluster.forge(0, Report::default(), 0)];
+            cluster.run(1);
+            let passed = (cluster.now - began).div_duration_f64(PASS) as u64;
+            let made = steps(&cluster) - before;
+            assert!(made + 50 >= passed, "{made} steps in {passed} ticks");
+        }
     }
 }
 
