@@ -21,3 +21,7 @@ The node's `a_throttled_server_stays_while_the_others_are_throttled_too`. No ser
 ## Cost
 
 While servers share their cores so heavily, no shard moves for balance.
+
+## The attack
+
+Somebody else ran 60 simulated shortages, and one real throttle of every server's CPU, in which no shard moved. A worker that is not calm gives a player whom it hears S11's longer grace, so shared cores now bring that about more often.

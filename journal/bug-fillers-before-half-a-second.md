@@ -25,3 +25,8 @@ The node's `a_frame_of_less_than_half_a_second_costs_no_filler`, `fillers_wait_f
 ## Cost
 
 A cheat can trail by 0.5 s, as S11 allows, where it could by 0.4 s. One that is heard but withholds its inputs is sent a state in each tick, as a player is. An older client may meet fillers after 0.43 s.
+
+## The attack
+
+A session that falls silent just after its login trails by 50 ticks at most, and so does a cheat that stays heard and withholds its inputs, wherever the sweep then is: `a_cheat_that_is_heard_but_sends_no_input_never_trails_by_over_half_a_second`.
+The most that can be banked has not changed, nor has the checker of S7 and S11. A cheat that first spends its head start can stand still for 0.65 s, where it could for 0.55 s. For the first 0.15 s of that it is ahead of the clock, as S7 allows.

@@ -21,3 +21,7 @@ The node's `a_short_link_that_loses_half_of_its_packets_costs_no_input`.
 ## Cost
 
 In the first 0.6 s of a failover, such a client sends up to 100 packets a second, where it sent 10 to 15.
+
+## The attack
+
+Somebody else read the change. A client sends no more than it does on a clean link, and for 0.6 s at most. In the simulator, 600 seeds of lossy links, freezes and crashes, and 60 shortages, broke nothing. The page itself was not tried again.

@@ -21,3 +21,7 @@ The trial that showed it now lets every newcomer in. The node's `a_worker_that_i
 ## Cost
 
 Two more averages for each worker. Just after a shortage the limit rests on 2 s, so a lucky moment counts for more. The change was not tried at full load.
+
+## The attack
+
+Somebody else read the change, and ran 60 simulated shortages, which broke nothing. They did not try it at full load either.

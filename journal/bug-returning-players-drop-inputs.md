@@ -22,3 +22,7 @@ The node's `a_player_whose_route_has_two_dead_servers_and_no_owner_is_back_in_go
 ## Cost
 
 In a long outage such a client sends about seven Joins a second, not two. It still obeys a refusal's wait.
+
+## The attack
+
+With 500 players on two cores, three runs of the trial dropped nothing. With 1,500 there, which is a shortage of CPU, one run of two dropped 2,838 inputs while it refused logins. Neither broke safety.

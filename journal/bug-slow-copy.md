@@ -28,3 +28,8 @@ The larger window showed a second fault. Going back to a gap looked like having 
 ## Cost
 
 Each stream that a worker receives may hold up to 512 KiB beyond a gap. On a long lossy link, more bytes are sent twice.
+
+## The attack
+
+Somebody else looked for a way in which stale bytes could join a log or a snapshot, and found none. The pieces of a log belong to one receiver, which has one incarnation of one source in one epoch, and that source only appends.
+A promise or a probe ends the receiver, and a finished snapshot empties it. The pieces of a snapshot go with its ID. 3,400 seeds in which [followers are skipped](bug-slowing-down-adds-bytes.md) all the time, and so get snapshot after snapshot, broke nothing.

@@ -34,3 +34,8 @@ While it is slowed, a client with large inputs needs a round trip to make up for
 While a follower is skipped, the last 3 s at most are on two servers, not three. If the other follower dies then, the shard pauses for a snapshot, where it would not have paused at all. A drain may wait 3 s longer.
 
 T6 still ends at 75%. When one server of five was also killed, which left the others about 60% of their need, players paused for up to 6.5 s. Nothing saved was lost.
+
+## The attack
+
+Somebody else built `heavy` with leaders that skip a follower whenever they may, with no queue at all. 3,400 seeds of the simulator broke no promise, 400 of them with only single crashes, stops and freezes.
+So `protected` stays true: a skipped follower counts for no commit that it does not hold, and a takeover needs both followers. The real trial passed four times of four on two cores, with a worst pause of 1.05 s.

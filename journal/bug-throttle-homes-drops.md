@@ -29,3 +29,7 @@ None in bytes. An input of over about 65 bytes does not fit into a Probe.
 
 `throttle-in-homes` and `throttle-out-homes` dropped nothing in five runs each. With 3,000 players, most of them mobile, and 75% of the CPU, one run of six dropped 63 inputs. Before the fixes, three of four dropped from 8 to 327.
 That run was not traced, so it may be what the lab used to excuse. `players_on_mobile_links_lose_no_input_across_a_throttle`, in `testing/end-to-end/server/poor_links.rs`, is that trial, and says so when the bug does not show.
+
+## The attack
+
+Inputs in a Probe leave S8 as it was, by a reading of the code: they are sealed and numbered like an Input's, and the Probe's size is fixed, so no answer has grown. One more trial, with 1,000 players on two cores, dropped nothing.
