@@ -29,14 +29,17 @@ The largest possible row is larger, by two lists of 4,096 keys with their receip
 
 ## The attack
 
-A second reader ran the model with 2 listed keys, 2 fingerprints and bounds of 6 and 12, for several hundred thousand orders of 80 acts. Four gave `applied` for a command that was not in the state. They had three causes, which are mended.
+A second reader ran the model with 2 listed keys, 2 fingerprints and bounds of 6 and 12, for several hundred thousand orders of 80 acts. Four gave `applied` for a command that was not in the state, and one gave `lost` for one that was. They had four causes, which are mended.
 
 - **A restore took a command of unknown fate off the backup's `lost`,** and left it in `carried`, where it counted as applied. It now leaves those lists too. This needed no full list, since [two old histories](bug-two-old-histories.md) also put a fate in doubt.
 - **A full `resent` let a command's first receipt go, and did not mark its era as `disputed`.** Once an operator had dropped that command, it passed for the one in its first place.
 - **A restore did the same,** for a command that the backup listed as lost and that was waiting again behind a full `carried`.
+- **A restore went by the one receipt that it keeps of an era,** though in a disputed era the command may have been sent again, to a nameless place. Its fate is now unknown.
 
-The last three tests in `crates/node/src/commands/tests.rs` show them with the true bounds, and fail without the fixes.
+The last four tests in `crates/node/src/commands/tests.rs` show them with the true bounds, and fail without the fixes.
 
 ## What is left
+
+The model needed up to 400,000 orders to show one of those, so rarer faults may remain where lists have overflowed. The last fix leaves out histories without a lineage, where it made an ordinary repeated import change its answer.
 
 Once a list has overflowed, a repeated import can list other commands as lost than the first did: it takes up the backup's keys again, which the first had let go. In 69 such cases it never changed the pending commands. Half of the orders above went on from the repeat, and it made no answer false.

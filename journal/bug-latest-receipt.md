@@ -44,7 +44,7 @@ A backend must expect a fourth answer. Without `all_receipts`, it gets that for 
 
 ## The attack
 
-A second reader ran the model with small bounds, for half of the orders with only the latest receipt. It found no fault in this fix, and [three beside it](bug-carried-crowded-out.md#the-attack).
+A second reader ran the model with small bounds, for half of the orders with only the latest receipt. It found no fault in this fix, and [four beside it](bug-carried-crowded-out.md#the-attack).
 
 ## What is left
 

@@ -106,6 +106,15 @@ impl CommandLog {
                 _ => {}
             }
         }
+        // We keep one receipt of each era. If it was sent again there, it may have a nameless place.
+        // Without a lineage, an era is mostly disputed for being another history's, and no list was full.
+        let has_lineage = |(_, (_, lineage)): &&(u128, (_, Lineage))| lineage.0 != 0;
+        for &(key, (receipt, lineage)) in self.earlier.iter().filter(has_lineage) {
+            let at_first = outcomes.by_place(key, Receipt { number: 1, ..receipt }, Some(lineage));
+            if at_first == Outcome::Unknown && outcomes.by_name(key).is_none() {
+                unknown.insert(key);
+            }
+        }
         unknown.retain(|key| !recognised.contains(key));
         (recognised, numbers, unknown)
     }

@@ -173,3 +173,18 @@ fn a_restore_that_lets_go_of_a_displaced_receipt_no_longer_goes_by_its_place() {
     restored.note_applied(tick + 10_000);
     assert_ne!(restored.outcomes().by_one_of_all(1, first, Some(Lineage(1))), Outcome::Applied);
 }
+
+#[test]
+fn a_command_that_was_sent_again_to_an_earlier_place_of_a_disputed_era_is_not_called_lost() {
+    let mut ours = log([], &Vec::from_iter((10_000..10_900).chain([1])));
+    ours.lineage = Lineage(1);
+    ours.leave_era(Tick(9));
+
+    // Here all were dropped, and a full list let this one go before it came again.
+    let mut backup = log([1].into_iter().chain(1_000..2_000), &[2_000]);
+    let place = backup.applied[0].1;
+    backup.note_applied(Tick(10_000));
+    (backup.lineage, backup.disputed) = (Lineage(1), [Era(0)].into());
+    let restored = ours.restored(Era(1).first_tick(), &backup);
+    assert_eq!(restored.outcomes().by_one_of_all(1, place, None), Outcome::Unknown);
+}
