@@ -27,3 +27,10 @@ and `an_empty_etcd_in_the_place_of_the_only_member_is_given_up`.
 ## Cost
 
 The first start of a new cluster takes 2 s longer if it can reach only a minority of etcd's members.
+
+## The attack
+
+**The bug came back if a server started while the real members were away.** It waited its 2 s, followed the stray member, wrote its barrier there and was refused. The stray one then had a key, so every running server took it for a restored copy and gave etcd up.
+Barriers no longer count as records. `a_member_that_came_up_empty_is_not_believed_for_a_barrier` failed first.
+
+Two stray members of three with one ID still end the use of etcd, until the servers restart. They cannot be told from an etcd that was replaced.

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustix::process::Signal;
+use surefoot_coordinator::Coordinator;
 use surefoot_coordinator::{Config, Kv};
+use surefoot_node::map::{ServerId, WorkerId};
 
 use crate::etcd_cluster::{EtcdCluster, address};
 use crate::{contract, time_a_failover, version, wait_until, write};
@@ -102,6 +104,22 @@ fn a_new_connection_does_not_believe_a_member_that_came_up_empty() {
     assert_eq!(first_read, 1);
     kv.settle(&write("other", 0, "value")).unwrap();
     assert_eq!(version(&connect(&etcd.config(0)), "other"), 1);
+}
+
+/// A server that starts while the others are away writes its barrier there, before it is refused.
+#[test]
+fn a_member_that_came_up_empty_is_not_believed_for_a_barrier() {
+    let mut etcd = EtcdCluster::start(3);
+    let kv = connect(&etcd.config(0));
+    kv.settle(&write("key", 0, "before")).unwrap();
+    etcd.restart_as(2, "stray");
+    (0..2).for_each(|member| etcd.signal(member, Signal::STOP));
+    let starting = Coordinator::connect(&etcd.config(2), None).unwrap();
+    starting.catch_up(WorkerId { server: ServerId(1), index: 0 }).unwrap();
+    wait_until("ours is away", || !kv.is_reachable());
+    std::thread::sleep(Duration::from_secs(1));
+    (0..2).for_each(|member| etcd.signal(member, Signal::CONT));
+    kv.settle(&write("key", 1, "after")).unwrap();
 }
 
 #[test]
