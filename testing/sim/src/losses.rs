@@ -144,11 +144,8 @@ impl<G: Playtest> World<G> {
     pub fn with_loss_accepted(&self, placement: &Placement) -> Placement {
         let leader =
             placement.active.as_ref().map(|it| it.leader).filter(|it| self.is_running(*it));
-        let may_be_unaware = leader.map_or(Placement::ABSENT_ARE_STOPPED, |leader| {
-            let heir = placement.heir().unwrap_or(leader);
-            self.any_status().map_or(1, |it| {
-                it.too_few_for_lease(leader.worker).min(it.too_few_for_lease(heir.worker))
-            })
+        let may_be_unaware = leader.map_or(Placement::ABSENT_ARE_STOPPED, |_| {
+            self.any_status().and_then(|it| it.too_few_for_any_lease(placement)).unwrap_or(1)
         });
         placement.with_loss_accepted(self.unix_ms() / 1_000, may_be_unaware)
     }

@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, Datagram, ports};
 use crate::lasting_faults::{SECOND, add_absent_members, members};
 
 /// Runs while only the players reach the `paused` servers, and reach no others.
-fn run_apart(cluster: &mut Cluster<5>, paused: [usize; 2], passes: u32) {
+pub fn run_apart(cluster: &mut Cluster<5>, paused: [usize; 2], passes: u32) {
     for _ in 0..passes {
         let is_paused = |address| {
             paused.iter().any(|&it| [ports(it).players, ports(it).peers].contains(&address))
@@ -63,11 +63,13 @@ fn pause_through_a_loss(
 #[test]
 fn servers_that_were_paused_with_all_their_clocks_confirm_nothing_after_an_accepted_loss() {
     let (mut cluster, paused) = pause_through_a_loss(Clients::Wait, |_| Vec::new());
+    // A clock that runs never gives two passes one time.
+    run_apart(&mut cluster, paused, 1);
     for key in 0..30 {
-        run_apart(&mut cluster, paused, 10);
         let session = SessionId(0);
         cluster.ask_server(paused[0], Request::Command { session, key, bytes: [0; _] });
         cluster.ask_server(paused[0], Request::Read { session });
+        run_apart(&mut cluster, paused, 10);
     }
     assert!(cluster.responses.iter().all(|it| matches!(it, Response::Failed(_))));
 }

@@ -139,14 +139,10 @@ async fn resume_stalled(hub: &Hub, absent_are_stopped: bool) -> Answer<Vec<Shard
         let mut waiting = 0;
         old_eras.retain(|&shard, &mut old_era| {
             let at = still_stalled.binary_search_by_key(&shard, |it| it.id).ok();
-            let leader = status.shards.get(usize::from(shard.0)).and_then(|it| it.leader);
             let moved = moves.unknown_to_leader(&map, shard).len() as u16;
-            let heir = map.placements.get(&shard).and_then(|(_, it)| Some(it.heir()?.worker));
-            let leaders = leader.into_iter().chain(heir).filter(|_| !absent_are_stopped);
-            let may_be_unaware = leaders
-                .map(|it| status.too_few_for_lease(it).saturating_sub(moved))
-                .min()
-                .unwrap_or(Placement::ABSENT_ARE_STOPPED);
+            let may_be_unaware = too_few_for_lease(&status, &map, shard)
+                .filter(|_| !absent_are_stopped)
+                .map_or(Placement::ABSENT_ARE_STOPPED, |it| it.saturating_sub(moved));
             let judged = at.map(|at| still_stalled[at]);
             let progress = advance(hub, &map, shard, old_era, judged, may_be_unaware);
             waiting += usize::from(progress == Progress::Waiting);
@@ -178,14 +174,13 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
         let shards = stalled(&status).chain(status.shards.iter().filter(|it| is_resuming(it)));
         let (map, moves) =
             (hub.coordinator.read(Map::clone), Moves::of_present_servers(hub, &status));
-        let enough =
-            shards.filter_map(|it| Some((it.id, it.leader?))).find_map(|(shard, leader)| {
-                let moved = moves.unknown_to_leader(&map, shard).into_iter();
-                let moved = moved.map(|it| format!("{} (at its former address)", it.0));
-                let unaware = Vec::from_iter(absent.iter().cloned().chain(moved));
-                (unaware.len() + map.retired.len() > status.too_few_for_lease(leader).into())
-                    .then_some(unaware)
-            });
+        let enough = shards.map(|it| it.id).find_map(|shard| {
+            let too_few = too_few_for_lease(&status, &map, shard)?;
+            let moved = moves.unknown_to_leader(&map, shard).into_iter();
+            let moved = moved.map(|it| format!("{} (at its former address)", it.0));
+            let unaware = Vec::from_iter(absent.iter().cloned().chain(moved));
+            (unaware.len() + map.retired.len() > too_few.into()).then_some(unaware)
+        });
         let Some(unaware) = enough else { return Ok(()) };
         if Instant::now() > deadline {
             let why = format!(
@@ -197,6 +192,10 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
         }
         sleep(CHECK_EVERY).await;
     }
+}
+
+fn too_few_for_lease(status: &Status, map: &Map, shard: ShardId) -> Option<u16> {
+    status.too_few_for_any_lease(&map.placements.get(&shard)?.1)
 }
 
 /// For each server that is up, the shards' epochs when its ID last started at a new address.
