@@ -23,3 +23,8 @@ In the node's `losses`: `a_leader_that_wakes_plays_on_without_the_coordinator_if
 ## Cost
 
 An operator may give `--absent-are-stopped` for a majority that is only frozen. If that majority wakes out of the reach of etcd and of every other server, it now plays on, as one that was only cut off always did.
+
+## The attack
+
+A second reader read the change, and found nothing. The end of a doubt confirms nothing without a lease, which needs the same majority.
+The random runs of [`handover-in-outage`](bug-handover-in-outage.md#the-attack) freeze leaders while etcd is away, and lost nothing.

@@ -34,3 +34,16 @@ and `a_salvage_counts_the_retirements_that_the_old_leader_was_not_heard_to_know_
 ## Cost
 
 One more command and route. If nothing was ever heard of a lost leader, each retired server counts as an absent one, so `accept-loss` then asks for `--absent-are-stopped`, as it did before.
+
+## The attack
+
+A second reader ran the command against seven real servers and 100 players, and broke nothing. The worst pause was 0.3 s.
+
+| Tried | Outcome |
+| --- | --- |
+| A live server, a stalled shard's replica, or asking a server that is itself cut off | Refused |
+| A frozen server, and one that is only cut off | Retired. Each exited once it heard etcd again, and the first could not start again |
+| Twice, and cut short while etcd was frozen | It fails with 503 after 40 s, and succeeds when it is repeated |
+| Two of four retired, and then an outage of etcd | Logins and reads work |
+
+`save-disks` still asks for a retired server's disk, or for `--others-are-lost`, which errs on the safe side.

@@ -62,3 +62,6 @@ With real processes, both of the guide's ways back worked, and `accept-loss` cou
 - **All 100 players were rolled back, untold,** if the store went back with the disks, or was away from before their copy. The coordinator knew only of writes of players, and everyone was online. It now has the floor itself: `old_disks_with_a_store_of_the_same_age_are_noticed_by_the_coordinators_record`.
 - **The latest disks were taken for old.** Twenty minutes without the store used up a byte's 4,096 serials, so the next write overstated the log. The log now grows first: `the_latest_disks_are_not_taken_for_old_after_a_long_outage_of_the_store`.
 - **A healthy cluster's log advised `accept-loss`,** in one run of two, when a rival's first write was taken for the floor. The error now waits 2 s: `the_writes_of_a_rival_who_took_over_first_are_no_reason_to_call_the_disks_old`.
+
+A later reader attacked the players' hearing, and broke nothing: `honest_clients_never_contradict_the_latest_disks`, and `clients_still_contradict_old_disks_after_half_a_minute_without_power`.
+The two cheats under Cost can be one person with two accounts in a shard, and the replicas remember their word until they restart.
