@@ -13,6 +13,7 @@ use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports, relay_keys};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::overload::press;
+use crate::paths::outrun;
 
 /// Whether the way up is cut, and whether the way down is.
 const WAYS: [(bool, bool); 3] = [(true, false), (false, true), (true, true)];
@@ -224,6 +225,31 @@ fn a_stranger_who_sends_copies_to_the_followers_gets_no_state_and_no_more_bytes_
         }
     }
     assert!(answers > 0);
+}
+
+#[test]
+fn outrunning_a_carried_player_draws_no_more_replies_than_outrunning_a_direct_one() {
+    for (lead, ports) in [(0, 1), (1, 1), (3, 1), (10, 1), (10, 50)] {
+        let mut cluster = warmed_up();
+        let leader = cluster.leader();
+        play_cut_off(&mut cluster, &[leader], (false, true));
+        let drawn = outrun(&mut cluster, lead, ports, 300);
+        let most = if lead <= 1 { 0 } else { lead + 1 };
+        assert!(drawn <= most, "{drawn} states with a lead of {lead}");
+    }
+}
+
+#[test]
+fn replays_from_a_carried_players_own_address_do_not_spend_its_limit() {
+    let mut cluster = warmed_up();
+    let (leader, victim) = (cluster.leader(), cluster.players[0].address);
+    play_cut_off(&mut cluster, &[leader], (false, true));
+    let before = cluster.count(Count::Carried);
+    let pause = longest_pause(&mut cluster, SECOND, |it| {
+        let seen = Vec::from_iter(it.from_players.iter().filter(|it| it.from == victim).cloned());
+        (0..20).for_each(|_| it.from_players.extend(seen.clone()));
+    });
+    assert!(pause < 5 && cluster.count(Count::Carried) - before <= 101);
 }
 
 /// A pass in which the first player's packets go through `relay`, which is cut off from `server`.
