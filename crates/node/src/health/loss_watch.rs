@@ -14,6 +14,9 @@ use crate::link::links::Links;
 const PATIENCE: Duration = Duration::from_millis(300);
 /// Whether a link is lossy is only a guess, so one that looks clean for a moment is not believed.
 const PROBATION: Duration = Duration::from_secs(2);
+/// Shards would go back and forth if the loss came and went, so each relapse doubles that, up to this.
+const LONGEST_PROBATION: Duration = Duration::from_secs(32);
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
 /// While a link is lossy, the links to so many servers are watched, for comparison.
 const COMPARED: usize = 3;
 
@@ -21,6 +24,7 @@ const COMPARED: usize = 3;
 pub(crate) struct LossWatch {
     blamed_since: Option<Time>,
     unfit_until: Time,
+    probation: Duration,
 }
 
 impl LossWatch {
@@ -28,7 +32,7 @@ impl LossWatch {
     /// packets to its own queues, and slows its players down instead.
     pub fn review(&mut self, now: Time, links: &mut Links, view: &ClusterView, is_short: bool) {
         let (survey, me) = (links.survey_loss(now), view.me().worker.server);
-        if !survey.lossy.is_empty() {
+        if !survey.lossy.is_empty() || self.is_unfit(now) {
             let mut others = Vec::from_iter(view.alive().map(|(peer, _)| peer));
             others.dedup_by_key(|peer| peer.worker.server);
             others.retain(|peer| peer.worker.server != me);
@@ -40,10 +44,20 @@ impl LossWatch {
         }
         let mut witnesses = survey.lossy.iter().filter(|it| it.1).map(|it| it.0.worker.server);
         let has_two = witnesses.next().is_some_and(|first| witnesses.any(|it| it != first));
+        // Once loss that struck all has ended, the idlest server's links are the last to look clean.
         if !has_two || survey.has_clean_link || is_short {
             self.blamed_since = None;
-        } else if now - *self.blamed_since.get_or_insert(now) >= PATIENCE {
-            self.unfit_until = now + PROBATION;
+        } else if now - *self.blamed_since.get_or_insert(now) >= PATIENCE && survey.goes_on {
+            if !self.is_unfit(now) {
+                let is_relapse = now - self.unfit_until < RELAPSE_WITHIN;
+                self.probation = (2 * u32::from(is_relapse) * self.probation)
+                    .clamp(PROBATION, LONGEST_PROBATION);
+            }
+            self.unfit_until = now + self.probation;
+        }
+        // To stay out takes no witnesses, whose own links may be less than clean at times.
+        if self.is_unfit(now) && survey.goes_on && !survey.has_clean_link {
+            self.unfit_until = now + self.probation;
         }
     }
 

@@ -84,3 +84,38 @@ fn no_server_steps_aside_for_one_lossy_link_or_for_loss_that_strikes_all() {
         }
     }
 }
+
+#[test]
+fn no_server_steps_aside_when_loss_that_struck_all_has_ended() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::<5>::new(Settings::default());
+        cluster.run(200);
+        let fault = lose(seed, 50, |_, _| true);
+        for pass in 0..30 * SECOND {
+            if pass % (6 * SECOND) < 2 * SECOND {
+                fault(&mut cluster);
+            }
+            cluster.run(1);
+            assert_eq!(losing(&cluster), [0; 0], "seed {seed}, pass {pass}");
+        }
+    }
+}
+
+#[test]
+fn a_server_whose_loss_is_hard_to_judge_does_not_keep_coming_back() {
+    // It is near the threshold, or the others' links are near theirs.
+    for (seed, (own, all)) in (0..8).flat_map(|seed| [(seed, (20, 0)), (seed, (60, 8))]) {
+        let mut cluster = warmed_up();
+        let lossy = cluster.leader();
+        let own_fault = lose(seed, own, |from, to| from == lossy || to == lossy);
+        let (shared_fault, mut returns) = (lose(seed + 8, all, |_, _| true), 0);
+        for _ in 0..60 * SECOND {
+            let was_out = losing(&cluster) == [lossy];
+            own_fault(&mut cluster);
+            shared_fault(&mut cluster);
+            cluster.run(1);
+            returns += u32::from(was_out && losing(&cluster).is_empty());
+        }
+        assert!(returns <= 3, "{returns} returns with seed {seed} and {own}%");
+    }
+}
