@@ -12,6 +12,9 @@ const STUCK_AFTER: Duration = Duration::from_secs(1);
 const NOTICEABLE_STALL: Duration = Duration::from_millis(80);
 /// The complaints that follow from one have ended within this.
 const STALL_ECHOES_FOR: Duration = Duration::from_millis(500);
+/// A change of leader is a stall too. A far player goes on probing for a round trip after it has heard
+/// of the new one, and its probes take a while to come.
+const TAKEOVER_ECHOES_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(crate) struct CommitPoint {
@@ -29,7 +32,8 @@ pub(crate) struct CommitPoint {
 
 impl CommitPoint {
     pub(super) fn new(now: Time, offset: LogOffset) -> CommitPoint {
-        CommitPoint { offset, awaited: offset, due_at: now, moved_at: now, stall_echoes_until: now }
+        let stall_echoes_until = now + TAKEOVER_ECHOES_FOR;
+        CommitPoint { offset, awaited: offset, due_at: now, moved_at: now, stall_echoes_until }
     }
 
     /// The log ends at `end`, and is durable on enough replicas up to `durable`. That can be less
@@ -45,7 +49,7 @@ impl CommitPoint {
         if durable > self.offset || self.offset == end {
             self.moved_at = now;
         } else if now - self.moved_at > NOTICEABLE_STALL {
-            self.stall_echoes_until = now + STALL_ECHOES_FOR;
+            self.stall_echoes_until = self.stall_echoes_until.max(now + STALL_ECHOES_FOR);
         }
         self.offset = self.offset.max(durable);
         if self.offset >= self.awaited {
