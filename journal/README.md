@@ -86,6 +86,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A seventh check](replaced-tests-seventh-check.md) | The tests of the game's failures, and of the fate of commands |
 | [An eighth check](replaced-tests-eighth-check.md) | The tests that a longer grace changed, whether the new trials pass by luck, and a sweep that asked for what is not promised |
 | [A ninth check](replaced-tests-ninth-check.md) | The tests that changed with the lease, retirements and the acting leader |
+| [A tenth check](replaced-tests-tenth-check.md) | A watch on nonces that trusted the worker, and a test of handovers that carrying had blunted |
 
 | For studios | |
 | --- | --- |

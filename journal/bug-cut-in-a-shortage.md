@@ -18,6 +18,10 @@ It still keeps its shards, since a move would only pass the overload on. [Follow
 
 `players_who_cannot_reach_a_leader_play_on_while_all_servers_are_short_of_time` and `a_relay_goes_round_a_leader_that_it_cannot_reach_and_then_back`, in `crates/node/tests/behaviour/carrying.rs`.
 
+## The attack
+
+It found [two holes in carrying](carrying.md#the-attack), which are mended, and no long pause.
+
 ## Cost
 
 Carried packets cross the network twice, while it may be short already. Clients and relays must be rebuilt to get this.

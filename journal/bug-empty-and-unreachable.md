@@ -18,6 +18,10 @@ A client whose leader has not answered for 250 ms says so in its Join, and [a fo
 
 `a_login_gets_in_although_its_leader_has_no_players_and_cannot_be_reached` and `one_follower_within_reach_is_enough_to_log_in_and_play`, in `crates/node/tests/behaviour/carrying.rs`.
 
+## The attack
+
+It found [two holes in carrying](carrying.md#the-attack), which are mended, and no long pause.
+
 ## Cost
 
 Such a login takes about half a second longer. Clients and relays must be rebuilt to get this.

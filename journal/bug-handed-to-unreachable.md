@@ -20,6 +20,10 @@ A lone player in the simulator was never heard again, because its complaints had
 
 `players_who_cannot_reach_their_next_leader_either_play_on` and `states_that_tell_of_fillers_do_not_hide_a_cut_on_the_way_up`, in `crates/node/tests/behaviour/carrying.rs`.
 
+## The attack
+
+It found [two holes in carrying](carrying.md#the-attack), which are mended, and no long pause.
+
 ## Cost
 
 A player who only complains keeps its place on the worker. Each new leader tries the direct path first, which costs a carried player 200 ms more. Clients and relays must be rebuilt to get this.

@@ -18,6 +18,12 @@ If a shard's commit has stood still for 80 ms, its complaints count for nothing 
 
 `a_shard_of_half_a_megabyte_is_copied_over_a_lossy_link_within_ten_seconds` now also asserts that no server steps aside. Without the fix, it fails.
 
+## The attack
+
+A reader who wrote none of it found the same fault after a change of leader. Players with a round trip of 200 ms go on probing until the new leader's first answer reaches them, and that turned the healthy heir out.
+At 400 ms, one gap moved a shard six times in six seconds. Complaints now also count for nothing in a leader's first second. `players_who_are_far_away_turn_no_server_out_after_a_failover` fails without that.
+
 ## Cost
 
 A server whose peers' links are lossy, and which players cannot reach either, keeps its shards for longer. Followers [carry its players' packets](carrying.md) meanwhile.
+An older client, which no follower carries, waits up to a second longer if it is cut off just after a change of leader.

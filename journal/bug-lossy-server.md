@@ -14,15 +14,24 @@ One echo in 220 ms keeps a link alive, and no measure of health looks at loss.
 
 Each end of a link counts the gaps in its sequence, and tells the other if over 30% are lost, and whether it has a clean link to someone else. A worker that has no clean link,
 and lossy ones to two servers that have, becomes `losing_packets` after 300 ms. It hands its shards over, and is replaced as a follower if another server can be.
-It goes on measuring by heartbeats, and is fit again 2 s after the loss has fallen below 10%. One lossy link, or loss that strikes all, turns nobody out.
+It goes on measuring by heartbeats, and is fit again 2 s after the loss has ended. Each relapse within a minute doubles that, up to 32 s. One lossy link, or loss that strikes all, turns nobody out.
 
 ## Tests
 
 `a_server_that_loses_most_of_its_packets_gives_its_shards_away` and its neighbours, in `crates/node/tests/behaviour/lossy_links.rs`.
 
+## The attack
+
+A reader who wrote none of it tried three and five servers, with steady loss from 10% to 90% and loss that came and went. One bad link turned nobody out, nor did steady loss on all links. Two things did go wrong, and are mended.
+
+- **Healthy servers stepped aside when loss that had struck all ended,** 40 times in 80 with five servers. Busy links looked clean sooner than those with only heartbeats. A verdict now needs a loss among a link's last 8 datagrams.
+- **A lossy server kept coming back,** about six times a minute if the others' links lost 8%, and more seldom if its own lost 20%. Staying out now takes no witnesses, and a relapse doubles the wait.
+
+Two lossy servers of three leave no clean link. Nobody steps aside, and with half of the packets lost a pause reached 2.1 s.
+
 ## Cost
 
-Two more flags in each datagram between servers, which sometimes take one more byte, and a few more heartbeats while a link is lossy.
+Three more flags in each datagram between servers, which sometimes take one more byte, and a few more heartbeats while a link is lossy.
 
 ## What is left
 

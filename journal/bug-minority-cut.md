@@ -18,6 +18,10 @@ A worker steps aside only if more players complain than are content, since other
 
 `a_player_who_alone_cannot_reach_its_leader_plays_on` and its neighbours in `crates/node/tests/behaviour/carrying.rs`, and the simulator's fault `cut-some-players`.
 
+## The attack
+
+It found [two holes in carrying](carrying.md#the-attack), which are mended, and no long pause.
+
 ## Cost
 
 A pause of about 200 ms, and then one more hop each way. Clients and relays must be rebuilt to get this.

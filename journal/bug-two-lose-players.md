@@ -18,6 +18,10 @@ Two servers of six lost their players for 8 s. Those of the second paused for al
 
 `the_players_of_two_servers_of_six_that_they_cannot_reach_play_on`, in `testing/end-to-end/server/carrying.rs`, and the simulator's fault `cut-players-from-two`.
 
+## The attack
+
+It found [two holes in carrying](carrying.md#the-attack), which are mended, and no long pause.
+
 ## Cost
 
 The players of the second server stay carried while the cut lasts. Clients and relays must be rebuilt to get this.

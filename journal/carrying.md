@@ -26,6 +26,19 @@ A follower passes the sealed packets on. [The guide](../docs/carrying.md) has th
 | A client needs to know only its route | A new leader first names one follower. A player who could reach neither heard of no later route |
 | The simulator can watch nonces as packets leave a server | Carried states leave out of order. It now watches them as the leader makes them |
 
+## The attack
+
+A reader who wrote none of it found two holes. Both are mended, each with a test that failed before.
+
+| Hole | Mend |
+| --- | --- |
+| A stranger who outran a carried player's packets drew its replies away, and kept them. The follower dropped the originals as replays, so the leader never saw that the client had stayed | It carries a duplicate from the session's present or last address, once for each number. `outrunning_a_carried_player_draws_no_more_replies_than_outrunning_a_direct_one` |
+| A Join with any cookie, which asked to be carried, had a rate limit of its own. So one account got 1,000 a second where `SECURITY.md` said 500 | They share one. `asking_to_be_carried_does_not_double_an_accounts_share_of_the_rate_limit` |
+
+In the node's test cluster, no pause exceeded 1.1 s with any of these beside the cut: the coordinator down, any one server without it, a follower dead or restarted, a link cut one way between a carrier and the leader,
+250 ms more to the player, 80 ms more each way between servers, or all servers short of time. A direct path that lost up to 95% did no worse. Nothing was carried in a cluster that was only overloaded.
+Reading found no amplification, and no parcel that panics.
+
 ## Cost
 
 The protocol between servers has one more frame, and a Join one more field. A session is 8 bytes larger. Nothing was timed.
@@ -34,3 +47,4 @@ The protocol between servers has one more frame, and a Join one more field. A se
 
 A player who can reach none of its shard's replicas still waits. With `node.followers = 1`, two servers are enough for that.
 A follower that lacks the coordinator, and so the latest route, carries nothing. A relay does not notice that, and keeps to it.
+Someone who outruns a player's probes to every follower gets the leader's invitations in its place, and the player waits as it did before there was carrying. The limit on carried packets is for each session, and there is none on their sum.
