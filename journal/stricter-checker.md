@@ -11,4 +11,11 @@ No assertion was taken away, and 7,500 seeds passed with these.
 ## What is still taken on trust
 
 A cheat that sends rival payloads can make more paths than the search's budget. Such a state is counted as undecided, which fails a run only for an honest player, and the checker goes on from it.
-Seed 1932800513 once left two honest states undecided in that way. It now draws another run, so that case is not traced.
+
+## Two false alarms
+
+Both came from 30,000 seeds at `cffada4`.
+
+- **Seed 628557** left two honest states undecided, as seed 1932800513 had at `9de5545`. A read after an outage counted 150 fillers, which lay somewhere among 414 ticks. The search found them after 325,000 steps, and had 50,000. For an honest player it now has two million.
+- **Seed 616457** said that a deleted player had come back. A deposed leader had logged the deletion, and had never committed or confirmed it. Its replica was salvaged, and the tombstone was written, but the store kept the later leader's row, as it should.
+  The referee took the write for the tombstone's arrival. It now does so only if the store kept it, or if the deletion was confirmed.

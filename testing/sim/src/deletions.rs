@@ -26,9 +26,11 @@ pub(crate) struct Deletions {
 }
 
 impl Deletions {
-    pub fn note_stored(&mut self, session: SessionId, now: Time) {
+    /// A write with this tombstone has succeeded. The store rightly keeps a later leader's row in
+    /// place of one that a deposed leader made and never confirmed.
+    pub fn note_written(&mut self, session: SessionId, now: Time, is_kept: bool) {
         // A kick leaves a tombstone for a player who has never played, and who may yet log in.
-        if IDS.contains(&session.0) {
+        if IDS.contains(&session.0) && (is_kept || self.deleted_at.contains_key(&session)) {
             self.stored_at.entry(session).or_insert(now);
         }
     }
