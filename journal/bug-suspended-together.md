@@ -55,3 +55,4 @@ The first test of the stopped clocks paused two servers of three. Those are a ma
 Our first cure forgot the fillers, and a client that had turned to the new leader adopted 165 of them from the old one.
 
 A third reader tried 40 logins and a read with real processes: on four servers without etcd, on two of four with it, and on two of two without it. All worked, and the read took 12, 68 and 8 ms.
+Holding them back then lost the last ones before a time-out, so a client that came back made a few inputs for their ticks, and `a_player_back_from_a_long_silence_loses_no_input` failed. That state is now sealed at once, and waits for the lease.

@@ -8,7 +8,7 @@ use surefoot_game::Game;
 use surefoot_wire::Slot;
 use surefoot_wire::input::{Header, Report, SILENCE_PACKETS};
 
-use super::reply::reply_unasked;
+use super::reply::{reply_in_farewell, reply_unasked};
 use super::serving::Serving;
 
 /// Takes an authentic packet, which came after `missed` that did not. Returns whether its inputs may
@@ -40,6 +40,14 @@ pub(super) fn add<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     if !std::mem::replace(&mut serving.local(slot).is_absentee, true) {
         serving.players.absentees.insert(slot, serving.cx.env.now);
         serving.cx.canvass.await_renewal(serving.cx.env.now);
+    }
+}
+
+/// A rest ends the connection. A client that missed its last fillers would come back with inputs
+/// for their ticks.
+pub(super) fn answer_before_rest<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    if std::mem::take(&mut serving.local(slot).is_absentee) {
+        reply_in_farewell(serving, slot);
     }
 }
 
