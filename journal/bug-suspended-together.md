@@ -53,6 +53,6 @@ A second reader read the code for a clock that is stepped, either way or in the 
 
 The first test of the stopped clocks paused two servers of three. Those are a majority, whose loss no takeover accepts without the operator's word, and they must play on when the third server and etcd are down. It now has five.
 Our first cure forgot the fillers, and a client that had turned to the new leader adopted 165 of them from the old one.
+Holding them back then lost the last ones before a time-out, so a client that came back made a few inputs for their ticks, and `a_player_back_from_a_long_silence_loses_no_input` failed. That state is now sealed at once, and waits for the lease.
 
 A third reader tried 40 logins and a read with real processes: on four servers without etcd, on two of four with it, and on two of two without it. All worked, and the read took 12, 68 and 8 ms.
-Holding them back then lost the last ones before a time-out, so a client that came back made a few inputs for their ticks, and `a_player_back_from_a_long_silence_loses_no_input` failed. That state is now sealed at once, and waits for the lease.
