@@ -76,7 +76,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Replaced fault tests](replaced-tests.md) | Which had become weaker, and whether the jump out of a call is sound |
 | [The ledger of losses](ledger-of-losses.md) | Each loss and wrong answer that the documents of `9de5545` admitted, and where it is mended or why it is no bug |
 | [What 100,000 seeds found](long-sweeps.md) | Two bugs in takeovers, some false alarms, and what is still open |
-| [Four seeds of 100,800](four-seeds.md) | False alarms, a handover that an outage of etcd still holds up, and three seeds of a shortage |
+| [Four seeds of 100,800](four-seeds.md) | False alarms, a handover that an outage of etcd held up, and three seeds of a shortage |
 | [Carrying](carrying.md) | Why a follower passes on the packets of players who cannot reach their leader |
 | [Flap damping](flap-damping.md) | Why one player can no longer turn out worker after worker, and how long a server waits for the store after an outage |
 | [A third check of them](replaced-tests-third-check.md) | What a million random histories found in the checker, which tests had become weaker, and whether five bugs' tests bite |
@@ -87,6 +87,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [An eighth check](replaced-tests-eighth-check.md) | The tests that a longer grace changed, whether the new trials pass by luck, and a sweep that asked for what is not promised |
 | [A ninth check](replaced-tests-ninth-check.md) | The tests that changed with the lease, retirements and the acting leader |
 | [A tenth check](replaced-tests-tenth-check.md) | A watch on nonces that trusted the worker, and a test of handovers that carrying had blunted |
+| [An eleventh check](replaced-tests-eleventh-check.md) | Two false alarms of the simulator, the tests that the last attacks changed, and a reading of two late fixes |
 
 | For studios | |
 | --- | --- |

@@ -1,0 +1,32 @@
+# An eleventh check of the replaced tests
+
+A reader who wrote none of them read the tests that earlier readers had changed themselves, and the mends of [two false alarms](stricter-checker.md). Nothing was run. One is laxer in a narrow case.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The referee of deletions asks whether the store kept a tombstone | Yes. It called a player deleted whose deletion was never confirmed, and which the store rightly ignored | Nearly: see below |
+| The search for an honest player's path has two million steps, not 50,000 | Yes. It failed a run whose state was legal | Yes. A state is still explained only by a replay, and one that is left undecided still fails the run |
+| `--faults` tells `beyond` if the seed's story does not allow them | Yes. It asked for T3, or for no stall, under faults that are beyond those | Yes. Without `--faults` every seed draws what it did, and each earlier test and planted bug that names faults names its story too. By hand, add `--story within` to judge T3 in every run |
+| A session that sends no input is judged from its first tick, at five phases | It was lax | Stricter, and a cheat that stays heard is judged too |
+| Brittle's slow JSON runs for 15 ms, where it waited for 15 ms to pass | Yes. The meter rightly counts only the time that a thread has run, so on crowded cores that JSON was not slow | Yes. On a free core it is the same work, and no assertion changed |
+| Brittle's command has a parser that can crash, and a silent exit must end in a quarantine | The second was lax | Stricter. The command has the same bytes |
+| The paused servers are asked after one pass, and each request is waited for | It was lax | Stricter, with the same 30 commands and reads |
+| The simulator's operator allows for a displaced heir's lease | Yes, once `accept-loss` did. Both now call one function | Yes. No check changed. Like the old one, it cannot find a fault in that function except by the fork that would follow |
+| The node's test cluster keeps lost proposals | No | Yes. They land only if a test lets them |
+| A second accepted loss must show nothing to a client that stayed | It was lax | Stricter |
+
+The tests of a stray member's barrier, of acting leaders and of the players' hearing are new, and changed no other.
+
+## The referee of deletions
+
+In a run without an accepted loss it goes by the confirmation alone, as before. In the others, a tombstone that the store drops still counts if the deletion had been confirmed by then.
+It no longer counts if the confirmation comes after the write, as it can while the answer waits for the lease. So a store that wrongly dropped such a tombstone would be caught only by the runs without an accepted loss.
+
+## Two late fixes
+
+**The last fillers before a connection is closed.** The state is sealed when the session rests, and leaves only once the lease has been renewed since then, so a leader whose loss was accepted never sends it.
+It takes its nonce as any reply does, and is the last under its key. A new era closes every connection first, so it cannot show a salvaged state. There is one for each time-out, and time-outs stop when commits do.
+
+No test has a time-out fall within a paused leader's last lease. And such a state can leave after the welcome of the same client's next login, which the simulator's watch on nonces would take for a repeat, though the key differs.
+
+**No last checkpoint is begun after 2 s.** The seal is always written first, and a shard without a last checkpoint is read from its log. A batch that has begun is still waited for, so a very slow disk can still make a stop exit with 1. Nothing is lost then.
