@@ -1,0 +1,82 @@
+package main
+
+// "By way of a follower", in docs/protocol.md. It is optional, so only the style `carried` takes part.
+
+import (
+	"math/rand/v2"
+	"net"
+	"slices"
+)
+
+type Carrying struct {
+	carrier                     Addr
+	carriers, redirect          []Addr // All that it has ever used, and the latest Redirect's route.
+	redirectVersion             uint32
+	redirected, switched, tried float64
+}
+
+// bind keeps the clients that take no part below the system's own range of ports, so that `cut_some` can spare them.
+func (c *Client) bind() *net.UDPConn {
+	for tries := 0; ; tries++ {
+		at := &net.UDPAddr{Port: 10000 + rand.N(20000)}
+		if c.style == "carried" {
+			at = nil
+		}
+		socket, err := net.ListenUDP("udp4", at)
+		if err == nil || tries > 100 {
+			must(err)
+			return socket
+		}
+	}
+}
+
+// path is where the inputs go.
+func (c *Client) path() Addr {
+	if c.carrier.IsValid() {
+		return c.carrier
+	}
+	return c.route[0]
+}
+
+func (c *Client) carryBy(follower Addr, at float64) {
+	c.carrier, c.switched, c.tried, c.carriers = follower, at, at, append(c.carriers, follower)
+}
+
+func (c *Client) takesChallenge(p packet) bool {
+	switch {
+	case p.peer == c.path():
+	case p.peer == c.route[0]:
+		c.carrier, c.switched = Addr{}, p.at
+	case c.style == "carried" && slices.Contains(c.route, p.peer) && p.at-max(c.heard, c.switched) > 0.12:
+		c.carryBy(p.peer, p.at)
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *Client) tryOwner(t float64) {
+	if c.carrier.IsValid() && t-c.tried > 0.25 {
+		c.tried = t
+		c.sendInput(3, 0, c.route[0], c.confirmed, nil)
+	}
+}
+
+func (c *Client) noteRedirect(version uint32, route []Addr) {
+	if c.style != "carried" || len(route) == 0 || version < c.redirectVersion {
+		return
+	}
+	if c.redirect == nil || c.redirect[0] != route[0] {
+		c.redirected = now()
+	}
+	c.redirectVersion, c.redirect = version, route
+}
+
+func (c *Client) asksToBeCarried() bool { return c.redirect != nil && now()-c.redirected > 0.25 }
+
+func (c *Client) nextTarget() Addr {
+	if c.asksToBeCarried() {
+		return c.redirect[(slices.Index(c.redirect, c.target)+1)%len(c.redirect)]
+	}
+	return pick(config.Players)
+}
