@@ -10,7 +10,7 @@ import (
 
 type Carrying struct {
 	carrier                     Addr
-	carriers, redirect          []Addr // All that it has ever used, and the latest Redirect's route.
+	carriers, redirect          []Addr // All that it has asked to carry, and the latest Redirect's route.
 	redirectVersion             uint32
 	redirected, switched, tried float64
 }
