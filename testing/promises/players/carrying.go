@@ -63,7 +63,7 @@ func (c *Client) tryOwner(t float64) {
 }
 
 func (c *Client) noteRedirect(version uint32, route []Addr) {
-	if c.style != "carried" || len(route) == 0 || version < c.redirectVersion {
+	if c.style != "carried" || len(route) == 0 {
 		return
 	}
 	if c.redirect == nil || c.redirect[0] != route[0] {
