@@ -111,3 +111,4 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`two-old-histories`](bug-two-old-histories.md) | Partly mended |
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |
 | [`late-replies-move-shards`](bug-late-replies-move-shards.md) | Mended |
+| [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Open |

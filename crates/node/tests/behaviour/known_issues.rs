@@ -2,8 +2,10 @@
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
 use surefoot_node::commands::{Lineage, Outcome};
+use surefoot_node::status::Condition;
 
-use crate::cluster::Cluster;
+use crate::cluster::player::Player;
+use crate::cluster::{Cluster, SERVERS, ports};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
 
@@ -29,4 +31,23 @@ fn a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_
     restore(&mut cluster, &backup);
     let told = outcome(&mut cluster, (key, receipt, Lineage(0)));
     assert_ne!(told, Outcome::Applied, "two-old-histories");
+}
+
+/// Twice, the players hear no server at all for 0.3 s. Nothing is wrong with any server.
+#[test]
+#[should_panic(expected = "turned-out-in-turn")]
+fn brief_complaints_of_many_players_do_not_leave_one_server_with_every_shard() {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
+    for _ in 0..2 {
+        (0..3).for_each(|_| cluster.run(200));
+        let all = Vec::from_iter((0..SERVERS).map(|it| ports(it).players));
+        cluster.players.iter_mut().for_each(|it| it.deaf_to.clone_from(&all));
+        cluster.run(30);
+        cluster.players.iter_mut().for_each(|it| it.deaf_to.clear());
+    }
+    (0..5).for_each(|_| cluster.run(200));
+    let workers = cluster.servers.iter().flat_map(|it| &it.worker);
+    let fit = workers.filter(|it| it.load().condition == Condition::Fit).count();
+    assert!(fit > 1, "turned-out-in-turn: all is well, and only one server takes shards");
 }
