@@ -20,7 +20,7 @@ The tests of a stray member's barrier, of acting leaders and of the players' hea
 ## The referee of deletions
 
 In a run without an accepted loss it goes by the confirmation alone, as before. In the others, a tombstone that the store drops still counts if the deletion had been confirmed by then.
-It no longer counts if the confirmation comes after the write, as it can while the answer waits for the lease. So a store that wrongly dropped such a tombstone would be caught only by the runs without an accepted loss.
+That left out a confirmation that comes after the write, as it can while the answer waits for the lease. The referee now counts that too.
 
 ## Two late fixes
 

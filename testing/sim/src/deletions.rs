@@ -23,6 +23,8 @@ pub(crate) struct Deletions {
     deleted_at: BTreeMap<SessionId, Time>,
     /// When the store took each tombstone.
     stored_at: BTreeMap<SessionId, Time>,
+    /// When it passed one over. That counts as taking it if the deletion is ever confirmed.
+    passed_over_at: BTreeMap<SessionId, Time>,
 }
 
 impl Deletions {
@@ -30,8 +32,9 @@ impl Deletions {
     /// place of one that a deposed leader made and never confirmed.
     pub fn note_written(&mut self, session: SessionId, now: Time, is_kept: bool) {
         // A kick leaves a tombstone for a player who has never played, and who may yet log in.
-        if IDS.contains(&session.0) && (is_kept || self.deleted_at.contains_key(&session)) {
-            self.stored_at.entry(session).or_insert(now);
+        if IDS.contains(&session.0) {
+            let times = if is_kept { &mut self.stored_at } else { &mut self.passed_over_at };
+            times.entry(session).or_insert(now);
         }
     }
 }
@@ -59,7 +62,8 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn judge_deletions(&mut self, asked_at: Time, request: &Request, response: &Response) {
-        let Deletions { refused, created, deleted_at, stored_at, .. } = &mut self.deletions;
+        let Deletions { refused, created, deleted_at, stored_at, passed_over_at, .. } =
+            &mut self.deletions;
         match (request, response) {
             (Request::Command { session, .. }, Response::Commanded(..))
                 if IDS.contains(&session.0) =>
@@ -75,8 +79,16 @@ impl<G: Playtest> World<G> {
             (_, Response::Players(players))
                 if !self.store.was_rolled_back && !self.losses.restored =>
             {
-                let safe_at = if self.outcome.losses_accepted > 0 { stored_at } else { deleted_at };
-                let is_gone = |id: &SessionId| safe_at.get(id).is_some_and(|at| *at < asked_at);
+                let is_before = |times: &BTreeMap<_, Time>, id: &SessionId| {
+                    times.get(id).is_some_and(|at| *at < asked_at)
+                };
+                let is_gone = |id: &SessionId| match self.outcome.losses_accepted {
+                    0 => is_before(deleted_at, id),
+                    _ => {
+                        is_before(stored_at, id)
+                            || (is_before(passed_over_at, id) && deleted_at.contains_key(id))
+                    }
+                };
                 if let Some(id) = players.iter().map(|it| it.session).find(is_gone) {
                     self.breach("S1", format!("deleted player {id} has come back"));
                 }
