@@ -18,6 +18,7 @@ The test shows this mechanism. That the clients' stalls caused the complaints in
 ## Fix
 
 None has been made yet. Now that [followers carry packets](carrying.md), a server could ask for longer complaints, or step aside only if its players do answer through a follower, which shows that the trouble is not theirs.
+Longer complaints alone would only move the threshold. The second way needs the leader to know which clients can be carried, since an older one never answers through a follower.
 
 ## Tests
 
