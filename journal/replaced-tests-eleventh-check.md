@@ -1,10 +1,10 @@
 # An eleventh check of the replaced tests
 
-A reader who wrote none of them read the tests that earlier readers had changed themselves, and the mends of [two false alarms](stricter-checker.md). Nothing was run. One is laxer in a narrow case.
+A reader who wrote none of them read the tests that earlier readers had changed themselves, and the mends of [two false alarms](stricter-checker.md). Nothing was run. One was laxer in a narrow case, and has been mended.
 
 | Change | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |
-| The referee of deletions asks whether the store kept a tombstone | Yes. It called a player deleted whose deletion was never confirmed, and which the store rightly ignored | Nearly: see below |
+| The referee of deletions asks whether the store kept a tombstone | Yes. It called a player deleted whose deletion was never confirmed, and which the store rightly ignored | Yes, since a mend: see below |
 | The search for an honest player's path has two million steps, not 50,000 | Yes. It failed a run whose state was legal | Yes. A state is still explained only by a replay, and one that is left undecided still fails the run |
 | `--faults` tells `beyond` if the seed's story does not allow them | Yes. It asked for T3, or for no stall, under faults that are beyond those | Yes. Without `--faults` every seed draws what it did, and each earlier test and planted bug that names faults names its story too. By hand, add `--story within` to judge T3 in every run |
 | A session that sends no input is judged from its first tick, at five phases | It was lax | Stricter, and a cheat that stays heard is judged too |
@@ -21,6 +21,28 @@ The tests of a stray member's barrier, of acting leaders and of the players' hea
 
 In a run without an accepted loss it goes by the confirmation alone, as before. In the others, a tombstone that the store drops still counts if the deletion had been confirmed by then.
 That left out a confirmation that comes after the write, as it can while the answer waits for the lease. The referee now counts that too.
+
+Another reader checked that mend. It only adds to what counts as deleted, so it is stricter. What is still left out is a deletion that has not been confirmed when the read is answered, and whose tombstone the store did not keep: nothing is promised of that one.
+
+## The check of the promises
+
+Whoever made [its latest runs](../reports/promises.md) also changed it, partly after runs had failed. A reader who wrote none of those changes read them, and started no cluster. Two were laxer, and are as strict as before again.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| S6 is judged only on the history that gives a state's bytes | Yes. It blamed the servers for inputs in its own wrong guesses, which no state held | Yes. Every step of the history that matches is still judged, and a state that matches none breaks S5 |
+| States from a worker that a client has asked to carry are left out of O1 | Yes, for a client that asks. The protocol lets a follower send those, and they do not name the owner | Yes, for every earlier client: none of them asks, so none has a state left out. For the eight new ones, see below |
+| That includes a follower which was only asked to carry a Join | Yes. It may carry the Join late, after another's Welcome | The same |
+| The new clients follow the latest Redirect, and not the highest version | Probably. A new cluster's versions begin anew, and the project's own client follows a lower one too, unless it is asking to be carried | Yes. The judge is unchanged, and they must still be playing at the end |
+| The earlier clients bind ports from 10,000 to 29,999 | No. It lets the new fault `cut_some` spare them | Yes. No earlier fault goes by ports. But `cut_some` never cuts off a client that cannot be carried |
+| Every client skipped 12 numbers after a second's silence | No. The protocol now asks for it, but older clients do not, and only a suspended host needs it | It was not: it warns the owner, who then checks that it still leads. Now only the new clients skip |
+| The backend drew whether to send `all_receipts` | No, but it never tried that flag | It was not: only half of the players were asked about in the old way. Now each is asked about in both |
+| Eight more players, and seven new schedules | No | Yes. Each seed draws the same shape and schedule as before |
+
+The exemption from O1 is wider than it need be. It lasts as long as the client, so it also covers a carrier that has since become the leader.
+It was left so, since a packet does not say whether it was carried. Those states are still judged for forks and rollbacks, and O1 rests on the earlier clients, as it did.
+
+The record of `restore-wrong` 9304 was judged again. It holds, and S6 still catches an invented input in it. The two mends compile, but no run has been made with them.
 
 ## Two late fixes
 
