@@ -39,6 +39,18 @@ In the node's test cluster, no pause exceeded 1.1 s with any of these beside the
 250 ms more to the player, 80 ms more each way between servers, or all servers short of time. A direct path that lost up to 95% did no worse. Nothing was carried in a cluster that was only overloaded.
 Reading found no amplification, and no parcel that panics.
 
+## Two more holes
+
+Each test failed before its mend.
+
+**Many accounts could fill a link.** Each had 400 packets a second, of any size, so 59 of them held the log up on links of 4 MB a second.
+One limit on the sum would have let them crowd out the honest players who are carried. So each session has a share in bytes, and only what goes beyond the shares has a common limit.
+The tests are `many_accounts_together_cannot_crowd_the_log_off_the_links` and the two after it. While a flood lasts, a player whose packets exceed its share loses some, and repeats their inputs.
+
+**A stranger who outran a player's probes got the invitations in its place,** and the player waited for as long as that lasted. The originals counted as replays, at the follower and again at the leader.
+A follower now keeps a number and a timer for the session's own address, apart from all others. The leader takes the answer to its invitation from a duplicate too, if that is carried from the same address.
+In `a_stranger_who_outruns_a_players_probes_cannot_keep_it_from_being_carried` the longest pause is 0.65 s. Once a session has been heard from two addresses, a follower answers each 25 times a second, not 50.
+
 ## Cost
 
 The protocol between servers has one more frame, and a Join one more field. A session is 8 bytes larger. Nothing was timed.
@@ -47,4 +59,4 @@ The protocol between servers has one more frame, and a Join one more field. A se
 
 A player who can reach none of its shard's replicas still waits. With `node.followers = 1`, two servers are enough for that.
 A follower that lacks the coordinator, and so the latest route, carries nothing. A relay does not notice that, and keeps to it.
-Someone who outruns a player's probes to every follower gets the leader's invitations in its place, and the player waits as it did before there was carrying. The limit on carried packets is for each session, and there is none on their sum.
+The shares grow with the sessions, so many accounts can have a few times as much carried as so many honest players need. The log has no priority on a link that is too narrow for that.

@@ -75,7 +75,8 @@ pub(super) fn handle_stray<G: Game>(
     }
 }
 
-/// A packet whose number has been seen. It is opened only if it could show that the client never left.
+/// A packet whose number has been seen. It is opened only if it could show that the client never
+/// left, or that it has turned to a follower.
 #[cold]
 pub(super) fn handle_duplicate<G: Game>(
     serving: &mut Serving<G>,
@@ -84,21 +85,37 @@ pub(super) fn handle_duplicate<G: Game>(
     packet: &mut [u8],
 ) -> Result<(), Dropped> {
     let (now, connection) = (serving.cx.env.now, serving.session(header.slot).connection);
-    if let (Some(validation), Some(connection)) =
-        (&mut serving.local(header.slot).validation, connection)
+    let connection = connection.filter(|_| !header.probe).ok_or(Dropped::Replayed)?;
+    let mut open =
+        || header.open(packet, &connection.key, size_of::<G::Input>()).map(|it| it.report);
+    let is_same_client = |address: PlayerAddress| address.via(None) == from.via(None);
+    let is_detour = from.carrier.is_some() && from != connection.address;
+    let validation = serving.local(header.slot).validation.as_ref();
+    let is_watched = validation.is_some_and(|it| now < it.until && it.home == from);
+    if is_detour && !is_watched && is_same_client(connection.address) {
+        // A stranger's copy may have outrun the answer to our invitation. A follower carries each
+        // original only once, so this is no replay.
+        let proof = proof(serving, from, &connection.key);
+        if open().is_ok_and(|report| report.path_proof == Some(proof)) && !serving.is_stalled() {
+            let (until, number) = (now + WATCH_FOR, header.number.saturating_add(1));
+            let validation = PathValidation { until, home: from, number, may_move: false };
+            serving.local(header.slot).validation = Some(Box::new(validation));
+            move_to(serving, header.slot, from);
+        }
+    } else if let Some(validation) = &mut serving.local(header.slot).validation
         && now < validation.until
-        && from == validation.home
+        && (from == validation.home || is_detour && is_same_client(validation.home))
         && header.number >= validation.number
-        && !header.probe
-        && header.open(packet, &connection.key, size_of::<G::Input>()).is_ok()
+        && open().is_ok()
     {
-        let is_away = connection.address != from;
+        let home = validation.home;
+        let is_away = connection.address != home;
         let until =
             validation.until.max(now + if is_away { WATCH_AFTER_RETURN } else { WATCH_FOR });
         let number = header.number.saturating_add(1);
-        **validation = PathValidation { until, home: from, number, may_move: false };
+        **validation = PathValidation { until, home, number, may_move: false };
         if is_away {
-            move_to(serving, header.slot, from);
+            move_to(serving, header.slot, home);
         }
     }
     Err(Dropped::Replayed)

@@ -1,9 +1,9 @@
 //! Players who cannot reach their leader, and the followers that carry their packets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use surefoot_node::counters::Count;
+use surefoot_node::counters::{Count, Dropped};
 use surefoot_node::settings::Settings;
 use surefoot_relay::{Limits, Relay, Setup, Shape};
 use surefoot_wire::Kind;
@@ -197,6 +197,123 @@ fn one_account_cannot_flood_the_link_to_its_leader() {
         cluster.run(1);
     }
     assert!((1..=505).contains(&cluster.count(Count::Carried)));
+}
+
+/// Adds players until there are `count`.
+fn crowd(count: u8) -> Cluster {
+    let mut cluster = warmed_up();
+    let now = cluster.now;
+    cluster.players.extend((2..count).map(|number| Player::new(now, number)));
+    cluster.run(200);
+    assert!((0..count.into()).all(|player| cluster.confirmed(player).is_some()));
+    cluster
+}
+
+/// All but the first player send the followers as much as one session may have carried. Each link to
+/// the leader takes 4 MB a second, and queues the rest. Returns the first player's longest pause.
+fn play_beside_a_flood(cluster: &mut Cluster, mut fault: impl FnMut(&mut Cluster)) -> u32 {
+    let [leader, followers @ ..] = members(cluster);
+    let mut queues = followers.map(|it| (ports(it), VecDeque::new()));
+    let (mut longest, mut pause) = (0, 0);
+    for _ in 0..5 * SECOND {
+        for (follower, queue) in &mut queues {
+            for cheat in (1..cluster.players.len()).flat_map(|it| [it; 4]) {
+                let large = cluster.forge(cheat, Report::default(), 235);
+                cluster.from_players.push(Datagram { to: follower.players, ..large });
+            }
+            let ends = (follower.peers.ip(), ports(leader).peers);
+            queue.extend(cluster.to_peers.extract_if(.., |it| (it.from.ip(), it.to) == ends));
+            let mut room = 40_000;
+            while let Some(next) = queue.pop_front_if(|it| it.bytes.len() <= room) {
+                room -= next.bytes.len();
+                cluster.to_peers.push(next);
+            }
+        }
+        fault(cluster);
+        let before = cluster.confirmed(0);
+        cluster.run(1);
+        pause = if cluster.confirmed(0) > before { 0 } else { pause + 1 };
+        longest = longest.max(pause);
+    }
+    assert!(queues.iter().all(|it| it.1.is_empty()), "the log waits behind the flood");
+    longest
+}
+
+#[test]
+fn many_accounts_together_cannot_crowd_the_log_off_the_links() {
+    let mut cluster = crowd(60);
+    let placement = cluster.placement.clone();
+    assert!(play_beside_a_flood(&mut cluster, |_| {}) < 5);
+    assert_eq!(cluster.placement, placement);
+}
+
+#[test]
+fn a_flood_by_many_accounts_keeps_nobody_from_being_carried() {
+    // The longer delay makes for larger packets than a session's own share allows.
+    for delay in [0, 25, 45] {
+        let mut cluster = crowd(60);
+        let (player, leader) = (cluster.players[0].address, ports(cluster.leader()).players);
+        let mut path = VecDeque::from(vec![Vec::new(); delay]);
+        let pause = play_beside_a_flood(&mut cluster, |it| {
+            let sent = it.from_players.extract_if(.., |it| it.from == player);
+            path.push_back(sent.filter(|it| it.to != leader).collect());
+            it.from_players.extend(path.pop_front().unwrap());
+        });
+        assert!(pause < SECOND, "a pause of {pause} passes with a delay of {delay}");
+        assert_eq!(cluster.players[0].corrections, 0);
+        assert_eq!(cluster.players[0].audit.findings().violations, []);
+    }
+}
+
+#[test]
+fn all_of_a_workers_players_can_be_carried_at_once() {
+    let mut cluster = crowd(250);
+    for _ in 0..3 * SECOND {
+        let leader = cluster.leader();
+        cut_from_players(&mut cluster, &[leader]);
+        cluster.run(1);
+    }
+    assert!(cluster.count(Count::Carried) > 250 * 100);
+    let mut workers = cluster.servers.iter().flat_map(|it| &it.worker);
+    assert!(workers.all(|it| it.counters().dropped[Dropped::CarriedTooMuch] == 0));
+}
+
+/// A stranger's copies of the first player's packets reach the followers `lead` passes before the
+/// originals. If it `passes_on`, it sends the player its challenges. Returns the player's longest pause.
+fn play_outrun(
+    cluster: &mut Cluster,
+    (up, down): (bool, bool),
+    lead: usize,
+    passes_on: bool,
+) -> u32 {
+    let (victim, leader) = (cluster.players[0].address, ports(cluster.leader()).players);
+    cluster.players[0].deaf_to = Vec::from_iter(down.then_some(leader));
+    let slow_path = std::cell::RefCell::new(VecDeque::from(vec![Vec::new(); lead]));
+    longest_pause(cluster, 6 * SECOND, |it| {
+        for Datagram { from, bytes, .. } in std::mem::take(&mut it.to_strangers) {
+            if passes_on && Kind::of(&bytes) != Ok(Kind::State) {
+                it.players[0].hear(it.now, from, &bytes);
+            }
+        }
+        it.from_players.retain(|it| !(up && (it.from, it.to) == (victim, leader)));
+        let (mut slow_path, from) = (slow_path.borrow_mut(), ([10, 6, 6, 6], 1).into());
+        let copied = it.from_players.iter_mut().filter(|it| it.from == victim && it.to != leader);
+        let swap = |it: &mut Datagram| std::mem::replace(it, Datagram { from, ..it.clone() });
+        slow_path.push_back(copied.map(swap).collect());
+        it.from_players.extend(slow_path.pop_front().unwrap());
+    })
+}
+
+#[test]
+fn a_stranger_who_outruns_a_players_probes_cannot_keep_it_from_being_carried() {
+    for (way, lead) in WAYS.into_iter().flat_map(|way| [0, 1, 3, 10].map(|lead| (way, lead))) {
+        for passes_on in [false, true] {
+            let mut cluster = warmed_up();
+            let pause = play_outrun(&mut cluster, way, lead, passes_on);
+            assert!(pause < SECOND, "a pause of {pause} passes with {way:?} and a lead of {lead}");
+            assert_eq!(cluster.players[0].audit.findings().violations, []);
+        }
+    }
 }
 
 #[test]
