@@ -36,4 +36,4 @@ Three more flags in each datagram between servers, which sometimes take one more
 ## What is left
 
 The players stutter for the second or two that it takes to be sure. The handover may then pause them for over a second, since the successor pulls the end of the log over the lossy link.
-A server that loses less than 30% stays, and so does one in a cluster of two, or one that is slowing its players down for want of network. The simulator does not draw this fault.
+A server that loses about 15% or less stays, which is [`light-loss`](bug-light-loss.md). So does one in a cluster of two, or one that is slowing its players down for want of network. The simulator does not draw this fault.

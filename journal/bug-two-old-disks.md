@@ -36,7 +36,7 @@ The simulator's check for false alarms leaves these probes out, since `Behind` i
 ## Cost
 
 With `saved = "disk"`, one more update of a row in the store each second, for each shard with players, and one more write to the coordinator for each server, which every server and relay is sent. After a crash of a shard's leader and a follower, play resumes only once the store answers, and 0.4 s later than before.
-Two cheats who are most of a shard's waiting clients can then stall it until an operator accepts a loss, which loses nothing.
+Two cheats who are most of a shard's waiting clients can then stall it until an operator accepts a loss, which loses nothing: [`false-witnesses`](bug-false-witnesses.md).
 
 ## What is left
 

@@ -16,7 +16,7 @@ fn warmed_up() -> Cluster {
 }
 
 /// Loses `percent` of the datagrams between the servers that `is_lossy` picks, as sender and receiver.
-fn lose<const N: usize>(
+pub fn lose<const N: usize>(
     seed: u64,
     percent: i64,
     is_lossy: impl Fn(usize, usize) -> bool,
@@ -117,5 +117,16 @@ fn a_server_whose_loss_is_hard_to_judge_does_not_keep_coming_back() {
             returns += u32::from(was_out && losing(&cluster).is_empty());
         }
         assert!(returns <= 3, "{returns} returns with seed {seed} and {own}%");
+    }
+}
+
+#[test]
+fn a_server_that_loses_too_few_packets_to_step_aside_pauses_nobody_for_long() {
+    for (seed, percent) in (0..3).flat_map(|seed| [5, 15, 20, 29].map(|it| (seed, it))) {
+        let mut cluster = warmed_up();
+        let lossy = cluster.leader();
+        let fault = lose(seed, percent, |from, to| from == lossy || to == lossy);
+        let pause = longest_pause(&mut cluster, 20 * SECOND, fault);
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes with seed {seed} and {percent}%");
     }
 }

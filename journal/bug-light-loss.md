@@ -1,0 +1,33 @@
+# `light-loss`: a server that loses some of its packets stays, and answers late
+
+Open. A server that loses 10 to 15% of its packets to and from its peers keeps its shards, and its players are not on time again after 3 s, as T3 promises.
+
+## How it showed
+
+In the node's test cluster, with ten seeds of 23 s for each loss. A reply counts as late if it trails that of a clean cluster by over 20 ms, from 3 s after the loss began. T1 allows 1%.
+
+| Loss | Runs in which it kept its shard | Late replies in those | Longest pause |
+| --- | --- | --- | --- |
+| 2% | 10 | 0.06% | 30 ms |
+| 5% | 10 | 0.3% | 40 ms |
+| 10% | 10 | 1.7% | 70 ms |
+| 15% | 10 | 4.7% | 80 ms |
+| 20, 25 and 29% | 0 | | 340 ms |
+
+So T3's 2 s hold. That cluster has two players and passes of 10 ms, and real servers were not measured.
+
+## Cause
+
+A link counts as [lossy](bug-lossy-server.md) once it has lost 30% of about 32 datagrams. A steady 20% soon reaches that by chance, and 15% does not. Each loss on the way to both followers costs a retransmission.
+
+## Attempt
+
+With `HEAVY_FROM` at 10% and `HEAVY_UNTIL` at 3%, the server gave its shard away in every run from 10% up, and in nine of ten at 5%.
+But `a_lossy_server_is_out_within_three_seconds_and_stays_out_until_it_is_well` then failed. And 10% of 32 datagrams is a single burst, such as a full queue causes, so healthy servers might step aside under load. It was undone.
+
+The next thing to try is a second, longer average for the lower threshold, checked against the lab's scenarios of overload.
+
+## Tests
+
+The node's `known_issues::the_players_of_a_server_that_loses_some_of_its_packets_are_on_time_after_three_seconds` is expected to fail.
+`a_server_that_loses_too_few_packets_to_step_aside_pauses_nobody_for_long` holds the 2 s.
