@@ -15,7 +15,7 @@ One of three members ran for 3 s as a cluster of its own. Every server logged th
 Every answer of etcd names its cluster. A connection follows one cluster, and neither reads from nor writes to a member of another.
 
 Skipping alone would hide a restore, which may have a new ID too. So another cluster is taken for the successor of ours, and checked for lost writes as before, in two cases:
-most of the listed members answer for it, or it has records while no member of ours answers.
+it has records, and most of the listed members answer for it or none of ours answers; or it is empty, and all of them answer for it.
 
 A server that starts has no cluster yet. If the first answer is empty, it waits up to 2 s for the other members.
 
@@ -33,4 +33,9 @@ The first start of a new cluster takes 2 s longer if it can reach only a minorit
 **The bug came back if a server started while the real members were away.** It waited its 2 s, followed the stray member, wrote its barrier there and was refused. The stray one then had a key, so every running server took it for a restored copy and gave etcd up.
 Barriers no longer count as records. `a_member_that_came_up_empty_is_not_believed_for_a_barrier` failed first.
 
-Two stray members of three with one ID still end the use of etcd, until the servers restart. They cannot be told from an etcd that was replaced.
+**Two stray members of three with one ID were a majority, and ended the use of etcd too.** They need not be told from an etcd that was replaced: while that is empty, it is as safe to skip it as to give it up.
+The test is `two_members_that_come_up_empty_with_one_id_do_not_end_the_use_of_etcd`.
+
+## What is left
+
+If every member comes up empty, or most do under the old cluster's own ID, etcd counts as having lost its data. The servers do not use it again until they restart.

@@ -86,6 +86,20 @@ fn one_member_that_comes_up_empty_does_not_end_the_use_of_the_others() {
     kv.settle(&write("key", 1, "after")).unwrap();
 }
 
+/// Both advertise etcd's default address for peers, from which it derives the cluster's ID.
+#[test]
+fn two_members_that_come_up_empty_with_one_id_do_not_end_the_use_of_etcd() {
+    let mut etcd = EtcdCluster::start(3);
+    let kv = connect(&etcd.config(0));
+    kv.settle(&write("key", 0, "before")).unwrap();
+    etcd.restart_as(1, "stray");
+    etcd.restart_as(2, "another");
+    std::thread::sleep(Duration::from_secs(3));
+    etcd.restart_as(1, "m1");
+    etcd.restart_as(2, "m2");
+    kv.settle(&write("key", 1, "after")).unwrap();
+}
+
 /// The others are frozen for a moment, so the empty member is the first to answer.
 #[test]
 fn a_new_connection_does_not_believe_a_member_that_came_up_empty() {
