@@ -46,4 +46,5 @@ A second reader ran the command against seven real servers and 100 players, and 
 | Twice, and cut short while etcd was frozen | It fails with 503 after 40 s, and succeeds when it is repeated |
 | Two of four retired, and then an outage of etcd | Logins and reads work |
 
-`save-disks` still asks for a retired server's disk, or for `--others-are-lost`, which errs on the safe side.
+`save-disks` used to ask for a retired server's disk, so that an operator needed `--others-are-lost`, which also hides a disk that does matter.
+Each server now notes the retirements on its own disk, beside the members. The test is `the_disk_of_a_retired_server_is_not_asked_for`.

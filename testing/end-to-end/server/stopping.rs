@@ -74,6 +74,28 @@ fn servers_that_stop_one_after_another_save_every_player() {
 }
 
 #[test]
+fn the_disk_of_a_retired_server_is_not_asked_for() {
+    let mut rig = Rig::started(4);
+    let _crowd = crowd(&rig);
+    rig.kill(3);
+    wait_until("it is retired", || rig.cli(&["retire", "3"]).is_ok());
+    // What they have noted of the retirement must not keep them from starting.
+    stop(&mut rig, &[0, 1, 2]);
+    (0..3).for_each(|server| rig.start(server));
+    for admin in (0..3).map(|server| rig.admin(server)) {
+        wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+    }
+    stop(&mut rig, &[0, 1, 2]);
+
+    fs::remove_dir_all(rig.file("coordinator")).unwrap();
+    let disks = ["old-0", "old-1", "old-2"];
+    (0..3).for_each(|it| fs::rename(&rig.configs[it].data, rig.file(disks[it])).unwrap());
+    adopt(&rig, 0, &["--yes"]).unwrap();
+    assert!(save_disks(&rig, &disks[..2]).unwrap_err().contains("servers 2 are missing"));
+    save_disks(&rig, &disks).unwrap();
+}
+
+#[test]
 fn players_who_are_only_on_the_disks_reach_a_new_cluster_when_the_coordinator_is_lost() {
     let mut rig = Rig::started(3);
     let (sessions, players) = crowd(&rig);

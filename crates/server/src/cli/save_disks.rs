@@ -133,7 +133,8 @@ fn read_disks<G: Served>(
     Ok((rescue, old.context("no disk was given")?, servers))
 }
 
-/// Fails if `disks`, which are those of the `given` servers, know of another, or lack shards.
+/// Fails if `disks`, which are those of the `given` servers, know of another that is not retired,
+/// or lack shards.
 fn check_complete(
     disks: &[PathBuf],
     cluster: u64,
@@ -142,10 +143,12 @@ fn check_complete(
 ) -> Result<()> {
     const REMEDY: &str = "Give every disk that is left in one run, and if that is all, add \
         --others-are-lost";
-    let mut members = BTreeSet::new();
+    let (mut members, mut retired) = (BTreeSet::new(), BTreeSet::new());
     for data in disks {
         members.extend(seen::members(data, cluster)?);
+        retired.extend(seen::retired(data, cluster)?);
     }
+    members.retain(|it| !retired.contains(it));
     let absent = Vec::from_iter(members.difference(given).map(|it| it.0.to_string()));
     ensure!(
         absent.is_empty(),
