@@ -46,6 +46,9 @@ A backend must expect a fourth answer. Without `all_receipts`, it gets that for 
 
 A second reader ran the model with small bounds, for half of the orders with only the latest receipt. It found no fault in this fix, and [four beside it](bug-carried-crowded-out.md#the-attack).
 
-## What is left
+**Two raw imports of different backups in one era counted as one history.** A backup from between them said that the era had a command, which the second import then lost.
+The backend sent it again. Once that backup was restored, its latest receipt was called `lost`, though the state reflected it.
 
-Two raw imports of different backups in one era, with commands between them, count as one history. `surefoot restore` begins an era each time.
+A player whose log has noted what an era shares now refuses an import with other commands in that era. A repeat is still taken.
+If two runs of `surefoot restore` overlap, the later may so list a player as refused, and must be run again.
+The test is `a_second_backup_in_one_era_does_not_get_a_command_called_lost_that_the_first_reflects`.

@@ -147,6 +147,12 @@ impl CommandLog {
         self.applied == backup.applied && self.pending.starts_with(&backup.pending)
     }
 
+    /// Whether `era` already has its history, and the backup's is another. Backups that were taken
+    /// since say which commands that era had, and a second history would make them wrong.
+    pub(crate) fn has_other_history(&self, era: Era, backup: &CommandLog) -> bool {
+        self.shared.contains_key(&era) && !self.includes(backup)
+    }
+
     /// Those of `lost` that cannot be among the nameless.
     pub(crate) fn surely_lost(&self) -> Vec<(u128, Receipt)> {
         let outcomes = self.outcomes();

@@ -276,6 +276,28 @@ fn the_latest_receipt_of_a_command_that_was_sent_again_tells_its_fate_after_a_se
 }
 
 #[test]
+fn a_second_backup_in_one_era_does_not_get_a_command_called_lost_that_the_first_reflects() {
+    let mut cluster = Cluster::playing();
+    let older = admin::Player { session: OFFLINE, ..read(&mut cluster, SessionId(0)).unwrap() };
+    let first = send(&mut cluster, 1);
+    let newer = much_later_backup(&mut cluster);
+    restore(&mut cluster, &older);
+    let after = cluster.placement.1.era;
+    restore(&mut cluster, &newer);
+    let between = read(&mut cluster, OFFLINE).unwrap();
+    assert!(matches!(answer(&mut cluster, import_of(&newer, after)), Response::Imported(_)));
+
+    let second = answer(&mut cluster, import_of(&older, after));
+    // A backend that sends again what is lost, and keeps only the latest receipt.
+    let is_lost = outcome(&mut cluster, first) == Outcome::Lost;
+    let latest = if is_lost { send(&mut cluster, 1) } else { first };
+    restore(&mut cluster, &between);
+    assert_ne!(outcome(&mut cluster, latest), Outcome::Lost);
+    assert_eq!(second, REFUSED);
+    restore(&mut cluster, &older);
+}
+
+#[test]
 fn a_command_of_one_history_without_a_lineage_is_not_taken_for_one_of_another() {
     let without_lineage = |mut player: admin::Player| {
         player.commands.as_mut().unwrap().lineage = Lineage(0);
