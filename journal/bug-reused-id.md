@@ -14,13 +14,17 @@ The takeover counts the IDs that are unaware of the new era. But a leader that i
 ## Fix
 
 A server that registers at another address than its ID last had notes each shard's latest epoch, under `moved/ID` in the coordinator. A leader of a later epoch has read the registration.
-For any other leader, `accept-loss` counts that ID as absent, both in its refusal and in the number that the takeover waits for. `--absent-are-stopped` vouches for those too.
+For any other leader, `accept-loss` counts that ID as absent in its refusal. `--absent-are-stopped` vouches for those too.
+
+The takeover's wait is kept by the moved server itself. While such a leader's loss waits, it gossips that it knows of no era, and so counts as unaware.
+It has read its own note before its workers start, so the order of the move and the acceptance does not matter.
 
 A restart at the same address needs nothing: the old process has given that address up.
 
 ## Tests
 
-`an_id_that_is_started_at_another_address_does_not_vouch_that_its_old_server_has_stopped`, with real processes.
+`an_id_that_is_started_at_another_address_does_not_vouch_that_its_old_server_has_stopped`, with real processes, and the test after it.
+In the node's `lasting_faults`, `an_id_that_moves_while_an_accepted_loss_waits_does_not_end_the_wait` and the test after it.
 
 ## Cost
 
@@ -30,6 +34,9 @@ Two more writes to the coordinator when a server starts at a new address. Where 
 
 A second reader went through a second move, a restart after a move, a crash between the two notes and a claim between them, and found nothing beyond what is left. That was by reading alone.
 
+At first, `accept-loss` took the moved servers off the number that the takeover waits for. That missed an ID which moved afterwards, and one which had moved but was down just then.
+The command also did nothing for a loss that was already waiting, since such a shard is not listed as stalled. With `--yes --absent-are-stopped` it now ends that wait.
+
 ## What is left
 
-Giving a new machine the address of one that still runs counts as a restart in place. An ID that is reused while an accepted loss is already waiting for absent servers counts as present.
+Giving a new machine the address of one that still runs counts as a restart in place.

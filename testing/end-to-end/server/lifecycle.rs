@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use surefoot_client::Status;
+use surefoot_coordinator::Coordinator;
 use surefoot_game::SessionId;
+use surefoot_node::map::Proposal;
 use surefoot_server::Secrets;
 use surefoot_server::api::{self, ClusterStatus};
 
@@ -266,6 +268,42 @@ fn an_id_that_is_started_at_another_address_does_not_vouch_that_its_old_server_h
     let refusal = rig.cli(&["accept-loss", "--yes"]).unwrap_err();
     assert!(refusal.contains("servers 0, 1 (at its former address) may only be"), "{refusal}");
     rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap();
+}
+
+#[test]
+fn an_id_that_is_started_at_another_address_does_not_end_the_wait_of_an_accepted_loss() {
+    let mut rig = Rig::started(3);
+    let admin = rig.admin(2);
+    wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+    [0, 1].into_iter().for_each(|server| rig.signal(server, Signal::STOP));
+    [0, 1].into_iter().for_each(|server| rig.kill(server));
+    // As `accept-loss` leaves it if the second server falls silent just after its check.
+    let coordinator = Coordinator::connect(&rig.configs[2].coordinator, None).unwrap();
+    let mut stalled = coordinator.read(|map| map.placements.clone());
+    stalled.retain(|_, (_, it)| it.active.as_ref().unwrap().leader.worker.server.0 != 2);
+    let placements = || {
+        let mut all = coordinator.read(|map| map.placements.clone());
+        all.retain(|shard, _| stalled.contains_key(shard));
+        all
+    };
+    let all_wait = || placements().values().all(|(_, it)| it.loss_accepted);
+    wait_until("the loss is accepted", || {
+        for (shard, (expected, it)) in placements().into_iter().filter(|it| !it.1.1.loss_accepted) {
+            let placement = it.with_loss_accepted(0, 1);
+            coordinator.propose(&Proposal { shard, expected, placement });
+        }
+        all_wait()
+    });
+    fs::remove_dir_all(&rig.configs[1].data).unwrap();
+    let mut elsewhere = rig.configs[1].admin.advertised();
+    elsewhere.set_port(elsewhere.port() + 1);
+    rig.configs[1].admin = elsewhere.into();
+    rig.start(1);
+    wait_until("it is up", || admin.status().is_ok_and(|it| it.endpoints().len() == 4));
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(all_wait());
+    rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap();
+    wait_until("every shard has resumed", || placements().values().all(|it| !it.1.loss_accepted));
 }
 
 #[test]

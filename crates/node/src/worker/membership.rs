@@ -1,6 +1,9 @@
 //! What a worker is told of the members, and how it learns that its map is current.
 
+use std::collections::BTreeMap;
+
 use surefoot_game::{Game, Time};
+use surefoot_wire::{Epoch, ShardId};
 
 use super::Worker;
 use crate::context::Context;
@@ -8,6 +11,12 @@ use crate::map::Member;
 use crate::shard::era_sum;
 
 impl<G: Game> Worker<G> {
+    /// Tells it each shard's latest epoch when its server's ID last started at a new address. It must
+    /// come before any placement.
+    pub fn set_epochs_at_move(&mut self, epochs: BTreeMap<ShardId, Epoch>) {
+        self.cx.epochs_at_move = epochs;
+    }
+
     /// Takes a member's record from the coordinator: every one, this server's too, and each change.
     pub fn handle_member(&mut self, now: Time, member: Member) {
         self.cx.env.now = now;

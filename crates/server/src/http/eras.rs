@@ -134,15 +134,13 @@ async fn resume_stalled(hub: &Hub, absent_are_stopped: bool) -> Answer<Vec<Shard
         // Versions first: a shard that recovers after it was judged must fail its compare.
         let map = hub.coordinator.read(Map::clone);
         let status = status(hub).await?;
-        let moves = Moves::of_present_servers(hub, &status);
         let still_stalled: Vec<_> = stalled(&status).collect();
         let mut waiting = 0;
         old_eras.retain(|&shard, &mut old_era| {
             let at = still_stalled.binary_search_by_key(&shard, |it| it.id).ok();
-            let moved = moves.unknown_to_leader(&map, shard).len() as u16;
             let may_be_unaware = too_few_for_lease(&status, &map, shard)
                 .filter(|_| !absent_are_stopped)
-                .map_or(Placement::ABSENT_ARE_STOPPED, |it| it.saturating_sub(moved));
+                .unwrap_or(Placement::ABSENT_ARE_STOPPED);
             let judged = at.map(|at| still_stalled[at]);
             let progress = advance(hub, &map, shard, old_era, judged, may_be_unaware);
             waiting += usize::from(progress == Progress::Waiting);
@@ -209,9 +207,10 @@ impl Moves {
 
     /// The servers whose former processes may still run, and renew the lease of the shard's leader.
     fn unknown_to_leader(&self, map: &Map, shard: ShardId) -> Vec<ServerId> {
-        let led = map.placements.get(&shard).and_then(|(_, it)| Some(it.active.as_ref()?.epoch));
-        let is_later =
-            |epochs: &BTreeMap<_, _>| led.is_some() && led <= epochs.get(&shard).copied();
+        let Some((_, placement)) = map.placements.get(&shard) else { return Vec::new() };
+        let is_later = |epochs: &BTreeMap<_, _>| {
+            epochs.get(&shard).is_some_and(|epoch| placement.was_led_as_of(*epoch))
+        };
         self.0.iter().filter(|(_, epochs)| is_later(epochs)).map(|(id, _)| *id).collect()
     }
 }
