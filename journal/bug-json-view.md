@@ -34,6 +34,12 @@ A view now counts as a step does: `nobody_is_quarantined_for_being_read_in_a_gam
 **One command that was sent to everybody ended a server for each.** Its report now has a hash of its JSON, and every server refuses that command until the player is released:
 `a_command_that_crashes_the_parser_costs_one_server_however_many_players_it_is_sent_to`.
 
+**Commands that differed still ended a server each.** While a report of the call `parse` stands, no server now runs the game's `Deserialize` itself. `crates/server/src/parser.rs` starts a process for each command, two at a time.
+A crash there gives 400, a loop gives 503 after a second, and nobody is quarantined. It costs the start of a process for each JSON command, until the release:
+`different_commands_that_crash_or_hang_the_parser_cost_one_server_in_all`.
+
 ## What is left
 
-A command whose JSON crashes the game's `Deserialize` is blamed on the player that it was for. Commands that differ, or that reach several servers at one moment, end a server for each player.
+The first command whose JSON crashes the game's `Deserialize` is blamed on the player that it was for. Such commands for several players, which reach several servers before the first report does, end each of those servers once.
+That is within [S12](../docs/promises.md), as it is for steps that crash at once: one server for each player, and no shard waits for an operator.
+`commands_that_crash_every_parser_at_once_cost_a_server_each_at_most_and_no_move` sends one to every server.

@@ -31,7 +31,7 @@ A second reader tried a group of players who all crash `may_see`, with nobody el
 A group that was only slow was never barred.
 
 If both players fail with every bystander and by themselves, both are now barred. For a slow call, some other player must pass first, or the game is slow for everybody.
-`players_who_crash_may_see_among_themselves_cost_one_fresh_start_each_at_most` fails without that. The slow group has no test.
+`players_who_crash_may_see_among_themselves_cost_one_fresh_start_each_at_most` fails without that. For the slow group there is `a_group_on_whom_may_see_is_slow_is_barred_although_nobody_else_is_near`.
 
 ## What is left
 

@@ -23,6 +23,11 @@ pub(crate) trait Rules: Send + Sync {
     fn view_range(&self) -> Range;
 }
 
+pub(crate) fn parse_command<G: Served>(json: Value) -> serde_json::Result<Vec<u8>> {
+    let command = serde_json::from_value::<G::Command>(json)?;
+    Ok(bytemuck::bytes_of(&command).to_vec())
+}
+
 impl<G: Served> Rules for G {
     fn name(&self) -> &str {
         Game::name(self)
@@ -37,8 +42,7 @@ impl<G: Served> Rules for G {
     }
 
     fn parse_command(&self, json: Value) -> serde_json::Result<Vec<u8>> {
-        let command = serde_json::from_value::<G::Command>(json)?;
-        Ok(bytemuck::bytes_of(&command).to_vec())
+        parse_command::<G>(json)
     }
 
     fn view(&self, state: &[u8]) -> Option<Value> {

@@ -2,7 +2,8 @@
 //!
 //! It has a watchdog, as a worker does. Once a player has been reported, no server shows the game that
 //! player's state again, so a backend that tries the next server does not end that one too. Nor is the
-//! game given a command again that it has failed to read, whomever that is for.
+//! game given a command again that it has failed to read, whomever that is for. Others may fail
+//! as that one did, so until the release they are left to [`crate::parser`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,6 +43,12 @@ pub struct Calls {
     reports: Arc<Mutex<Reports>>,
     server: ServerId,
     coordinator: Coordinator,
+}
+
+pub enum Parsed {
+    Command(Vec<u8>),
+    /// The game has failed to read another command, so this one must not be read in a server.
+    TooRisky(Value),
 }
 
 #[derive(Default)]
@@ -111,7 +118,7 @@ impl Calls {
         self.look_at(session, Call::Position, || self.rules.position_mm(state))
     }
 
-    pub fn parse_command(&self, session: SessionId, json: Value) -> Result<Vec<u8>> {
+    pub fn parse_command(&self, session: SessionId, json: Value) -> Result<Parsed> {
         if matches!(self.reported_call(session), Some(Call::Json | Call::Parse)) {
             bail!("the game's JSON code has failed on this player: release it, or give `hex`");
         }
@@ -119,8 +126,11 @@ impl Calls {
         if let Some(other) = self.reports.lock().player_who_was_sent(&hash) {
             bail!("the game's JSON code has failed on this command, for player {other}");
         }
+        if self.reports.lock().by_session.values().any(|(_, it)| it.call == Call::Parse) {
+            return Ok(Parsed::TooRisky(json));
+        }
         self.guard.note_input(session, Tick(0), &hash);
-        Ok(self.call(session, Call::Parse, || self.rules.parse_command(json))??)
+        Ok(Parsed::Command(self.call(session, Call::Parse, || self.rules.parse_command(json))??))
     }
 
     fn look_at<T>(

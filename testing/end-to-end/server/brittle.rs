@@ -24,7 +24,11 @@ pub const SLOWS_MAY_SEE: u64 = u64::from_le_bytes(*b"slow eye");
 pub const LOOPS_JSON: u64 = u64::from_le_bytes(*b"all json");
 pub const SLOWS_JSON: u64 = u64::from_le_bytes(*b"big json");
 pub const COSTLY_JSON: u64 = u64::from_le_bytes(*b"fat json");
+pub const GOES_FAR: u64 = u64::from_le_bytes(*b"far away");
 pub const CRASHES_PARSER: u8 = 13;
+pub const LOOPS_PARSER: u8 = 14;
+/// So does every order above it.
+pub const ALSO_CRASHES_PARSER: u8 = 200;
 
 pub struct Brittle;
 
@@ -60,8 +64,12 @@ fn run_for(millis: u64) {
 impl<'de> Deserialize<'de> for Order {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Order, D::Error> {
         let order = u8::deserialize(from)?;
-        if is_sprung(order.into(), CRASHES_PARSER.into()) {
+        if is_sprung(order.into(), CRASHES_PARSER.into())
+            || is_sprung(order.min(ALSO_CRASHES_PARSER).into(), ALSO_CRASHES_PARSER.into())
+        {
             abort();
+        } else if is_sprung(order.into(), LOOPS_PARSER.into()) {
+            work(60_000);
         }
         Ok(Order(order))
     }
@@ -117,8 +125,8 @@ impl Game for Brittle {
 
     fn command(&self, _: &mut State, _: &Order) {}
 
-    fn position(&self, _: &State) -> [i64; 3] {
-        [1_000; 3]
+    fn position(&self, state: &State) -> [i64; 3] {
+        [if state.0 == GOES_FAR { 5_000_000 } else { 1_000 }, 1_000, 1_000]
     }
 
     fn visibility(&self, state: &State) -> u64 {

@@ -257,3 +257,94 @@ fn players_who_crash_may_see_among_themselves_cost_one_fresh_start_each_at_most(
         assert!(starts() <= PLAYERS, "{} fresh starts", starts());
     }
 }
+
+#[test]
+fn a_group_on_whom_may_see_is_slow_is_barred_although_nobody_else_is_near() {
+    // Each pair has four slow bystanders, so no trial with one of those can tell who is at fault.
+    const SLOW: usize = 6;
+    let rig = brittle(3);
+    let log = rig.file("view.log");
+    let mut command = view_of(rig.program, &rig, 21, &rig.secrets.views[0]);
+    let _view = Running(command.stderr(File::create(&log).unwrap()).spawn().unwrap());
+    let request = TokenRequest { session: SessionId(0), valid_s: None, relayed: false };
+    wait_until("tokens name it", || rig.admin(0).token(&request).unwrap().views.len() == 1);
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..SLOW as u64 + 2);
+    let seen_by = |crowd: &mut Crowd, viewer: usize| {
+        let now = crowd.now();
+        crowd.members[viewer].player.neighbours(now).count()
+    };
+    crowd.members[SLOW..].iter_mut().for_each(|it| it.input = GOES_FAR);
+    wait_until("the two groups are apart", || {
+        crowd.play(1, |_| {});
+        seen_by(&mut crowd, 0) == SLOW - 1 && seen_by(&mut crowd, SLOW) == 1
+    });
+    crowd.members[..SLOW].iter_mut().for_each(|it| it.input = SLOWS_MAY_SEE);
+    let logged = |text: &str| fs::read_to_string(&log).unwrap().contains(text);
+    let is_barred = |player: &usize| logged(&format!("{:?}", SessionId(*player as u64)));
+    wait_until("too few are left to make a pair, and the others see each other", || {
+        crowd.play(1, |_| {});
+        (0..SLOW).filter(is_barred).count() >= SLOW - 1 && seen_by(&mut crowd, SLOW) == 1
+    });
+    assert!(!is_barred(&SLOW) && !is_barred(&(SLOW + 1)));
+    assert!(!logged("Pair") && !logged("starting afresh"));
+}
+
+fn order(admin: &AdminClient, session: u64, order: u8) -> Result<(), String> {
+    let request = CommandRequest { key: order.to_string(), command: Some(order.into()), hex: None };
+    admin.send_command(SessionId(session), &request).map(drop).map_err(|it| it.to_string())
+}
+
+#[test]
+fn different_commands_that_crash_or_hang_the_parser_cost_one_server_in_all() {
+    let mut rig = brittle(4);
+    order(&rig.admin(0), 0, CRASHES_PARSER).unwrap_err();
+    wait_until("it has ended a server", || supervise(&mut rig) > 0);
+    for server in 0..4 {
+        let (admin, session) = (rig.admin(server), 1 + server as u64);
+        wait_until("it has the report, and takes other commands", || {
+            order(&admin, 0, 1).is_err_and(|it| it.contains("release it"))
+                && order(&admin, session, 1).is_ok()
+        });
+        wait_until("it refuses one that crashes", || {
+            let refusal = order(&admin, session, ALSO_CRASHES_PARSER + server as u8).unwrap_err();
+            assert!(rig.ended().is_empty(), "a second server has ended");
+            refusal.contains("has crashed on this command")
+        });
+    }
+    let refusal = order(&rig.admin(1), 1, LOOPS_PARSER).unwrap_err();
+    assert!(refusal.contains("stuck"), "{refusal}");
+    wait_until("it still takes commands", || order(&rig.admin(1), 1, 2).is_ok());
+    let [incident] = rig.admin(3).quarantine().unwrap().try_into().unwrap();
+    assert_eq!(incident.session, SessionId(0));
+    assert!(rig.ended().is_empty());
+}
+
+#[test]
+fn commands_that_crash_every_parser_at_once_cost_a_server_each_at_most_and_no_move() {
+    let mut rig = brittle(4);
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..8);
+    crowd.play(1, |_| {});
+    let confirmed = |crowd: &Crowd| {
+        Vec::from_iter(crowd.members.iter().map(|it| it.player.client().confirmed().unwrap().0))
+    };
+    let before = confirmed(&crowd);
+    let senders = [0, 1, 2, 3].map(|server| {
+        let admin = rig.admin(server.into());
+        std::thread::spawn(move || {
+            order(&admin, 100 + u64::from(server), ALSO_CRASHES_PARSER + server)
+        })
+    });
+    let mut ends = 0;
+    wait_until("all play on in the same era, with no operator", || {
+        let earlier = confirmed(&crowd);
+        crowd.play(1, |_| {});
+        let has_ended_before = ends > 0;
+        ends += supervise(&mut rig);
+        has_ended_before
+            && senders.iter().all(|it| it.is_finished())
+            && confirmed(&crowd).iter().zip(earlier).all(|(now, earlier)| *now > earlier)
+    });
+    assert!(confirmed(&crowd).iter().zip(before).all(|(now, before)| now.era() == before.era()));
+    assert!(senders.into_iter().all(|it| it.join().unwrap().is_err()));
+    assert!(ends <= 4, "{ends} servers have ended");
+}

@@ -21,6 +21,7 @@ use surefoot_node::map::ServerId;
 
 use self::remote::Remote;
 use crate::api::{IssuedToken, Release, TokenRequest};
+use crate::parser;
 use crate::serve::PlayersLeftBehind;
 use crate::{Config, Secrets, Served, build, relay, serve, view};
 
@@ -146,6 +147,9 @@ enum Command {
         /// A file to create. Without one, they are printed
         file: Option<PathBuf>,
     },
+    /// Read the JSON of one command, for a server that dare not.
+    #[command(name = parser::SUBCOMMAND, hide = true)]
+    Parse,
 }
 
 #[derive(Args)]
@@ -214,6 +218,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::Relay(relay) => relay.run(),
         Command::View(view) => view.run::<G>(),
         Command::Store(store) => store.run(),
+        Command::Parse => parser::answer::<G>(),
         Command::Status { json, remote } => {
             let (status, is_served) = remote::settled_status(&remote.client()?)?;
             say(&match json {
