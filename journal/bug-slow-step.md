@@ -37,4 +37,4 @@ The same meter did [misjudge a game's JSON](bug-json-view.md#the-attack).
 
 ## What is left
 
-A step just under its allowance counts as load. Five players with such steps fill a core, and the worker's other players then get their replies late.
+A step just under its allowance counts as load. Five players with such steps fill a core, and the worker's other players then get their replies late. That is [`full-core`](bug-full-core.md).

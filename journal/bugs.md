@@ -105,6 +105,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | --- | --- |
 | [`carried-crowded-out`](bug-carried-crowded-out.md) | Mended |
 | [`deposed-receipt`](bug-deposed-receipt.md) | Mended |
+| [`full-core`](bug-full-core.md) | Open |
 | [`kick-misses-its-own-millisecond`](bug-kick-misses-its-own-millisecond.md) | Mended |
 | [`latest-receipt`](bug-latest-receipt.md) | Mended |
 | [`reused-id`](bug-reused-id.md) | Mended |

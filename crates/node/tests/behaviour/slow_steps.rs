@@ -160,3 +160,37 @@ fn a_worker_takes_on_trust_only_as_many_players_as_it_can_step() {
     assert!(limit_for(1) >= 100, "{}", limit_for(1));
     assert!(limit_for(300) <= 18, "{}", limit_for(300));
 }
+
+/// Five players, whose packets arrive together, each spend just under the allowance.
+fn with_a_full_core() -> Cluster {
+    let mut cluster = playing(|player, _| (if player < 5 { 1_900 } else { 1 }, 0));
+    run(&mut cluster, 50);
+    cluster
+}
+
+#[test]
+fn players_who_fill_a_core_within_their_allowance_cost_nobody_an_input_even_in_a_crash() {
+    let mut cluster = with_a_full_core();
+    let before = Vec::from_iter((0..PLAYERS).map(|it| cluster.confirmed(it).unwrap()));
+    run(&mut cluster, 300);
+    crash_leader(&mut cluster);
+    run(&mut cluster, 300);
+    assert!((0..PLAYERS).all(|it| cluster.confirmed(it).unwrap() >= before[it] + 590));
+    assert_eq!([Count::Quarantines, Count::Fillers].map(|it| cluster.count(it)), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "full-core")]
+fn players_who_fill_a_core_within_their_allowance_make_no_neighbour_late() {
+    const NEIGHBOUR: usize = PLAYERS - 1;
+    let mut cluster = with_a_full_core();
+    for _ in 0..20 {
+        let (tick, _) = cluster.players[NEIGHBOUR].client.predicted().unwrap();
+        let sent_at = WALL.get();
+        while cluster.confirmed(NEIGHBOUR).unwrap() < tick {
+            run(&mut cluster, 1);
+        }
+        let waited = WALL.get() - sent_at;
+        assert!(waited <= Duration::from_millis(20), "full-core: it waited {waited:?} for steps");
+    }
+}
