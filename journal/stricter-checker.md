@@ -19,3 +19,12 @@ Both came from 30,000 seeds at `cffada4`.
 - **Seed 628557** left two honest states undecided, as seed 1932800513 had at `9de5545`. A read after an outage counted 150 fillers, which lay somewhere among 414 ticks. The search found them after 325,000 steps, and had 50,000. For an honest player it now has two million.
 - **Seed 616457** said that a deleted player had come back. A deposed leader had logged the deletion, and had never committed or confirmed it. Its replica was salvaged, and the tombstone was written, but the store kept the later leader's row, as it should.
   The referee took the write for the tombstone's arrival. It now does so only if the store kept it, or if the deletion was confirmed.
+
+## 100,000 seeds at `f8c4ff7`
+
+Of `sim --seeds 700000..800000`, two failed. Neither lost or forked a state.
+
+- **Seed 739942** tripped the watch on nonces. A closed connection's last state, which [waits for the lease](bug-suspended-together.md), left after the welcome of the next. Its key was the old one, so no nonce was repeated. A login now cancels it: `no_state_of_an_old_connection_follows_a_welcome`.
+- **Seed 771996** says that a command was kept out for 3.2 s, against S11. The simulator's backend has no time-out, and spent all but 0.1 s of that waiting for a frozen server. Its next try met one refusal. The referee counts that wait against the cluster, and is not mended.
+
+All 42 planted bugs were caught during this work, one of them only after 5,000 seeds.

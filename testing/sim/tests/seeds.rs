@@ -173,3 +173,9 @@ fn an_island_stops_although_it_lost_the_other_servers_before_the_coordinator() {
 fn no_shard_stalls_however_many_players_end_servers_at_once() {
     check(Fixed { story: Some(Story::Poison), ..Fixed::default() }, 0..100);
 }
+
+/// A client logs in again while the last state of its old connection still waits for the lease.
+#[test]
+fn no_state_of_an_old_connection_follows_a_welcome() {
+    check(Fixed::default(), 739_942..739_943);
+}
