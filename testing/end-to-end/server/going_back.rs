@@ -14,7 +14,7 @@ use crate::player::Player;
 use crate::rig::{Rig, run, surefoot};
 use crate::wait_until;
 
-fn copy(rig: &Rig, from: &str, to: &str) {
+pub fn copy(rig: &Rig, from: &str, to: &str) {
     _ = fs::remove_dir_all(rig.file(to));
     run(Command::new("cp").arg("-r").args([rig.file(from), rig.file(to)])).unwrap();
 }

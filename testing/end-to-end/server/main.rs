@@ -9,6 +9,7 @@ mod commands;
 mod crowd;
 mod eras;
 mod going_back;
+mod known_issues;
 mod lifecycle;
 mod mistakes;
 mod player;

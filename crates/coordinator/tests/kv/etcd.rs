@@ -146,6 +146,23 @@ fn an_empty_etcd_in_the_place_of_the_only_member_is_given_up() {
 }
 
 #[test]
+#[should_panic(expected = "etcd-given-up")]
+fn an_etcd_that_came_up_empty_is_used_again_once_it_has_its_data_back() {
+    let mut etcd = EtcdCluster::start(1);
+    let kv = connect(&etcd.config(0));
+    kv.settle(&write("key", 0, "before")).unwrap();
+    etcd.restart_as(0, "stray");
+    // This sets no condition, since a cure may well give nothing up.
+    let started = Instant::now();
+    while !kv.has_given_up() && started.elapsed() < Duration::from_secs(20) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    etcd.restart_as(0, "m0");
+    assert_eq!(version(&connect(&etcd.config(0)), "key"), 1);
+    kv.settle(&write("key", 1, "after")).expect("etcd-given-up");
+}
+
+#[test]
 fn works_with_tls_and_a_password() {
     let dir = tempfile::tempdir().unwrap();
     let mut authority = CertificateParams::default();

@@ -369,6 +369,19 @@ fn replays_from_a_carried_players_own_address_do_not_spend_its_limit() {
     assert!(pause < 5 && cluster.count(Count::Carried) - before <= 101);
 }
 
+/// Puts a new player first, and returns its relay.
+fn add_relayed_player(cluster: &mut Cluster) -> std::cell::RefCell<Relay<()>> {
+    let seeds = (0..SERVERS).map(|it| ports(it).players).collect();
+    let (limits, shape) = (Limits::default(), Shape::default());
+    let setup = Setup { keys: relay_keys(), seeds, limits, shape };
+    let relay = std::cell::RefCell::new(Relay::new(cluster.now, setup, [9; 32]));
+    let mut player = Player::new(cluster.now, 2);
+    (player.token.relayed, player.token.endpoints) = (true, vec![([192, 0, 2, 9], 1).into()]);
+    player.log_in_again(cluster.now);
+    cluster.players.insert(0, player);
+    relay
+}
+
 /// A pass in which the first player's packets go through `relay`, which is cut off from `server`.
 fn relay_pass(cluster: &mut Cluster, relay: &mut Relay<()>, server: usize, way: (bool, bool)) {
     let (address, cut) = (SocketAddr::from(([192, 0, 2, 9], 1)), ports(server).players);
@@ -392,14 +405,7 @@ fn a_relay_goes_round_a_leader_that_it_cannot_reach_and_then_back() {
     for way in WAYS {
         let mut cluster = warmed_up();
         let (leader, placement) = (cluster.leader(), cluster.placement.clone());
-        let seeds = (0..SERVERS).map(|it| ports(it).players).collect();
-        let (limits, shape) = (Limits::default(), Shape::default());
-        let setup = Setup { keys: relay_keys(), seeds, limits, shape };
-        let relay = std::cell::RefCell::new(Relay::new(cluster.now, setup, [9; 32]));
-        let mut player = Player::new(cluster.now, 2);
-        (player.token.relayed, player.token.endpoints) = (true, vec![([192, 0, 2, 9], 1).into()]);
-        player.log_in_again(cluster.now);
-        cluster.players.insert(0, player);
+        let relay = add_relayed_player(&mut cluster);
         // The first cut meets a login, and the second a player.
         for way in [way, (false, false), way, (false, false)] {
             let pass = |it: &mut Cluster| relay_pass(it, &mut relay.borrow_mut(), leader, way);
@@ -410,4 +416,23 @@ fn a_relay_goes_round_a_leader_that_it_cannot_reach_and_then_back() {
         }
         assert_eq!(cluster.placement, placement);
     }
+}
+
+/// The first follower has missed one write of the placement. The second could carry.
+#[test]
+#[should_panic(expected = "blind-carrier")]
+fn a_relay_that_cannot_reach_a_leader_goes_round_a_follower_that_lacks_the_coordinator_too() {
+    let mut cluster = warmed_up();
+    let set @ [leader, blind, _] = members(&cluster);
+    (cluster.lacks_coordinator[blind], cluster.proposes_in_vain[blind]) = (true, true);
+    cluster.placement.0.0 += 1;
+    let relay = add_relayed_player(&mut cluster);
+    let mut play = |way| {
+        let pass = |it: &mut Cluster| relay_pass(it, &mut relay.borrow_mut(), leader, way);
+        longest_pause(&mut cluster, 5 * SECOND, pass)
+    };
+    assert_short(play((false, false)));
+    let pause = play((true, true));
+    assert_eq!(members(&cluster), set);
+    assert!(pause <= 2 * SECOND, "blind-carrier: a pause of {pause} passes");
 }

@@ -1,16 +1,24 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
+use surefoot_game::{Era, SessionId};
+use surefoot_node::MemoryStore;
+use surefoot_node::admin::{Request, Response};
 use surefoot_node::commands::{Lineage, Outcome};
-use surefoot_node::status::Condition;
+use surefoot_node::map;
+use surefoot_node::settings::Settings;
+use surefoot_node::status::{Condition, StoreHealth};
 use surefoot_wire::input::Report;
 
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, Datagram, SERVERS, ports};
+use crate::cluster::{Cluster, Datagram, SERVERS, ports, record};
+use crate::damage::answer;
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
-use crate::lasting_faults::{SECOND, longest_pause};
+use crate::lasting_faults::{SECOND, longest_pause, members};
+use crate::losses::accept_loss;
 use crate::lossy_links::lose;
 use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
+use crate::store::{command, commands, salvage};
 
 /// The one player who is online cannot be told from a cheat.
 #[test]
@@ -96,4 +104,157 @@ fn the_players_of_a_server_that_loses_some_of_its_packets_are_on_time_after_thre
         late += u32::from(cluster.confirmed(0).unwrap() + 2 < start + u64::from(pass));
     }
     assert!(late <= 20, "light-loss: {late} of 2,000 replies are late");
+}
+
+/// The first player marks a byte that no filler touches, and leaves. Then so many passes go by.
+fn mark_and_leave(cluster: &mut Cluster, passes: u32) {
+    for (input, passes) in [([9, 0, 0xff], 1), ([0; 3], 5)] {
+        cluster.players[0].input = Some(input);
+        cluster.run(passes);
+    }
+    cluster.players[0].client.leave();
+    (0..passes).for_each(|_| cluster.run(1));
+}
+
+fn has_left_with_its_mark(cluster: &mut Cluster) -> bool {
+    let Response::Players(found) = answer(cluster, Request::Read { session: SessionId(0) }) else {
+        panic!("the read was refused")
+    };
+    found.iter().any(|it| !it.online && it.state[9] == 0xff)
+}
+
+/// The third replica misses the last moves. So many passes after they end, the other two are lost.
+fn last_moves_survive_two_crashes(passes: u32) -> bool {
+    let mut cluster = Cluster::playing();
+    cluster.run(100);
+    let [leader, follower, third] = members(&cluster);
+    let frozen = cluster.servers[third].worker.take();
+    mark_and_leave(&mut cluster, passes);
+    assert!(has_left_with_its_mark(&mut cluster));
+    cluster.servers[third].worker = frozen;
+    cluster.to_peers.clear();
+    for server in [leader, follower] {
+        cluster.servers[server].disk = Default::default();
+        cluster.start(server);
+    }
+    accept_loss(&mut cluster);
+    cluster.run_until(|it| !it.placement.1.loss_accepted);
+    cluster.run(100);
+    has_left_with_its_mark(&mut cluster)
+}
+
+#[test]
+#[should_panic(expected = "just-left")]
+fn two_crashes_do_not_touch_a_player_who_has_left_a_second_ago() {
+    assert!(last_moves_survive_two_crashes(5 * SECOND), "even the store has lost them");
+    assert!(last_moves_survive_two_crashes(SECOND), "just-left: an offline player has gone back");
+}
+
+#[test]
+#[should_panic(expected = "just-left")]
+fn no_crashes_touch_a_player_who_has_left_while_the_store_is_away() {
+    let mut cluster = Cluster::playing();
+    cluster.store.is_away_for = [true; _];
+    mark_and_leave(&mut cluster, 10 * SECOND);
+    assert!(has_left_with_its_mark(&mut cluster));
+    cluster.store.is_away_for = [false; _];
+    salvage(&mut cluster, Default::default());
+    assert!(has_left_with_its_mark(&mut cluster), "just-left: its visit is lost");
+}
+
+#[test]
+#[should_panic(expected = "only-visit")]
+fn a_player_whose_only_visit_is_erased_by_an_accepted_loss_is_told() {
+    let mut cluster = Cluster::playing();
+    cluster.run(100);
+    assert!(cluster.confirmed(0).is_some());
+    let mut visitor = cluster.players.remove(0);
+    salvage(&mut cluster, Default::default());
+    assert_eq!(cluster.players[0].losses, 1, "not even the player who stayed is told");
+
+    visitor.log_in_again(cluster.now);
+    cluster.players.insert(0, visitor);
+    cluster.run(100);
+    assert_eq!(cluster.confirmed(0).unwrap().era(), Era(1));
+    assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
+}
+
+/// The second command reaches the store while the coordinator is away.
+#[test]
+#[should_panic(expected = "unrecorded-write")]
+fn a_lost_write_is_noticed_though_neither_a_replica_nor_the_coordinator_remembers_it() {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1);
+    cluster.run(250);
+    let dump = cluster.store.contents.clone();
+    let recorded = cluster.servers[cluster.leader()].worker.as_ref().unwrap().last_writes();
+    cluster.coordinator_is_down = true;
+    command(&mut cluster, 2);
+    cluster.run(250);
+    assert_eq!(commands(&mut cluster), Some(2));
+
+    (cluster.store.contents, cluster.coordinator_is_down) = (dump, false);
+    for server in 0..SERVERS {
+        cluster.servers[server].disk = Default::default();
+        cluster.start(server);
+        cluster.servers[server].worker.as_mut().unwrap().handle_last_writes(&recorded);
+    }
+    accept_loss(&mut cluster);
+    cluster.run_until(|it| !it.placement.1.loss_accepted);
+    cluster.run(100);
+    assert_ne!(commands(&mut cluster), Some(1), "unrecorded-write: the old copy is believed");
+}
+
+/// The store is adopted once this cluster has been cut off from it for 14 s.
+#[test]
+#[should_panic(expected = "adopt-cut-off")]
+fn a_cluster_that_is_cut_off_from_the_store_confirms_nothing_once_that_has_been_taken() {
+    let mut cluster = Cluster::playing();
+    cluster.store.is_away_for = [true; _];
+    (0..7).for_each(|_| cluster.run(200));
+    cluster.store.contents = MemoryStore::founded_by(&map::Cluster { id: 2, ..record() });
+    let before = cluster.confirmed(0).unwrap();
+    (0..5).for_each(|_| cluster.run(200));
+    let steps = cluster.confirmed(0).unwrap().since(before);
+
+    cluster.store.is_away_for = [false; _];
+    cluster.run(250);
+    let leader = cluster.servers[cluster.leader()].worker.as_ref().unwrap();
+    assert_eq!(leader.load().store, StoreHealth::Foreign);
+    assert_eq!(steps, 0, "adopt-cut-off: steps are confirmed that can never be stored");
+}
+
+/// The player can reach the fourth server, which can reach the three replicas.
+#[test]
+#[should_panic(expected = "no-replica-in-reach")]
+fn a_player_who_can_reach_only_a_server_without_its_shard_plays_on() {
+    let mut cluster = Cluster::<4>::new(Settings::default());
+    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
+    cluster.players[0].token.endpoints = (0..4).map(|it| ports(it).players).collect();
+    cluster.players[0].log_in_again(cluster.now);
+    cluster.run(200);
+    assert!(longest_pause(&mut cluster, SECOND, |_| {}) < 5);
+
+    let (player, cut) = (cluster.players[0].address, members(&cluster).map(|it| ports(it).players));
+    cluster.players[0].deaf_to = cut.into();
+    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| {
+        it.from_players.retain(|it| it.from != player || !cut.contains(&it.to))
+    });
+    assert!(pause <= 2 * SECOND, "no-replica-in-reach: a pause of {pause} passes");
+}
+
+#[test]
+#[should_panic(expected = "two-lossy-servers")]
+fn two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long() {
+    let pause_with = |seed, lossy: usize| {
+        let mut cluster = Cluster::playing();
+        cluster.run(200);
+        let lossy = &members(&cluster)[..lossy];
+        let fault = lose(seed, 70, |from, to| lossy.contains(&from) || lossy.contains(&to));
+        longest_pause(&mut cluster, 3 * SECOND, &fault);
+        longest_pause(&mut cluster, 20 * SECOND, &fault)
+    };
+    assert!(pause_with(0, 1) <= 2 * SECOND, "one lossy server is too many");
+    let pause = (0..10).map(|seed| pause_with(seed, 2)).max().unwrap();
+    assert!(pause <= 2 * SECOND, "two-lossy-servers: a pause of {pause} passes");
 }

@@ -24,6 +24,8 @@ pub fn run_apart(cluster: &mut Cluster<5>, paused: [usize; 2], passes: u32) {
 enum Clients {
     Wait,
     Sleep,
+    /// They are on the same host, so their clocks stop too.
+    Pause,
     /// They learn of the new leader, so the old one hears no more of them and makes fillers.
     TurnAway,
 }
@@ -39,7 +41,8 @@ fn pause_through_a_loss(
     let [leader, follower, _] = members(&cluster);
     let (paused, paused_at) = ([leader, follower], cluster.now);
     let workers = paused.map(|server| cluster.servers[server].worker.take());
-    let asleep = Vec::from_iter(cluster.players.extract_if(.., |_| clients == Clients::Sleep));
+    let is_asleep = matches!(clients, Clients::Sleep | Clients::Pause);
+    let mut asleep = Vec::from_iter(cluster.players.extract_if(.., |_| is_asleep));
     cluster.players.iter_mut().for_each(|it| it.held = (clients == Clients::Wait).then(Vec::new));
     let (version, placement) = cluster.placement.clone();
     cluster.placement = (Version(version.0 + 1), placement.with_loss_accepted(0, 2));
@@ -53,6 +56,9 @@ fn pause_through_a_loss(
         cluster.servers[server].worker = worker;
         cluster.servers[server].clock_lag = cluster.now - paused_at;
         cluster.lacks_coordinator[server] = true;
+    }
+    if clients == Clients::Pause {
+        asleep.iter_mut().for_each(|it| it.clock_lag = cluster.now - paused_at);
     }
     cluster.players.extend(asleep);
     cluster.players.iter_mut().for_each(|it| it.held = None);
@@ -83,6 +89,17 @@ fn a_client_that_was_playing_before_the_pause_is_confirmed_no_step_after_it() {
         // Two ticks were on their way when the pause began.
         assert!(cluster.confirmed(0).unwrap() <= confirmed.unwrap() + 2, "{meanwhile:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "paused-client")]
+fn a_client_that_was_paused_with_the_servers_is_confirmed_no_step_after_it() {
+    let (mut cluster, paused) = pause_through_a_loss(Clients::Pause, |_| Vec::new());
+    let before = cluster.confirmed(0).unwrap();
+    run_apart(&mut cluster, paused, 3 * SECOND);
+    let steps = cluster.confirmed(0).unwrap().since(before);
+    assert!(steps <= 2 * u64::from(SECOND) + 2, "{steps} steps outlast the lease");
+    assert!(steps <= 2, "paused-client: {steps} steps of the ended era are confirmed");
 }
 
 #[test]

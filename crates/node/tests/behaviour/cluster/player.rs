@@ -1,6 +1,7 @@
 //! A real client with a checker at its side.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use surefoot_check::{Audit, Checker, ClientId, Profile, Sent};
 use surefoot_client::{Client, Event};
@@ -32,6 +33,8 @@ pub struct Player {
     pub corrections: u32,
     /// How often its clients have been told that progress was lost.
     pub losses: u32,
+    /// For how long its clock has stood still.
+    pub clock_lag: Duration,
     checker: Checker<Toy>,
     id: ClientId,
 }
@@ -62,18 +65,25 @@ impl Player {
             told_by: None,
             corrections: 0,
             losses: 0,
+            clock_lag: Duration::ZERO,
             checker,
             id: 0,
         }
     }
 
+    fn clock(&self, now: Time) -> Time {
+        Time(now.0 - self.clock_lag.as_nanos() as u64)
+    }
+
     pub fn log_in_again(&mut self, now: Time) {
+        let now = self.clock(now);
         (self.id, self.corrections) = (self.id + 1, 0);
         self.client = Client::new(now, &TOY, self.token.clone(), [self.id as u8; 32]);
         self.checker.client_started(&mut self.audit, now, self.id);
     }
 
     pub fn play(&mut self, now: Time, mut send: impl FnMut(SocketAddr, Vec<u8>)) {
+        let now = self.clock(now);
         DRIFTS.set(self.drifts);
         while let Some(scheduled) = self.client.next_input_at(now).filter(|at| *at <= now)
             && let Some(input) = self.client.predicted().map(|(_, state)| Toy.play(&mut (), state))
@@ -91,6 +101,7 @@ impl Player {
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
+        let now = self.clock(now);
         if self.deaf_to.contains(&from) {
             return;
         }
