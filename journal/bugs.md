@@ -115,3 +115,21 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Open |
 | [`false-witnesses`](bug-false-witnesses.md) | Open |
 | [`light-loss`](bug-light-loss.md) | Open |
+
+## Left by the fixes
+
+| Bug | State |
+| --- | --- |
+| [`just-left`](bug-just-left.md) | Open |
+| [`only-visit`](bug-only-visit.md) | Open |
+| [`unrecorded-write`](bug-unrecorded-write.md) | Open |
+| [`unseen-restore`](bug-unseen-restore.md) | Open |
+| [`paused-client`](bug-paused-client.md) | Open |
+| [`reused-address`](bug-reused-address.md) | Open |
+| [`adopt-cut-off`](bug-adopt-cut-off.md) | Open |
+| [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Open |
+| [`blind-carrier`](bug-blind-carrier.md) | Open |
+| [`two-lossy-servers`](bug-two-lossy-servers.md) | Open |
+| [`etcd-given-up`](bug-etcd-given-up.md) | Open |
+| [`api-misses-handover`](bug-api-misses-handover.md) | Open |
+| [`long-read`](bug-long-read.md) | Open |

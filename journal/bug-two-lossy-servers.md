@@ -1,0 +1,23 @@
+# `two-lossy-servers`: neither of two lossy servers of three steps aside
+
+Open. Their players pause for over 2 s, again and again.
+
+## How it shows
+
+Two servers of three lose packets to and from their peers. All three stay fit, and the shard's placement is rewritten again and again. With one such server, the pauses end.
+These are the longest pauses in the node's test cluster, in the 20 s from 3 s after the loss began, with ten seeds each. Play resumed within 0.4 s of its end, and the player's checker found nothing wrong.
+
+| Loss | Longest pause of a run |
+| --- | --- |
+| 50% | 0.6 to 2.1 s |
+| 60% | 2.2 to 5.2 s |
+| 70% | 8.1 s to all of the 20 s, which five runs reached |
+
+## Cause
+
+Every link has a lossy end, so no server has a clean one, and this looks like loss that strikes all: see [`lossy-server`](bug-lossy-server.md#the-attack).
+To move the shards would not be enough, since the third server too can save only over a lossy link.
+
+## Tests
+
+The node's `known_issues::two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long` is expected to fail.
