@@ -51,6 +51,23 @@ The tests are `many_accounts_together_cannot_crowd_the_log_off_the_links` and th
 A follower now keeps a number and a timer for the session's own address, apart from all others. The leader takes the answer to its invitation from a duplicate too, if that is carried from the same address.
 In `a_stranger_who_outruns_a_players_probes_cannot_keep_it_from_being_carried` the longest pause is 0.65 s. Once a session has been heard from two addresses, a follower answers each 25 times a second, not 50.
 
+## The attack on those mends
+
+A second reader found five holes, of which the mends had made the first three. Each test failed before its mend.
+
+| Hole | Mend |
+| --- | --- |
+| A stranger who had drawn the replies away for a moment turned them to a follower by a duplicate. The leader forgot the way back, and the stranger kept them | No duplicate moves the replies while another address is watched. `a_stranger_who_has_drawn_the_replies_cannot_keep_them_by_turning_to_a_follower` |
+| An old invitation and a late copy from the player's forged address put a follower in a healthy player's way | A duplicate counts only while the player complains. `late_copies_from_a_forged_address_do_not_put_a_follower_in_a_players_way` |
+| A cheat hopped between two followers 198 times a second, where `SECURITY.md` says 8 | Such moves are 250 ms apart. `hopping_between_two_followers_does_not_flood_the_log` |
+| The limit on bytes left out Joins, which could also be padded to 1,472 bytes. So 58 accounts still filled a link | A worker carries 8,000 Joins a second, and no padded one. `joins_that_ask_to_be_carried_cannot_crowd_the_log_off_the_links` |
+| A login that had outlasted its cluster kept that cluster's route, whose version was higher than any of the next. It was never carried, and a follower could not direct it to a leader at a new address | After 3 s a route gives way to any other. `a_login_that_knows_a_route_of_an_earlier_cluster_gets_into_the_next` |
+
+Against real servers, the first attack cost the player 1.2 and 3 s of states in two runs of three. Since the mend it has drawn 4 states in each of eight.
+A flood of Joins can now slow the logins that are carried with 80 recorded requests, where others take 250.
+A stranger who outruns a carried player by 100 ms drew 70 states in 12 s, in place of 4. It gets them once in 2 s, as `SECURITY.md` allows.
+Two kinds of player [can still be kept from being carried](bug-outrun-behind-a-cut.md).
+
 ## Cost
 
 The protocol between servers has one more frame, and a Join one more field. A session is 8 bytes larger. Nothing was timed.
@@ -59,4 +76,4 @@ The protocol between servers has one more frame, and a Join one more field. A se
 
 A player who can reach none of its shard's replicas still waits. With `node.followers = 1`, two servers are enough for that.
 A follower that lacks the coordinator, and so the latest route, carries nothing. A relay does not notice that, and keeps to it.
-The shares grow with the sessions, so many accounts can have a few times as much carried as so many honest players need. The log has no priority on a link that is too narrow for that.
+The shares grow with the sessions, so many accounts can have a few times as much carried as so many honest players need. The replies that are carried have only their usual limits, and a cheat can ask for whole states. The log has no priority on a link that is too narrow for that.

@@ -25,6 +25,7 @@ Both came from 30,000 seeds at `cffada4`.
 Of `sim --seeds 700000..800000`, two failed. Neither lost or forked a state.
 
 - **Seed 739942** tripped the watch on nonces. A closed connection's last state, which [waits for the lease](bug-suspended-together.md), left after the welcome of the next. Its key was the old one, so no nonce was repeated. A login now cancels it: `no_state_of_an_old_connection_follows_a_welcome`.
+  A second reader tried 352 returns after 4.9 to 6.2 s of silence, by the same client or a new one, with quick and slow renewals of the lease. None broke a promise, or waited over 0.34 s.
 - **Seed 771996** says that a command was kept out for 3.2 s, against S11. The simulator's backend has no time-out, and spent all but 0.1 s of that waiting for a frozen server. Its next try met one refusal. The referee counts that wait against the cluster, and is not mended.
 
 All 42 planted bugs were caught during this work, one of them only after 5,000 seeds.

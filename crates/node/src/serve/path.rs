@@ -90,13 +90,19 @@ pub(super) fn handle_duplicate<G: Game>(
         || header.open(packet, &connection.key, size_of::<G::Input>()).map(|it| it.report);
     let is_same_client = |address: PlayerAddress| address.via(None) == from.via(None);
     let is_detour = from.carrier.is_some() && from != connection.address;
-    let validation = serving.local(header.slot).validation.as_ref();
-    let is_watched = validation.is_some_and(|it| now < it.until && it.home == from);
-    if is_detour && !is_watched && is_same_client(connection.address) {
-        // A stranger's copy may have outrun the answer to our invitation. A follower carries each
-        // original only once, so this is no replay.
+    let local = serving.local(header.slot);
+    let watched = local.validation.as_ref().filter(|it| now < it.until).map(|it| it.home);
+    if is_detour && watched != Some(from) && is_same_client(connection.address) {
+        // A stranger's copy may have outrun the answer to our invitation. But this may be a late
+        // copy too, so it counts only while the client is asking for help.
+        let may_move = local.has_complained(now)
+            // A stranger who has just drawn the replies away would make us forget the way back.
+            && watched.is_none_or(is_same_client)
+            // Each move costs an entry in the log.
+            && local.carried_since.is_none_or(|since| now - since >= WATCH_FOR)
+            && !serving.is_stalled();
         let proof = proof(serving, from, &connection.key);
-        if open().is_ok_and(|report| report.path_proof == Some(proof)) && !serving.is_stalled() {
+        if may_move && open().is_ok_and(|report| report.path_proof == Some(proof)) {
             let (until, number) = (now + WATCH_FOR, header.number.saturating_add(1));
             let validation = PathValidation { until, home: from, number, may_move: false };
             serving.local(header.slot).validation = Some(Box::new(validation));

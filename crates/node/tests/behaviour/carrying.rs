@@ -6,10 +6,13 @@ use std::net::SocketAddr;
 use surefoot_node::counters::{Count, Dropped};
 use surefoot_node::settings::Settings;
 use surefoot_relay::{Limits, Relay, Setup, Shape};
-use surefoot_wire::Kind;
 use surefoot_wire::input::Report;
+use surefoot_wire::join::{Answer, Attempt, Body, Echo, REQUEST_BYTES, Request};
+use surefoot_wire::notice::Route;
+use surefoot_wire::{Entropy, Kind, MAX_PACKET_BYTES, ShardId, TAG_BYTES};
 
 use crate::cluster::player::Player;
+use crate::cluster::toy::TOY;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports, relay_keys};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::overload::press;
@@ -122,6 +125,33 @@ fn states_that_tell_of_fillers_do_not_hide_a_cut_on_the_way_up() {
     let fillers = cluster.count(Count::Fillers);
     play_cut_off(&mut cluster, &[leader], (true, false));
     assert!((1..100).contains(&fillers) && cluster.count(Count::Fillers) == fillers);
+}
+
+/// A login has no end, so it can outlast its cluster. The next one counts its routes from 1 again.
+#[test]
+fn a_login_that_knows_a_route_of_an_earlier_cluster_gets_into_the_next() {
+    for is_cut_off in [false, true] {
+        let mut cluster = warmed_up();
+        let [leader, followers @ ..] = members(&cluster).map(|it| ports(it).players);
+        let mut player = Player::new(cluster.now, 2);
+        player.token.endpoints = followers.into();
+        player.log_in_again(cluster.now);
+        let (mut join, mut redirect) = (Vec::new(), Vec::new());
+        player.play(cluster.now, |_, bytes| join = bytes);
+        let route = Route { version: 1_000, endpoints: vec![([127, 0, 0, 9], 1).into()] };
+        let (echo, mut entropy) = (Request::read(&join).unwrap().echo, Entropy::new([0; 32]));
+        let answer = Answer::Redirect { shard: ShardId(0), route };
+        answer.write(echo, &player.token.key, &mut entropy, &mut redirect);
+        player.hear(cluster.now, followers[0], &redirect);
+        let address = player.address;
+        cluster.players.insert(0, player);
+        longest_pause(&mut cluster, 4 * SECOND, |it| {
+            it.from_players.retain(|it| it.from != address)
+        });
+        assert_short(longest_pause(&mut cluster, 10 * SECOND, |it| {
+            it.from_players.retain(|it| !(is_cut_off && (it.from, it.to) == (address, leader)))
+        }));
+    }
 }
 
 #[test]
@@ -262,6 +292,35 @@ fn a_flood_by_many_accounts_keeps_nobody_from_being_carried() {
         assert!(pause < SECOND, "a pause of {pause} passes with a delay of {delay}");
         assert_eq!(cluster.players[0].corrections, 0);
         assert_eq!(cluster.players[0].audit.findings().violations, []);
+    }
+}
+
+/// A Join of `len` bytes that asks a follower to carry it.
+fn padded_join(cluster: &Cluster, account: u8, len: usize) -> Datagram {
+    let Player { token, address, .. } = Player::new(cluster.now, account);
+    let (route, mut bytes) = (cluster.placement.0.0 as u8, Vec::new());
+    let echo = Echo { attempt: Attempt(1), sent_ms: 0 };
+    let request = Request::new(echo, TOY.identity(), None, token.sealed);
+    request.write(Body::default(), &token.key, &mut Entropy::new([0; 32]), &mut bytes);
+    // The header ends with 12 bytes of the nonce. Only the body is written anew.
+    let (header_bytes, mut nonce) = (132, [0; 16]);
+    bytes.truncate(header_bytes);
+    nonce[0] = Kind::Join as u8;
+    nonce[4..].copy_from_slice(&bytes[header_bytes - 12..]);
+    bytes.extend([0, 0, 1, route]);
+    bytes.resize(len - TAG_BYTES, 0);
+    token.key.seal(&nonce, &mut bytes, 0, header_bytes);
+    Datagram { from: address, to: ports(members(cluster)[1]).players, bytes }
+}
+
+#[test]
+fn joins_that_ask_to_be_carried_cannot_crowd_the_log_off_the_links() {
+    for (accounts, len) in [(60, MAX_PACKET_BYTES), (250, REQUEST_BYTES)] {
+        let mut cluster = warmed_up();
+        let joins = Vec::from_iter((2..accounts).map(|it| padded_join(&cluster, it, len)));
+        let pause = play_beside_a_flood(&mut cluster, |it| it.from_players.extend(joins.clone()));
+        assert!(pause < 5, "a pause of {pause} passes with Joins of {len} bytes");
+        assert!(len > REQUEST_BYTES || cluster.count(Count::Carried) > 30_000);
     }
 }
 

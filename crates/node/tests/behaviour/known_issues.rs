@@ -8,6 +8,7 @@ use surefoot_node::commands::{Lineage, Outcome};
 use surefoot_node::map;
 use surefoot_node::settings::Settings;
 use surefoot_node::status::{Condition, StoreHealth};
+use surefoot_wire::Kind;
 use surefoot_wire::input::Report;
 
 use crate::cluster::player::Player;
@@ -257,4 +258,25 @@ fn two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long() 
     assert!(pause_with(0, 1) <= 2 * SECOND, "one lossy server is too many");
     let pause = (0..10).map(|seed| pause_with(seed, 2)).max().unwrap();
     assert!(pause <= 2 * SECOND, "two-lossy-servers: a pause of {pause} passes");
+}
+
+/// The stranger reaches the leader, and the player does not. So no original gives the copies away.
+#[test]
+#[should_panic(expected = "outrun-behind-a-cut")]
+fn a_stranger_cannot_keep_the_replies_of_a_player_who_is_cut_off_from_its_leader() {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    let (victim, leader) = (cluster.players[0].address, ports(cluster.leader()).players);
+    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| {
+        for Datagram { from, bytes, .. } in std::mem::take(&mut it.to_strangers) {
+            if Kind::of(&bytes) != Ok(Kind::State) {
+                it.players[0].hear(it.now, from, &bytes);
+            }
+        }
+        for original in Vec::from_iter(it.from_players.extract_if(.., |it| it.from == victim)) {
+            it.from_players.push(Datagram { from: ([10, 6, 6, 6], 1).into(), ..original.clone() });
+            it.from_players.extend((original.to != leader).then_some(original));
+        }
+    });
+    assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
 }
