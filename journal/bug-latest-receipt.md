@@ -52,3 +52,12 @@ The backend sent it again. Once that backup was restored, its latest receipt was
 A player whose log has noted what an era shares now refuses an import with other commands in that era. A repeat is still taken.
 If two runs of `surefoot restore` overlap, the later may so list a player as refused, and must be run again.
 The test is `a_second_backup_in_one_era_does_not_get_a_command_called_lost_that_the_first_reflects`.
+
+A third reader let the model make raw imports in one era, with 2 listed keys and 1 fingerprint. Two more ways to a wrong answer were found, the first by reading. With both mended, 30,000 orders of 30 acts gave none.
+
+- **Imports that changed only the state noted nothing,** so a third with other commands was taken. But two of them move the tick as play does, so a backup from then vouched for the era, and an applied command was called `lost`.
+  Such a tick now bars another history too: `backups_that_differ_only_in_their_states_bar_another_history_in_their_era_too`.
+- **A backup with no applied command bars no second one, but can change the lineage.** A carried command that the second import dropped was then noted only under the first backup's lineage, and its own receipt later passed for `applied`.
+  A change of lineage now keeps the receipts of all pending commands: `a_command_that_two_imports_in_one_era_have_dropped_is_not_called_applied`.
+
+With real servers and 600 players, `surefoot restore` was killed, followed by another backup's, repeated, and run while a server was killed. Every player had the right state. Of two runs at once, one restored all and the other none, and each said so.

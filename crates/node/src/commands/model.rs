@@ -268,3 +268,33 @@ fn no_answer_is_false_after_a_restore_has_joined_two_histories_without_a_lineage
         world.run(20);
     }
 }
+
+/// The first backup has no applied command, so it does not bar the second.
+#[test]
+fn a_command_that_two_imports_in_one_era_have_dropped_is_not_called_applied() {
+    let mut world = World::new(0, REMEMBERED_COMMANDS + MAX_FINGERPRINTS, true);
+    let forget_all = |world: &mut World| {
+        for count in [world.burst, 1] {
+            world.send_new(count);
+            world.play(RECENT_TICKS + 1);
+        }
+    };
+    world.send_new(1);
+    let foreign = std::mem::take(&mut world.player);
+    world.cluster_id += 1;
+    forget_all(&mut world);
+    let own = std::mem::take(&mut world.player);
+    world.receipts.clear();
+    world.begin_era();
+    world.send_new(1);
+    world.begin_era();
+    world.send(world.next_key);
+    for mut backup in [foreign, own] {
+        backup.log.leave_era(backup.tick);
+        let Player { tick, log, state } = &mut world.player;
+        assert!(!log.has_other_history(*tick, tick.era(), &backup.log));
+        (*log, *state, *tick) = (log.restored(*tick, &backup.log), backup.state, *tick + 1);
+    }
+    forget_all(&mut world);
+    world.check().unwrap();
+}

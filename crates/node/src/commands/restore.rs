@@ -42,6 +42,11 @@ impl CommandLog {
         if backup.applied.is_empty() && backup.lineage == Lineage::default() {
             log.lineage = ours.lineage;
         }
+        // A carried command is given this era's receipt when it is repeated, and a second import
+        // could bring that receipt's lineage back.
+        if log.lineage != ours.lineage {
+            log.earlier.extend(ours.pending_receipts(tick).map(in_this_history));
+        }
         let unlisted =
             ours.applied.iter().copied().filter(|(it, _)| lacks(it) || recognised.contains(it));
         log.earlier.extend(ours.earlier.iter().copied().chain(unlisted.map(in_this_history)));
@@ -149,8 +154,10 @@ impl CommandLog {
 
     /// Whether `era` already has its history, and the backup's is another. Backups that were taken
     /// since say which commands that era had, and a second history would make them wrong.
-    pub(crate) fn has_other_history(&self, era: Era, backup: &CommandLog) -> bool {
-        self.shared.contains_key(&era) && !self.includes(backup)
+    pub(crate) fn has_other_history(&self, tick: Tick, era: Era, backup: &CommandLog) -> bool {
+        let has_history = self.shared.contains_key(&era)
+            || (tick.era() == era && self.is_history_of_its_era(tick));
+        has_history && !self.includes(backup)
     }
 
     /// Those of `lost` that cannot be among the nameless.

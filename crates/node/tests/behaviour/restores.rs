@@ -297,6 +297,29 @@ fn a_second_backup_in_one_era_does_not_get_a_command_called_lost_that_the_first_
     restore(&mut cluster, &older);
 }
 
+/// The first two imports leave the log as it is, but move the tick as play would.
+#[test]
+fn backups_that_differ_only_in_their_states_bar_another_history_in_their_era_too() {
+    let mut cluster = Cluster::playing();
+    let older = admin::Player { session: OFFLINE, ..read(&mut cluster, SessionId(0)).unwrap() };
+    let first = send(&mut cluster, 1);
+    let newer = much_later_backup(&mut cluster);
+    enter_new_era(&mut cluster);
+    for byte in [8, 9] {
+        let moved = admin::Player { state: vec![byte; 70], ..newer.clone() };
+        assert_eq!(answer(&mut cluster, import_of(&moved, Era(0))), Response::Imported(Vec::new()));
+    }
+    let between = read(&mut cluster, OFFLINE).unwrap();
+
+    let third = answer(&mut cluster, import_of(&older, Era(0)));
+    let is_lost = outcome(&mut cluster, first) == Outcome::Lost;
+    let latest = if is_lost { send(&mut cluster, 1) } else { first };
+    restore(&mut cluster, &between);
+    assert_ne!(outcome(&mut cluster, latest), Outcome::Lost);
+    assert_eq!(third, REFUSED);
+    restore(&mut cluster, &older);
+}
+
 #[test]
 fn a_command_of_one_history_without_a_lineage_is_not_taken_for_one_of_another() {
     let without_lineage = |mut player: admin::Player| {
