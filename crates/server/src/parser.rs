@@ -2,12 +2,18 @@
 //!
 //! That takes milliseconds, so it is done only while the game's `Deserialize` is known to fail.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::process::{Command, Stdio};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Output, Stdio};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rustix::process::Signal;
 use serde_json::Value;
+use surefoot_game::SessionId;
 use tokio::sync::Semaphore;
 
 use crate::rules::{Served, parse_command};
@@ -17,21 +23,37 @@ pub const SUBCOMMAND: &str = "parse-command";
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The exit code of a process that has run out of patience, as `timeout` has it.
 const TIMED_OUT: i32 = 124;
+/// What the other process prints just before it runs the game's code.
+const BEGUN: &str = "reading the command";
+/// A supervisor sends these to all of a server's processes, and the kernel to any if memory is short.
+const SIGNALS_FROM_OUTSIDE: [Signal; 4] = [Signal::TERM, Signal::INT, Signal::HUP, Signal::KILL];
 
 /// Bounds the cores that commands which loop can take.
 static PROCESSES: Semaphore = Semaphore::const_new(2);
+/// A player's commands are read one at a time, so that its loops leave a process for the others.
+static TURNS: Mutex<BTreeMap<SessionId, Weak<Semaphore>>> = Mutex::new(BTreeMap::new());
 
 /// A command's bytes, or why it is refused.
 type Verdict = Result<Vec<u8>, String>;
 
 /// An error says nothing about the command, since the machine may only be starved.
-pub async fn parse_apart(json: Value) -> Result<Verdict> {
+pub async fn parse_apart(session: SessionId, json: Value) -> Result<Verdict> {
+    let turn = turn_of(session).acquire_owned().await?;
     let permit = PROCESSES.acquire().await?;
     let ask = move || {
-        let _held = permit;
+        let _held = (turn, permit);
         ask(&pack(json))
     };
     tokio::task::spawn_blocking(ask).await?
+}
+
+fn turn_of(session: SessionId) -> Arc<Semaphore> {
+    let mut turns = TURNS.lock();
+    turns.retain(|_, it| it.strong_count() > 0);
+    let turn = turns.get(&session).and_then(Weak::upgrade);
+    let turn = turn.unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+    turns.insert(session, Arc::downgrade(&turn));
+    turn
 }
 
 fn ask(json: &Value) -> Result<Verdict> {
@@ -42,10 +64,19 @@ fn ask(json: &Value) -> Result<Verdict> {
     let sent = child.stdin.take().map(|mut it| it.write_all(json.to_string().as_bytes()));
     let output = child.wait_with_output()?;
     sent.transpose()?;
-    anyhow::ensure!(output.status.code() != Some(TIMED_OUT), "the game's code is stuck");
-    let last_line = output.stdout.rsplit(|it| *it == b'\n').next().unwrap_or_default();
-    let crashed =
-        |_| Err(format!("the game's JSON code has crashed on this command ({})", output.status));
+    verdict_in(&output)
+}
+
+/// A refusal is final to a backend, so it is given only if the game's own code has ended the process.
+fn verdict_in(Output { status, stdout, .. }: &Output) -> Result<Verdict> {
+    let is_stopped = SIGNALS_FROM_OUTSIDE.iter().any(|it| status.signal() == Some(it.as_raw()));
+    ensure!(
+        !is_stopped && String::from_utf8_lossy(stdout).contains(BEGUN),
+        "the process that was to read the command has ended too soon ({status})"
+    );
+    ensure!(status.code() != Some(TIMED_OUT), "the game's code is stuck");
+    let last_line = stdout.rsplit(|it| *it == b'\n').next().unwrap_or_default();
+    let crashed = |_| Err(format!("the game's JSON code has crashed on this command ({status})"));
     Ok(serde_json::from_slice(last_line).unwrap_or_else(crashed))
 }
 
@@ -56,6 +87,7 @@ pub fn answer<G: Served>() -> Result<()> {
         std::process::exit(TIMED_OUT);
     })?;
     let json = serde_json::from_str(&io::read_to_string(io::stdin())?)?;
+    writeln!(io::stdout(), "{BEGUN}")?;
     let verdict: Verdict = parse_command::<G>(unpack(json)).map_err(|error| error.to_string());
     // On a line of its own, since the game may have printed something.
     write!(io::stdout(), "\n{}", serde_json::to_string(&verdict)?)?;
@@ -96,6 +128,20 @@ fn map_leaves(json: Value, change: &dyn Fn(Value) -> Value) -> Value {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_games_own_code_gets_a_command_refused() {
+        let is_refused = |wait_status, printed: &str| {
+            let status = ExitStatusExt::from_raw(wait_status);
+            let output = Output { status, stdout: printed.into(), stderr: Vec::new() };
+            verdict_in(&output).is_ok_and(|it| it.is_err())
+        };
+        let exit = |code: i32| code << 8;
+        assert!(is_refused(Signal::ABORT.as_raw(), BEGUN) && is_refused(exit(1), BEGUN));
+        assert!(!is_refused(Signal::TERM.as_raw(), BEGUN) && !is_refused(exit(TIMED_OUT), BEGUN));
+        // It could not start a thread, or load the game's library.
+        assert!(!is_refused(exit(1), ""));
+    }
 
     #[test]
     fn a_command_reaches_the_other_process_to_the_last_bit() {

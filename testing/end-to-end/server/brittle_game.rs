@@ -320,6 +320,27 @@ fn different_commands_that_crash_or_hang_the_parser_cost_one_server_in_all() {
 }
 
 #[test]
+fn one_players_commands_that_hang_the_parser_do_not_hold_up_anothers() {
+    const LOOPS: usize = 10;
+    let mut rig = brittle(4);
+    order(&rig.admin(0), 0, CRASHES_PARSER).unwrap_err();
+    wait_until("it has ended a server", || supervise(&mut rig) > 0);
+    let admin = rig.admin(1);
+    wait_until("another has the report, and takes other commands", || {
+        order(&admin, 0, 1).is_err_and(|it| it.contains("release it"))
+            && order(&admin, 2, 1).is_ok()
+    });
+    let loops = [(); LOOPS].map(|()| {
+        let admin = admin.clone();
+        std::thread::spawn(move || order(&admin, 1, LOOPS_PARSER))
+    });
+    let refused = || loops.iter().filter(|it| it.is_finished()).count();
+    wait_until("one is refused, so the others wait", || refused() > 0);
+    order(&admin, 2, 2).unwrap();
+    assert!(refused() < LOOPS - 2, "it has waited for {} of them", refused());
+}
+
+#[test]
 fn commands_that_crash_every_parser_at_once_cost_a_server_each_at_most_and_no_move() {
     let mut rig = brittle(4);
     let mut crowd = Crowd::playing(&rig.admin(0), 0..8);
