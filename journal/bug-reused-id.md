@@ -37,6 +37,9 @@ A second reader went through a second move, a restart after a move, a crash betw
 At first, `accept-loss` took the moved servers off the number that the takeover waits for. That missed an ID which moved afterwards, and one which had moved but was down just then.
 The command also did nothing for a loss that was already waiting, since such a shard is not listed as stalled. With `--yes --absent-are-stopped` it now ends that wait.
 
+A third reader made a loss wait on five real servers with etcd, by cutting links. An absent ID then started elsewhere, restarted in place, and moved again. The wait held each time, and the cut-off side confirmed nothing.
+The flag ended it, though the command was killed and repeated. But neither the command nor the runbook named that way out: both sent the operator to a status that said only `moving`. Both now name it.
+
 ## What is left
 
 Giving a new machine the address of one that still runs counts as a restart in place.

@@ -302,6 +302,8 @@ fn an_id_that_is_started_at_another_address_does_not_end_the_wait_of_an_accepted
     wait_until("it is up", || admin.status().is_ok_and(|it| it.endpoints().len() == 4));
     std::thread::sleep(Duration::from_secs(5));
     assert!(all_wait());
+    let refusal = rig.cli(&["accept-loss", "--yes"]).unwrap_err();
+    assert!(refusal.contains("--absent-are-stopped"), "{refusal}");
     rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap();
     wait_until("every shard has resumed", || placements().values().all(|it| !it.1.loss_accepted));
 }
