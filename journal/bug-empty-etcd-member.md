@@ -36,6 +36,9 @@ Barriers no longer count as records. `a_member_that_came_up_empty_is_not_believe
 **Two stray members of three with one ID were a majority, and ended the use of etcd too.** They need not be told from an etcd that was replaced: while that is empty, it is as safe to skip it as to give it up.
 The test is `two_members_that_come_up_empty_with_one_id_do_not_end_the_use_of_etcd`.
 
+A third reader made two members stray twice, under five real servers and 60 players, and meanwhile started an old server and a new one. No running server gave etcd up, a crash after each round failed over, and the checker found no violation.
+The servers that started were refused, and the old one started once etcd was mended. Their message blames `store.url` and another cluster, since they cannot tell that their coordinator is the stranger.
+
 ## What is left
 
 If every member comes up empty, or most do under the old cluster's own ID, etcd counts as having lost its data. The servers do not use it again until they restart.

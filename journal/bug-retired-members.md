@@ -48,3 +48,6 @@ A second reader ran the command against seven real servers and 100 players, and 
 
 `save-disks` used to ask for a retired server's disk, so that an operator needed `--others-are-lost`, which also hides a disk that does matter.
 Each server now notes the retirements on its own disk, beside the members. The test is `the_disk_of_a_retired_server_is_not_asked_for`.
+
+A third reader retired a dead server and a frozen one of five, and killed the rest while 60 players' commands were only on their disks. `save-disks` refused each of four sets that lacked a disk which was not retired.
+It was then killed three times, repeated, and run again with the retired servers' old disks as well. No confirmed command was lost.

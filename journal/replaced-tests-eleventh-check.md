@@ -24,6 +24,8 @@ That left out a confirmation that comes after the write, as it can while the ans
 
 Another reader checked that mend. It only adds to what counts as deleted, so it is stricter. What is still left out is a deletion that has not been confirmed when the read is answered, and whose tombstone the store did not keep: nothing is promised of that one.
 
+A third looked for false alarms in it. One would need a kick of such a player after a loss had erased it, and then a late repeat of its creation. Seeds 910000..910300 of `beyond`, with `disaster`, `island`, `troubled-island` and `needless-loss`, accepted 1,750 losses and gave none.
+
 ## The check of the promises
 
 Whoever made [its latest runs](../reports/promises.md) also changed it, partly after runs had failed. A reader who wrote none of those changes read them, and started no cluster. Two were laxer, and are as strict as before again.
