@@ -44,7 +44,7 @@ Whoever made [its latest runs](../reports/promises.md) also changed it, partly a
 The exemption from O1 is wider than it need be. It lasts as long as the client, so it also covers a carrier that has since become the leader.
 It was left so, since a packet does not say whether it was carried. Those states are still judged for forks and rollbacks, and O1 rests on the earlier clients, as it did.
 
-The record of `restore-wrong` 9304 was judged again. It holds, and S6 still catches an invented input in it. The two mends compile, but no run has been made with them.
+The record of `restore-wrong` 9304 was judged again. It holds, and S6 still catches an invented input in it. The two mends have [since been run](../reports/promises-third.md).
 
 ## Two late fixes
 
