@@ -64,7 +64,7 @@ A second reader found five holes, of which the mends had made the first three. E
 | A login that had outlasted its cluster kept that cluster's route, whose version was higher than any of the next. It was never carried, and a follower could not direct it to a leader at a new address | After 3 s a route gives way to any other. `a_login_that_knows_a_route_of_an_earlier_cluster_gets_into_the_next` |
 
 Against real servers, the first attack cost the player 1.2 and 3 s of states in two runs of three. Since the mend it has drawn 4 states in each of eight.
-A flood of Joins can now slow the logins that are carried with 80 recorded requests, where others take 250.
+That limit at first let 80 recorded requests slow carried logins. One that asks to be carried now counts 32 times a second, so it takes 250, as for others: `fewer_than_250_recorded_requests_leave_room_for_a_carried_login`.
 A stranger who outruns a carried player by 100 ms drew 70 states in 12 s, in place of 4. It gets them once in 2 s, as `SECURITY.md` allows.
 Two kinds of player [can still be kept from being carried](bug-outrun-behind-a-cut.md).
 

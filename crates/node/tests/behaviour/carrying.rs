@@ -324,6 +324,21 @@ fn joins_that_ask_to_be_carried_cannot_crowd_the_log_off_the_links() {
     }
 }
 
+/// `SECURITY.md` says that it takes 250.
+#[test]
+fn fewer_than_250_recorded_requests_leave_room_for_a_carried_login() {
+    let mut cluster = warmed_up();
+    let join = |account| padded_join(&cluster, account, REQUEST_BYTES);
+    let recorded = Vec::from_iter((2..251).map(join));
+    for _ in 0..SECOND {
+        cluster.from_players.extend(recorded.clone());
+        cluster.run(1);
+    }
+    assert!(cluster.count(Count::Carried) > 249);
+    let mut workers = cluster.servers.iter().filter_map(|it| it.worker.as_ref());
+    assert!(workers.all(|it| it.counters().dropped[Dropped::CarriedTooMuch] == 0));
+}
+
 #[test]
 fn all_of_a_workers_players_can_be_carried_at_once() {
     let mut cluster = crowd(250);
