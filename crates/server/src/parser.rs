@@ -34,7 +34,7 @@ static PROCESSES: Semaphore = Semaphore::const_new(2);
 static TURNS: Mutex<BTreeMap<SessionId, Weak<Semaphore>>> = Mutex::new(BTreeMap::new());
 
 /// A command's bytes, or why it is refused.
-type Verdict = Result<Vec<u8>, String>;
+pub type Verdict = Result<Vec<u8>, String>;
 
 /// An error says nothing about the command, since the machine may only be starved.
 pub async fn parse_apart(session: SessionId, json: Value) -> Result<Verdict> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::process::Stdio;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use surefoot_game::SessionId;
@@ -225,8 +225,7 @@ fn a_command_that_crashes_the_parser_costs_one_server_however_many_players_it_is
     for server in 0..4 {
         let session = 1 + server as u64;
         wait_until("it has the report, and takes other commands", || {
-            send(&rig, server, 0, 1).is_err_and(|it| it.to_string().contains("release it"))
-                && send(&rig, server, session, 1).is_ok()
+            has_report(&rig.admin(server)) && send(&rig, server, session, 1).is_ok()
         });
         let refusal = send(&rig, server, session, CRASHES_PARSER).unwrap_err().to_string();
         assert!(refusal.contains("on this command, for player 0"), "{refusal}");
@@ -294,6 +293,27 @@ fn order(admin: &AdminClient, session: u64, order: u8) -> Result<(), String> {
     admin.send_command(SessionId(session), &request).map(drop).map_err(|it| it.to_string())
 }
 
+/// Of player 0. Each try has a new key, since one that was taken before the report stays known.
+fn has_report(admin: &AdminClient) -> bool {
+    let key = format!("{:?}", Instant::now());
+    let request = CommandRequest { key, command: Some(1.into()), hex: None };
+    admin
+        .send_command(SessionId(0), &request)
+        .is_err_and(|it| it.to_string().contains("release it"))
+}
+
+#[test]
+fn a_repeat_gets_its_receipt_though_its_players_json_is_no_longer_read() {
+    let mut rig = brittle(4);
+    let admin = rig.admin(1);
+    let request = CommandRequest { key: "gift".into(), command: Some(2.into()), hex: None };
+    let receipt = admin.send_command(SessionId(0), &request).unwrap();
+    order(&rig.admin(0), 0, CRASHES_PARSER).unwrap_err();
+    wait_until("it has ended a server", || supervise(&mut rig) > 0);
+    wait_until("another has the report", || has_report(&admin));
+    assert_eq!(admin.send_command(SessionId(0), &request).unwrap(), receipt);
+}
+
 #[test]
 fn different_commands_that_crash_or_hang_the_parser_cost_one_server_in_all() {
     let mut rig = brittle(4);
@@ -302,8 +322,7 @@ fn different_commands_that_crash_or_hang_the_parser_cost_one_server_in_all() {
     for server in 0..4 {
         let (admin, session) = (rig.admin(server), 1 + server as u64);
         wait_until("it has the report, and takes other commands", || {
-            order(&admin, 0, 1).is_err_and(|it| it.contains("release it"))
-                && order(&admin, session, 1).is_ok()
+            has_report(&admin) && order(&admin, session, 1).is_ok()
         });
         wait_until("it refuses one that crashes", || {
             let refusal = order(&admin, session, ALSO_CRASHES_PARSER + server as u8).unwrap_err();
@@ -327,8 +346,7 @@ fn one_players_commands_that_hang_the_parser_do_not_hold_up_anothers() {
     wait_until("it has ended a server", || supervise(&mut rig) > 0);
     let admin = rig.admin(1);
     wait_until("another has the report, and takes other commands", || {
-        order(&admin, 0, 1).is_err_and(|it| it.contains("release it"))
-            && order(&admin, 2, 1).is_ok()
+        has_report(&admin) && order(&admin, 2, 1).is_ok()
     });
     let loops = [(); LOOPS].map(|()| {
         let admin = admin.clone();
