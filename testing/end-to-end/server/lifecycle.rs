@@ -309,6 +309,16 @@ fn an_id_that_is_started_at_another_address_does_not_end_the_wait_of_an_accepted
 }
 
 #[test]
+fn accept_loss_does_not_ask_for_the_flags_that_it_was_given() {
+    // Without its third founder, no shard is handed out.
+    let mut rig = Rig::new(3);
+    [0, 1].into_iter().for_each(|server| rig.start(server));
+    wait_until("it answers", || rig.admin(0).status().is_ok());
+    let refusal = rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap_err();
+    assert!(refusal.contains("no accepted loss waits") && !refusal.contains("--yes"), "{refusal}");
+}
+
+#[test]
 fn every_secret_is_rotated_while_a_player_plays() {
     let mut rig = Rig::started(3);
     let (old, new) = (rig.secrets.clone(), Secrets::generate());
