@@ -61,3 +61,6 @@ A third reader let the model make raw imports in one era, with 2 listed keys and
   A change of lineage now keeps the receipts of all pending commands: `a_command_that_two_imports_in_one_era_have_dropped_is_not_called_applied`.
 
 With real servers and 600 players, `surefoot restore` was killed, followed by another backup's, repeated, and run while a server was killed. Every player had the right state. Of two runs at once, one restored all and the other none, and each said so.
+
+A fourth reader put new commands, repeats, dropped commands and backups between up to 12 raw imports of one era, with the same small bounds. Of 40,000 orders of 30 acts, none gave a false answer or had a repeat refused. Without those two mends, 13 failed.
+On real servers, two backups were restored in turn five times, over a player who was deleted before each and sometimes sent a command, and once after a crash. Each run restored everybody, and an import was taken three times alike.

@@ -40,6 +40,8 @@ The command also did nothing for a loss that was already waiting, since such a s
 A third reader made a loss wait on five real servers with etcd, by cutting links. An absent ID then started elsewhere, restarted in place, and moved again. The wait held each time, and the cut-off side confirmed nothing.
 The flag ended it, though the command was killed and repeated. But neither the command nor the runbook named that way out: both sent the operator to a status that said only `moving`. Both now name it.
 
+A fourth reader tried it on a cluster that lacked a founder, where no loss waited. It asked for the flags that it had just been given. It now says that none waits: `accept_loss_does_not_ask_for_the_flags_that_it_was_given`.
+
 ## What is left
 
 Giving a new machine the address of one that still runs counts as a restart in place.

@@ -54,3 +54,16 @@ It takes its nonce as any reply does, and is the last under its key. A new era c
 No test has a time-out fall within a paused leader's last lease. And such a state can leave after the welcome of the same client's next login, which the simulator's watch on nonces would take for a repeat, though the key differs.
 
 **No last checkpoint is begun after 2 s.** The seal is always written first, and a shard without a last checkpoint is read from its log. A batch that has begun is still waited for, so a very slow disk can still make a stop exit with 1. Nothing is lost then.
+
+## Three mends of the check
+
+A reader who did not write `cdca7a3` read it, and ran none of its schedules. The check is as strict about the system as before.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `stop-all` thaws the servers once their SIGTERM is sent, if all are frozen | Yes. It asked stopped processes to exit | Yes. The 35 s, the exit codes and the seed's draws are the same. `stutter` freezes one at a time, so it is not cut short |
+| O18 lets a row go back across the swap in `store-later` | Yes. The schedule itself puts the old copy there | Yes. Only the one pair of readings around the swap is excused, and no other schedule tells of one |
+| The backend asks for outcomes for at least 15 s, and no answer breaks A9 | It was lax: no answer meant no verdict | Stricter |
+| A run with an undecided session is named, and keeps its record | No | The same. It still counts as held |
+
+Between `022f471` and `90ecb15`, no existing test lost an assertion, or changed a limit or a seed. A relay's set-up became a function, with the same values. Players got a clock that can lag, by zero in the earlier tests. The test of an accepted loss that waits has one more assertion.
