@@ -109,7 +109,10 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`kick-misses-its-own-millisecond`](bug-kick-misses-its-own-millisecond.md) | Mended |
 | [`latest-receipt`](bug-latest-receipt.md) | Mended |
 | [`outrun-behind-a-cut`](bug-outrun-behind-a-cut.md) | Open |
+| [`replayed-answer`](bug-replayed-answer.md) | Mended |
+| [`replayed-join`](bug-replayed-join.md) | Open |
 | [`reused-id`](bug-reused-id.md) | Mended |
+| [`slow-carried-login`](bug-slow-carried-login.md) | Open |
 | [`two-old-histories`](bug-two-old-histories.md) | Partly mended |
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |
 | [`late-replies-move-shards`](bug-late-replies-move-shards.md) | Mended |

@@ -68,6 +68,18 @@ That limit at first let 80 recorded requests slow carried logins. One that asks 
 A stranger who outruns a carried player by 100 ms drew 70 states in 12 s, in place of 4. It gets them once in 2 s, as `SECURITY.md` allows.
 Two kinds of player [can still be kept from being carried](bug-outrun-behind-a-cut.md).
 
+## The third attack
+
+A third reader varied the stranger's lead and had it pause now and then, and replayed what a login sends and gets. All of it was in the node's test cluster. Each test failed before its mend.
+
+| Hole | Mend |
+| --- | --- |
+| A stranger drew the replies of a player who was going back from a follower, and kept them for 9 s. Originals that came by the direct path did not count | Any original from the client's address counts. `a_stranger_cannot_keep_the_replies_of_a_player_who_comes_back_from_a_follower` |
+| A turn to a follower cut a stranger's wait of 2 s short, so it drew the replies again after 1.3 s | The wait stands. `a_turn_to_a_follower_does_not_let_a_stranger_draw_the_replies_again_within_two_seconds` |
+| Expired tokens spent the limit on carried Joins, so fewer than 250 others could use it up | They have 1,000 a second of their own, which a link must bear too. `expired_tokens_take_no_room_from_carried_logins` |
+
+It also found [`replayed-answer`](bug-replayed-answer.md), [`replayed-join`](bug-replayed-join.md) and [`slow-carried-login`](bug-slow-carried-login.md).
+
 ## Cost
 
 The protocol between servers has one more frame, and a Join one more field. A session is 8 bytes larger. Nothing was timed.

@@ -103,14 +103,19 @@ pub(super) fn handle_duplicate<G: Game>(
             && !serving.is_stalled();
         let proof = proof(serving, from, &connection.key);
         if may_move && open().is_ok_and(|report| report.path_proof == Some(proof)) {
-            let (until, number) = (now + WATCH_FOR, header.number.saturating_add(1));
+            // The wait of a stranger who has drawn the replies away still stands.
+            let watched_until = serving.local(header.slot).validation.as_ref().map(|it| it.until);
+            let until = watched_until.unwrap_or(now).max(now + WATCH_FOR);
+            let number = header.number.saturating_add(1);
             let validation = PathValidation { until, home: from, number, may_move: false };
             serving.local(header.slot).validation = Some(Box::new(validation));
             move_to(serving, header.slot, from);
         }
     } else if let Some(validation) = &mut serving.local(header.slot).validation
         && now < validation.until
-        && (from == validation.home || is_detour && is_same_client(validation.home))
+        // The client may have turned to a follower meanwhile, or back from one.
+        && (from == validation.home
+            || is_same_client(validation.home) && !is_same_client(connection.address))
         && header.number >= validation.number
         && open().is_ok()
     {

@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
+use surefoot_game::SessionId;
 use surefoot_node::counters::{Count, Dropped};
 use surefoot_node::settings::Settings;
 use surefoot_relay::{Limits, Relay, Setup, Shape};
 use surefoot_wire::input::Report;
 use surefoot_wire::join::{Answer, Attempt, Body, Echo, REQUEST_BYTES, Request};
 use surefoot_wire::notice::Route;
-use surefoot_wire::{Entropy, Kind, MAX_PACKET_BYTES, ShardId, TAG_BYTES};
+use surefoot_wire::{Claims, Entropy, Key, Keyring, Kind, MAX_PACKET_BYTES, ShardId, TAG_BYTES};
 
 use crate::cluster::player::Player;
 use crate::cluster::toy::TOY;
-use crate::cluster::{Cluster, Datagram, SERVERS, ports, relay_keys};
+use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, ports, relay_keys};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::overload::press;
 use crate::paths::outrun;
@@ -21,11 +22,11 @@ use crate::paths::outrun;
 /// Whether the way up is cut, and whether the way down is.
 const WAYS: [(bool, bool); 3] = [(true, false), (false, true), (true, true)];
 
-fn assert_short(pause: u32) {
+pub fn assert_short(pause: u32) {
     assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
 }
 
-fn warmed_up() -> Cluster {
+pub fn warmed_up() -> Cluster {
     let mut cluster = Cluster::playing();
     cluster.run(200);
     cluster
@@ -340,6 +341,35 @@ fn fewer_than_250_recorded_requests_leave_room_for_a_carried_login() {
 }
 
 #[test]
+fn expired_tokens_take_no_room_from_carried_logins() {
+    let mut cluster = warmed_up();
+    let keys = Keyring::for_tokens(&[SECRET]).unwrap();
+    let unanswered_route = Some(cluster.placement.0.0 as u8);
+    let mut recorded = Vec::from_iter((2..251).map(|it| padded_join(&cluster, it, REQUEST_BYTES)));
+    for nth in 0..100 {
+        let (session, key) = (SessionId(1_000 + nth), Key([1; 16]));
+        let claims = Claims { session, issued_unix_ms: 0, expires_unix_ms: 1, key };
+        let (mut entropy, mut bytes) = (Entropy::new([0; 32]), Vec::new());
+        let token = claims.issue(&keys, &mut entropy, 0, Vec::new(), false);
+        let echo = Echo { attempt: Attempt(1), sent_ms: 0 };
+        let request = Request::new(echo, TOY.identity(), None, token.sealed);
+        request.write(Body { unanswered_route, ..Body::default() }, &key, &mut entropy, &mut bytes);
+        recorded.insert(0, Datagram { bytes, ..recorded[0].clone() });
+    }
+    let mut carried_of = |joins: &[Datagram]| {
+        cluster.run(10);
+        let before = cluster.count(Count::Carried);
+        cluster.from_players.extend_from_slice(joins);
+        cluster.run(1);
+        cluster.count(Count::Carried) - before
+    };
+    // Some go, since only the leader judges dates.
+    let expired = carried_of(&recorded[..100]);
+    assert!(expired > 0);
+    assert_eq!(carried_of(&recorded), expired + 249);
+}
+
+#[test]
 fn all_of_a_workers_players_can_be_carried_at_once() {
     let mut cluster = crowd(250);
     for _ in 0..3 * SECOND {
@@ -427,6 +457,52 @@ fn outrunning_a_carried_player_draws_no_more_replies_than_outrunning_a_direct_on
         let drawn = outrun(&mut cluster, lead, ports, 300);
         let most = if lead <= 1 { 0 } else { lead + 1 };
         assert!(drawn <= most, "{drawn} states with a lead of {lead}");
+    }
+}
+
+/// A stranger's copies lead the first player's packets by `lead` passes, but only for two thirds of
+/// each `period`. Returns the passes in which it began to draw states, and the player's longest pause.
+fn outrun_in_fits(cluster: &mut Cluster, lead: usize, period: u32) -> (Vec<u32>, u32) {
+    let (victim, from) = (cluster.players[0].address, ([10, 6, 6, 6], 1).into());
+    let mut slow_path = VecDeque::from(vec![Vec::new(); lead]);
+    let (mut draws, mut last_drawn, mut longest, mut pause) = (Vec::new(), None, 0, 0);
+    for pass in 0..12 * SECOND {
+        let sent = Vec::from_iter(cluster.from_players.extract_if(.., |it| it.from == victim));
+        let copied = sent.iter().filter(|_| pass % period < period * 2 / 3);
+        cluster.from_players.extend(copied.map(|it| Datagram { from, ..it.clone() }));
+        slow_path.push_back(sent);
+        cluster.from_players.extend(slow_path.pop_front().unwrap());
+        let before = cluster.confirmed(0);
+        cluster.run(1);
+        pause = if cluster.confirmed(0) > before { 0 } else { pause + 1 };
+        longest = longest.max(pause);
+        for Datagram { from, bytes, .. } in std::mem::take(&mut cluster.to_strangers) {
+            if Kind::of(&bytes) != Ok(Kind::State) {
+                cluster.players[0].hear(cluster.now, from, &bytes);
+            } else if last_drawn.replace(pass).is_none_or(|last| pass - last > 10) {
+                draws.push(pass);
+            }
+        }
+    }
+    (draws, longest)
+}
+
+#[test]
+fn a_stranger_cannot_keep_the_replies_of_a_player_who_comes_back_from_a_follower() {
+    for (lead, period) in [(23, 60), (23, 75), (23, 120), (20, 135)] {
+        let (_, pause) = outrun_in_fits(&mut warmed_up(), lead, period);
+        assert!(pause < SECOND, "a pause of {pause} passes with a lead of {lead}");
+    }
+}
+
+#[test]
+fn a_turn_to_a_follower_does_not_let_a_stranger_draw_the_replies_again_within_two_seconds() {
+    for period in [120, 150, 180] {
+        let mut cluster = warmed_up();
+        let leader = cluster.leader();
+        play_cut_off(&mut cluster, &[leader], (false, true));
+        let (draws, _) = outrun_in_fits(&mut cluster, 16, period);
+        assert!(draws.windows(2).all(|it| it[1] - it[0] >= 2 * SECOND), "draws at {draws:?}");
     }
 }
 
