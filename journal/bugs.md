@@ -110,7 +110,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`latest-receipt`](bug-latest-receipt.md) | Mended |
 | [`outrun-behind-a-cut`](bug-outrun-behind-a-cut.md) | Open |
 | [`replayed-answer`](bug-replayed-answer.md) | Mended |
-| [`replayed-join`](bug-replayed-join.md) | Open |
+| [`replayed-join`](bug-replayed-join.md) | Mended |
 | [`reused-id`](bug-reused-id.md) | Mended |
 | [`slow-carried-login`](bug-slow-carried-login.md) | Open |
 | [`two-old-histories`](bug-two-old-histories.md) | Partly mended |

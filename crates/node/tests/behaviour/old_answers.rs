@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use surefoot_wire::join::{Answer, Refusal, Request};
+use surefoot_wire::join::{Answer, Attempt, Body, Echo, Refusal, Request};
 use surefoot_wire::notice::Route;
 use surefoot_wire::{Entropy, ShardId};
 
 use crate::carrying::{assert_short, warmed_up};
 use crate::cluster::player::Player;
+use crate::cluster::toy::TOY;
 use crate::cluster::{Cluster, Datagram, ports};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 
@@ -59,7 +60,6 @@ fn a_login_that_must_be_carried_gets_into_the_next_cluster_at_once() {
 
 /// The first Join has earned a Redirect, and the stranger's replays reach the leader before the second.
 #[test]
-#[should_panic(expected = "replayed-join")]
 fn replays_of_its_first_join_keep_no_login_out() {
     let wait_with = |is_replayed: bool| {
         let mut cluster = warmed_up();
@@ -74,5 +74,48 @@ fn replays_of_its_first_join_keep_no_login_out() {
     };
     assert_short(wait_with(false));
     let wait = wait_with(true);
-    assert!(wait <= 2 * SECOND, "replayed-join: a wait of {wait} passes");
+    assert!(wait <= 2 * SECOND, "a wait of {wait} passes");
+}
+
+/// The stranger has 249 Joins of this login and of earlier ones. It sends some in each pass, so that
+/// it never runs out of those that have waited longest.
+#[test]
+fn replays_of_many_of_its_joins_keep_no_login_out() {
+    for (is_cut_off, is_forged) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = warmed_up();
+        let endpoints = members(&cluster).map(|it| ports(it).players);
+        let version = cluster.placement.0.0;
+        let (first, _) = answer_a_newcomer(&mut cluster, redirect(version, endpoints.into()));
+        let (Player { token, address, .. }, now) = (&cluster.players[0], cluster.now);
+        let (address, mut entropy) = (*address, Entropy::new([6; 32]));
+        let attempts = [Request::read(&first).unwrap().echo.attempt, Attempt(1), Attempt(2)];
+        let recorded = Vec::from_iter((0..249).map(|nth| {
+            let (echo, mut bytes) = (Echo { attempt: attempts[nth % 3], sent_ms: 0 }, Vec::new());
+            let unanswered_route = (nth % 2 == 0).then_some(version as u8);
+            let body = Body { unanswered_route, ..Body::default() };
+            let request = Request::new(echo, TOY.identity(), None, token.sealed);
+            request.write(body, &token.key, &mut entropy, &mut bytes);
+            bytes
+        }));
+        let from = if is_forged { address } else { ([10, 6, 6, 6], 1).into() };
+        let replay = |cluster: &mut Cluster| {
+            let pass = (cluster.now - now).as_millis() as usize / 10;
+            for bytes in recorded.iter().cycle().skip(pass).take(5) {
+                let replays = endpoints.map(|to| Datagram { from, to, bytes: bytes.clone() });
+                cluster.from_players.splice(..0, replays);
+            }
+        };
+        // A pass has only one of the session's turns, where a real worker has five in that time.
+        cluster.players[0].held = Some(Vec::new());
+        longest_pause(&mut cluster, 250, |it| {
+            it.from_players.retain(|it| it.from != address);
+            replay(it);
+        });
+        cluster.players[0].held = None;
+        assert_short(longest_pause(&mut cluster, 6 * SECOND, |it| {
+            it.from_players
+                .retain(|it| !(is_cut_off && (it.from, it.to) == (address, endpoints[0])));
+            replay(it);
+        }));
+    }
 }
