@@ -1,17 +1,23 @@
 # `blind-carrier`: a relay keeps to a follower that will not carry
 
-Open. If a relay cannot reach a leader, and the first follower lacks the coordinator, its players can wait although the second could carry them.
+Mended. If a relay could not reach a leader, and the first follower lacked the coordinator, its players waited although the second could have carried them.
 
-## How it shows
+## How it showed
 
 The first follower misses one write of the placement, and a relay is then cut off from the leader. Its player got no state for 10.6 s, in the node's test cluster.
 
 ## Cause
 
-A follower [carries](carrying.md#what-is-left) only packets that name the very route that it knows. A relay asks only whether a worker answers its queries, which this one does.
+A follower [carried](carrying.md) only packets that named the very route that it knew. A relay asks only whether a worker answers its queries, which this one does.
 
-The next thing to try is to carry packets that name a later route too, as long as the follower hears its leader.
+## Fix
+
+A follower also carries Inputs and Joins that name a later route, as long as it hears its leader. A packet has only the version's low byte, so later means by up to 127.
 
 ## Tests
 
-The node's `carrying::a_relay_that_cannot_reach_a_leader_goes_round_a_follower_that_lacks_the_coordinator_too` is expected to fail.
+The node's `detours::a_relay_that_cannot_reach_a_leader_goes_round_a_follower_that_lacks_the_coordinator_too` and `a_follower_that_has_missed_a_change_carries_a_login_and_its_player` failed before.
+
+## Cost
+
+A route that is over 128 versions old can pass for a later one. Its packets are then carried, and the leader corrects it.

@@ -112,7 +112,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`replayed-answer`](bug-replayed-answer.md) | Mended |
 | [`replayed-join`](bug-replayed-join.md) | Mended |
 | [`reused-id`](bug-reused-id.md) | Mended |
-| [`slow-carried-login`](bug-slow-carried-login.md) | Open |
+| [`slow-carried-login`](bug-slow-carried-login.md) | Mended |
 | [`two-old-histories`](bug-two-old-histories.md) | Partly mended |
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |
 | [`late-replies-move-shards`](bug-late-replies-move-shards.md) | Mended |
@@ -132,7 +132,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`reused-address`](bug-reused-address.md) | Open |
 | [`adopt-cut-off`](bug-adopt-cut-off.md) | Open |
 | [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Open |
-| [`blind-carrier`](bug-blind-carrier.md) | Open |
+| [`blind-carrier`](bug-blind-carrier.md) | Mended |
+| [`carried-replies`](bug-carried-replies.md) | Mended |
 | [`two-lossy-servers`](bug-two-lossy-servers.md) | Open |
 | [`etcd-given-up`](bug-etcd-given-up.md) | Open |
 | [`api-misses-handover`](bug-api-misses-handover.md) | Open |

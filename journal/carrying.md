@@ -87,5 +87,4 @@ The protocol between servers has one more frame, and a Join one more field. A se
 ## What is left
 
 A player who can reach none of its shard's replicas still waits. With `node.followers = 1`, two servers are enough for that.
-A follower that lacks the coordinator, and so the latest route, carries nothing. A relay does not notice that, and keeps to it.
-The shares grow with the sessions, so many accounts can have a few times as much carried as so many honest players need. The replies that are carried have only their usual limits, and a cheat can ask for whole states. The log has no priority on a link that is too narrow for that.
+The shares grow with the sessions, so many accounts can have a few times as much carried as so many honest players need. So it is with [their replies](bug-carried-replies.md). The log has no priority on a link that is too narrow for that.

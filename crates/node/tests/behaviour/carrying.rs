@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 
 use surefoot_game::SessionId;
 use surefoot_node::counters::{Count, Dropped};
-use surefoot_node::settings::Settings;
-use surefoot_relay::{Limits, Relay, Setup, Shape};
+use surefoot_node::settings::{Replies, Settings};
 use surefoot_wire::input::Report;
 use surefoot_wire::join::{Answer, Attempt, Body, Echo, REQUEST_BYTES, Request};
 use surefoot_wire::notice::Route;
@@ -14,13 +13,13 @@ use surefoot_wire::{Claims, Entropy, Key, Keyring, Kind, MAX_PACKET_BYTES, Shard
 
 use crate::cluster::player::Player;
 use crate::cluster::toy::TOY;
-use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, ports, relay_keys};
+use crate::cluster::{Cluster, Datagram, SECRET, SERVERS, ports};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::overload::press;
 use crate::paths::outrun;
 
 /// Whether the way up is cut, and whether the way down is.
-const WAYS: [(bool, bool); 3] = [(true, false), (false, true), (true, true)];
+pub const WAYS: [(bool, bool); 3] = [(true, false), (false, true), (true, true)];
 
 pub fn assert_short(pause: u32) {
     assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
@@ -37,7 +36,7 @@ fn cut_from_players(cluster: &mut Cluster, servers: &[usize]) {
 }
 
 /// Plays for three seconds while the first player alone is cut off. Returns its longest pause.
-fn play_cut_off(cluster: &mut Cluster, servers: &[usize], (up, down): (bool, bool)) -> u32 {
+pub fn play_cut_off(cluster: &mut Cluster, servers: &[usize], (up, down): (bool, bool)) -> u32 {
     let endpoints = Vec::from_iter(servers.iter().map(|it| ports(*it).players));
     let player = cluster.players[0].address;
     cluster.players[0].deaf_to = if down { endpoints.clone() } else { Vec::new() };
@@ -232,7 +231,10 @@ fn one_account_cannot_flood_the_link_to_its_leader() {
 
 /// Adds players until there are `count`.
 fn crowd(count: u8) -> Cluster {
-    let mut cluster = warmed_up();
+    crowd_in(warmed_up(), count)
+}
+
+fn crowd_in(mut cluster: Cluster, count: u8) -> Cluster {
     let now = cluster.now;
     cluster.players.extend((2..count).map(|number| Player::new(now, number)));
     cluster.run(200);
@@ -382,6 +384,29 @@ fn all_of_a_workers_players_can_be_carried_at_once() {
     assert!(workers.all(|it| it.counters().dropped[Dropped::CarriedTooMuch] == 0));
 }
 
+/// Any client can have whole states, by confirming none. Here the setting gives them to all.
+#[test]
+fn carried_replies_keep_to_their_shares_and_starve_nobody() {
+    let settings = Settings { replies: Replies::Whole, ..Settings::default() };
+    let mut cluster = crowd_in(Cluster::playing_with(settings), 250);
+    // The shard cannot move, so they stay carried.
+    cluster.coordinator_is_down = true;
+    let leader = cluster.leader();
+    longest_pause(&mut cluster, 3 * SECOND, |it| cut_from_players(it, &[leader]));
+    let (before, mut bytes) = (Vec::from_iter((0..250).map(|it| cluster.confirmed(it))), 0);
+    for _ in 0..SECOND {
+        cut_from_players(&mut cluster, &[leader]);
+        cluster.players.iter_mut().for_each(|it| it.heard.clear());
+        cluster.run(1);
+        bytes += cluster.players.iter().map(|it| it.heard.len()).sum::<usize>();
+    }
+    assert!(bytes <= 250 * 4_800 + 550_000, "{bytes} bytes were carried back in a second");
+    for (player, before) in before.into_iter().enumerate() {
+        assert!(cluster.confirmed(player).unwrap().since(before.unwrap()) >= 95);
+        assert_eq!(cluster.players[player].audit.findings().violations, []);
+    }
+}
+
 /// A stranger's copies of the first player's packets reach the followers `lead` passes before the
 /// originals. If it `passes_on`, it sends the player its challenges. Returns the player's longest pause.
 fn play_outrun(
@@ -517,72 +542,4 @@ fn replays_from_a_carried_players_own_address_do_not_spend_its_limit() {
         (0..20).for_each(|_| it.from_players.extend(seen.clone()));
     });
     assert!(pause < 5 && cluster.count(Count::Carried) - before <= 101);
-}
-
-/// Puts a new player first, and returns its relay.
-fn add_relayed_player(cluster: &mut Cluster) -> std::cell::RefCell<Relay<()>> {
-    let seeds = (0..SERVERS).map(|it| ports(it).players).collect();
-    let (limits, shape) = (Limits::default(), Shape::default());
-    let setup = Setup { keys: relay_keys(), seeds, limits, shape };
-    let relay = std::cell::RefCell::new(Relay::new(cluster.now, setup, [9; 32]));
-    let mut player = Player::new(cluster.now, 2);
-    (player.token.relayed, player.token.endpoints) = (true, vec![([192, 0, 2, 9], 1).into()]);
-    player.log_in_again(cluster.now);
-    cluster.players.insert(0, player);
-    relay
-}
-
-/// A pass in which the first player's packets go through `relay`, which is cut off from `server`.
-fn relay_pass(cluster: &mut Cluster, relay: &mut Relay<()>, server: usize, way: (bool, bool)) {
-    let (address, cut) = (SocketAddr::from(([192, 0, 2, 9], 1)), ports(server).players);
-    let (now, player) = (cluster.now, &mut cluster.players[0]);
-    for Datagram { from, mut bytes, .. } in cluster.to_strangers.drain(..) {
-        if !(way.1 && from == cut) {
-            relay.handle_server(now, from, &mut bytes, |(), it| player.hear(now, address, it));
-        }
-    }
-    let sent = Vec::from_iter(cluster.from_players.extract_if(.., |it| it.from == player.address));
-    let mut send = |to, bytes: &[u8]| {
-        let bundle = Datagram { from: address, to, bytes: bytes.into() };
-        cluster.from_players.extend((!(way.0 && to == cut)).then_some(bundle));
-    };
-    sent.iter().for_each(|it| relay.handle_player(now, (), &it.bytes, &mut send));
-    relay.end_pass(now, send);
-}
-
-#[test]
-fn a_relay_goes_round_a_leader_that_it_cannot_reach_and_then_back() {
-    for way in WAYS {
-        let mut cluster = warmed_up();
-        let (leader, placement) = (cluster.leader(), cluster.placement.clone());
-        let relay = add_relayed_player(&mut cluster);
-        // The first cut meets a login, and the second a player.
-        for way in [way, (false, false), way, (false, false)] {
-            let pass = |it: &mut Cluster| relay_pass(it, &mut relay.borrow_mut(), leader, way);
-            assert_short(longest_pause(&mut cluster, 3 * SECOND, pass));
-            let carried = cluster.count(Count::Carried);
-            assert!(longest_pause(&mut cluster, SECOND, pass) < 5);
-            assert_eq!(cluster.count(Count::Carried) > carried, way.0 || way.1);
-        }
-        assert_eq!(cluster.placement, placement);
-    }
-}
-
-/// The first follower has missed one write of the placement. The second could carry.
-#[test]
-#[should_panic(expected = "blind-carrier")]
-fn a_relay_that_cannot_reach_a_leader_goes_round_a_follower_that_lacks_the_coordinator_too() {
-    let mut cluster = warmed_up();
-    let set @ [leader, blind, _] = members(&cluster);
-    (cluster.lacks_coordinator[blind], cluster.proposes_in_vain[blind]) = (true, true);
-    cluster.placement.0.0 += 1;
-    let relay = add_relayed_player(&mut cluster);
-    let mut play = |way| {
-        let pass = |it: &mut Cluster| relay_pass(it, &mut relay.borrow_mut(), leader, way);
-        longest_pause(&mut cluster, 5 * SECOND, pass)
-    };
-    assert_short(play((false, false)));
-    let pause = play((true, true));
-    assert_eq!(members(&cluster), set);
-    assert!(pause <= 2 * SECOND, "blind-carrier: a pause of {pause} passes");
 }

@@ -44,7 +44,6 @@ fn a_replayed_answer_keeps_no_login_out() {
 
 /// The next cluster is up a second after the last Redirect, at the same addresses.
 #[test]
-#[should_panic(expected = "slow-carried-login")]
 fn a_login_that_must_be_carried_gets_into_the_next_cluster_at_once() {
     let mut cluster = warmed_up();
     let endpoints = members(&cluster).map(|it| ports(it).players);
@@ -55,7 +54,31 @@ fn a_login_that_must_be_carried_gets_into_the_next_cluster_at_once() {
         it.from_players.retain(|it| (it.from, it.to) != (address, endpoints[0]))
     });
     assert!(wait < 10 * SECOND, "it never got in");
-    assert!(wait <= 2 * SECOND, "slow-carried-login: a wait of {wait} passes");
+    assert!(wait <= 2 * SECOND, "a wait of {wait} passes");
+}
+
+/// The old route's version may seem earlier or later by its low byte, and its servers may be gone.
+#[test]
+fn a_login_that_must_be_carried_is_quick_whatever_route_it_has_kept() {
+    let gone = Vec::from_iter((7..10).map(|it| SocketAddr::from(([127, 0, 0, it], 1))));
+    for (version, gap) in
+        [1_000, 1_100].into_iter().flat_map(|it| [10, 100, 280, 400].map(|gap| (it, gap)))
+    {
+        for is_gone in [false, true] {
+            let mut cluster = warmed_up();
+            let endpoints = members(&cluster).map(|it| ports(it).players);
+            let old = if is_gone { gone.clone() } else { endpoints.into() };
+            answer_a_newcomer(&mut cluster, redirect(version, old));
+            let address = cluster.players[0].address;
+            longest_pause(&mut cluster, gap, |it| it.from_players.retain(|it| it.from != address));
+            let wait = longest_pause(&mut cluster, 6 * SECOND, |it| {
+                it.from_players.retain(|it| (it.from, it.to) != (address, endpoints[0]))
+            });
+            // Each dead endpoint takes a try of up to 0.6 s.
+            let most = 2 * SECOND + if is_gone { 60 } else { 0 };
+            assert!(wait <= most, "a wait of {wait} passes with {version}, {gap} and {is_gone}");
+        }
+    }
 }
 
 /// The first Join has earned a Redirect, and the stranger's replays reach the leader before the second.

@@ -1,0 +1,97 @@
+//! Relays that cannot reach a leader, and followers that have missed a change.
+
+use std::net::SocketAddr;
+
+use surefoot_node::counters::Count;
+use surefoot_relay::{Limits, Relay, Setup, Shape};
+
+use crate::carrying::{WAYS, assert_short, play_cut_off, warmed_up};
+use crate::cluster::player::Player;
+use crate::cluster::{Cluster, Datagram, SERVERS, ports, relay_keys};
+use crate::lasting_faults::{SECOND, longest_pause, members};
+
+/// Puts a new player first, and returns its relay.
+fn add_relayed_player(cluster: &mut Cluster) -> std::cell::RefCell<Relay<()>> {
+    let seeds = (0..SERVERS).map(|it| ports(it).players).collect();
+    let (limits, shape) = (Limits::default(), Shape::default());
+    let setup = Setup { keys: relay_keys(), seeds, limits, shape };
+    let relay = std::cell::RefCell::new(Relay::new(cluster.now, setup, [9; 32]));
+    let mut player = Player::new(cluster.now, 2);
+    (player.token.relayed, player.token.endpoints) = (true, vec![([192, 0, 2, 9], 1).into()]);
+    player.log_in_again(cluster.now);
+    cluster.players.insert(0, player);
+    relay
+}
+
+/// A pass in which the first player's packets go through `relay`, which is cut off from `server`.
+fn relay_pass(cluster: &mut Cluster, relay: &mut Relay<()>, server: usize, way: (bool, bool)) {
+    let (address, cut) = (SocketAddr::from(([192, 0, 2, 9], 1)), ports(server).players);
+    let (now, player) = (cluster.now, &mut cluster.players[0]);
+    for Datagram { from, mut bytes, .. } in cluster.to_strangers.drain(..) {
+        if !(way.1 && from == cut) {
+            relay.handle_server(now, from, &mut bytes, |(), it| player.hear(now, address, it));
+        }
+    }
+    let sent = Vec::from_iter(cluster.from_players.extract_if(.., |it| it.from == player.address));
+    let mut send = |to, bytes: &[u8]| {
+        let bundle = Datagram { from: address, to, bytes: bytes.into() };
+        cluster.from_players.extend((!(way.0 && to == cut)).then_some(bundle));
+    };
+    sent.iter().for_each(|it| relay.handle_player(now, (), &it.bytes, &mut send));
+    relay.end_pass(now, send);
+}
+
+#[test]
+fn a_relay_goes_round_a_leader_that_it_cannot_reach_and_then_back() {
+    for way in WAYS {
+        let mut cluster = warmed_up();
+        let (leader, placement) = (cluster.leader(), cluster.placement.clone());
+        let relay = add_relayed_player(&mut cluster);
+        // The first cut meets a login, and the second a player.
+        for way in [way, (false, false), way, (false, false)] {
+            let pass = |it: &mut Cluster| relay_pass(it, &mut relay.borrow_mut(), leader, way);
+            assert_short(longest_pause(&mut cluster, 3 * SECOND, pass));
+            let carried = cluster.count(Count::Carried);
+            assert!(longest_pause(&mut cluster, SECOND, pass) < 5);
+            assert_eq!(cluster.count(Count::Carried) > carried, way.0 || way.1);
+        }
+        assert_eq!(cluster.placement, placement);
+    }
+}
+
+/// The first follower has missed one write of the placement. The second could carry.
+#[test]
+fn a_relay_that_cannot_reach_a_leader_goes_round_a_follower_that_lacks_the_coordinator_too() {
+    let mut cluster = warmed_up();
+    let set @ [leader, blind, _] = members(&cluster);
+    (cluster.lacks_coordinator[blind], cluster.proposes_in_vain[blind]) = (true, true);
+    cluster.placement.0.0 += 1;
+    let relay = add_relayed_player(&mut cluster);
+    let mut play = |way| {
+        let pass = |it: &mut Cluster| relay_pass(it, &mut relay.borrow_mut(), leader, way);
+        longest_pause(&mut cluster, 5 * SECOND, pass)
+    };
+    assert_short(play((false, false)));
+    let pause = play((true, true));
+    assert_eq!(members(&cluster), set);
+    assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
+}
+
+#[test]
+fn a_follower_that_has_missed_a_change_carries_a_login_and_its_player() {
+    for is_relayed in [false, true] {
+        let mut cluster = warmed_up();
+        let [leader, blind, other] = members(&cluster);
+        (cluster.lacks_coordinator[blind], cluster.proposes_in_vain[blind]) = (true, true);
+        cluster.placement.0.0 += 1;
+        if is_relayed {
+            let relay = add_relayed_player(&mut cluster);
+            assert_short(longest_pause(&mut cluster, 5 * SECOND, |it| {
+                relay_pass(it, &mut relay.borrow_mut(), leader, (true, true))
+            }));
+        } else {
+            cluster.players.insert(0, Player::new(cluster.now, 2));
+            assert_short(play_cut_off(&mut cluster, &[leader, other], (true, true)));
+        }
+    }
+}
