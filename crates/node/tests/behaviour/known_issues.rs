@@ -280,3 +280,25 @@ fn a_stranger_cannot_keep_the_replies_of_a_player_who_is_cut_off_from_its_leader
     });
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
 }
+
+/// The leader hands over before it has found its followers stuck, so its heir must pull the log's end.
+#[test]
+#[should_panic(expected = "large-packets")]
+fn a_handover_ends_although_the_leaders_link_drops_full_datagrams() {
+    let mut cluster = Cluster::playing();
+    cluster.run(100);
+    let (leader, before) = (cluster.leader(), cluster.confirmed(1).unwrap());
+    let bad = ports(leader);
+    // Enough at once to fill a datagram.
+    for key in 0..40 {
+        cluster.ask(Request::Command { session: SessionId(0), key, bytes: [0; _] });
+    }
+    cluster.servers[leader].worker.as_mut().unwrap().drain();
+    for _ in 0..300 {
+        let crosses = |it: &Datagram| it.from == bad.players || it.to == bad.peers;
+        cluster.to_peers.retain(|it| it.bytes.len() <= 1_200 || !crosses(it));
+        cluster.run(1);
+    }
+    let made = cluster.confirmed(1).unwrap().since(before);
+    assert!(made >= 100, "large-packets: it is stuck");
+}
