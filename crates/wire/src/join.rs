@@ -136,7 +136,15 @@ pub enum Answer {
     Challenge { shard: ShardId, cookie: Cookie },
     /// The login is saved. The stamp gives the [`connection_key`]. `follows_loss` is whether the
     /// player has crossed an accepted loss or a restore, and no client has shown that it knows.
-    Welcome { shard: ShardId, slot: Slot, stamp: Stamp, route: Route, follows_loss: bool },
+    /// `has_proofs` is whether its States have room for a [`Proof`](crate::proof::Proof).
+    Welcome {
+        shard: ShardId,
+        slot: Slot,
+        stamp: Stamp,
+        route: Route,
+        follows_loss: bool,
+        has_proofs: bool,
+    },
     /// Not now, for this reason.
     Refused { why: Refusal, retry_after: Duration },
     /// The login that the request resumes has been ended, and its notice was missed.
@@ -324,13 +332,16 @@ impl Answer {
                     out.put_u16(shard.0);
                     Cookie::write(out, *cookie);
                 }
-                Answer::Welcome { shard, slot, stamp, route, follows_loss } => {
+                Answer::Welcome { shard, slot, stamp, route, follows_loss, has_proofs } => {
                     out.put_u8(3);
                     out.put_u16(shard.0);
                     out.put_u16(slot.0);
                     stamp.write(out);
                     route.write(out);
-                    if *follows_loss {
+                    if *follows_loss || *has_proofs {
+                        out.put_u8((*follows_loss).into());
+                    }
+                    if *has_proofs {
                         out.put_u8(1);
                     }
                 }
@@ -356,6 +367,7 @@ impl Answer {
                 stamp: Stamp::read(body)?,
                 route: Route::read(body)?,
                 follows_loss: body.u8() == Ok(1),
+                has_proofs: body.u8() == Ok(1),
             },
             4 => Answer::Refused {
                 why: Refusal::read(body)?,

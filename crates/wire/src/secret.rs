@@ -64,6 +64,11 @@ impl Keyring {
         self.0[0]
     }
 
+    /// Every key, for what does not name its own.
+    pub fn all(&self) -> impl Iterator<Item = Key> {
+        self.0.iter().map(|(_, key)| *key)
+    }
+
     /// The key to open with.
     pub fn find(&self, id: KeyId) -> Option<Key> {
         self.0.iter().find(|(other, _)| *other == id).map(|(_, key)| *key)

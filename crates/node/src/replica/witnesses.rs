@@ -1,36 +1,55 @@
-//! What the players' clients say of a replica that has no leader.
+//! What the players' clients say of how far a shard had got.
 //!
-//! The floor trails the log by a second, but each client holds the last tick that it was confirmed,
-//! and names it in the probes that it sends to every replica. A client can lie, so one is not enough.
+//! The floor trails the log by a second, but each client holds the proof from its last state, and
+//! returns it in the probes that it sends to every replica. One is enough, since none can forge it.
+//!
+//! A client that was given no proofs can only name the last tick that it was confirmed, and can lie.
 
 use std::collections::BTreeSet;
 
-use surefoot_game::SessionId;
+use surefoot_game::{Era, SessionId};
 
 use crate::state::log::Position;
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
-    /// Where the replica's log ended when they spoke.
+    /// The latest era of which there is a proof, and the furthest that its log is proven committed.
+    proven: (Era, Position),
+    /// Where the replica's log ended when the rest spoke.
     position: Position,
-    /// Those who hold a later state than the replica, and those who do not.
+    /// Those without proofs who name a later state than the replica has, and those who do not.
     ahead: BTreeSet<SessionId>,
     level: BTreeSet<SessionId>,
+    /// Whether a client that is given proofs is waiting too. It would show old disks for what they
+    /// are, so the others are not needed, and may be cheats who pose as older clients.
+    has_better: bool,
 }
 
 impl Witnesses {
-    pub fn hear(&mut self, position: Position, session: SessionId, is_ahead: bool) {
+    pub fn note_proven(&mut self, era: Era, committed: Position) {
+        self.proven = self.proven.max((era, committed));
+    }
+
+    /// What an earlier era committed may have been given up.
+    pub fn proven_in(&self, era: Era) -> Position {
+        if self.proven.0 == era { self.proven.1 } else { Position::default() }
+    }
+
+    /// `is_ahead` is `None` for a client that is given proofs, whose bare word is worth nothing.
+    pub fn hear(&mut self, position: Position, session: SessionId, is_ahead: Option<bool>) {
         if position != self.position {
-            *self = Witnesses { position, ..Witnesses::default() };
+            *self = Witnesses { proven: self.proven, position, ..Witnesses::default() };
         }
-        let Witnesses { ahead, level, .. } = self;
+        let Witnesses { ahead, level, has_better, .. } = self;
+        let Some(is_ahead) = is_ahead else { return *has_better = true };
         let (to, from) = if is_ahead { (ahead, level) } else { (level, ahead) };
         to.insert(session);
         from.remove(&session);
     }
 
-    /// Whether most of them were confirmed more than a log that ends at `position` holds.
+    /// Whether most of those without proofs, and at least two, say that they were confirmed more
+    /// than a log that ends at `position` holds.
     pub fn contradict(&self, position: Position) -> bool {
-        position == self.position && self.ahead.len() > self.level.len().max(1)
+        position == self.position && !self.has_better && self.ahead.len() > self.level.len().max(1)
     }
 }

@@ -19,6 +19,8 @@ pub(crate) struct Login {
     pub from: PlayerAddress,
     pub claims: Claims,
     pub echo: Echo,
+    /// The version that its client speaks.
+    pub protocol: u16,
     pub cookie: Option<Cookie>,
     /// The stamp of the client's last welcome, if it is logging in again by itself.
     pub resumes: Option<Stamp>,

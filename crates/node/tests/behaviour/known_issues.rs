@@ -9,7 +9,6 @@ use surefoot_node::map;
 use surefoot_node::settings::Settings;
 use surefoot_node::status::{Condition, StoreHealth};
 use surefoot_wire::Kind;
-use surefoot_wire::input::Report;
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports, record};
@@ -20,15 +19,16 @@ use crate::losses::accept_loss;
 use crate::lossy_links::lose;
 use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
 use crate::store::{command, commands, salvage};
+use crate::witnesses::{add_older_clients, resumes_despite_two_cheats};
 
-/// The one player who is online cannot be told from a cheat.
+/// No client comes back, so the servers hold the same bytes as after a crash at the time of the copy.
 #[test]
 #[should_panic(expected = "two-old-disks")]
-fn disks_that_go_back_by_less_than_a_second_are_noticed_without_two_witnesses() {
+fn disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness() {
     let mut cluster = saving_to_disk();
-    cluster.players.truncate(1);
     let placement = cluster.placement.clone();
     lose_the_time_since_a_floor(&mut cluster);
+    cluster.players.clear();
     (0..3).for_each(|_| cluster.run(200));
     assert!(cluster.placement == placement, "two-old-disks: the shard goes on from the copies");
 }
@@ -64,29 +64,14 @@ fn brief_complaints_of_many_players_do_not_leave_one_server_with_every_shard() {
     assert!(fit > 1, "turned-out-in-turn: all is well, and only one server takes shards");
 }
 
-/// The disks are the latest, and the two accounts name a tick that they were never confirmed.
+/// They send what two honest clients of version 4 would send to old disks.
 #[test]
 #[should_panic(expected = "false-witnesses")]
-fn two_cheats_cannot_stall_a_shard_whose_disks_are_the_latest() {
+fn two_cheats_who_pose_as_older_clients_and_are_alone_cannot_stall_a_shard() {
     let mut cluster = saving_to_disk();
-    cluster.players.push(Player::new(cluster.now, 2));
-    cluster.run(100);
-    let mut cheats = cluster.players.split_off(1);
-    (0..SERVERS).for_each(|server| cluster.start(server));
-    cluster.to_peers.clear();
-    let before = cluster.confirmed(0).unwrap();
-    let report = Report { confirmed: Some(before + 30), ..Report::default() };
-    for _ in 0..60 {
-        for server in 0..SERVERS {
-            for cheat in &mut cheats {
-                let (from, to, mut bytes) = (cheat.address, ports(server).players, Vec::new());
-                cheat.client.uplink().unwrap().write_probe(&report, [], &mut bytes);
-                cluster.from_players.push(Datagram { from, to, bytes });
-            }
-        }
-        cluster.run(10);
-    }
-    assert!(cluster.confirmed(0).unwrap() > before + 100, "false-witnesses: the shard stalls");
+    cluster.players.clear();
+    add_older_clients(&mut cluster, [2, 3]);
+    assert!(resumes_despite_two_cheats(&mut cluster, &[]), "false-witnesses: the shard stalls");
 }
 
 /// A reply is late if it trails that of a clean cluster by over two passes, which are 20 ms.

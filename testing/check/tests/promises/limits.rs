@@ -169,5 +169,6 @@ fn whole(account: Account, marks: Vec<Mark>, payload: &[u8]) -> Reply<'_> {
         since: None,
         payload,
         digest: None,
+        proof: None,
     }
 }

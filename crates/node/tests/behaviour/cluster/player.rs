@@ -6,8 +6,9 @@ use std::time::Duration;
 use surefoot_check::{Audit, Checker, ClientId, Profile, Sent};
 use surefoot_client::{Client, Event};
 use surefoot_game::{Playtest, SessionId, Time};
+use surefoot_wire::join::Request;
 use surefoot_wire::state::Form;
-use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
+use surefoot_wire::{Claims, Entropy, Key, Keyring, Kind, OLDEST_PROTOCOL_VERSION, Token};
 
 use super::toy::{DRIFTS, TOY, Toy};
 use super::{SECRET, SERVERS, UNIX_MS, ports};
@@ -19,6 +20,8 @@ pub struct Player {
     pub audit: Audit<Toy>,
     /// Whether the client's steps come out wrong.
     pub drifts: bool,
+    /// Whether its Joins name the oldest version of the protocol.
+    pub is_older: bool,
     /// If set, it sends this for every tick.
     pub input: Option<[u8; 3]>,
     /// If set, what it is sent is kept here, and not heard.
@@ -37,6 +40,7 @@ pub struct Player {
     pub clock_lag: Duration,
     checker: Checker<Toy>,
     id: ClientId,
+    entropy: Entropy,
 }
 
 impl Player {
@@ -58,6 +62,7 @@ impl Player {
             client,
             audit,
             drifts: false,
+            is_older: false,
             input: None,
             held: None,
             deaf_to: Vec::new(),
@@ -68,6 +73,7 @@ impl Player {
             clock_lag: Duration::ZERO,
             checker,
             id: 0,
+            entropy: Entropy::new([!number; 32]),
         }
     }
 
@@ -96,6 +102,15 @@ impl Player {
         DRIFTS.set(false);
         let mut packet = Vec::new();
         while let Some(to) = self.client.poll_transmit(now, &mut packet) {
+            if self.is_older && Kind::of(&packet) == Ok(Kind::Join) {
+                let request = Request {
+                    protocol: OLDEST_PROTOCOL_VERSION,
+                    ..Request::read(&packet).unwrap()
+                };
+                let body = Request::open(&mut packet, &self.token.key).unwrap();
+                packet.clear();
+                request.write(body, &self.token.key, &mut self.entropy, &mut packet);
+            }
             send(to, std::mem::take(&mut packet));
         }
     }

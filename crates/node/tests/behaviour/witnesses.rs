@@ -1,0 +1,227 @@
+//! What clients can prove, or only claim, of a shard that starts again from its disks.
+
+use surefoot_game::Era;
+use surefoot_node::settings::{Keys, Saved, Settings};
+use surefoot_wire::input::Report;
+use surefoot_wire::proof::Proof;
+use surefoot_wire::{Epoch, Secret};
+
+use crate::cluster::player::Player;
+use crate::cluster::{CLUSTER_ID, Cluster, Datagram, SECRET, SERVERS, ports};
+use crate::disks::{
+    assert_stalled, crash_onto_older_disks, lose_the_time_since_a_floor, run_past_a_floor,
+    saving_to_disk,
+};
+use crate::losses::accept_loss;
+
+/// Adds players whose clients speak version 4.
+pub fn add_older_clients(cluster: &mut Cluster, numbers: [u8; 2]) {
+    for number in numbers {
+        let mut player = Player::new(cluster.now, number);
+        player.is_older = true;
+        cluster.players.push(player);
+    }
+    cluster.run(100);
+}
+
+/// The proof that the player's client returns once it hears nothing.
+fn proof_of(cluster: &mut Cluster, player: usize) -> Option<Proof> {
+    cluster.players[player].held = Some(Vec::new());
+    let (from, mut proof) = (cluster.players[player].address, None);
+    for _ in 0..30 {
+        cluster.run(1);
+        for sent in cluster.from_players.iter_mut().filter(|it| it.from == from) {
+            proof = proof.or(Proof::split_probe(&mut sent.bytes).1);
+        }
+    }
+    cluster.players[player].held = None;
+    cluster.run(30);
+    proof
+}
+
+/// Every server crashes, and keeps its disk. The last two players then name a tick that they were
+/// never confirmed, and show these proofs. Returns whether the shard is taken over in spite of them.
+pub fn resumes_despite_two_cheats(cluster: &mut Cluster, proofs: &[Proof]) -> bool {
+    let confirmed = cluster.confirmed(cluster.players.len() - 1).unwrap();
+    let mut cheats = cluster.players.split_off(cluster.players.len() - 2);
+    let placement = cluster.placement.clone();
+    crash_onto_older_disks(cluster, 0, |_| {});
+    let report = Report { confirmed: Some(confirmed + 3_000), ..Report::default() };
+    for _ in 0..60 {
+        for server in 0..SERVERS {
+            for cheat in &mut cheats {
+                for proof in proofs.iter().map(Some).chain([None]) {
+                    let (from, to, mut bytes) = (cheat.address, ports(server).players, Vec::new());
+                    cheat.client.uplink().unwrap().write_probe(&report, [], &mut bytes);
+                    proof.inspect(|it| it.write_after_probe(&mut bytes));
+                    cluster.from_players.push(Datagram { from, to, bytes });
+                }
+            }
+        }
+        cluster.run(10);
+    }
+    assert_eq!(cluster.placement.1.era, placement.1.era, "a loss was made up");
+    cluster.placement.1.active != placement.1.active
+}
+
+fn set_peer_secrets(cluster: &mut Cluster, cluster_id: u64, secrets: &[Secret]) {
+    let keys = Keys::new(cluster_id, &[SECRET], secrets).unwrap();
+    let workers = cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
+    workers.for_each(|it| it.set_keys(keys.clone()));
+}
+
+#[test]
+fn disks_that_go_back_by_less_than_a_second_are_noticed_without_two_witnesses() {
+    let mut cluster = saving_to_disk();
+    cluster.players.truncate(1);
+    let placement = cluster.placement.clone();
+    lose_the_time_since_a_floor(&mut cluster);
+    (0..3).for_each(|_| cluster.run(200));
+    assert!(cluster.placement == placement, "two-old-disks: the shard goes on from the copies");
+}
+
+/// The disks are the latest, and the two accounts name a tick that they were never confirmed.
+#[test]
+fn two_cheats_cannot_stall_a_shard_whose_disks_are_the_latest() {
+    let mut cluster = saving_to_disk();
+    cluster.players.push(Player::new(cluster.now, 2));
+    cluster.run(100);
+    let mut cheats = cluster.players.split_off(1);
+    (0..SERVERS).for_each(|server| cluster.start(server));
+    cluster.to_peers.clear();
+    let before = cluster.confirmed(0).unwrap();
+    let report = Report { confirmed: Some(before + 30), ..Report::default() };
+    for _ in 0..60 {
+        for server in 0..SERVERS {
+            for cheat in &mut cheats {
+                let (from, to, mut bytes) = (cheat.address, ports(server).players, Vec::new());
+                cheat.client.uplink().unwrap().write_probe(&report, [], &mut bytes);
+                cluster.from_players.push(Datagram { from, to, bytes });
+            }
+        }
+        cluster.run(10);
+    }
+    assert!(cluster.confirmed(0).unwrap() > before + 100, "false-witnesses: the shard stalls");
+}
+
+#[test]
+fn a_player_whose_login_the_old_disks_lack_stalls_them() {
+    let mut cluster = saving_to_disk();
+    cluster.players.truncate(1);
+    run_past_a_floor(&mut cluster);
+    crash_onto_older_disks(&mut cluster, 30, |it| it.players = vec![Player::new(it.now, 2)]);
+    assert!(cluster.confirmed(0).is_some());
+    assert_stalled(&mut cluster);
+}
+
+#[test]
+fn a_witness_who_reaches_only_the_oldest_disk_stalls_the_others_too() {
+    for oldest in 0..SERVERS {
+        let mut cluster = saving_to_disk();
+        cluster.players.truncate(1);
+        let copy = cluster.servers[oldest].disk.clone();
+        cluster.run(10);
+        lose_the_time_since_a_floor(&mut cluster);
+        cluster.servers[oldest].disk = copy;
+        cluster.start(oldest);
+        let placement = cluster.placement.clone();
+        for _ in 0..600 {
+            cluster.from_players.retain(|it| it.to == ports(oldest).players);
+            cluster.run(1);
+        }
+        assert_eq!(cluster.placement, placement);
+    }
+}
+
+#[test]
+fn cheats_who_are_alone_cannot_stall_a_shard_with_a_true_proof_or_an_altered_one() {
+    let mut cluster = saving_to_disk();
+    let proof = proof_of(&mut cluster, 0).unwrap();
+    let proofs = [
+        proof,
+        Proof { committed: u64::MAX, ..proof },
+        Proof { epoch: Epoch(proof.epoch.0 + 1), ..proof },
+        Proof { era: Era(1), committed: u64::MAX, ..proof },
+    ];
+    assert!(resumes_despite_two_cheats(&mut cluster, &proofs));
+}
+
+#[test]
+fn a_proof_from_another_cluster_with_the_same_secrets_stalls_nothing() {
+    let mut other = saving_to_disk();
+    set_peer_secrets(&mut other, CLUSTER_ID + 1, &[SECRET]);
+    (0..3).for_each(|_| other.run(200));
+    let proof = proof_of(&mut other, 0).unwrap();
+    assert!(resumes_despite_two_cheats(&mut saving_to_disk(), &[proof]));
+}
+
+#[test]
+fn a_proof_of_what_an_operator_has_given_up_stalls_nothing() {
+    let mut cluster = saving_to_disk();
+    let old = cluster.servers.each_ref().map(|server| server.disk.clone());
+    (0..5).for_each(|_| cluster.run(200));
+    let proof = proof_of(&mut cluster, 0).unwrap();
+    for (server, disk) in old.into_iter().enumerate() {
+        cluster.servers[server].disk = disk;
+        cluster.start(server);
+    }
+    assert_stalled(&mut cluster);
+    accept_loss(&mut cluster);
+    cluster.run_until(|it| it.players.iter().all(|player| player.losses == 1));
+    cluster.run(100);
+    assert!(resumes_despite_two_cheats(&mut cluster, &[proof]));
+}
+
+#[test]
+fn a_proof_outlasts_a_rotation_of_the_secret_that_made_it() {
+    let mut cluster = saving_to_disk();
+    lose_the_time_since_a_floor(&mut cluster);
+    set_peer_secrets(&mut cluster, CLUSTER_ID, &[Secret([8; 32]), SECRET]);
+    assert_stalled(&mut cluster);
+}
+
+#[test]
+fn a_cluster_that_saves_to_memory_gives_no_proofs() {
+    assert_eq!(proof_of(&mut Cluster::playing(), 0), None);
+}
+
+#[test]
+fn a_client_with_proofs_plays_on_when_the_cluster_changes_to_saving_to_memory() {
+    let mut cluster = saving_to_disk();
+    cluster.settings.saved = Saved::Memory;
+    (0..SERVERS).for_each(|server| cluster.stop(server));
+    (0..SERVERS).for_each(|server| cluster.start(server));
+    let (before, key) =
+        (cluster.confirmed(0).unwrap(), cluster.players[0].client.uplink().unwrap().key);
+    cluster.run_until(|it| it.confirmed(0).unwrap() > before + 300);
+    assert_eq!(cluster.players[0].client.uplink().unwrap().key, key, "it had to log in again");
+    assert_eq!(cluster.players[0].audit.findings().violations, []);
+}
+
+#[test]
+fn two_older_clients_still_stall_old_disks() {
+    let mut cluster = saving_to_disk();
+    cluster.players.clear();
+    add_older_clients(&mut cluster, [2, 3]);
+    assert_eq!(proof_of(&mut cluster, 0), None);
+    lose_the_time_since_a_floor(&mut cluster);
+    assert_stalled(&mut cluster);
+}
+
+#[test]
+fn cheats_who_pose_as_older_clients_stall_nothing_beside_one_client_with_proofs() {
+    let mut cluster = saving_to_disk();
+    cluster.players.truncate(1);
+    add_older_clients(&mut cluster, [2, 3]);
+    assert!(resumes_despite_two_cheats(&mut cluster, &[]));
+}
+
+#[test]
+fn cheats_who_are_alone_stall_nothing_if_older_clients_are_not_believed() {
+    let settings =
+        Settings { saved: Saved::Disk, believe_older_clients: false, ..Settings::default() };
+    let mut cluster = Cluster::playing_with(settings);
+    cluster.players.clear();
+    add_older_clients(&mut cluster, [2, 3]);
+    assert!(resumes_despite_two_cheats(&mut cluster, &[]));
+}
