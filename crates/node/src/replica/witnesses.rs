@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use surefoot_game::{Era, SessionId};
+use surefoot_wire::Epoch;
 
 use crate::state::log::Position;
 
@@ -15,7 +16,12 @@ use crate::state::log::Position;
 pub(crate) struct Witnesses {
     /// The latest era of which there is a proof, and the furthest that its log is proven committed.
     proven: (Era, Position),
-    /// Where the replica's log ended when the rest spoke.
+    /// What this worker's last takeover from disks took to have never been committed, in which era:
+    /// from the end of the best disk to the start of its own epoch.
+    skipped: Option<(Era, Position, Epoch)>,
+    /// The era in which a proof has shown that to be wrong, too late.
+    pub lost_in: Option<Era>,
+    /// Where the replica's log ended when those without proofs spoke.
     position: Position,
     /// Those without proofs who name a later state than the replica has, and those who do not.
     ahead: BTreeSet<SessionId>,
@@ -28,6 +34,16 @@ pub(crate) struct Witnesses {
 impl Witnesses {
     pub fn note_proven(&mut self, era: Era, committed: Position) {
         self.proven = self.proven.max((era, committed));
+        if self.skipped.is_some_and(|(its, end, epoch)| {
+            its == era && end < committed && committed.epoch < epoch
+        }) {
+            self.lost_in = Some(era);
+        }
+    }
+
+    /// The leader of `epoch` goes on from `end`, on the word of disks.
+    pub fn note_takeover(&mut self, era: Era, end: Position, epoch: Epoch) {
+        self.skipped = Some((era, end, epoch));
     }
 
     /// What an earlier era committed may have been given up.
@@ -38,7 +54,9 @@ impl Witnesses {
     /// `is_ahead` is `None` for a client that is given proofs, whose bare word is worth nothing.
     pub fn hear(&mut self, position: Position, session: SessionId, is_ahead: Option<bool>) {
         if position != self.position {
-            *self = Witnesses { proven: self.proven, position, ..Witnesses::default() };
+            (self.position, self.has_better) = (position, false);
+            self.ahead.clear();
+            self.level.clear();
         }
         let Witnesses { ahead, level, has_better, .. } = self;
         let Some(is_ahead) = is_ahead else { return *has_better = true };

@@ -1,13 +1,15 @@
 //! What clients can prove, or only claim, of a shard that starts again from its disks.
 
-use surefoot_game::Era;
+use surefoot_game::{Era, SessionId};
+use surefoot_node::admin::{Request, Response};
 use surefoot_node::settings::{Keys, Saved, Settings};
 use surefoot_wire::input::Report;
 use surefoot_wire::proof::Proof;
 use surefoot_wire::{Epoch, Secret};
 
 use crate::cluster::player::Player;
-use crate::cluster::{CLUSTER_ID, Cluster, Datagram, SECRET, SERVERS, ports};
+use crate::cluster::{CLUSTER_ID, Cluster, Datagram, PASS, SECRET, SERVERS, ports};
+use crate::damage::answer;
 use crate::disks::{
     assert_stalled, crash_onto_older_disks, lose_the_time_since_a_floor, run_past_a_floor,
     saving_to_disk,
@@ -224,4 +226,77 @@ fn cheats_who_are_alone_stall_nothing_if_older_clients_are_not_believed() {
     cluster.players.clear();
     add_older_clients(&mut cluster, [2, 3]);
     assert!(resumes_despite_two_cheats(&mut cluster, &[]));
+}
+
+#[test]
+fn a_witness_who_comes_after_the_takeover_has_every_player_told_of_the_loss() {
+    for away_for in [200, 1_000] {
+        let mut cluster = saving_to_disk();
+        lose_the_time_since_a_floor(&mut cluster);
+        let (late, gone) = (cluster.players.pop().unwrap(), cluster.players.pop().unwrap());
+        (0..away_for).for_each(|_| cluster.run(1));
+        assert_eq!(cluster.placement.1.era, Era(0));
+        cluster.players.push(late);
+        (0..2).for_each(|_| cluster.run(200));
+        let era = cluster.placement.1.era;
+        assert!(era > Era(0) && cluster.confirmed(0).unwrap().era() == era, "{away_for}");
+        assert!(cluster.players[0].losses > 0);
+
+        // The other player's new client holds nothing by which it could notice.
+        cluster.players.push(gone);
+        cluster.players[1].log_in_again(cluster.now);
+        cluster.run(200);
+        assert_eq!((cluster.players[1].losses, cluster.placement.1.era), (1, era));
+    }
+}
+
+#[test]
+fn a_witness_who_comes_after_a_takeover_from_the_latest_disks_changes_nothing() {
+    for passes in 0..10 {
+        let mut cluster = saving_to_disk();
+        crash_onto_older_disks(&mut cluster, 0, |_| {});
+        let late = std::mem::take(&mut cluster.players);
+        cluster.run(150 + 10 * passes);
+        cluster.players = late;
+        (0..2).for_each(|_| cluster.run(200));
+        assert_eq!((cluster.placement.1.era, cluster.players[0].losses), (Era(0), 0));
+    }
+}
+
+#[test]
+fn old_disks_that_lack_a_confirmed_change_stall_the_shard_without_any_witness() {
+    let session = SessionId(0);
+    for request in [
+        Request::Command { session, key: 1, bytes: [0; _] },
+        Request::Kick { session },
+        Request::Delete { session, key: 1 },
+    ] {
+        let mut cluster = saving_to_disk();
+        run_past_a_floor(&mut cluster);
+        let copies = cluster.servers.each_ref().map(|server| server.disk.clone());
+        let asked_at = cluster.now;
+        let response = answer(&mut cluster, request);
+        assert!(matches!(response, Response::Commanded(..) | Response::Done));
+        assert!(cluster.now - asked_at <= 10 * PASS, "it waited for the next regular floor");
+        cluster.players.clear();
+        for (server, copy) in copies.into_iter().enumerate() {
+            cluster.servers[server].disk = copy;
+            cluster.start(server);
+        }
+        cluster.to_peers.clear();
+        assert_stalled(&mut cluster);
+    }
+}
+
+#[test]
+fn a_command_waits_only_briefly_for_a_store_that_has_just_gone_and_then_not_at_all() {
+    let mut cluster = saving_to_disk();
+    cluster.store.is_away_for = [true; SERVERS];
+    for (key, most_passes) in [(1, 55), (2, 10)] {
+        let asked_at = cluster.now;
+        let request = Request::Command { session: SessionId(0), key, bytes: [0; _] };
+        assert!(matches!(answer(&mut cluster, request), Response::Commanded(..)));
+        assert!(cluster.now - asked_at <= most_passes * PASS);
+        cluster.run(50);
+    }
 }
