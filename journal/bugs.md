@@ -117,7 +117,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |
 | [`late-replies-move-shards`](bug-late-replies-move-shards.md) | Mended |
 | [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Open |
-| [`false-witnesses`](bug-false-witnesses.md) | Open |
+| [`false-witnesses`](bug-false-witnesses.md) | Partly mended |
 | [`light-loss`](bug-light-loss.md) | Open |
 
 ## Left by the fixes
