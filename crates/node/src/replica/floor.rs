@@ -40,6 +40,10 @@ pub(crate) struct FloorCheck {
 }
 
 impl FloorCheck {
+    pub fn recorded(&self) -> Serial {
+        self.recorded
+    }
+
     pub fn note_recorded(&mut self, floor: Serial) {
         self.recorded = self.recorded.max(floor);
     }

@@ -263,8 +263,9 @@ fn a_witness_who_comes_after_a_takeover_from_the_latest_disks_changes_nothing() 
     }
 }
 
-#[test]
-fn old_disks_that_lack_a_confirmed_change_stall_the_shard_without_any_witness() {
+/// Each request is confirmed within so many passes. Then the disks go back to just before it, and
+/// nobody is waiting.
+fn assert_confirmed_changes_stall_old_disks(most_passes: u32, before: fn(&mut Cluster)) {
     let session = SessionId(0);
     for request in [
         Request::Command { session, key: 1, bytes: [0; _] },
@@ -273,30 +274,45 @@ fn old_disks_that_lack_a_confirmed_change_stall_the_shard_without_any_witness() 
     ] {
         let mut cluster = saving_to_disk();
         run_past_a_floor(&mut cluster);
+        before(&mut cluster);
         let copies = cluster.servers.each_ref().map(|server| server.disk.clone());
         let asked_at = cluster.now;
         let response = answer(&mut cluster, request);
         assert!(matches!(response, Response::Commanded(..) | Response::Done));
-        assert!(cluster.now - asked_at <= 10 * PASS, "it waited for the next regular floor");
+        assert!(cluster.now - asked_at <= most_passes * PASS, "it waited for a regular floor");
         cluster.players.clear();
         for (server, copy) in copies.into_iter().enumerate() {
             cluster.servers[server].disk = copy;
             cluster.start(server);
         }
         cluster.to_peers.clear();
+        cluster.store.is_away_for = [false; SERVERS];
         assert_stalled(&mut cluster);
     }
 }
 
 #[test]
-fn a_command_waits_only_briefly_for_a_store_that_has_just_gone_and_then_not_at_all() {
+fn old_disks_that_lack_a_confirmed_change_stall_the_shard_without_any_witness() {
+    assert_confirmed_changes_stall_old_disks(10, |_| {});
+}
+
+#[test]
+fn so_do_those_that_lack_a_change_which_was_confirmed_while_the_store_was_away() {
+    assert_confirmed_changes_stall_old_disks(15, |it| it.store.is_away_for = [true; SERVERS]);
+    assert_confirmed_changes_stall_old_disks(15, |it| {
+        it.store.is_away_for = [true; SERVERS];
+        it.run(100);
+    });
+}
+
+#[test]
+fn commands_are_confirmed_without_both_the_store_and_the_coordinator() {
     let mut cluster = saving_to_disk();
-    cluster.store.is_away_for = [true; SERVERS];
-    for (key, most_passes) in [(1, 55), (2, 10)] {
+    (cluster.store.is_away_for, cluster.coordinator_is_down) = ([true; SERVERS], true);
+    for (key, most_passes) in [(1, 110), (2, 10)] {
         let asked_at = cluster.now;
         let request = Request::Command { session: SessionId(0), key, bytes: [0; _] };
         assert!(matches!(answer(&mut cluster, request), Response::Commanded(..)));
         assert!(cluster.now - asked_at <= most_passes * PASS);
-        cluster.run(50);
     }
 }
