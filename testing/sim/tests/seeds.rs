@@ -179,3 +179,8 @@ fn no_shard_stalls_however_many_players_end_servers_at_once() {
 fn no_state_of_an_old_connection_follows_a_welcome() {
     check(Fixed::default(), 739_942..739_943);
 }
+
+#[test]
+fn waiting_clients_stall_the_shards_whose_disks_have_gone_back() {
+    check(Fixed { faults: Some(vec![Fault::OldDisks]), ..Fixed::default() }, 0..20);
+}
