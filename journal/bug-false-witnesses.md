@@ -1,28 +1,39 @@
 # `false-witnesses`: two lying accounts stall a shard that recovers from its disks
 
-Open. With `saved = "disk"`, two clients that name a tick which they were never confirmed can make the latest disks seem old.
+Partly mended. It is gone with `node.believe_older_clients = false`. Otherwise two cheats can still pose as clients of protocol 4, in a shard where no newer client is waiting.
 
 ## How it showed
 
-A shard's leader and a follower crash, so the takeover rests on disks. Two accounts, which one person may hold, are most of the shard's waiting clients, and probe with a later tick than the disks have.
+With `saved = "disk"`, a shard's leader and a follower crash, so the takeover rests on disks. Two accounts, which one person may hold, are most of the shard's waiting clients, and probe with a later tick than the disks have.
 The shard stalls, and its log advises `accept-loss`. That loses nothing, but every player is told of a loss.
 
 ## Cause
 
-The fix of [`two-old-disks`](bug-two-old-disks.md) believes most of the waiting clients, if they are at least two. Nothing proves a client's word, since it has every key that its states were sealed with.
+The first fix of [`two-old-disks`](bug-two-old-disks.md) believed most of the waiting clients, if they were at least two. Nothing proved a client's word, since it has every key that its states were sealed with.
+Asking for three witnesses was tried. Two of the node's `disks` then failed, and a third account would have defeated it.
 
-## Attempts
+## Fix
 
-Two honest clients before old disks send the same packets as two cheats before the latest. So each rule that ignores these cheats also rolls some honest players back, and a stall is the lesser harm.
+Each state carries a proof that only servers can make: see [that page](bug-two-old-disks.md#fix), which has the cost too. Its key comes from the `peers` secrets and the cluster's ID.
 
-| Rule | Why not |
+| A cheat tries | What happens |
 | --- | --- |
-| Ask for three witnesses | Tried. This bug's test passed, and two of the node's `disks` failed, because the shard went on from old copies. A third account would also defeat it |
-| Count addresses, not accounts | Not tried. Honest players share addresses, and a cheat can have two |
-| Forget a client's word after a while | Not tried. Cheats can repeat theirs, and honest players who gave up waiting would be rolled back |
+| To name a tick without a proof | Every replica knows from the login that the connection has proofs, and ignores the tick |
+| To alter a proof, or show one of another shard or cluster | The MAC fails |
+| To replay a true proof, its own or another's | It is sent only once it is true, so the latest disks are never behind it |
+| A proof from before an accepted loss | It is of another era, and counts for nothing |
+| To log in as a client of version 4 | Its word counts only while no client with proofs is waiting, and `node.believe_older_clients` is on |
 
-A real fix is a MAC in each state that only servers can make, which the client returns in its probes. That changes every reply and every client, and was not built.
+The first secret makes proofs and any checks them, so they outlast a rotation. A proof whose secret has been removed shows nothing.
+
+## What is left
+
+Two honest clients of version 4 before old disks send the same packets as two cheats who pose as such before the latest. So a cluster that admits version 4 must either stall for the cheats or roll the honest back.
+A stall is the lesser harm, so that is the default. Only a studio knows when it has no such clients any more, and the setting is how it says so.
+
+The price of ignoring posers: two honest older clients no longer stall old disks beside a newer client that has heard nothing since the copy, or that withholds its proof.
 
 ## Tests
 
-The node's `known_issues::two_cheats_cannot_stall_a_shard_whose_disks_are_the_latest` is expected to fail.
+In the node's `witnesses`: `two_cheats_cannot_stall_a_shard_whose_disks_are_the_latest`, which was expected to fail, and a test for each row above. The one for shards is in `settings.rs`.
+`known_issues::two_cheats_who_pose_as_older_clients_and_are_alone_cannot_stall_a_shard` is expected to fail.

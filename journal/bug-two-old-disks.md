@@ -1,6 +1,6 @@
 # `two-old-disks`: old copies of disks were believed together
 
-Partly mended. Disks that go back by less than about a second are still believed, unless clients are waiting.
+Partly mended. Disks that go back by less than about a second are still believed if no client is waiting and the API has confirmed no change since. No takeover can tell that case from a plain crash.
 
 ## How it showed
 
@@ -20,10 +20,17 @@ A takeover whose proof rests on the word of disks first asks whether the store h
 If the store has one, the shard stalls, and the log says why. The question is part of the pre-vote, so such a shard is not claimed over and over.
 Each server also writes its shards' floors to the coordinator every second, in case the store is away or goes back as well. The store's floor covers exactly the rows that an old replica could overwrite.
 
-**The last second is known only to the clients.** One that hears nothing probes every replica, and names the last tick that it was confirmed. A replica says in its answer to a pre-vote or a fence whether most of them, and at least two, are ahead of it (`node/src/replica/witnesses.rs`).
-A takeover by disks listens for 0.4 s, and the shard stalls if even the best disk is contradicted. One client is not enough, since it can name any tick.
+**The last second is known only to the clients,** so each state carries a *proof*: how far the log was committed, with a MAC of that, the epoch, the era, the shard and the cluster.
+A client that hears nothing probes every replica, and returns its newest proof. A replica passes the furthest on in its answer to a pre-vote or a fence (`node/src/replica/witnesses.rs`).
+A takeover by disks listens for 0.4 s, and the shard stalls if one proof is beyond the best disk. [`false-witnesses`](bug-false-witnesses.md) has what cheats can try, and what is done for older clients.
 
-A client that is alone or late notices by itself: its next state counts fillers in ticks where it was confirmed inputs. It reports `ProgressLost`.
+A proof names a place in the log, and not a session's tick, and travels outside the seal. So it counts even if the disks are older than the login, and so lack the session and its key.
+
+**A change waits for the floor** (`node/src/serve/floor_wait.rs`). No client holds a proof of a command, a kick, a deletion or an import that only the API has confirmed. So that answer waits for a write to the store, which is made at once.
+If the store is away or takes over 0.1 s, the floor goes to the coordinator too. Our first version had only the store, and the simulator's seed 45 brought a deleted player back during an outage.
+
+**A witness who comes after the takeover** cannot undo it, since the new history has been confirmed too. The worker that took over remembers which part of the log it skipped. A proof in that part has it log an error and propose a new era.
+Every player of the shard is then told, also those who have left. A client also notices by itself, if its next state counts fillers in ticks where it was confirmed inputs.
 
 ## Tests
 
@@ -31,29 +38,43 @@ In the node's `disks`: `old_copies_of_every_disk_stall_the_shard_until_the_loss_
 `a_shard_that_old_disks_have_stalled_loses_nothing_once_the_latest_are_back` and `disks_that_were_not_sealed_are_proof_only_once_the_store_has_answered`.
 For the last second: `disks_that_go_back_by_less_than_a_second_roll_nobody_back`, `a_client_that_is_too_late_or_alone_to_stall_old_disks_tells_its_player_of_the_loss` and `one_old_disk_that_the_players_contradict_stalls_nothing`.
 
+In the node's `witnesses`, for proofs: `disks_that_go_back_by_less_than_a_second_are_noticed_without_two_witnesses`, which was expected to fail, `a_player_whose_login_the_old_disks_lack_stalls_them` and `a_witness_who_reaches_only_the_oldest_disk_stalls_the_others_too`.
+For the rest: `old_disks_that_lack_a_confirmed_change_stall_the_shard_without_any_witness`, the same with the store away, and `a_witness_who_comes_after_the_takeover_has_every_player_told_of_the_loss`.
+The test of a client that is too late or alone now has clients of version 4, since a newer one stalls the shard alone. Its assertions are as they were.
+
+The simulator's fault `old-disks` puts two or all disks back. SIMRESULT
 The simulator's check for false alarms leaves these probes out, since `Behind` is their good answer.
 
 ## Cost
 
 With `saved = "disk"`, one more update of a row in the store each second, for each shard with players, and one more write to the coordinator for each server, which every server and relay is sent. After a crash of a shard's leader and a follower, play resumes only once the store answers, and 0.4 s later than before.
-Two cheats who are most of a shard's waiting clients can then stall it until an operator accepts a loss, which loses nothing: [`false-witnesses`](bug-false-witnesses.md).
+
+Proofs need client protocol 5 and peer protocol 14, and a connection's record in the log has a flag. Only clusters that save to disk pay:
+
+COST
+
+With `saved = "disk"`, the API confirms a change after one more write to the store, and two rounds of timers, which are 20 ms. Changes that come together share a write, so a shard makes 50 a second at most.
+While the store is away, a worker whose answers are waiting writes to the coordinator up to 10 times a second.
 
 ## What is left
 
-If fewer than two clients contradict the disks, the shard goes on from the copies, and uses their ticks again. Commands of that second are lost, and so are the moves of players who never come back, with nobody told.
+If no client with a proof is waiting, the shard goes on from the copies, and uses their ticks again. The moves since the last floor are lost, though a read or the feed may have shown them.
+Nobody is told unless a client returns its proof later, to the worker that took over. That worker may have restarted or left the replica set, and a state of the new history may reach the client first and replace its proof.
 
 **No takeover can tell.** Take two histories. In one the power fails at the moment of the copy, and the shard must resume. In the other it fails half a second later, and the copies are put back.
 The disks, the store and the coordinator hold the same bytes in both, since no floor was written in between. Every server that knew more has lost its memory.
-What differs is only what the clients hold. If none speaks, the servers see the same in both. If one does, the first history has a cheat who sends the same packets, since a client has every key that its states were sealed with.
-
-So only a change to every reply could close it, and neither of these was built:
+What differs is only what the clients hold. If none speaks, the servers see the same in both. So they must either lose the second history's moves, or stall the first, and each way out breaks a promise:
 
 | Option | Why not |
 | --- | --- |
-| Each reply waits for its floor | Every shard would write to the store or to etcd a hundred times a second, inside the 20 ms, and play would need one of them |
-| Each state carries a MAC that only servers can make | One client would then be proof, at some bytes in every packet. It does nothing for commands, or for players who have left |
+| Each reply waits for its floor | Every shard would write to the store or to etcd a hundred times a second, inside the 20 ms. And play is promised to go on without either |
+| Wait for every client that the disks name | A player who has quit never comes, and a crash of everything is promised to resume by itself |
+| Start a new era after every takeover from disks | Players would be told of a loss after each crash that lost nothing |
 
-`known_issues::disks_that_go_back_by_less_than_a_second_are_noticed_without_two_witnesses` is expected to fail. The simulator cannot tell this case from a bug, so it still draws one old disk at most.
+A change is in the same position if both the store and the coordinator are away when it is confirmed, or if the store has its floor and goes back with the disks before the coordinator has it.
+We tried refusing changes while both are away. The simulator's seed 768 then broke S11: its leader had lost the coordinator for good, and a store's outage may not keep a command out.
+
+`known_issues::disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness` is expected to fail.
 
 ## The attack
 
@@ -64,4 +85,4 @@ With real processes, both of the guide's ways back worked, and `accept-loss` cou
 - **A healthy cluster's log advised `accept-loss`,** in one run of two, when a rival's first write was taken for the floor. The error now waits 2 s: `the_writes_of_a_rival_who_took_over_first_are_no_reason_to_call_the_disks_old`.
 
 A later reader attacked the players' hearing, and broke nothing: `honest_clients_never_contradict_the_latest_disks`, and `clients_still_contradict_old_disks_after_half_a_minute_without_power`.
-The two cheats under Cost can be one person with two accounts in a shard, and the replicas remember their word until they restart.
+Those attacks came before proofs.
