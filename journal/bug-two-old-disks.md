@@ -42,7 +42,10 @@ In the node's `witnesses`, for proofs: `disks_that_go_back_by_less_than_a_second
 For the rest: `old_disks_that_lack_a_confirmed_change_stall_the_shard_without_any_witness`, the same with the store away, and `a_witness_who_comes_after_the_takeover_has_every_player_told_of_the_loss`.
 The test of a client that is too late or alone now has clients of version 4, since a newer one stalls the shard alone. Its assertions are as they were.
 
-The simulator's fault `old-disks` puts two or all disks back. SIMRESULT
+The simulator's fault `old-disks` puts two or all disks back. Of seeds 0 to 2,999, two failed. Without proofs at the takeover, 15 of the first 20 did.
+In both, the checker had watched the worker and seen what no client had: one player had been kicked, and the other's last states were still on their way. That is [what is left](#what-is-left).
+Mixed with other faults, 4 of 1,500 seeds failed. One was a read of a kicked player, and the other three, in which players were cut off, were not traced. So seeds draw this fault only on request, and otherwise one old disk at most.
+
 The simulator's check for false alarms leaves these probes out, since `Behind` is their good answer.
 
 ## Cost
@@ -51,7 +54,14 @@ With `saved = "disk"`, one more update of a row in the store each second, for ea
 
 Proofs need client protocol 5 and peer protocol 14, and a connection's record in the log has a flag. Only clusters that save to disk pay:
 
-COST
+| | `"memory"`, before | After | `"disk"`, without proofs | With |
+| --- | --- | --- | --- | --- |
+| Servers' instructions an input | 8,678 | 8,698 | 8,788 | 9,387 |
+| The generator's | 13,123 | 13,162 | 13,161 | 13,299 |
+| More bytes in a State | | 0 | | 8, and the log's length as a varint: 12 up to 256 MB, 13 up to 32 GB |
+| More bytes in a Probe | | 0 | | 24 |
+
+The instructions are from one run each of `input_cost` under callgrind, in the profile `dev`, so they are higher than those of `cargo xtask cost`.
 
 With `saved = "disk"`, the API confirms a change after one more write to the store, and two rounds of timers, which are 20 ms. Changes that come together share a write, so a shard makes 50 a second at most.
 While the store is away, a worker whose answers are waiting writes to the coordinator up to 10 times a second.
@@ -63,11 +73,12 @@ Nobody is told unless a client returns its proof later, to the worker that took 
 
 **No takeover can tell.** Take two histories. In one the power fails at the moment of the copy, and the shard must resume. In the other it fails half a second later, and the copies are put back.
 The disks, the store and the coordinator hold the same bytes in both, since no floor was written in between. Every server that knew more has lost its memory.
-What differs is only what the clients hold. If none speaks, the servers see the same in both. So they must either lose the second history's moves, or stall the first, and each way out breaks a promise:
+What differs is only what the clients hold. If none speaks, the servers see the same in both. So they must either lose the second history's moves, or stall the first:
 
 | Option | Why not |
 | --- | --- |
 | Each reply waits for its floor | Every shard would write to the store or to etcd a hundred times a second, inside the 20 ms. And play is promised to go on without either |
+| Each read of the API waits for the floor, as changes do | Not built. It would save only the moves that a backend has read. The feed shows the same states many times a second |
 | Wait for every client that the disks name | A player who has quit never comes, and a crash of everything is promised to resume by itself |
 | Start a new era after every takeover from disks | Players would be told of a loss after each crash that lost nothing |
 
