@@ -1,24 +1,44 @@
 # `outrun-behind-a-cut`: a stranger keeps the replies of a player who is cut off from its leader
 
-Open. It takes a cut between a player and its leader, and a stranger who sees that player's packets and outruns them. The stranger reads and changes nothing.
+Partly mended. It takes a cut between a player and its leader, and a stranger who sees that player's packets and outruns them. The stranger reads and changes nothing.
+It now also takes a NAT behind which the player's address at the followers looks no more like its own than the stranger's does.
 
 ## How it showed
 
-In the node's test cluster, the player waited for all 12 s of the attack, and the stranger got its sealed states. There are two cases.
+In the node's test cluster, the player waited for all 12 s of the attack, and the stranger got its sealed states. There were two cases.
 
 - The player's way up is cut. The stranger takes its packets to the leader, and passes the challenge back.
-- A NAT shows the followers another address of the player than the leader knows. The stranger outruns its probes, and passes the invitations back. Without that last step, the player is mostly back after 1.6 to 2.3 s, by a new login.
+- A NAT shows the followers another address of the player than the leader knows. The stranger outruns its probes, and passes the invitations back.
 
 ## Cause
 
-Only an original from the session's own address gives a copy away. In the first case none reaches the leader, so the stranger's address becomes the session's own. In the second the player's never was, at the followers.
-So they drop its probes as replays, and it is not [invited](carrying.md#two-more-holes). The stranger then outruns each new login too.
+Only an original from the session's own address gave a copy away. In the first case none reaches the leader, so the stranger's address becomes the session's own. In the second the player's never was, at the followers.
+So they dropped its probes as replays, and it was not [invited](carrying.md#two-more-holes). The stranger then outran each new login too.
 
-## Attempts
+## Fix
 
-None was built. The leader sees the same packets as when a player has really moved and someone replays them from elsewhere, so to believe the later copy would give the replies to any stranger who is slow.
-A client that hears no states could ask for its other address in a sealed field. That changes the protocol.
+The servers see the same packets as when a player has really moved and someone replays them from elsewhere. Only the client knows where it has heard states, so it [asks for that address](../docs/protocol.md#asking-for-an-address), in a sealed field.
+A follower keeps a number and a timer for the address that is asked for, and for its host, so no number of the stranger's addresses can crowd it out. The client prefers that invitation, and the leader takes the answer whatever else it is watching.
+
+| First attempt | What happened |
+| --- | --- |
+| The client counts its states for the last challenge that it has answered | The stranger's refused challenges pushed out the address of a player who had moved. The leader now tells of each move |
+| Every answer asks for an address | A stranger on the player's host took the replies back after each rescue. Only a client that hears nothing asks |
+| A challenge counts once | A copy with a forged source used it up. The same one counts for 400 ms |
+| Beside the login's address, the client keeps the one with the most states | A player who had moved twice lost its last. It keeps that too |
 
 ## Tests
 
-The node's `known_issues::a_stranger_cannot_keep_the_replies_of_a_player_who_is_cut_off_from_its_leader` shows the first case, and is expected to fail.
+All in the node's `outrunning` failed before, but for the one with replays of an invitation, which guards the fix. They vary the cut, the lead, the stranger's host and ports, and what it replays, forges and hands on.
+
+## What is left
+
+- A NAT may show the followers another host than the leader, or another port while the stranger is on that same host. Nothing that the client knows then tells the two apart, and it waits until a new login.
+  `known_issues::a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host` is expected to fail.
+- By reading: a player who has moved since its login forgets its address if the stranger hands states on at two or three addresses of its own first. And while a stranger hands on a state in every 120 ms, the client does not search.
+- Clients of version 4 ask for nothing.
+
+## Cost
+
+The client protocol has one more field in a Welcome and in an Input, and one more Notice. A path proof's MAC has 40 bits in place of 64. A follower opens duplicates among a session's last 128 packets.
+Once it has heard all four kinds of sender, it answers each 12 times a second. A player that is not at its login's address goes back from a follower only once in 5 s.

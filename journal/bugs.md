@@ -108,7 +108,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`full-core`](bug-full-core.md) | Open |
 | [`kick-misses-its-own-millisecond`](bug-kick-misses-its-own-millisecond.md) | Mended |
 | [`latest-receipt`](bug-latest-receipt.md) | Mended |
-| [`outrun-behind-a-cut`](bug-outrun-behind-a-cut.md) | Open |
+| [`outrun-behind-a-cut`](bug-outrun-behind-a-cut.md) | Partly mended |
 | [`replayed-answer`](bug-replayed-answer.md) | Mended |
 | [`replayed-join`](bug-replayed-join.md) | Mended |
 | [`reused-id`](bug-reused-id.md) | Mended |

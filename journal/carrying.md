@@ -66,7 +66,7 @@ A second reader found five holes, of which the mends had made the first three. E
 Against real servers, the first attack cost the player 1.2 and 3 s of states in two runs of three. Since the mend it has drawn 4 states in each of eight.
 That limit at first let 80 recorded requests slow carried logins. One that asks to be carried now counts 32 times a second, so it takes 250, as for others: `fewer_than_250_recorded_requests_leave_room_for_a_carried_login`.
 A stranger who outruns a carried player by 100 ms drew 70 states in 12 s, in place of 4. It gets them once in 2 s, as `SECURITY.md` allows.
-Two kinds of player [can still be kept from being carried](bug-outrun-behind-a-cut.md).
+Two kinds of player [could still be kept from being carried](bug-outrun-behind-a-cut.md).
 
 ## The third attack
 

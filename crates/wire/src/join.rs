@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use surefoot_game::{Digest, Identity, Layout, Mismatch};
 
+use crate::address::AddressTag;
 use crate::codec::{Reader, Rejected, Writer};
 use crate::notice::Route;
 use crate::secret::prefix;
@@ -137,6 +138,7 @@ pub enum Answer {
     /// The login is saved. The stamp gives the [`connection_key`]. `follows_loss` is whether the
     /// player has crossed an accepted loss or a restore, and no client has shown that it knows.
     /// `has_proofs` is whether its States have room for a [`Proof`](crate::proof::Proof).
+    /// `address` is where the request came from, unless the client is too old to be told.
     Welcome {
         shard: ShardId,
         slot: Slot,
@@ -144,6 +146,7 @@ pub enum Answer {
         route: Route,
         follows_loss: bool,
         has_proofs: bool,
+        address: Option<AddressTag>,
     },
     /// Not now, for this reason.
     Refused { why: Refusal, retry_after: Duration },
@@ -332,17 +335,28 @@ impl Answer {
                     out.put_u16(shard.0);
                     Cookie::write(out, *cookie);
                 }
-                Answer::Welcome { shard, slot, stamp, route, follows_loss, has_proofs } => {
+                Answer::Welcome {
+                    shard,
+                    slot,
+                    stamp,
+                    route,
+                    follows_loss,
+                    has_proofs,
+                    address,
+                } => {
                     out.put_u8(3);
                     out.put_u16(shard.0);
                     out.put_u16(slot.0);
                     stamp.write(out);
                     route.write(out);
-                    if *follows_loss || *has_proofs {
+                    if *follows_loss || *has_proofs || address.is_some() {
                         out.put_u8((*follows_loss).into());
                     }
-                    if *has_proofs {
-                        out.put_u8(1);
+                    if *has_proofs || address.is_some() {
+                        out.put_u8((*has_proofs).into());
+                    }
+                    if let Some(AddressTag(tag)) = address {
+                        out.put_u32(*tag);
                     }
                 }
                 Answer::Refused { why, retry_after } => {
@@ -368,6 +382,7 @@ impl Answer {
                 route: Route::read(body)?,
                 follows_loss: body.u8() == Ok(1),
                 has_proofs: body.u8() == Ok(1),
+                address: body.u32().ok().map(AddressTag),
             },
             4 => Answer::Refused {
                 why: Refusal::read(body)?,

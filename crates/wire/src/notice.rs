@@ -3,9 +3,10 @@
 
 use std::net::SocketAddr;
 
+use crate::address::AddressTag;
 use crate::codec::{Reader, Rejected, Writer};
 use crate::input::{Header, Uplink};
-use crate::{Entropy, Key, Kind, ShardId, Slot};
+use crate::{Entropy, Epoch, Key, Kind, ShardId, Slot};
 
 /// So many of a client's packets lost in a row draw a [`Notice::Burst`].
 pub const BURST_PACKETS: u32 = 3;
@@ -30,6 +31,8 @@ pub enum Notice {
     Kicked,
     /// The link has lost several of the client's packets in a row.
     Burst,
+    /// The states now go to this address. The owner's epoch and packet number put such news in order.
+    Moved(AddressTag, (Epoch, u32)),
     /// The game's code has failed on this player, who cannot play until an operator says so.
     Quarantined,
 }
@@ -67,6 +70,10 @@ impl Notice {
             Notice::Replaced => out.put_u8(2),
             Notice::Kicked => out.put_u8(3),
             Notice::Burst => out.put_u8(4),
+            Notice::Moved(address, (epoch, number)) => {
+                out.put_u8(5);
+                [address.0, epoch.0, *number].into_iter().for_each(|it| out.put_u32(it));
+            }
             Notice::Quarantined => out.put_u8(16),
         });
     }
@@ -79,6 +86,7 @@ impl Notice {
             2 => Ok(Notice::Replaced),
             3 => Ok(Notice::Kicked),
             4 => Ok(Notice::Burst),
+            5 => Ok(Notice::Moved(AddressTag(body.u32()?), (Epoch(body.u32()?), body.u32()?))),
             16 => Ok(Notice::Quarantined),
             _ => Err(Rejected::Malformed),
         }

@@ -3,11 +3,16 @@
 //! Someone who copies a client's packets and outruns them can pass our challenge on to the client,
 //! and so seem to be its new address. But it cannot stop the originals, and they give it away: a
 //! client that has really moved sends no later Input from where it was.
+//!
+//! If a cut does stop the originals, the client hears no states, and asks through a follower for an
+//! address at which it has heard them before.
 
 use std::time::Duration;
 
 use surefoot_game::Game;
-use surefoot_wire::input::Header;
+use surefoot_wire::address::Likeness;
+use surefoot_wire::input::{Header, Report};
+use surefoot_wire::notice::Notice;
 use surefoot_wire::state::{Downlink, PathChallenge};
 use surefoot_wire::{Key, Slot};
 
@@ -24,10 +29,12 @@ const WATCH_AFTER_RETURN: Duration = Duration::from_secs(2);
 /// The first round of probes may only mark the end of a gap in the player's own link. This is less
 /// than the time to the second.
 const DETOUR_AFTER: Duration = Duration::from_millis(40);
+/// An original trails its copy by fewer packets than this. Any older duplicate is a replay.
+pub const MOST_OUTRUN: u32 = 128;
 
 /// What a client must send back from `address`, to show that it receives there.
 pub(super) fn proof<G: Game>(serving: &Serving<G>, address: PlayerAddress, key: &Key) -> u64 {
-    serving.cx.env.mac((address, key.0, serving.epoch))
+    address.tag(key).into_proof(serving.cx.env.mac((address, key.0, serving.epoch)))
 }
 
 /// A follower says that this session's client cannot hear us. If that goes on, a challenge by way
@@ -86,30 +93,25 @@ pub(super) fn handle_duplicate<G: Game>(
 ) -> Result<(), Dropped> {
     let (now, connection) = (serving.cx.env.now, serving.session(header.slot).connection);
     let connection = connection.filter(|_| !header.probe).ok_or(Dropped::Replayed)?;
-    let mut open =
-        || header.open(packet, &connection.key, size_of::<G::Input>()).map(|it| it.report);
     let is_same_client = |address: PlayerAddress| address.via(None) == from.via(None);
     let is_detour = from.carrier.is_some() && from != connection.address;
     let local = serving.local(header.slot);
     let watched = local.validation.as_ref().filter(|it| now < it.until).map(|it| it.home);
+    if !is_detour && watched.is_none() {
+        return Err(Dropped::Replayed);
+    }
+    let opened = header.open(packet, &connection.key, size_of::<G::Input>());
+    let report = opened.map_err(|_| Dropped::Replayed)?.report;
+    if connection.number_seen - header.number < MOST_OUTRUN
+        && reclaim(serving, header, from, &report)
+    {
+        return Err(Dropped::Replayed);
+    }
     if is_detour && watched != Some(from) && is_same_client(connection.address) {
-        // A stranger's copy may have outrun the answer to our invitation. But this may be a late
-        // copy too, so it counts only while the client is asking for help.
-        let may_move = local.has_complained(now)
-            // A stranger who has just drawn the replies away would make us forget the way back.
-            && watched.is_none_or(is_same_client)
-            // Each move costs an entry in the log.
-            && local.carried_since.is_none_or(|since| now - since >= WATCH_FOR)
-            && !serving.is_stalled();
-        let proof = proof(serving, from, &connection.key);
-        if may_move && open().is_ok_and(|report| report.path_proof == Some(proof)) {
-            // The wait of a stranger who has drawn the replies away still stands.
-            let watched_until = serving.local(header.slot).validation.as_ref().map(|it| it.until);
-            let until = watched_until.unwrap_or(now).max(now + WATCH_FOR);
-            let number = header.number.saturating_add(1);
-            let validation = PathValidation { until, home: from, number, may_move: false };
-            serving.local(header.slot).validation = Some(Box::new(validation));
-            move_to(serving, header.slot, from);
+        // A stranger's copy may have outrun the answer to our invitation. But one who has just
+        // drawn the replies away would make us forget the way back.
+        if watched.is_none_or(is_same_client) {
+            take_detour(serving, header, from, &report);
         }
     } else if let Some(validation) = &mut serving.local(header.slot).validation
         && now < validation.until
@@ -117,7 +119,6 @@ pub(super) fn handle_duplicate<G: Game>(
         && (from == validation.home
             || is_same_client(validation.home) && !is_same_client(connection.address))
         && header.number >= validation.number
-        && open().is_ok()
     {
         let home = validation.home;
         let is_away = connection.address != home;
@@ -132,8 +133,61 @@ pub(super) fn handle_duplicate<G: Game>(
     Err(Dropped::Replayed)
 }
 
+/// Takes a detour to the address that the client asks for, whatever else is watched: a stranger
+/// who has the replies can make its own address seem alive for ever. Returns whether it did.
+pub(super) fn reclaim<G: Game>(
+    serving: &mut Serving<G>,
+    header: Header,
+    from: PlayerAddress,
+    report: &Report,
+) -> bool {
+    let is_wanted = serving.session(header.slot).connection.is_some_and(|it| {
+        from.carrier.is_some()
+            && from != it.address
+            && from.likeness_to_wanted(&it.key, report) > Likeness::Unlike
+    });
+    is_wanted && !header.probe && take_detour(serving, header, from, report)
+}
+
+/// Moves the replies to a follower, if this packet answers an invitation. Returns whether it did.
+fn take_detour<G: Game>(
+    serving: &mut Serving<G>,
+    header: Header,
+    from: PlayerAddress,
+    report: &Report,
+) -> bool {
+    let (now, connection) = (serving.cx.env.now, serving.session(header.slot).connection);
+    let is_proven =
+        connection.is_some_and(|it| report.path_proof == Some(proof(serving, from, &it.key)));
+    let local = serving.local(header.slot);
+    local.knows_tags |= report.wanted_address.is_some();
+    let may_move = is_proven
+        // This may be a late copy, so it counts only while the client is asking for help.
+        && local.has_complained(now)
+        // Each move costs an entry in the log.
+        && local.carried_since.is_none_or(|since| now - since >= WATCH_FOR)
+        && !serving.is_stalled();
+    if may_move {
+        // The wait of a stranger who has drawn the replies away still stands.
+        let watched_until = serving.local(header.slot).validation.as_ref().map(|it| it.until);
+        let until = watched_until.unwrap_or(now).max(now + WATCH_FOR);
+        let number = header.number.saturating_add(1);
+        let validation = PathValidation { until, home: from, number, may_move: false };
+        serving.local(header.slot).validation = Some(Box::new(validation));
+        move_to(serving, header.slot, from);
+    }
+    may_move
+}
+
 fn move_to<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress) {
     serving.cx.io.count(Count::AddressChanges);
     serving.local(slot).carried_since = address.carrier.map(|_| serving.cx.env.now);
     serving.change(slot, Change::Move(address));
+    if let Some(connection) = serving.session(slot).connection
+        && serving.local(slot).knows_tags
+        && let Some(number) = serving.local(slot).next_packet_number()
+    {
+        let notice = Notice::Moved(address.tag(&connection.key), (serving.epoch, number));
+        serving.notify_when_committed(Some(connection), &notice);
+    }
 }

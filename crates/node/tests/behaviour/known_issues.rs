@@ -8,7 +8,6 @@ use surefoot_node::commands::{Lineage, Outcome};
 use surefoot_node::map;
 use surefoot_node::settings::Settings;
 use surefoot_node::status::{Condition, StoreHealth};
-use surefoot_wire::Kind;
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports, record};
@@ -17,6 +16,7 @@ use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::losses::accept_loss;
 use crate::lossy_links::lose;
+use crate::outrunning::PLAIN;
 use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
 use crate::store::{command, commands, salvage};
 use crate::witnesses::{add_older_clients, resumes_despite_two_cheats};
@@ -245,24 +245,12 @@ fn two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long() 
     assert!(pause <= 2 * SECOND, "two-lossy-servers: a pause of {pause} passes");
 }
 
-/// The stranger reaches the leader, and the player does not. So no original gives the copies away.
 #[test]
 #[should_panic(expected = "outrun-behind-a-cut")]
-fn a_stranger_cannot_keep_the_replies_of_a_player_who_is_cut_off_from_its_leader() {
+fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host() {
     let mut cluster = Cluster::playing();
     cluster.run(200);
-    let (victim, leader) = (cluster.players[0].address, ports(cluster.leader()).players);
-    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| {
-        for Datagram { from, bytes, .. } in std::mem::take(&mut it.to_strangers) {
-            if Kind::of(&bytes) != Ok(Kind::State) {
-                it.players[0].hear(it.now, from, &bytes);
-            }
-        }
-        for original in Vec::from_iter(it.from_players.extract_if(.., |it| it.from == victim)) {
-            it.from_players.push(Datagram { from: ([10, 6, 6, 6], 1).into(), ..original.clone() });
-            it.from_players.extend((original.to != leader).then_some(original));
-        }
-    });
+    let (pause, _) = PLAIN.behind_nat(([10, 7, 7, 7], 1).into()).run(&mut cluster);
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
 }
 
