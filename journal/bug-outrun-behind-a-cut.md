@@ -33,7 +33,7 @@ All in the node's `outrunning` failed before, but for the one with replays of an
 
 ## What is left
 
-- A NAT may show the followers another host than the leader, or another port while the stranger is on that same host. Nothing that the client knows then tells the two apart, and it waits until a new login.
+- A NAT may show the followers another host than the leader, or another port while the stranger is on that same host. Nothing that the client knows then tells the two apart, and it waits until a login that the stranger does not outrun.
   `known_issues::a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host` is expected to fail.
 - By reading: a player who has moved since its login forgets its address if the stranger hands states on at two or three addresses of its own first. And while a stranger hands on a state in every 120 ms, the client does not search.
 - Clients of version 4 ask for nothing.

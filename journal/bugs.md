@@ -131,7 +131,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`paused-client`](bug-paused-client.md) | Open |
 | [`reused-address`](bug-reused-address.md) | Open |
 | [`adopt-cut-off`](bug-adopt-cut-off.md) | Open |
-| [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Open |
+| [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |
 | [`two-lossy-servers`](bug-two-lossy-servers.md) | Open |

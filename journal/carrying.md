@@ -86,5 +86,5 @@ The protocol between servers has one more frame, and a Join one more field. A se
 
 ## What is left
 
-A player who can reach none of its shard's replicas still waits. With `node.followers = 1`, two servers are enough for that.
+A relay that can reach none of a shard's replicas still waits. A direct player [has another server carry it](bug-no-replica-in-reach.md).
 The shares grow with the sessions, so many accounts can have a few times as much carried as so many honest players need. So it is with [their replies](bug-carried-replies.md). The log has no priority on a link that is too narrow for that.

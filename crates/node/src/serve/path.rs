@@ -19,6 +19,7 @@ use surefoot_wire::{Key, Slot};
 use super::local_session::PathValidation;
 use super::serving::Serving;
 use crate::counters::{Count, Dropped};
+use crate::interval::Interval;
 use crate::outbox::PlayerAddress;
 use crate::state::entry::Change;
 
@@ -29,6 +30,8 @@ const WATCH_AFTER_RETURN: Duration = Duration::from_secs(2);
 /// The first round of probes may only mark the end of a gap in the player's own link. This is less
 /// than the time to the second.
 const DETOUR_AFTER: Duration = Duration::from_millis(40);
+/// A carrier that is no follower is told this often that its guest is still there.
+pub const VOUCH_EVERY: Duration = Duration::from_millis(500);
 /// An original trails its copy by fewer packets than this. Any older duplicate is a replay.
 pub const MOST_OUTRUN: u32 = 128;
 
@@ -179,10 +182,22 @@ fn take_detour<G: Game>(
     may_move
 }
 
+/// Gives the key to a carrier that has no replica, so that it need pass on nothing that a stranger sends.
+#[cold]
+pub(super) fn vouch<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    serving.local(slot).vouch_timer = Interval::since(serving.cx.env.now);
+    if let Some(connection) = serving.session(slot).connection
+        && let Some(carrier) = serving.cx.outside_carrier(serving.placement, connection.address)
+    {
+        serving.cx.io.vouch(carrier, (serving.shard, serving.epoch), slot, &connection);
+    }
+}
+
 fn move_to<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress) {
     serving.cx.io.count(Count::AddressChanges);
     serving.local(slot).carried_since = address.carrier.map(|_| serving.cx.env.now);
     serving.change(slot, Change::Move(address));
+    vouch(serving, slot);
     if let Some(connection) = serving.session(slot).connection
         && serving.local(slot).knows_tags
         && let Some(number) = serving.local(slot).next_packet_number()

@@ -1,9 +1,12 @@
-//! Relays that cannot reach a leader, and followers that have missed a change.
+//! Relays that cannot reach a leader, followers that have missed a change, and carriers that are no
+//! followers.
 
 use std::net::SocketAddr;
 
 use surefoot_node::counters::Count;
+use surefoot_node::settings::Settings;
 use surefoot_relay::{Limits, Relay, Setup, Shape};
+use surefoot_wire::input::Report;
 
 use crate::carrying::{WAYS, assert_short, play_cut_off, warmed_up};
 use crate::cluster::player::Player;
@@ -94,4 +97,88 @@ fn a_follower_that_has_missed_a_change_carries_a_login_and_its_player() {
             assert_short(play_cut_off(&mut cluster, &[leader, other], (true, true)));
         }
     }
+}
+
+/// The player can reach the fourth server, which can reach the three replicas.
+#[test]
+fn a_player_who_can_reach_only_a_server_without_its_shard_plays_on() {
+    let mut cluster = Cluster::<4>::new(Settings::default());
+    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
+    cluster.players[0].token.endpoints = (0..4).map(|it| ports(it).players).collect();
+    cluster.players[0].log_in_again(cluster.now);
+    cluster.run(200);
+    assert!(longest_pause(&mut cluster, SECOND, |_| {}) < 5);
+
+    let (player, cut) = (cluster.players[0].address, members(&cluster).map(|it| ports(it).players));
+    cluster.players[0].deaf_to = cut.into();
+    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| {
+        it.from_players.retain(|it| it.from != player || !cut.contains(&it.to))
+    });
+    assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
+}
+
+/// Ten players on four servers. The first knows them all.
+pub fn four_servers() -> Cluster<4> {
+    let mut cluster = Cluster::<4>::new(Settings::default());
+    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
+    cluster.players[0].token.endpoints = (0..4).map(|it| ports(it).players).collect();
+    cluster.players[0].log_in_again(cluster.now);
+    cluster.run(200);
+    cluster
+}
+
+/// The first player can reach none of `servers`. Returns its longest pause in 4 s.
+pub fn play_without(cluster: &mut Cluster<4>, servers: &[usize], (up, down): (bool, bool)) -> u32 {
+    let player = cluster.players[0].address;
+    let cut = Vec::from_iter(servers.iter().map(|it| ports(*it).players));
+    cluster.players[0].deaf_to = if down { cut.clone() } else { Vec::new() };
+    let pause = longest_pause(cluster, 4 * SECOND, |it| {
+        it.from_players.retain(|it| !(up && it.from == player && cut.contains(&it.to)))
+    });
+    assert_eq!(cluster.players[0].audit.findings().violations, []);
+    pause
+}
+
+#[test]
+fn a_server_without_the_shard_carries_a_player_for_as_long_as_it_must() {
+    for (way, is_new) in WAYS.into_iter().flat_map(|way| [(way, false), (way, true)]) {
+        let mut cluster = four_servers();
+        let replicas = members(&cluster);
+        if is_new {
+            cluster.players[0].log_in_again(cluster.now);
+        }
+        let pause = play_without(&mut cluster, &replicas, way);
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes with {way:?} and {is_new}");
+        let logins = cluster.count(Count::Logins);
+        assert!(play_without(&mut cluster, &replicas, way) < 5);
+        cluster.placement.0.0 += 1;
+        assert!(play_without(&mut cluster, &replicas, way) < SECOND / 2);
+        cluster.players[0].address.set_port(2);
+        assert!(play_without(&mut cluster, &replicas, way) < SECOND / 2);
+        assert!(play_without(&mut cluster, &[], way) < 5);
+        assert_eq!(cluster.players[0].client.endpoint(), Some(ports(replicas[0]).players));
+        assert_eq!(cluster.count(Count::Logins), logins);
+    }
+}
+
+#[test]
+fn a_server_without_the_shard_carries_nothing_for_a_stranger_or_a_player_who_has_gone_back() {
+    let mut cluster = four_servers();
+    let replicas = members(&cluster);
+    let to = ports((0..4).find(|it| !replicas.contains(it)).unwrap()).players;
+    let carries = |cluster: &mut Cluster<4>, is_forged: bool| {
+        let (from, mut bytes) = (cluster.players[0].address, Vec::new());
+        let report = Report { route: cluster.placement.0.0 as u8, ..Report::default() };
+        cluster.players[0].client.uplink().unwrap().write_inputs(&report, [], &mut bytes);
+        *bytes.last_mut().unwrap() ^= u8::from(is_forged);
+        cluster.from_players = vec![Datagram { from, to, bytes }];
+        let before = cluster.count(Count::Carried);
+        cluster.run(1);
+        cluster.count(Count::Carried) > before
+    };
+    assert!(!carries(&mut cluster, false));
+    play_without(&mut cluster, &replicas, (true, true));
+    assert!(carries(&mut cluster, false) && !carries(&mut cluster, true));
+    play_without(&mut cluster, &[], (true, true));
+    assert!(!carries(&mut cluster, false));
 }

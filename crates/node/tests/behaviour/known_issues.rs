@@ -6,7 +6,6 @@ use surefoot_node::MemoryStore;
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::commands::{Lineage, Outcome};
 use surefoot_node::map;
-use surefoot_node::settings::Settings;
 use surefoot_node::status::{Condition, StoreHealth};
 
 use crate::cluster::player::Player;
@@ -208,25 +207,6 @@ fn a_cluster_that_is_cut_off_from_the_store_confirms_nothing_once_that_has_been_
     let leader = cluster.servers[cluster.leader()].worker.as_ref().unwrap();
     assert_eq!(leader.load().store, StoreHealth::Foreign);
     assert_eq!(steps, 0, "adopt-cut-off: steps are confirmed that can never be stored");
-}
-
-/// The player can reach the fourth server, which can reach the three replicas.
-#[test]
-#[should_panic(expected = "no-replica-in-reach")]
-fn a_player_who_can_reach_only_a_server_without_its_shard_plays_on() {
-    let mut cluster = Cluster::<4>::new(Settings::default());
-    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
-    cluster.players[0].token.endpoints = (0..4).map(|it| ports(it).players).collect();
-    cluster.players[0].log_in_again(cluster.now);
-    cluster.run(200);
-    assert!(longest_pause(&mut cluster, SECOND, |_| {}) < 5);
-
-    let (player, cut) = (cluster.players[0].address, members(&cluster).map(|it| ports(it).players));
-    cluster.players[0].deaf_to = cut.into();
-    let pause = longest_pause(&mut cluster, 6 * SECOND, |it| {
-        it.from_players.retain(|it| it.from != player || !cut.contains(&it.to))
-    });
-    assert!(pause <= 2 * SECOND, "no-replica-in-reach: a pause of {pause} passes");
 }
 
 #[test]

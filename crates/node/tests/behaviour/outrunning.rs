@@ -7,7 +7,8 @@ use surefoot_node::counters::Count;
 use surefoot_wire::Kind;
 
 use crate::carrying::{WAYS, warmed_up};
-use crate::cluster::{Cluster, Datagram, ports};
+use crate::cluster::{Cluster, Datagram, SERVERS, ports};
+use crate::detours::{four_servers, play_without};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 
 /// The stranger reaches the leader, and the player does not. So no original gives the copies away.
@@ -70,8 +71,11 @@ impl Attack {
     }
 
     /// Runs for 12 s. Returns the player's longest pause, and in how many passes it got no state.
-    pub fn run(self, cluster: &mut Cluster) -> (u32, u32) {
+    pub fn run<const N: usize>(self, cluster: &mut Cluster<N>) -> (u32, u32) {
         let (victim, leader) = (cluster.players[0].address, ports(cluster.leader()).players);
+        // With a fourth server, the cut is from all three replicas.
+        let replicas = members(cluster).map(|it| ports(it).players);
+        let cut = if N > SERVERS { &replicas[..] } else { &[leader] };
         cluster.players[0].deaf_to = Vec::new();
         let (mut slow_path, mut recorded) =
             (VecDeque::from(vec![Vec::new(); self.lead]), Vec::new());
@@ -85,7 +89,7 @@ impl Attack {
                 *balance.entry(from).or_insert(0) += original.bytes.len();
                 cluster.from_players.push(Datagram { from, ..original.clone() });
             }
-            let sent = sent.into_iter().filter(|it| !(self.cut.0 && it.to == leader));
+            let sent = sent.into_iter().filter(|it| !(self.cut.0 && cut.contains(&it.to)));
             let from = |to| self.nat.filter(|_| to != leader).unwrap_or(victim);
             slow_path.push_back(sent.map(|it| Datagram { from: from(it.to), ..it }).collect());
             cluster.from_players.extend(slow_path.pop_front().unwrap());
@@ -99,7 +103,7 @@ impl Attack {
                 let (is_own, kind) =
                     (it.to == victim || Some(it.to) == self.nat, Kind::of(&it.bytes));
                 let is_lost = match is_own {
-                    true => self.cut.1 && it.from == leader,
+                    true => self.cut.1 && cut.contains(&it.from),
                     false => kind == Ok(Kind::State) && pass >= self.helps_for,
                 };
                 if self.misleads && is_own && kind == Ok(Kind::PathChallenge) {
@@ -135,11 +139,12 @@ impl Attack {
     }
 
     /// `SECURITY.md` lets it draw the replies once in 2 s, and each time costs the player a search.
-    fn assert_fails(self, mut cluster: Cluster) {
+    fn assert_fails<const N: usize>(self, mut cluster: Cluster<N>) {
+        let logins = cluster.count(Count::Logins);
         let (pause, missed) = self.run(&mut cluster);
         let is_harmless = pause <= 2 * SECOND && missed <= 4 * SECOND;
         assert!(is_harmless, "a pause of {pause} passes, and {missed} in all, with {self:?}");
-        assert_eq!(cluster.count(Count::Logins), 2, "{self:?}");
+        assert_eq!(cluster.count(Count::Logins), logins, "{self:?}");
     }
 }
 
@@ -208,4 +213,14 @@ fn replays_of_an_invitation_to_its_old_address_do_not_hold_up_a_player_who_moves
         it.players[0].hear(it.now, follower, &old);
     });
     assert!(pause < SECOND / 2, "a pause of {pause} passes");
+}
+
+#[test]
+fn a_stranger_cannot_keep_the_replies_of_a_player_whom_a_server_without_its_shard_carries() {
+    for attack in variants(PLAIN) {
+        let mut cluster = four_servers();
+        let replicas = members(&cluster);
+        play_without(&mut cluster, &replicas, attack.cut);
+        attack.assert_fails(cluster);
+    }
 }
