@@ -1,6 +1,6 @@
 # `light-loss`: a server that loses some of its packets stays, and answers late
 
-Open. A server that loses 10 to 15% of its packets to and from its peers keeps its shards, and its players are not on time again after 3 s, as T3 promises.
+Mended. A server that lost 10 to 15% of its packets to and from its peers kept its shards, and its players were not on time again after 3 s, as T3 promises.
 
 ## How it showed
 
@@ -25,9 +25,20 @@ A link counts as [lossy](bug-lossy-server.md) once it has lost 30% of about 32 d
 With `HEAVY_FROM` at 10% and `HEAVY_UNTIL` at 3%, the server gave its shard away in every run from 10% up, and in nine of ten at 5%.
 But `a_lossy_server_is_out_within_three_seconds_and_stays_out_until_it_is_well` then failed. And 10% of 32 datagrams is a single burst, such as a full queue causes, so healthy servers might step aside under load. It was undone.
 
-The next thing to try is a second, longer average for the lower threshold, checked against the lab's scenarios of overload.
+## Fix
+
+A lossy link sends each datagram several times (`node/src/link/repetition.rs`). The receiver asks for 2, 4 or 8 copies once it has lost 5%, 20% or 40%, and takes the messages of the first that comes.
+Each copy has its own place in the link's sequence, so the loss is still measured, and a very lossy server still steps aside.
+
+Copies would feed congestion. So only a calm worker sends them, and no more than 256 KiB a second on one link. Beyond that, traffic is dense enough for the next datagram to show a gap at once.
+
+The simulator's new fault `lossy` found a second cause. On a link that reorders, a datagram waits up to 25 ms for a gap to fill, and that wait counted as a queue in the network.
+So a lossy server took itself for overloaded: it slowed its players, refused logins, sent no copies and did not step aside. A round trip now ends when the datagram arrives.
 
 ## Tests
 
-The node's `known_issues::the_players_of_a_server_that_loses_some_of_its_packets_are_on_time_after_three_seconds` is expected to fail.
-`a_server_that_loses_too_few_packets_to_step_aside_pauses_nobody_for_long` holds the 2 s.
+The node's `lossy_links::the_players_of_a_server_that_loses_some_of_its_packets_are_on_time_after_three_seconds`, the tests in `repetition.rs`, and the simulator's `a_server_that_loses_any_share_of_its_packets_pauses_nobody_for_long`.
+
+## Cost
+
+Up to 256 KiB a second more on each lossy link. A datagram between servers has one more flag, and room for two more bytes of header: peer protocol 14.

@@ -27,7 +27,15 @@ A reader who wrote none of it tried three and five servers, with steady loss fro
 - **Healthy servers stepped aside when loss that had struck all ended,** 40 times in 80 with five servers. Busy links looked clean sooner than those with only heartbeats. A verdict now needs a loss among a link's last 8 datagrams.
 - **A lossy server kept coming back,** about six times a minute if the others' links lost 8%, and more seldom if its own lost 20%. Staying out now takes no witnesses, and a relapse doubles the wait.
 
-Two lossy servers of three leave no clean link. Nobody steps aside, and with half of the packets lost a pause reached 2.1 s.
+Two lossy servers of three leave no clean link, so nobody steps aside: [`two-lossy-servers`](bug-two-lossy-servers.md).
+
+The simulator's fault `lossy` then found pauses of 2.2 to 3.6 s, in 4 seeds of 300. [Copies of datagrams](bug-light-loss.md#fix) cured most. Three more causes showed at losses near 90%, and are mended:
+
+- So few datagrams came that the measure of loss rose too slowly. A long gap now counts for more if it follows another at once.
+- A lossy follower deposed its healthy leader, and kept its claim while it copied. A claim by a worker that is `losing_packets` is now displaced.
+- A candidate waited for a snapshot to reach the lossy server. It now asks another follower as well.
+
+Of 5,000 seeds, none then paused for over 1.9 s.
 
 ## Cost
 
@@ -36,4 +44,4 @@ Three more flags in each datagram between servers, which sometimes take one more
 ## What is left
 
 The players stutter for the second or two that it takes to be sure. The handover may then pause them for over a second, since the successor pulls the end of the log over the lossy link.
-A server that loses about 15% or less stays, which is [`light-loss`](bug-light-loss.md). So does one in a cluster of two, or one that is slowing its players down for want of network. The simulator does not draw this fault.
+A server that loses about 15% or less stays, and [repeats its datagrams](bug-light-loss.md). One in a cluster of two stays too, as does one that is slowing its players down for want of network.

@@ -1,6 +1,6 @@
 # `turned-out-in-turn`: brief trouble at the players' end leaves one server with every shard
 
-Open. Each time that most players hear nothing for 0.3 s, one more healthy server can step aside for 30 s.
+Mended. Each time that most players heard nothing for 0.3 s, one more healthy server could step aside for 30 s.
 
 ## How it showed
 
@@ -17,9 +17,22 @@ The test shows this mechanism. That the clients' stalls caused the complaints in
 
 ## Fix
 
-None has been made yet. Now that [followers carry packets](carrying.md), a server could ask for longer complaints, or step aside only if its players do answer through a follower, which shows that the trouble is not theirs.
-Longer complaints alone would only move the threshold. The second way needs the leader to know which clients can be carried, since an older one never answers through a follower.
+A complaint counted for 200 ms after its last probe, so a silence of under 0.2 s was enough, and the server stepped aside when its players were playing again.
+Most of those who complain must now have gone on for the whole 250 ms, or be playing through a follower.
+
+That alone would only move the threshold. So workers also gossip whether most of their players complain. If that holds of most other servers' workers, the trouble is the players': nobody steps aside, and one that just has comes back.
+Players who are carried show that their own link works, and still move their shards.
+
+A first attempt waited 850 ms for that gossip before any server stepped aside. Clients that cannot be carried then paused for up to 2.4 s at a real cut, so it was undone.
 
 ## Tests
 
-`brief_complaints_of_many_players_do_not_leave_one_server_with_every_shard`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+The node's `lasting_faults::brief_complaints_of_many_players_do_not_leave_one_server_with_every_shard`, and `the_trouble_is_the_players_only_if_many_complain_of_most_other_servers` in `ejection.rs`.
+
+## Cost
+
+One more byte in each rumour. At a real cut, a client that cannot be carried waits about 50 ms longer: a median of 598 ms against 551, over 1,000 seeds.
+
+## What is left
+
+If only one server has players, nothing tells their own outage from a cut, and it steps aside.

@@ -1,8 +1,8 @@
 # `two-lossy-servers`: neither of two lossy servers of three steps aside
 
-Open. Their players pause for over 2 s, again and again.
+Mended. Their players paused for over 2 s, again and again.
 
-## How it shows
+## How it showed
 
 Two servers of three lose packets to and from their peers. All three stay fit, and the shard's placement is rewritten again and again. With one such server, the pauses end.
 These are the longest pauses in the node's test cluster, in the 20 s from 3 s after the loss began, with ten seeds each. Play resumed within 0.4 s of its end, and the player's checker found nothing wrong.
@@ -18,6 +18,10 @@ These are the longest pauses in the node's test cluster, in the 20 s from 3 s af
 Every link has a lossy end, so no server has a clean one, and this looks like loss that strikes all: see [`lossy-server`](bug-lossy-server.md#the-attack).
 To move the shards would not be enough, since the third server too can save only over a lossy link.
 
+## Fix
+
+Lossy links [send each datagram up to eight times](bug-light-loss.md#fix), heartbeats and acks included. Nobody has to step aside for play to go on. That page has the cost.
+
 ## Tests
 
-The node's `known_issues::two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long` is expected to fail.
+The node's `lossy_links::two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long`.

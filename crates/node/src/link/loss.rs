@@ -4,8 +4,14 @@
 const MEMORY: f32 = 32.0;
 /// A longer gap counts as this long. It is an outage or a full queue, and says little of the next datagram.
 const LONGEST_GAP: u8 = 4;
+/// The same, for a gap that follows another at once.
+const LONGEST_SECOND_GAP: u8 = 16;
 const HEAVY_FROM: f32 = 0.3;
 const HEAVY_UNTIL: f32 = 0.1;
+/// Beyond each of these shares, datagrams are worth doubling once more. That leaves a few percent.
+const DOUBLE_FROM: [f32; 3] = [0.05, 0.2, 0.4];
+/// The share of a light loss often dips, so the first doubling ends only here.
+const DOUBLE_UNTIL: f32 = 0.01;
 /// So many heartbeats come within a [`crate::health::loss_watch`]'s patience.
 const UNBROKEN_RUN: u8 = 8;
 
@@ -13,6 +19,7 @@ const UNBROKEN_RUN: u8 = 8;
 pub(super) struct Loss {
     share: f32,
     pub is_heavy: bool,
+    is_noticeable: bool,
     /// How many have come since the last gap.
     run: u8,
 }
@@ -22,6 +29,15 @@ impl Loss {
     #[inline]
     pub fn goes_on(&self) -> bool {
         self.is_heavy && self.run < UNBROKEN_RUN
+    }
+
+    /// How often the sender should double its datagrams.
+    #[inline]
+    pub fn doublings(&self) -> u8 {
+        match self.is_noticeable {
+            true => DOUBLE_FROM.iter().filter(|from| self.share > **from).count().max(1) as u8,
+            false => 0,
+        }
     }
 
     pub fn is_light(&self) -> bool {
@@ -36,12 +52,14 @@ impl Loss {
     /// A datagram has come, after `gap` that did not.
     #[inline]
     pub fn note(&mut self, gap: u8) {
-        for _ in 0..gap.min(LONGEST_GAP) {
+        for _ in 0..gap.min(if self.run == 1 { LONGEST_SECOND_GAP } else { LONGEST_GAP }) {
             self.share += (1.0 - self.share) / MEMORY;
         }
         // Left to itself, the share would sink into the denormal numbers, which are slow.
         self.share = (self.share - self.share / MEMORY).max(f32::EPSILON);
         self.is_heavy = self.share > if self.is_heavy { HEAVY_UNTIL } else { HEAVY_FROM };
+        self.is_noticeable =
+            self.share > if self.is_noticeable { DOUBLE_UNTIL } else { DOUBLE_FROM[0] };
         self.run = if gap == 0 { self.run.saturating_add(1) } else { 1 };
     }
 }

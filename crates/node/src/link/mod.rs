@@ -5,4 +5,5 @@ mod loss;
 pub mod message;
 mod order;
 pub mod parcel;
+mod repetition;
 pub mod rtt;

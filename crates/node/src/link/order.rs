@@ -67,16 +67,17 @@ impl Resequencer {
         self.delivered.is_none_or(|last| last.sequence.wrapping_add(1) == sequence)
     }
 
-    /// The next body that was kept, if the gap before it has filled or lasted for `patience`.
-    pub fn release(&mut self, now: Time, patience: Duration) -> Option<Vec<u8>> {
+    /// The next body that was kept, if the gap before it has filled or lasted for `patience`, and
+    /// when it came.
+    pub fn release(&mut self, now: Time, patience: Duration) -> Option<(Time, Vec<u8>)> {
         let (_, (sequence, ..)) = self.held.first_key_value()?;
         let is_overdue = || self.held.values().any(|(_, since, _)| now - *since >= patience);
         if !self.is_next(*sequence) && self.held.len() <= MAX_HELD && !is_overdue() {
             return None;
         }
-        let (number, (sequence, _, body)) = self.held.pop_first()?;
+        let (number, (sequence, came_at, body)) = self.held.pop_first()?;
         self.deliver(Place { number, sequence });
-        Some(body)
+        Some((came_at, body))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -99,7 +100,7 @@ mod tests {
                     link.admit(now, place, &[sequence]).is_ok_and(|it| it).then_some(sequence),
                 );
             }
-            while let Some(body) = link.release(now, Duration::from_millis(10)) {
+            while let Some((_, body)) = link.release(now, Duration::from_millis(10)) {
                 handled.extend(body);
             }
         }

@@ -6,7 +6,7 @@ use surefoot_node::MemoryStore;
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::commands::{Lineage, Outcome};
 use surefoot_node::map;
-use surefoot_node::status::{Condition, StoreHealth};
+use surefoot_node::status::StoreHealth;
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports, record};
@@ -14,7 +14,6 @@ use crate::damage::answer;
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::losses::accept_loss;
-use crate::lossy_links::lose;
 use crate::outrunning::PLAIN;
 use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
 use crate::store::{command, commands, salvage};
@@ -44,25 +43,6 @@ fn a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_
     assert_ne!(told, Outcome::Applied, "two-old-histories");
 }
 
-/// Twice, the players hear no server at all for 0.3 s. Nothing is wrong with any server.
-#[test]
-#[should_panic(expected = "turned-out-in-turn")]
-fn brief_complaints_of_many_players_do_not_leave_one_server_with_every_shard() {
-    let mut cluster = Cluster::playing();
-    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
-    for _ in 0..2 {
-        (0..3).for_each(|_| cluster.run(200));
-        let all = Vec::from_iter((0..SERVERS).map(|it| ports(it).players));
-        cluster.players.iter_mut().for_each(|it| it.deaf_to.clone_from(&all));
-        cluster.run(30);
-        cluster.players.iter_mut().for_each(|it| it.deaf_to.clear());
-    }
-    (0..5).for_each(|_| cluster.run(200));
-    let workers = cluster.servers.iter().flat_map(|it| &it.worker);
-    let fit = workers.filter(|it| it.load().condition == Condition::Fit).count();
-    assert!(fit > 1, "turned-out-in-turn: all is well, and only one server takes shards");
-}
-
 /// They send what two honest clients of version 4 would send to old disks.
 #[test]
 #[should_panic(expected = "false-witnesses")]
@@ -71,24 +51,6 @@ fn two_cheats_who_pose_as_older_clients_and_are_alone_cannot_stall_a_shard() {
     cluster.players.clear();
     add_older_clients(&mut cluster, [2, 3]);
     assert!(resumes_despite_two_cheats(&mut cluster, &[]), "false-witnesses: the shard stalls");
-}
-
-/// A reply is late if it trails that of a clean cluster by over two passes, which are 20 ms.
-#[test]
-#[should_panic(expected = "light-loss")]
-fn the_players_of_a_server_that_loses_some_of_its_packets_are_on_time_after_three_seconds() {
-    let mut cluster = Cluster::playing();
-    cluster.run(200);
-    let (lossy, start) = (cluster.leader(), cluster.confirmed(0).unwrap());
-    let fault = lose(0, 15, |from, to| from == lossy || to == lossy);
-    longest_pause(&mut cluster, 3 * SECOND, &fault);
-    let mut late = 0;
-    for pass in 3 * SECOND + 1..=23 * SECOND {
-        fault(&mut cluster);
-        cluster.run(1);
-        late += u32::from(cluster.confirmed(0).unwrap() + 2 < start + u64::from(pass));
-    }
-    assert!(late <= 20, "light-loss: {late} of 2,000 replies are late");
 }
 
 /// The first player marks a byte that no filler touches, and leaves. Then so many passes go by.
@@ -210,48 +172,10 @@ fn a_cluster_that_is_cut_off_from_the_store_confirms_nothing_once_that_has_been_
 }
 
 #[test]
-#[should_panic(expected = "two-lossy-servers")]
-fn two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long() {
-    let pause_with = |seed, lossy: usize| {
-        let mut cluster = Cluster::playing();
-        cluster.run(200);
-        let lossy = &members(&cluster)[..lossy];
-        let fault = lose(seed, 70, |from, to| lossy.contains(&from) || lossy.contains(&to));
-        longest_pause(&mut cluster, 3 * SECOND, &fault);
-        longest_pause(&mut cluster, 20 * SECOND, &fault)
-    };
-    assert!(pause_with(0, 1) <= 2 * SECOND, "one lossy server is too many");
-    let pause = (0..10).map(|seed| pause_with(seed, 2)).max().unwrap();
-    assert!(pause <= 2 * SECOND, "two-lossy-servers: a pause of {pause} passes");
-}
-
-#[test]
 #[should_panic(expected = "outrun-behind-a-cut")]
 fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host() {
     let mut cluster = Cluster::playing();
     cluster.run(200);
     let (pause, _) = PLAIN.behind_nat(([10, 7, 7, 7], 1).into()).run(&mut cluster);
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
-}
-
-/// The leader hands over before it has found its followers stuck, so its heir must pull the log's end.
-#[test]
-#[should_panic(expected = "large-packets")]
-fn a_handover_ends_although_the_leaders_link_drops_full_datagrams() {
-    let mut cluster = Cluster::playing();
-    cluster.run(100);
-    let (leader, before) = (cluster.leader(), cluster.confirmed(1).unwrap());
-    let bad = ports(leader);
-    // Enough at once to fill a datagram.
-    for key in 0..40 {
-        cluster.ask(Request::Command { session: SessionId(0), key, bytes: [0; _] });
-    }
-    cluster.servers[leader].worker.as_mut().unwrap().drain();
-    for _ in 0..300 {
-        let crosses = |it: &Datagram| it.from == bad.players || it.to == bad.peers;
-        cluster.to_peers.retain(|it| it.bytes.len() <= 1_200 || !crosses(it));
-        cluster.run(1);
-    }
-    let made = cluster.confirmed(1).unwrap().since(before);
-    assert!(made >= 100, "large-packets: it is stuck");
 }

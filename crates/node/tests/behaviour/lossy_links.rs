@@ -130,3 +130,35 @@ fn a_server_that_loses_too_few_packets_to_step_aside_pauses_nobody_for_long() {
         assert!(pause <= 2 * SECOND, "a pause of {pause} passes with seed {seed} and {percent}%");
     }
 }
+
+/// A reply is late if it trails that of a clean cluster by over two passes, which are 20 ms.
+#[test]
+fn the_players_of_a_server_that_loses_some_of_its_packets_are_on_time_after_three_seconds() {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    let (lossy, start) = (cluster.leader(), cluster.confirmed(0).unwrap());
+    let fault = lose(0, 15, |from, to| from == lossy || to == lossy);
+    longest_pause(&mut cluster, 3 * SECOND, &fault);
+    let mut late = 0;
+    for pass in 3 * SECOND + 1..=23 * SECOND {
+        fault(&mut cluster);
+        cluster.run(1);
+        late += u32::from(cluster.confirmed(0).unwrap() + 2 < start + u64::from(pass));
+    }
+    assert!(late <= 20, "{late} of 2,000 replies are late");
+}
+
+#[test]
+fn two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long() {
+    let pause_with = |seed, lossy: usize| {
+        let mut cluster = Cluster::playing();
+        cluster.run(200);
+        let lossy = &members(&cluster)[..lossy];
+        let fault = lose(seed, 70, |from, to| lossy.contains(&from) || lossy.contains(&to));
+        longest_pause(&mut cluster, 3 * SECOND, &fault);
+        longest_pause(&mut cluster, 20 * SECOND, &fault)
+    };
+    assert!(pause_with(0, 1) <= 2 * SECOND, "one lossy server is too many");
+    let pause = (0..10).map(|seed| pause_with(seed, 2)).max().unwrap();
+    assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
+}

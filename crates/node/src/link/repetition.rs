@@ -1,0 +1,81 @@
+//! Sending each datagram several times over a link that loses many, though nothing queues on it.
+//!
+//! Where little is sent, a loss shows only by a timeout, and its repair can be lost as well. Copies
+//! cost no time. They would make congestion worse, so they have a small budget, and none while the
+//! worker has a queue. Each is a datagram of its own, so the link's loss is still measured.
+
+use std::time::Duration;
+
+use surefoot_game::Time;
+
+use crate::tuning::{INTERVAL, LOSSY_LINK_BYTES_PER_S};
+
+const WISH_MASK: u8 = 0b11;
+const SERIAL_SHIFT: u32 = 2;
+
+/// What one end of a link keeps. The ends tell each other in a *note* of one byte, which is left out
+/// if it is zero: how often the other is to double its datagrams, and which one this is a copy of.
+#[derive(Default)]
+pub(super) struct Repetition {
+    /// The doublings that the other end last asked for.
+    wished: u8,
+    serial: u8,
+    /// The budget has been spent up to then.
+    spent_until: Time,
+    /// The sender's time and serial of the last datagram that may have copies.
+    taken: Option<(u32, u8)>,
+}
+
+impl Repetition {
+    /// How many times to send a datagram of so many bytes, and its note.
+    pub fn plan(&mut self, now: Time, bytes: usize, wish: u8, is_calm: bool) -> (u32, u8) {
+        if self.wished == 0 || !is_calm {
+            return (1, wish);
+        }
+        let cost = Duration::from_micros(bytes as u64 * 1_000_000 / LOSSY_LINK_BYTES_PER_S);
+        let affordable = INTERVAL.saturating_sub(self.spent_until - now).div_duration_f32(cost);
+        let copies = (affordable as u32).min((1 << self.wished) - 1);
+        if copies == 0 {
+            return (1, wish);
+        }
+        self.spent_until = self.spent_until.max(now) + cost * copies;
+        self.serial = self.serial % (u8::MAX >> SERIAL_SHIFT) + 1;
+        (1 + copies, self.serial << SERIAL_SHIFT | wish)
+    }
+
+    /// Takes the note of a datagram that was sent at `their_time`, and returns whether its messages
+    /// are new. Copies are sent in a row, and a link keeps their order.
+    #[inline]
+    pub fn hear(&mut self, their_time: u32, note: u8) -> bool {
+        self.wished = note & WISH_MASK;
+        let this = (their_time, note >> SERIAL_SHIFT);
+        this.1 == 0 || self.taken.replace(this) != Some(this)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn asked_for_eight() -> Repetition {
+        Repetition { wished: 3, ..Repetition::default() }
+    }
+
+    #[test]
+    fn copies_are_taken_once_and_so_is_each_datagram_of_the_same_moment() {
+        let (mut sender, mut receiver) = (asked_for_eight(), Repetition::default());
+        for _ in 0..200 {
+            let (times, note) = sender.plan(Time(0), 100, 0, true);
+            assert_eq!((0..times).filter(|_| receiver.hear(0, note)).count(), 1);
+        }
+    }
+
+    #[test]
+    fn copies_keep_to_their_budget_and_stop_while_there_is_a_queue() {
+        let mut sender = asked_for_eight();
+        assert_eq!(sender.plan(Time(0), 1_000, 0, false), (1, 0));
+        let at = |ms| Duration::from_millis(ms).into();
+        let copies: u32 = (0..10_000).map(|ms| sender.plan(at(ms), 1_000, 0, true).0 - 1).sum();
+        assert!((2_500..2_700).contains(&copies), "{copies} kB in 10 s");
+    }
+}
