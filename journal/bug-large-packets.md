@@ -1,6 +1,6 @@
 # A leader whose link dropped large datagrams kept its shards for good
 
-Partly mended. A leader none of whose followers takes anything in sends datagrams of 512 bytes for 30 s. One that hands over before then does not.
+Mended. A leader none of whose followers takes anything in sends datagrams of 512 bytes for 30 s, and so does a worker from which a candidate pulls in vain.
 
 ## How it showed
 
@@ -22,11 +22,11 @@ Heartbeats are small, so nobody suspected the leader. It repeated its log in ful
 
 Small datagrams take more CPU. Large ones are tried again every 30 s, which costs another pause of under 2 s until `node.mtu` or the link is put right.
 
-## What is left
+## The attack
 
 The first reproduction failed again in one run of two at `9c025af`. With every shard probed throughout, two runs of four had shards that confirmed nothing, for 4 s and for 23 s.
 The dropped datagrams make the leader [`losing_packets`](bug-lossy-server.md), so it hands over before it has tried small ones. Its heir must pull the log's end from it, and that comes in full datagrams.
-`Follower::run_timers` only forgets a candidate that is stuck, which then claims the next epoch, and so on. A drain does the same.
-The node's `known_issues::a_handover_ends_although_the_leaders_link_drops_full_datagrams` is expected to fail.
+`Follower::run_timers` only forgot a candidate that was stuck, which then claimed the next epoch, and so on. A drain did the same.
+It now turns to small datagrams too: `a_handover_ends_although_the_leaders_link_drops_full_datagrams`.
 
 Heavy loss of datagrams of every size is [another bug](bug-lossy-server.md).

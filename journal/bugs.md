@@ -59,7 +59,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`client-never-asks-for-a-token`](bug-client-never-asks-for-a-token.md) | Mended |
 | [`blind-follower`](bug-blind-follower.md) | Mended |
 | [`followers-cut-then-crash`](bug-followers-cut-then-crash.md) | Mended |
-| [`large-packets`](bug-large-packets.md) | Partly mended |
+| [`large-packets`](bug-large-packets.md) | Mended |
 | [`empty-etcd-member`](bug-empty-etcd-member.md) | Mended |
 | [`shared-disk-stall-stops-shards`](bug-shared-disk-stall-stops-shards.md) | Mended |
 | [`capped-worker-ignores-logins`](bug-capped-worker-ignores-logins.md) | Mended |
@@ -103,6 +103,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 
 | Bug | State |
 | --- | --- |
+| [`blind-pair`](bug-blind-pair.md) | Mended |
 | [`carried-crowded-out`](bug-carried-crowded-out.md) | Mended |
 | [`deposed-receipt`](bug-deposed-receipt.md) | Mended |
 | [`full-core`](bug-full-core.md) | Open |
@@ -116,9 +117,9 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`two-old-histories`](bug-two-old-histories.md) | Partly mended |
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |
 | [`late-replies-move-shards`](bug-late-replies-move-shards.md) | Mended |
-| [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Open |
+| [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Mended |
 | [`false-witnesses`](bug-false-witnesses.md) | Partly mended |
-| [`light-loss`](bug-light-loss.md) | Open |
+| [`light-loss`](bug-light-loss.md) | Mended |
 
 ## Left by the fixes
 
@@ -134,7 +135,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |
-| [`two-lossy-servers`](bug-two-lossy-servers.md) | Open |
+| [`two-lossy-servers`](bug-two-lossy-servers.md) | Mended |
 | [`etcd-given-up`](bug-etcd-given-up.md) | Open |
 | [`api-misses-handover`](bug-api-misses-handover.md) | Open |
 | [`long-read`](bug-long-read.md) | Open |
