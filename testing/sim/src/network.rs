@@ -45,11 +45,13 @@ pub(crate) struct Network {
     pub link_profile: LinkProfile,
     /// How many faults are cutting each link.
     cuts: BTreeMap<Link, u32>,
+    /// What share of its datagrams a link loses, on top of the profile's.
+    losses: BTreeMap<Link, f64>,
 }
 
 impl Network {
     pub fn new(link_profile: LinkProfile, rng: Rng) -> Network {
-        Network { rng, link_profile, cuts: BTreeMap::new() }
+        Network { rng, link_profile, cuts: BTreeMap::new(), losses: BTreeMap::new() }
     }
 
     pub fn cut(&mut self, link: Link) {
@@ -62,6 +64,10 @@ impl Network {
         }
     }
 
+    pub fn lose(&mut self, link: Link, share: f64) {
+        self.losses.insert(link, share);
+    }
+
     pub fn is_open(&self, link: Link) -> bool {
         let whole = |end| if let End::Provider(_) = end { End::Players } else { end };
         [link, Link(whole(link.0), whole(link.1))].iter().all(|it| !self.cuts.contains_key(it))
@@ -70,7 +76,9 @@ impl Network {
     /// How long each copy of a datagram takes. There may be none, or two.
     pub fn carry(&mut self, link: Link) -> impl Iterator<Item = Duration> + use<> {
         let LinkProfile { delay, jitter, loss, duplicates, stragglers } = self.link_profile;
-        let arrives = self.is_open(link) && !self.rng.chance(loss);
+        let arrives = self.is_open(link)
+            && !self.rng.chance(loss)
+            && self.losses.get(&link).is_none_or(|share| !self.rng.chance(*share));
         let copies = [arrives, arrives && self.rng.chance(duplicates)];
         let delays = copies.map(|exists| {
             exists.then(|| match self.rng.chance(stragglers) {

@@ -184,3 +184,21 @@ fn no_state_of_an_old_connection_follows_a_welcome() {
 fn waiting_clients_stall_the_shards_whose_disks_have_gone_back() {
     check(Fixed { faults: Some(vec![Fault::OldDisks]), ..Fixed::default() }, 0..20);
 }
+
+#[test]
+fn a_crash_ten_seconds_after_any_lasting_fault_is_a_single_crash() {
+    check(Fixed { then_crash: true, ..Fixed::default() }, 0..400);
+    let faults = Some(vec![Fault::Lossy, Fault::Limp]);
+    check(Fixed { then_crash: true, faults, ..Fixed::default() }, 0..50);
+}
+
+#[test]
+fn a_server_that_loses_any_share_of_its_packets_pauses_nobody_for_long() {
+    let (story, faults) = (Some(Story::Within), Some(vec![Fault::Lossy]));
+    check(Fixed { story, faults, ..Fixed::default() }, 0..400);
+}
+
+#[test]
+fn a_build_that_fails_in_its_own_steps_loses_nothing() {
+    check(Fixed { story: Some(Story::Beyond), own_steps: true, ..Fixed::default() }, 0..150);
+}

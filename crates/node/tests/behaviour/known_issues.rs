@@ -8,11 +8,10 @@ use surefoot_node::commands::{Lineage, Outcome};
 use surefoot_node::map;
 use surefoot_node::status::StoreHealth;
 
-use crate::cluster::player::Player;
-use crate::cluster::{Cluster, Datagram, SERVERS, ports, record};
+use crate::cluster::{Cluster, SERVERS, record};
 use crate::damage::answer;
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
-use crate::lasting_faults::{SECOND, longest_pause, members};
+use crate::lasting_faults::{SECOND, members};
 use crate::losses::accept_loss;
 use crate::outrunning::PLAIN;
 use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
