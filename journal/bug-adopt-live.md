@@ -35,7 +35,7 @@ Restoring another cluster's dump by mistake now pauses all play, where it used t
 ## What is left
 
 Servers that are cut off from the store look, to the store and to a new coordinator, just like servers that are gone. To themselves, the store looks away, and the promises have them play on.
-If an operator adopts the store then, they confirm until their first answer from it. A frozen server that wakes does so until its next probe is answered. Only a lease from the store could close that, and then every outage of the store would stop all play.
+So the command [asks for the operator's word](bug-adopt-cut-off.md). If that is false, they confirm until their first answer from it. A frozen server that wakes does so until its next probe is answered. Only a lease from the store could close that, and then every outage of the store would stop all play.
 
 Servers built from `9de5545` take no lock, and so are not counted on PostgreSQL.
 

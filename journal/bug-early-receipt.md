@@ -32,4 +32,4 @@ Histories that an older build began all have lineage 0, so two of those can stil
 
 ## The attack
 
-Two histories with lineage 0 do give a wrong answer, and the guide had dropped that limit. It is partly mended as [`two-old-histories`](bug-two-old-histories.md).
+Two histories with lineage 0 do give a wrong answer, and the guide had dropped that limit. It is mended as [`two-old-histories`](bug-two-old-histories.md).

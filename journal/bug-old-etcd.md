@@ -41,6 +41,7 @@ A restored coordinator stops the cluster even if the writes that it lacks were h
 
 If every server that saw a later map is absent, and the store is away or has had no write from a later leader, the others run on the copy until one of those servers starts, or the store returns before they have used its epochs again.
 Every byte that they can read is then what it would be had the absent ones crashed at the moment of the snapshot. The cluster must fail over in that history, so no design could refuse in this one.
+That proved too much: [`unseen-restore`](bug-unseen-restore.md) narrows the case.
 
 Only in that case can an incarnation be given twice. Two runs of `n` datagrams then share a nonce with a chance of `n` in 2^46. An epoch can be given twice too, and with it the nonces of replies to a client that is still connected.
 

@@ -1,18 +1,31 @@
-# `reused-address`: a new server with an old one's ID and address vouches that the old one has stopped
+# `reused-address`: a new server with an old one's ID and address vouched that the old one had stopped
 
-Open. `accept-loss` goes ahead without `--absent-are-stopped`, although the old server may only be cut off.
+Mended. A start counts as a move unless the kernel proves that the ID's last process has ended.
 
-## How it shows
+## How it showed
 
-Two servers of three fall silent, and one of their IDs starts at its old address with an empty disk. `accept-loss --yes` succeeds.
-Had the two only been cut off, they would renew each other's [leases](lease.md), and confirm a second history. That part follows from the lease's rule, and was not run.
+Two servers of three fall silent, and one of their IDs starts on a new machine, at its old address. `accept-loss --yes` succeeded.
+Had the two only been cut off, they would have renewed each other's [leases](lease.md), and confirmed a second history. That part follows from the lease's rule, and was not run.
 
 ## Cause
 
-[`reused-id`](bug-reused-id.md#what-is-left) tells a new machine from a restart by its address alone.
+[`reused-id`](bug-reused-id.md) told a new machine from a restart by its address alone.
 
-The next thing to try is to count a start without the ID's `data` directory as a move too. `accept-loss` would then need the flag after most losses of disks, and a cloned disk would still pass.
+## Fix
+
+A registration names what its process holds, and no other can hold while it runs: its first port for peers in its network namespace, and the lock on its first worker's directory. Both names include the ID of the kernel's boot.
+If the last registration shares one of them, that process has ended. Otherwise the ID has moved, with all that follows from that in `reused-id`.
+
+The first idea was to ask whether the `data` directory is the ID's own. But a copy of the disk would pass that, and a disk that is emptied in place would fail it, although its server has surely ended.
 
 ## Tests
 
-`a_new_machine_at_the_old_address_does_not_vouch_that_the_old_server_has_stopped`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.
+In `testing/end-to-end/server/successors.rs`, `a_new_machine_at_the_old_address_does_not_vouch_that_the_old_server_has_stopped` and `a_new_machine_with_a_copy_of_the_old_disk_does_not_vouch_either`.
+The first was expected to fail. It started its "new machine" under the old one's kernel and on its ports, which proves that the old server has ended. It now gives it another boot's ID, with the same assertions.
+
+## Cost
+
+A reboot looks like a start on a copy of the machine, so it counts as a move: two more writes to the coordinator, and `accept-loss` needs `--absent-are-stopped` after most servers have lost power.
+So does the first start after an older build, and every start where `/proc` does not give the boot's ID. `member/ID` has the new field `holds`.
+
+A snapshot of a running machine's memory keeps the boot's ID. [The guide](../docs/going-back.md#a-machine-is-suspended-or-paused) forbids resuming one, since it repeats nonces too.

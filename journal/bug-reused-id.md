@@ -19,7 +19,7 @@ For any other leader, `accept-loss` counts that ID as absent in its refusal. `--
 The takeover's wait is kept by the moved server itself. While such a leader's loss waits, it gossips that it knows of no era, and so counts as unaware.
 It has read its own note before its workers start, so the order of the move and the acceptance does not matter.
 
-A restart at the same address needs nothing: the old process has given that address up.
+A restart at the same address needs nothing, if the kernel shows that the old process has ended.
 
 ## Tests
 
@@ -44,4 +44,4 @@ A fourth reader tried it on a cluster that lacked a founder, where no loss waite
 
 ## What is left
 
-Giving a new machine the address of one that still runs counts as a restart in place.
+Giving a new machine the address of one that still runs counted as a restart in place. That is mended as [`reused-address`](bug-reused-address.md).

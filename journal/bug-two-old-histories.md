@@ -1,6 +1,6 @@
 # `two-old-histories`
 
-Partly mended. A command that a restore undid could be called `applied`, if `9de5545` began the player's history in two clusters.
+Mended. A command that a restore undid could be called `applied`, if `9de5545` began the player's history in two clusters.
 
 ## How it showed
 
@@ -32,9 +32,14 @@ Those since the backup, which are what a backend asks about, stay `lost`.
 
 The mark itself could give a false `applied`, for a command that the backup listed as lost. [That is mended](bug-carried-crowded-out.md#the-attack).
 
-## What is left
+## A third cluster's receipt
 
 The two logs may never meet: the cluster that gave the receipt is gone, and another's backup fills a third. Or `9de5545` itself made the restore.
-The log and the question are then, byte for byte, those of a command that the backup's own cluster applied and forgot. So the only answer that is never false is `unknown` for every command that `9de5545` forgot, which would break the promise for every upgraded cluster.
+The log and the question are then, byte for byte, those of a command that the backup's own cluster applied and forgot. We first held that no answer could be both true and useful. But the backend can know what the cluster cannot.
 
-`a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_backups`, in `crates/node/tests/behaviour/known_issues.rs`, is expected to fail.
+So a receipt with no lineage, or with 0, is never called `applied` for its place alone. It gets `unknown`, unless the question has `one_history`: the backend's word that no second cluster began a history for that player.
+With that word the answers are as they were. Commands whose keys or fingerprints are known, and those that are `lost`, need none.
+
+The cost is that field, for a backend that asks about commands of such a history which are older than the player's last 576, or than the last 64 that `9de5545` applied.
+
+`a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_backups` was expected to fail, and is now among the tests above. `a_fate_is_unknown_only_to_a_backend_that_may_have_dropped_a_receipt` asks real servers, with the word and without.

@@ -1,16 +1,46 @@
 # `unseen-restore`: a restored coordinator is believed while all that knew better is absent
 
-Open. Servers run on an old copy of the coordinator if every server that saw a later map is absent, and the store cannot tell.
+Partly mended. The sealed disks of one side now wait for the store, and the store hears of each new leader. A failover of which it never heard can still be undone, where the result looks like a single crash.
 
-## How it shows
+## How it showed
 
-With the store away, three servers stop in good order and the coordinator is copied. A shard's two followers start, take it over, confirm a command, and lose their disks.
-The copy is put back. The old leader starts on its sealed disk, and answers a read without that command.
+With the store away, three servers stopped in good order and the coordinator was copied. A shard's followers started, took it over, confirmed a command, and lost their disks.
+The copy was put back. The old leader started on its sealed disk, and answered a read without that command.
 
 ## Cause
 
-Every byte that the servers can read is what it would be had the absent ones crashed at the moment of the copy: see [`old-etcd`](bug-old-etcd.md#what-is-left).
+A seal proves what a replica set committed. It was also taken for proof that this set is the last, which only the coordinator said: see [`old-etcd`](bug-old-etcd.md#what-is-left).
+And the store knew of a later leader only if that had happened to save a player.
+
+## Fix
+
+**Servers or the store must vouch for the map** (`RecoveryQuorum::vouches_for_map`). A member of the set that has never stopped can, and so can the leader and a follower that are both back with their disks.
+A takeover needs the leader or all the followers, so one of those two took part in any that the coordinator has forgotten, and refuses to start on it. Otherwise the disks must reach [the floor](bug-two-old-disks.md), as unsealed ones must.
+The store stands in only where one crash could have taken the other side, so a sealed leader with two followers waits for one of them.
+This only adds conditions to the recovery quorum.
+
+**Each successor writes to the store at once,** even if it has no player to save. Every server that reaches the store then refuses a coordinator that lacks its epoch.
+
+At first we had only that wait of a sealed leader. The test still failed: servers that stop together often leave a shard with one follower. To wait for that one would stall the shard for good after a single crash.
 
 ## Tests
 
-`a_restored_coordinator_shows_no_old_state_while_all_that_knew_better_is_absent`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.
+In `testing/end-to-end/server/going_back.rs`, `a_restored_coordinator_shows_no_old_state_while_all_that_knew_better_is_absent` was expected to fail. Its assertion is the same, but it now lets the shard stall,
+and has the store up while the followers take over, since they no longer do without it. `the_store_shows_a_coordinator_to_be_old_though_no_player_was_ever_written` covers the write, `…_after_two_followers_took_over_without_the_store` the leader's wait, and the quorum's `the_disks_of_one_side_do_not_vouch_that_the_map_is_the_latest` the rule.
+
+## Cost
+
+One write to the store for each takeover. If all of a shard's servers have stopped, and its leader or all its followers do not return, it resumes 0.4 s later, and not while the store is away.
+If a restarted leader's two followers are both gone, the shard stalls, where it used to resume. Accepting that loss loses nothing.
+
+## What is left
+
+Each case that is left looks, in every byte that the servers can read, like one in which a promise makes them go on. So no fix can keep those promises.
+
+A leader with one follower stops while the store is away, and the coordinator is copied. The follower takes over, as it must although the store is away. It confirms with a third server, and both are lost before the store is back.
+The copy is restored, and the leader starts. It finds what it would if the follower had crashed at the copy, and a single crash must need no operator. The same holds for followers whose leader went on without them.
+Where the third server's absence would give it away, let that be one which joined after the copy.
+
+Nor can a server that was only frozen or cut off, and saw nothing, refuse: its shard [must resume by itself](../docs/operations.md#stalls).
+
+`a_restored_coordinator_shows_no_old_state_after_a_sole_follower_took_over_without_the_store`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.

@@ -114,7 +114,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`replayed-join`](bug-replayed-join.md) | Mended |
 | [`reused-id`](bug-reused-id.md) | Mended |
 | [`slow-carried-login`](bug-slow-carried-login.md) | Mended |
-| [`two-old-histories`](bug-two-old-histories.md) | Partly mended |
+| [`two-old-histories`](bug-two-old-histories.md) | Mended |
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |
 | [`late-replies-move-shards`](bug-late-replies-move-shards.md) | Mended |
 | [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Mended |
@@ -128,10 +128,10 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`just-left`](bug-just-left.md) | Open |
 | [`only-visit`](bug-only-visit.md) | Open |
 | [`unrecorded-write`](bug-unrecorded-write.md) | Open |
-| [`unseen-restore`](bug-unseen-restore.md) | Open |
+| [`unseen-restore`](bug-unseen-restore.md) | Partly mended |
 | [`paused-client`](bug-paused-client.md) | Open |
-| [`reused-address`](bug-reused-address.md) | Open |
-| [`adopt-cut-off`](bug-adopt-cut-off.md) | Open |
+| [`reused-address`](bug-reused-address.md) | Mended |
+| [`adopt-cut-off`](bug-adopt-cut-off.md) | Mended |
 | [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |

@@ -27,6 +27,7 @@ is ended by its replay of the dead leader's steps. That is one crash and one pla
 
 But a seal cannot be old. It names its incarnation, and that incarnation wrote nothing afterwards. If the next incarnation finds it, no later state of that disk can exist. So a replica
 now says from which incarnation on it is complete by its disk's word, and from which for certain. The second counts as a running process does.
+But it cannot show that the map is the latest, so the sealed disks of one side alone [also ask the store](bug-unseen-restore.md).
 
 ## The second server
 

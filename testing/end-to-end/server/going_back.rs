@@ -5,13 +5,16 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
+use surefoot_coordinator::Coordinator;
 use surefoot_game::SessionId;
 use surefoot_server::api;
 use surefoot_server::config::StoreConfig;
+use surefoot_store::Client;
 
 use crate::api::teleport;
 use crate::player::Player;
 use crate::rig::{Rig, run, surefoot};
+use crate::store::VOUCHED;
 use crate::wait_until;
 
 pub fn copy(rig: &Rig, from: &str, to: &str) {
@@ -106,7 +109,7 @@ fn a_server_that_could_not_tell_ends_once_another_can_and_a_new_cluster_has_ever
 
     rig.start_store();
     let file = rig.file("server-1.toml");
-    let adopt = || run(surefoot().args(["adopt-store", "--yes", "--config"]).arg(&file));
+    let adopt = || run(surefoot().args(["adopt-store", "--config"]).arg(&file).args(VOUCHED));
     let is_refused = || adopt().is_err_and(|why| why.contains("use an empty one"));
     wait_until("the old coordinator is refused", is_refused);
     let disks = rig.configs.iter().map(|config| config.data.clone());
@@ -206,4 +209,92 @@ fn a_disk_from_a_clone_that_ran_further_ends_every_server_and_loses_nothing() {
     (1..4).for_each(|server| rig.start(server));
     wait_until("all is protected", || rig.admin(1).status().is_ok_and(|it| it.is_protected()));
     assert_have_their_commands(&rig, &before);
+}
+
+/// Copies the coordinator. Returns the server that leads `session` in the copy, and the two others.
+fn copy_the_coordinator(rig: &Rig, session: SessionId) -> (usize, [usize; 2]) {
+    copy(rig, "coordinator", "old");
+    let coordinator = Coordinator::connect(&rig.configs[0].coordinator, None).unwrap();
+    let leader = coordinator.read(|map| map.leader(map.cluster.as_ref()?.shard_of(session)));
+    let leader = usize::from(leader.unwrap().worker.server.0);
+    (leader, [1, 2].map(|nth| (leader + nth) % 3))
+}
+
+/// Two servers confirm a command, and lose their disks.
+fn confirm_and_vanish(rig: &mut Rig, servers: [usize; 2], session: SessionId) {
+    let admin = rig.admin(servers[0]);
+    wait_until("it is confirmed", || admin.send_command(session, &teleport("a", 7.0)).is_ok());
+    assert!(admin.player(session).unwrap().unwrap().commands.is_some());
+    for server in servers {
+        rig.kill(server);
+        fs::remove_dir_all(&rig.configs[server].data).unwrap();
+    }
+}
+
+/// Puts the copy back, and starts two servers on it. A read is tried for 10 s, which is time enough
+/// for any takeover.
+fn restore_and_read(rig: &mut Rig, servers: [usize; 2], session: SessionId) {
+    copy(rig, "old", "coordinator");
+    servers.into_iter().for_each(|server| rig.start(server));
+    let (admin, mut read) = (rig.admin(servers[0]), None);
+    wait_until("they are up or end", || admin.status().is_ok() || !rig.ended().is_empty());
+    wait_until("they answer, end or stall", || {
+        read = admin.player(session).ok();
+        read.is_some() || !rig.ended().is_empty() || admin.status().is_ok_and(|it| it.is_stalled())
+    });
+    let is_right = read.is_none_or(|found| found.is_some_and(|it| it.commands.is_some()));
+    assert!(is_right, "unseen-restore: a read lacks a confirmed command");
+}
+
+/// The two servers that confirmed the command lose their disks, and the third has seen nothing of it.
+#[test]
+fn a_restored_coordinator_shows_no_old_state_while_all_that_knew_better_is_absent() {
+    let (mut rig, session) = (Rig::started(3), SessionId(1));
+    let player = Player::playing(&rig.admin(0), session);
+    rig.kill_store();
+    drop(player);
+    (0..3).for_each(|server| rig.signal(server, Signal::TERM));
+    (0..3).for_each(|server| _ = rig.wait(server));
+    let (leader, others) = copy_the_coordinator(&rig, session);
+    rig.start_store();
+    others.into_iter().for_each(|server| rig.start(server));
+    confirm_and_vanish(&mut rig, others, session);
+    rig.kill_store();
+    restore_and_read(&mut rig, [leader, others[0]], session);
+}
+
+#[test]
+fn the_store_shows_a_coordinator_to_be_old_though_no_player_was_ever_written() {
+    let mut rig = copy_the_coordinator_and_lose_a_server();
+    let store = Client::new(&rig.configs[0].store, rig.secrets.for_store()).unwrap();
+    wait_until("a successor has written", || {
+        store.describe().unwrap().unwrap().serials.iter().any(|it| it.epoch.0 > 1)
+    });
+    (1..4).for_each(|server| rig.kill(server));
+    copy(&rig, "old", "coordinator");
+    assert_refuses(&mut rig, 0, "in an epoch that the coordinator lacks");
+}
+
+/// The followers outlive their leader, so they must take over although the store is away.
+pub fn restore_after_a_failover_without_the_store(followers: u8) {
+    let (mut rig, session) = (Rig::new(3), SessionId(1));
+    rig.configs.iter_mut().for_each(|config| config.node.followers = followers);
+    rig.start_all();
+    let player = Player::playing(&rig.admin(0), session);
+    rig.kill_store();
+    drop(player);
+    let (leader, others) = copy_the_coordinator(&rig, session);
+    others.into_iter().for_each(|server| rig.signal(server, Signal::STOP));
+    rig.signal(leader, Signal::TERM);
+    rig.wait(leader);
+    copy(&rig, "coordinator", "old");
+    others.into_iter().for_each(|server| rig.signal(server, Signal::CONT));
+    confirm_and_vanish(&mut rig, others, session);
+    rig.start_store();
+    restore_and_read(&mut rig, [leader, others[0]], session);
+}
+
+#[test]
+fn a_restored_coordinator_shows_no_old_state_after_two_followers_took_over_without_the_store() {
+    restore_after_a_failover_without_the_store(2);
 }

@@ -6,8 +6,6 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 use std::{fs, thread};
 
-use rustix::process::Signal;
-use surefoot_coordinator::Coordinator;
 use surefoot_game::{Era, SessionId};
 use surefoot_node::commands::{CommandLog, MAX_PENDING_COMMANDS};
 use surefoot_node::map::ServerId;
@@ -16,71 +14,15 @@ use surefoot_server::api::{self, AcceptLoss, Restore};
 use surefoot_server::config::{CoordinatorConfig, StoreConfig};
 
 use crate::api::teleport;
-use crate::going_back::copy;
-use crate::player::Player;
+use crate::going_back::restore_after_a_failover_without_the_store;
 use crate::rig::Rig;
 use crate::wait_until;
 
-/// The two servers that confirmed the command lose their disks, and the third has seen nothing of it.
+/// To the old leader, this is how it looks if its sole follower has crashed.
 #[test]
 #[should_panic(expected = "unseen-restore")]
-fn a_restored_coordinator_shows_no_old_state_while_all_that_knew_better_is_absent() {
-    let (mut rig, session) = (Rig::started(3), SessionId(1));
-    let player = Player::playing(&rig.admin(0), session);
-    let shard = rig.admin(0).cluster().unwrap().shard_of(session);
-    rig.kill_store();
-    drop(player);
-    (0..3).for_each(|server| rig.signal(server, Signal::TERM));
-    (0..3).for_each(|server| _ = rig.wait(server));
-    copy(&rig, "coordinator", "old");
-    let coordinator = Coordinator::connect(&rig.configs[0].coordinator, None).unwrap();
-    let set = coordinator.read(|map| map.placements[&shard].1.active.clone()).unwrap();
-    drop(coordinator);
-    let leader = usize::from(set.leader.worker.server.0);
-    let others = [1, 2].map(|nth| (leader + nth) % 3);
-
-    others.into_iter().for_each(|server| rig.start(server));
-    let admin = rig.admin(others[0]);
-    wait_until("it is confirmed", || admin.send_command(session, &teleport("a", 7.0)).is_ok());
-    assert!(admin.player(session).unwrap().unwrap().commands.is_some());
-    for server in others {
-        rig.kill(server);
-        fs::remove_dir_all(&rig.configs[server].data).unwrap();
-    }
-
-    copy(&rig, "old", "coordinator");
-    [leader, others[0]].into_iter().for_each(|server| rig.start(server));
-    let (admin, mut read) = (rig.admin(leader), None);
-    wait_until("they answer or end", || {
-        read = admin.player(session).ok();
-        read.is_some() || !rig.ended().is_empty()
-    });
-    let is_right = read.is_none_or(|found| found.is_some_and(|it| it.commands.is_some()));
-    assert!(is_right, "unseen-restore: a read lacks a confirmed command");
-}
-
-/// To the others, this is how it looks if the two are cut off and play on, and a new machine is
-/// given the ID and the address of one.
-#[test]
-#[should_panic(expected = "reused-address")]
-fn a_new_machine_at_the_old_address_does_not_vouch_that_the_old_server_has_stopped() {
-    let mut rig = Rig::started(3);
-    let admin = rig.admin(2);
-    [0, 1].into_iter().for_each(|server| rig.signal(server, Signal::STOP));
-    [0, 1].into_iter().for_each(|server| rig.kill(server));
-    fs::remove_dir_all(&rig.configs[1].data).unwrap();
-    rig.start(1);
-    wait_until("shards have stalled, and the new server is up", || {
-        let is_up = |it: &api::LossPreview| {
-            it.absent_replicas.iter().chain(&it.absent_others).eq(&[ServerId(0)])
-        };
-        admin.preview_loss().is_ok_and(|all| !all.is_empty() && all.iter().all(is_up))
-            && [1, 2].iter().all(|it| {
-                rig.admin(*it).status().is_ok_and(|it| it.endpoints().len() == 4 && it.is_stalled())
-            })
-    });
-    let refusal = rig.cli(&["accept-loss", "--yes"]).expect_err("reused-address");
-    assert!(refusal.contains("may only be"), "{refusal}");
+fn a_restored_coordinator_shows_no_old_state_after_a_sole_follower_took_over_without_the_store() {
+    restore_after_a_failover_without_the_store(1);
 }
 
 /// The fourth server loses the coordinator before the claim, so its map is as an outage would leave it.

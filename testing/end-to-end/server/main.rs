@@ -20,6 +20,7 @@ mod returning;
 mod rig;
 mod stopping;
 mod store;
+mod successors;
 mod views;
 
 use std::time::{Duration, Instant};

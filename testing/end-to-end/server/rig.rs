@@ -101,8 +101,22 @@ impl Rig {
     }
 
     pub fn start(&mut self, server: usize) {
+        self.spawn(server, self.serve(server));
+    }
+
+    /// Starts it at the same address, under a kernel that gives another boot's ID.
+    pub fn start_on_another_machine(&mut self, server: usize) {
+        const SCRIPT: &str = r#"mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@""#;
+        fs::write(self.file("boot_id"), "another machine\n").unwrap();
+        let (serve, mut command) = (self.serve(server), Command::new("unshare"));
+        command.args(["--user", "--map-root-user", "--mount", "sh", "-c", SCRIPT]);
+        command.arg(self.file("boot_id")).arg(serve.get_program()).args(serve.get_args());
+        self.spawn(server, command);
+    }
+
+    fn spawn(&mut self, server: usize, mut command: Command) {
         let log = OpenOptions::new().create(true).append(true).open(self.log_file(server));
-        self.running[server] = Some(self.serve(server).stderr(log.unwrap()).spawn().unwrap());
+        self.running[server] = Some(command.stderr(log.unwrap()).spawn().unwrap());
     }
 
     /// Starts the store, with its file in the directory `store`.

@@ -9,7 +9,7 @@ use surefoot_game::SessionId;
 use crate::api::teleport;
 use crate::player::Player;
 use crate::rig::{Rig, run, surefoot};
-use crate::store::adopt;
+use crate::store::{VOUCHED, adopt};
 use crate::wait_until;
 
 const SAVED: &str = "all of its players are in the player store, or";
@@ -90,7 +90,7 @@ fn the_disk_of_a_retired_server_is_not_asked_for() {
     fs::remove_dir_all(rig.file("coordinator")).unwrap();
     let disks = ["old-0", "old-1", "old-2"];
     (0..3).for_each(|it| fs::rename(&rig.configs[it].data, rig.file(disks[it])).unwrap());
-    adopt(&rig, 0, &["--yes"]).unwrap();
+    adopt(&rig, 0, VOUCHED).unwrap();
     assert!(save_disks(&rig, &disks[..2]).unwrap_err().contains("servers 2 are missing"));
     save_disks(&rig, &disks).unwrap();
 }
@@ -118,7 +118,7 @@ fn players_who_are_only_on_the_disks_reach_a_new_cluster_when_the_coordinator_is
     rig.start_store();
     let too_soon = || save_disks(&rig, &disks).unwrap_err().contains("adopt-store` first");
     wait_until("the store is back, and still the old cluster's", too_soon);
-    adopt(&rig, 0, &["--yes"]).unwrap();
+    adopt(&rig, 0, VOUCHED).unwrap();
     assert!(save_disks(&rig, &["store"]).unwrap_err().contains("no server's"));
     let refusal = save_disks(&rig, &disks[..2]).unwrap_err();
     assert!(refusal.contains("nothing was done") && refusal.contains("servers 2"), "{refusal}");

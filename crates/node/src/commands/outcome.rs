@@ -19,6 +19,15 @@ pub enum Outcome {
     Lost,
 }
 
+/// What only the one who asks about a command can know.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Vouched {
+    /// It asks with every receipt that the command was given.
+    pub all_receipts: bool,
+    /// No second cluster has ever begun a history for this player.
+    pub one_history: bool,
+}
+
 /// Tells what has become of one player's commands. See [`CommandLog::outcomes`].
 pub struct Outcomes<'a> {
     log: &'a CommandLog,
@@ -50,6 +59,23 @@ impl CommandLog {
 }
 
 impl Outcomes<'_> {
+    /// What a backend is told. A receipt with no lineage may be any cluster's, so its place alone
+    /// shows nothing: another history's command may have had the same.
+    pub fn answer(
+        &self,
+        key: u128,
+        receipt: Receipt,
+        lineage: Option<Lineage>,
+        vouched: Vouched,
+    ) -> Outcome {
+        let judge = if vouched.all_receipts { Outcomes::by_one_of_all } else { Outcomes::of };
+        let is_ours = vouched.one_history || lineage.is_some_and(|it| it != Lineage::default());
+        match judge(self, key, receipt, lineage) {
+            Outcome::Applied if !is_ours && self.by_name(key).is_none() => Outcome::Unknown,
+            outcome => outcome,
+        }
+    }
+
     /// Of the command that was confirmed with this key and receipt, however long ago. One that was
     /// sent again after a loss has several receipts, of which the latest must be among those asked with.
     ///

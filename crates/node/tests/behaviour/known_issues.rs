@@ -2,19 +2,14 @@
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
 use surefoot_game::{Era, SessionId};
-use surefoot_node::MemoryStore;
 use surefoot_node::admin::{Request, Response};
-use surefoot_node::commands::{Lineage, Outcome};
-use surefoot_node::map;
-use surefoot_node::status::StoreHealth;
 
-use crate::cluster::{Cluster, SERVERS, record};
+use crate::cluster::{Cluster, SERVERS};
 use crate::damage::answer;
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, members};
 use crate::losses::accept_loss;
 use crate::outrunning::PLAIN;
-use crate::restores::{as_older_builds_left, later_backup, outcome, restore, send};
 use crate::store::{command, commands, salvage};
 use crate::witnesses::{add_older_clients, resumes_despite_two_cheats};
 
@@ -28,18 +23,6 @@ fn disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness() {
     cluster.players.clear();
     (0..3).for_each(|_| cluster.run(200));
     assert!(cluster.placement == placement, "two-old-disks: the shard goes on from the copies");
-}
-
-/// The cluster that gave the receipt is gone, and its log never meets the backup.
-#[test]
-#[should_panic(expected = "two-old-histories")]
-fn a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_backups() {
-    let backup = as_older_builds_left(later_backup(&mut Cluster::playing()));
-    let (key, receipt, _) = send(&mut Cluster::playing(), 1);
-    let mut cluster = Cluster::playing();
-    restore(&mut cluster, &backup);
-    let told = outcome(&mut cluster, (key, receipt, Lineage(0)));
-    assert_ne!(told, Outcome::Applied, "two-old-histories");
 }
 
 /// They send what two honest clients of version 4 would send to old disks.
@@ -149,25 +132,6 @@ fn a_lost_write_is_noticed_though_neither_a_replica_nor_the_coordinator_remember
     cluster.run_until(|it| !it.placement.1.loss_accepted);
     cluster.run(100);
     assert_ne!(commands(&mut cluster), Some(1), "unrecorded-write: the old copy is believed");
-}
-
-/// The store is adopted once this cluster has been cut off from it for 14 s.
-#[test]
-#[should_panic(expected = "adopt-cut-off")]
-fn a_cluster_that_is_cut_off_from_the_store_confirms_nothing_once_that_has_been_taken() {
-    let mut cluster = Cluster::playing();
-    cluster.store.is_away_for = [true; _];
-    (0..7).for_each(|_| cluster.run(200));
-    cluster.store.contents = MemoryStore::founded_by(&map::Cluster { id: 2, ..record() });
-    let before = cluster.confirmed(0).unwrap();
-    (0..5).for_each(|_| cluster.run(200));
-    let steps = cluster.confirmed(0).unwrap().since(before);
-
-    cluster.store.is_away_for = [false; _];
-    cluster.run(250);
-    let leader = cluster.servers[cluster.leader()].worker.as_ref().unwrap();
-    assert_eq!(leader.load().store, StoreHealth::Foreign);
-    assert_eq!(steps, 0, "adopt-cut-off: steps are confirmed that can never be stored");
 }
 
 #[test]

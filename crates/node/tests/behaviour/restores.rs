@@ -4,7 +4,7 @@ use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::MemoryDisk;
 use surefoot_node::admin::{self, Failure, Request, Response};
 use surefoot_node::commands::{
-    CommandLog, Lineage, MAX_FINGERPRINTS, MAX_PENDING_COMMANDS, Outcome, Receipt,
+    CommandLog, Lineage, MAX_FINGERPRINTS, MAX_PENDING_COMMANDS, Outcome, Receipt, Vouched,
 };
 
 use crate::cluster::player::Player;
@@ -55,7 +55,9 @@ pub fn outcome(
     (key, receipt, lineage): (u128, Receipt, Lineage),
 ) -> Outcome {
     match answer(cluster, Request::Commands { session: OFFLINE }) {
-        Response::Commands(log) => log.outcomes().of(key, receipt, Some(lineage)),
+        Response::Commands(log) => {
+            log.outcomes().answer(key, receipt, Some(lineage), Vouched::default())
+        }
         other => panic!("{other:?}"),
     }
 }
@@ -408,4 +410,15 @@ fn an_import_that_names_no_restore_is_refused_for_a_spared_player_who_has_its_st
     let commands = CommandLog { pending: vec![(1, [0; _])], ..CommandLog::default() };
     let import = Request::Import { session, tick, state, commands: commands.into(), after: None };
     assert_eq!(answer(&mut cluster, import), REFUSED);
+}
+
+/// The cluster that gave the receipt is gone, and its log never meets the backup.
+#[test]
+fn a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_backups() {
+    let backup = as_older_builds_left(later_backup(&mut Cluster::playing()));
+    let (key, receipt, _) = send(&mut Cluster::playing(), 1);
+    let mut cluster = Cluster::playing();
+    restore(&mut cluster, &backup);
+    let told = outcome(&mut cluster, (key, receipt, Lineage(0)));
+    assert_ne!(told, Outcome::Applied);
 }

@@ -98,6 +98,10 @@ pub struct ConfirmedCommand {
     /// not `unknown` just because the command might have had an earlier one.
     #[serde(default)]
     pub all_receipts: bool,
+    /// Says that no second cluster has ever begun a history for this player. An answer is then not
+    /// `unknown` just because the receipt has no `lineage`, or 0, and might be another cluster's.
+    #[serde(default)]
+    pub one_history: bool,
 }
 
 /// What has become of a confirmed command.

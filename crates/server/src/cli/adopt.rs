@@ -35,6 +35,9 @@ pub struct Adopt {
     /// Accept an empty store, and so the loss of every offline player
     #[arg(long)]
     empty: bool,
+    /// You have made sure that no server of the cluster which owns the store is still running
+    #[arg(long)]
+    absent_are_stopped: bool,
     /// Do it. Without this, only say what would happen
     #[arg(long)]
     yes: bool,
@@ -80,6 +83,13 @@ impl Adopt {
                 "EVERY OFFLINE PLAYER will start anew. Those in memory are logged out, and kept."
             }
         })?;
+        // A cluster plays on without its store and without its coordinator, so neither can stop it.
+        ensure!(
+            found.is_none() || self.absent_are_stopped,
+            "nothing was done: the servers of the cluster that owns this store may only be cut off \
+             from it, and all that they went on to confirm would be lost. Stop them all, and then \
+             give both --absent-are-stopped and --yes"
+        );
         ensure!(self.yes, "nothing was done: add --yes to go on");
 
         let to = coordinator.found(&ours)?;

@@ -183,7 +183,8 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
         if Instant::now() > deadline {
             let why = format!(
                 "nothing was done: servers {} may only be cut off, and are enough to go on \
-                 confirming. Bring some back, or stop them all and add --absent-are-stopped",
+                 confirming. Bring some back, or stop them all and add --absent-are-stopped. A \
+                 machine that has rebooted counts as a new one, since it may be a copy",
                 unaware.join(", ")
             );
             return Err(Refusal::new(StatusCode::CONFLICT, why));
@@ -196,7 +197,7 @@ fn too_few_for_lease(status: &Status, map: &Map, shard: ShardId) -> Option<u16> 
     status.too_few_for_any_lease(&map.placements.get(&shard)?.1)
 }
 
-/// For each server that is up, the shards' epochs when its ID last started at a new address.
+/// For each server that is up, the shards' epochs when its ID last moved.
 struct Moves(Vec<(ServerId, BTreeMap<ShardId, Epoch>)>);
 
 impl Moves {
