@@ -26,7 +26,7 @@ Every player of the shard is told, including those who lost nothing. Their last 
 
 ## What is left
 
-A player whose *only* visit was erased has no row and no replica. The cluster then holds exactly what it would hold had that player never come, so it takes the player for new. Only the studio's own accounts can tell.
+A player whose *only* visit was erased has no row and no replica. The cluster then holds exactly what it would hold had that player never come, so it takes the player for new. A first login [now leaves a row](bug-only-visit.md).
 
 ## The attack
 

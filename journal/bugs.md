@@ -125,8 +125,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 
 | Bug | State |
 | --- | --- |
-| [`just-left`](bug-just-left.md) | Open |
-| [`only-visit`](bug-only-visit.md) | Open |
+| [`just-left`](bug-just-left.md) | Mended |
+| [`only-visit`](bug-only-visit.md) | Partly mended |
 | [`unrecorded-write`](bug-unrecorded-write.md) | Open |
 | [`unseen-restore`](bug-unseen-restore.md) | Partly mended |
 | [`paused-client`](bug-paused-client.md) | Open |

@@ -1,8 +1,8 @@
-//! Work that has to wait for a player to be read from the store.
+//! Work that has to wait for a player to be read from the store, or written to it.
 
 use std::collections::BTreeMap;
 
-use surefoot_game::{Game, SessionId};
+use surefoot_game::{Game, SessionId, Time};
 use surefoot_wire::Slot;
 
 use super::login::Login;
@@ -27,6 +27,8 @@ pub(super) struct Reads {
     /// Only this read can bring the player into memory, so its answer cannot be out of date.
     fetching: BTreeMap<SessionId, Vec<PendingOperation>>,
     awaited: BTreeMap<Serial, Read>,
+    /// What waits for a player in memory to be written, and until when.
+    writing: BTreeMap<SessionId, (Time, Vec<PendingOperation>)>,
 }
 
 pub(super) enum Read {
@@ -75,9 +77,33 @@ impl Reads {
         self.fetching.remove(&id).unwrap_or_default()
     }
 
+    /// Has `operation` wait for the player to be written. Returns false if too much is waiting already.
+    pub fn await_write(&mut self, id: SessionId, until: Time, operation: PendingOperation) -> bool {
+        let (_, waiting) = self.writing.entry(id).or_insert((until, Vec::new()));
+        (waiting.len() < MAX_OPERATIONS).then(|| waiting.push(operation)).is_some()
+    }
+
+    pub fn awaits_write(&self) -> bool {
+        !self.writing.is_empty()
+    }
+
+    pub fn awaits_write_of(&self, id: SessionId) -> bool {
+        self.writing.contains_key(&id)
+    }
+
+    pub fn take_awaiting_write(&mut self, id: SessionId) -> Vec<PendingOperation> {
+        self.writing.remove(&id).map(|(_, operations)| operations).unwrap_or_default()
+    }
+
+    /// The players whose writes have been awaited for long enough.
+    pub fn overdue(&self, now: Time) -> Vec<SessionId> {
+        self.writing.iter().filter(|(_, (until, _))| *until <= now).map(|(id, _)| *id).collect()
+    }
+
     pub fn into_requests(self) -> impl Iterator<Item = RequestId> {
+        let waiting = self.fetching.into_values().chain(self.writing.into_values().map(|it| it.1));
         let operations =
-            self.fetching.into_values().flatten().filter_map(|operation| match operation {
+            waiting.flatten().filter_map(|operation| match operation {
                 PendingOperation::Request(id, _) => Some(id),
                 PendingOperation::Login(_) => None,
             });

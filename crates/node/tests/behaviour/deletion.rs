@@ -28,7 +28,8 @@ fn a_deleted_player_is_kicked_and_starts_anew_at_a_later_tick() {
     cluster.run(250);
     assert_eq!(cluster.players[1].client.status(cluster.now), Status::Ended(Ending::Kicked));
     assert_eq!(players(&mut cluster, Request::Read { session }), []);
-    assert!(cluster.store.contents.rows().all(|row| row.state.is_none() && row.position.is_none()));
+    let row = cluster.store.contents.rows().find(|row| row.session == session).unwrap();
+    assert!(row.state.is_none() && row.position.is_none());
 
     answer(&mut cluster, Request::Command { session, key: 1, bytes: [0; _] });
     let anew = players(&mut cluster, Request::Read { session }).remove(0);

@@ -17,6 +17,8 @@ fn overload_all(cluster: &mut Cluster, backlogged: bool) {
 fn no_filler_is_made_while_a_players_packets_may_be_waiting_in_the_queue() {
     let mut cluster = Cluster::playing();
     cluster.run(200);
+    // The hold ends with one of the controller's intervals, so the set-up's length must not matter.
+    cluster.run_until(|it| it.now.millis() % 100 == 90);
     cluster.players.clear();
     overload_all(&mut cluster, true);
     cluster.run(70);

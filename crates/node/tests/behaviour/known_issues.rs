@@ -1,16 +1,14 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
-use surefoot_game::{Era, SessionId};
-use surefoot_node::admin::{Request, Response};
+use surefoot_node::MemoryStore;
 
-use crate::cluster::{Cluster, SERVERS};
-use crate::damage::answer;
+use crate::cluster::{Cluster, SERVERS, record};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
-use crate::lasting_faults::{SECOND, members};
+use crate::lasting_faults::SECOND;
 use crate::losses::accept_loss;
 use crate::outrunning::PLAIN;
-use crate::store::{command, commands, salvage};
+use crate::store::{assign, begin_era, command, commands};
 use crate::witnesses::{add_older_clients, resumes_despite_two_cheats};
 
 /// No client comes back, so the servers hold the same bytes as after a crash at the time of the copy.
@@ -35,76 +33,23 @@ fn two_cheats_who_pose_as_older_clients_and_are_alone_cannot_stall_a_shard() {
     assert!(resumes_despite_two_cheats(&mut cluster, &[]), "false-witnesses: the shard stalls");
 }
 
-/// The first player marks a byte that no filler touches, and leaves. Then so many passes go by.
-fn mark_and_leave(cluster: &mut Cluster, passes: u32) {
-    for (input, passes) in [([9, 0, 0xff], 1), ([0; 3], 5)] {
-        cluster.players[0].input = Some(input);
-        cluster.run(passes);
-    }
-    cluster.players[0].client.leave();
-    (0..passes).for_each(|_| cluster.run(1));
-}
-
-fn has_left_with_its_mark(cluster: &mut Cluster) -> bool {
-    let Response::Players(found) = answer(cluster, Request::Read { session: SessionId(0) }) else {
-        panic!("the read was refused")
-    };
-    found.iter().any(|it| !it.online && it.state[9] == 0xff)
-}
-
-/// The third replica misses the last moves. So many passes after they end, the other two are lost.
-fn last_moves_survive_two_crashes(passes: u32) -> bool {
-    let mut cluster = Cluster::playing();
-    cluster.run(100);
-    let [leader, follower, third] = members(&cluster);
-    let frozen = cluster.servers[third].worker.take();
-    mark_and_leave(&mut cluster, passes);
-    assert!(has_left_with_its_mark(&mut cluster));
-    cluster.servers[third].worker = frozen;
-    cluster.to_peers.clear();
-    for server in [leader, follower] {
-        cluster.servers[server].disk = Default::default();
-        cluster.start(server);
-    }
-    accept_loss(&mut cluster);
-    cluster.run_until(|it| !it.placement.1.loss_accepted);
-    cluster.run(100);
-    has_left_with_its_mark(&mut cluster)
-}
-
-#[test]
-#[should_panic(expected = "just-left")]
-fn two_crashes_do_not_touch_a_player_who_has_left_a_second_ago() {
-    assert!(last_moves_survive_two_crashes(5 * SECOND), "even the store has lost them");
-    assert!(last_moves_survive_two_crashes(SECOND), "just-left: an offline player has gone back");
-}
-
-#[test]
-#[should_panic(expected = "just-left")]
-fn no_crashes_touch_a_player_who_has_left_while_the_store_is_away() {
-    let mut cluster = Cluster::playing();
-    cluster.store.is_away_for = [true; _];
-    mark_and_leave(&mut cluster, 10 * SECOND);
-    assert!(has_left_with_its_mark(&mut cluster));
-    cluster.store.is_away_for = [false; _];
-    salvage(&mut cluster, Default::default());
-    assert!(has_left_with_its_mark(&mut cluster), "just-left: its visit is lost");
-}
-
+/// The store goes back to a dump from before the visit, by when the replicas have let the player go.
 #[test]
 #[should_panic(expected = "only-visit")]
-fn a_player_whose_only_visit_is_erased_by_an_accepted_loss_is_told() {
+fn a_player_whose_only_visit_is_lost_by_the_store_is_told() {
     let mut cluster = Cluster::playing();
     cluster.run(100);
-    assert!(cluster.confirmed(0).is_some());
-    let mut visitor = cluster.players.remove(0);
-    salvage(&mut cluster, Default::default());
-    assert_eq!(cluster.players[0].losses, 1, "not even the player who stayed is told");
+    cluster.players[0].client.leave();
+    cluster.run(250);
+    cluster.store.contents = MemoryStore::founded_by(&record());
+    let era = begin_era(&mut cluster);
+    assign(&mut cluster, era);
+    cluster.run(250);
+    assert_eq!(cluster.players[1].losses, 1, "not even the player who stayed is told");
 
-    visitor.log_in_again(cluster.now);
-    cluster.players.insert(0, visitor);
+    cluster.players[0].log_in_again(cluster.now);
     cluster.run(100);
-    assert_eq!(cluster.confirmed(0).unwrap().era(), Era(1));
+    assert_eq!(cluster.confirmed(0).unwrap().era(), era);
     assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
 }
 

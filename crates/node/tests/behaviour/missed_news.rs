@@ -20,7 +20,7 @@ fn run_s(cluster: &mut Cluster, seconds: u32) {
 }
 
 /// Gives the client a token that is newer than any other, as a backend does when it is asked.
-fn renew(cluster: &mut Cluster, player: usize) {
+pub fn renew(cluster: &mut Cluster, player: usize) {
     give_token(&mut cluster.players[player], cluster.now, cluster.now);
 }
 

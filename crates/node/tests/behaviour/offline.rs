@@ -1,0 +1,208 @@
+//! What the store must have before a player is called offline, or is let in for the first time.
+
+use surefoot_game::{Era, SessionId};
+use surefoot_node::admin::{self, Request, Response};
+use surefoot_node::commands::Outcome;
+use surefoot_node::counters::Count;
+use surefoot_node::store::{Row, Serial};
+use surefoot_wire::ShardId;
+
+use crate::cluster::{Cluster, SERVERS};
+use crate::cluster::player::Player;
+use crate::damage::answer;
+use crate::lasting_faults::{SECOND, members};
+use crate::losses::accept_loss;
+use crate::missed_news::renew;
+use crate::restores::outcome;
+use crate::store::{OFFLINE, command, salvage};
+
+/// The first player marks a byte that no filler touches, and leaves. Then so many passes go by.
+fn mark_and_leave(cluster: &mut Cluster, passes: u32) {
+    for (input, passes) in [([9, 0, 0xff], 1), ([0; 3], 5)] {
+        cluster.players[0].input = Some(input);
+        cluster.run(passes);
+    }
+    cluster.players[0].client.leave();
+    (0..passes).for_each(|_| cluster.run(1));
+}
+
+fn read(cluster: &mut Cluster, session: SessionId) -> admin::Player {
+    match answer(cluster, Request::Read { session }) {
+        Response::Players(mut found) if found.len() == 1 => found.remove(0),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Whether a read, an export or the count says that the first player is offline.
+fn is_called_offline(cluster: &mut Cluster) -> [bool; 3] {
+    let (shard, session) = (ShardId(0), SessionId(0));
+    let page = answer(cluster, Request::Export { shard, after: None });
+    [
+        matches!(page, Response::Players(all) if !all[0].online),
+        answer(cluster, Request::Online { shard }) != Response::Online(2),
+        !read(cluster, session).online,
+    ]
+}
+
+/// The third replica misses `meanwhile`. Then the other two are lost.
+fn after_two_crashes(meanwhile: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.run(100);
+    let [leader, follower, third] = members(&cluster);
+    let frozen = cluster.servers[third].worker.take();
+    meanwhile(&mut cluster);
+    cluster.servers[third].worker = frozen;
+    cluster.to_peers.clear();
+    for server in [leader, follower] {
+        cluster.servers[server].disk = Default::default();
+        cluster.start(server);
+    }
+    accept_loss(&mut cluster);
+    cluster.run_until(|it| !it.placement.1.loss_accepted);
+    cluster.run(100);
+    cluster
+}
+
+#[test]
+fn two_crashes_do_not_cost_a_player_who_has_just_left_its_moves() {
+    for passes in [SECOND / 2, SECOND, 5 * SECOND] {
+        let mut cluster = after_two_crashes(|it| mark_and_leave(it, passes));
+        let player = read(&mut cluster, SessionId(0));
+        assert!(!player.online && player.state[9] == 0xff, "after {passes} passes");
+    }
+}
+
+#[test]
+fn two_crashes_do_not_touch_a_player_from_the_moment_that_it_is_called_offline() {
+    let mut last_read = None;
+    let mut cluster = after_two_crashes(|it| {
+        mark_and_leave(it, 0);
+        let left_at = it.now;
+        while !is_called_offline(it).contains(&true) {
+            assert!((it.now - left_at).as_millis() < 1_500, "it stays online");
+        }
+        last_read = Some(read(it, SessionId(0)).state);
+    });
+    assert_eq!(Some(read(&mut cluster, SessionId(0)).state), last_read);
+    assert_eq!(last_read.unwrap()[9], 0xff);
+}
+
+#[test]
+fn a_player_who_has_left_is_online_until_the_store_takes_it() {
+    for is_away in [false, true] {
+        let mut cluster = Cluster::playing();
+        (cluster.store.is_away_for, cluster.store.takes_no_writes) = ([is_away; _], true);
+        mark_and_leave(&mut cluster, 10 * SECOND);
+        assert_eq!(is_called_offline(&mut cluster), [false; 3]);
+        cluster.servers[cluster.leader()].worker = None;
+        cluster.run(200);
+        assert_eq!(is_called_offline(&mut cluster), [false; 3], "after a failover");
+
+        (cluster.store.is_away_for, cluster.store.takes_no_writes) = ([false; _], false);
+        cluster.run(50);
+        assert_eq!(is_called_offline(&mut cluster), [true; 3]);
+        salvage(&mut cluster, Default::default());
+        assert_eq!(read(&mut cluster, SessionId(0)).state[9], 0xff);
+    }
+}
+
+#[test]
+fn no_crashes_touch_the_command_with_which_a_player_was_called_offline() {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1);
+    assert_eq!(answer(&mut cluster, Request::Online { shard: ShardId(0) }), Response::Online(2));
+    assert!(!read(&mut cluster, OFFLINE).online);
+    salvage(&mut cluster, Default::default());
+    assert_eq!(read(&mut cluster, OFFLINE).commands.unwrap().pending.len(), 1);
+}
+
+#[test]
+fn a_player_whose_only_visit_is_erased_by_an_accepted_loss_is_told() {
+    let mut cluster = Cluster::playing();
+    cluster.run(100);
+    assert!(cluster.confirmed(0).is_some());
+    let mut visitor = cluster.players.remove(0);
+    salvage(&mut cluster, Default::default());
+    assert_eq!(cluster.players[0].losses, 1, "not even the player who stayed is told");
+
+    visitor.log_in_again(cluster.now);
+    cluster.players.insert(0, visitor);
+    cluster.run(100);
+    assert_eq!(cluster.confirmed(0).unwrap().era(), Era(1));
+    assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
+}
+
+/// The store is slow to take the newcomer, and every replica is lost as soon as it has had a state.
+#[test]
+fn a_first_visit_begins_only_once_the_store_knows_of_it() {
+    let session = SessionId(2);
+    let [commanded, deleted] =
+        [Request::Command { session, key: 1, bytes: [0; _] }, Request::Delete { session, key: 1 }];
+    for (before, is_stored) in [(None, false), (Some(commanded), false), (Some(deleted), true)] {
+        let mut cluster = Cluster::playing();
+        cluster.store.takes_no_writes = !is_stored;
+        before.into_iter().for_each(|request| drop(answer(&mut cluster, request)));
+        cluster.run(250);
+        cluster.store.takes_no_writes = true;
+        cluster.players.push(Player::new(cluster.now, 2));
+        // The deletion has barred every token up to its date.
+        renew(&mut cluster, 2);
+        cluster.run(100);
+        cluster.servers[cluster.leader()].worker = None;
+        cluster.run(100);
+        assert_eq!(cluster.confirmed(2), None);
+
+        cluster.store.takes_no_writes = false;
+        cluster.run_until(|it| it.confirmed(2).is_some());
+        let mut visitor = cluster.players.remove(2);
+        salvage(&mut cluster, Default::default());
+        visitor.log_in_again(cluster.now);
+        cluster.players.push(visitor);
+        cluster.run(100);
+        assert_eq!(cluster.players[2].losses, 1);
+    }
+}
+
+/// Returns what is left of a cluster that lost every disk, after a second command while the
+/// coordinator was away. Either the store never took that command, or it has gone back to a dump.
+fn left_of_a_disaster(is_written: bool) -> (Cluster, impl PartialEq + std::fmt::Debug) {
+    let mut cluster = Cluster::playing();
+    command(&mut cluster, 1);
+    cluster.run(250);
+    let dump = cluster.store.contents.clone();
+    let recorded: Vec<(ShardId, Serial)> =
+        cluster.servers[cluster.leader()].worker.as_ref().unwrap().last_writes();
+    let writes = cluster.count(Count::StoreWrites);
+    (cluster.coordinator_is_down, cluster.store.takes_no_writes) = (true, !is_written);
+    let second = Request::Command { session: OFFLINE, key: 2, bytes: [0; _] };
+    let Response::Commanded(receipt, lineage) = answer(&mut cluster, second) else { panic!() };
+    cluster.run(250);
+    assert_eq!(cluster.count(Count::StoreWrites) > writes, is_written);
+    if is_written {
+        cluster.store.contents = dump;
+    }
+    let rows: Vec<Row> = cluster.store.contents.rows().map(|it| it.clone()).collect();
+    let left = (cluster.store.contents.describe(), rows, cluster.placement.clone());
+
+    (cluster.coordinator_is_down, cluster.store.takes_no_writes) = (false, false);
+    for server in 0..SERVERS {
+        cluster.servers[server].disk = Default::default();
+        cluster.start(server);
+        cluster.servers[server].worker.as_mut().unwrap().handle_last_writes(&recorded);
+    }
+    accept_loss(&mut cluster);
+    cluster.run_until(|it| !it.placement.1.loss_accepted);
+    cluster.run(100);
+    assert_eq!(outcome(&mut cluster, (2, receipt, lineage)), Outcome::Lost);
+    (cluster, (left, recorded))
+}
+
+/// The two histories of `journal/bug-unrecorded-write.md`.
+#[test]
+fn a_write_that_nobody_remembers_leaves_no_trace_but_its_loss_is_told() {
+    let [(_, sound), (mut cluster, old)] = [false, true].map(left_of_a_disaster);
+    assert_eq!(sound, old);
+    cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
+    cluster.run(100);
+    assert_eq!(cluster.players[2].losses, 1);
+}
