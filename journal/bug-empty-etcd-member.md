@@ -22,7 +22,7 @@ A server that starts has no cluster yet. If the first answer is empty, it waits 
 ## Tests
 
 In `crates/coordinator/tests/kv/etcd.rs`: `one_member_that_comes_up_empty_does_not_end_the_use_of_the_others`, `a_new_connection_does_not_believe_a_member_that_came_up_empty`
-and `an_empty_etcd_in_the_place_of_the_only_member_is_given_up`.
+and those of [`etcd-given-up`](bug-etcd-given-up.md).
 
 ## Cost
 
@@ -37,8 +37,8 @@ Barriers no longer count as records. `a_member_that_came_up_empty_is_not_believe
 The test is `two_members_that_come_up_empty_with_one_id_do_not_end_the_use_of_etcd`.
 
 A third reader made two members stray twice, under five real servers and 60 players, and meanwhile started an old server and a new one. No running server gave etcd up, a crash after each round failed over, and the checker found no violation.
-The servers that started were refused, and the old one started once etcd was mended. Their message blames `store.url` and another cluster, since they cannot tell that their coordinator is the stranger.
+The servers that started were refused, and the old one started once etcd was mended. Their message blamed `store.url` and another cluster. It now says that the coordinator holds no cluster.
 
 ## What is left
 
-If every member comes up empty, or most do under the old cluster's own ID, etcd counts as having lost its data. The servers do not use it again until they restart.
+If every member comes up empty, or most do under the old cluster's own ID, etcd counts as having lost its data. The servers [use it again once it has that back](bug-etcd-given-up.md).

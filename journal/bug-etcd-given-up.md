@@ -1,17 +1,28 @@
-# `etcd-given-up`: an etcd that has once come up empty is not used again
+# `etcd-given-up`: an etcd that had once come up empty was not used again
 
-Open. If all of etcd's members come up empty, or most do under the old cluster's ID, there is no failover until the servers restart, even after etcd has its data back.
+Mended. An empty etcd is skipped, and used again once it has every version that the server has seen.
 
-## How it shows
+## How it showed
 
-etcd's only member starts on an empty directory, and later on its own again. A new connection finds every record, and the old one refuses every write.
+etcd's only member started on an empty directory, and later on its own again. A new connection found every record, and the old one refused every write. So there was no failover until the servers restarted.
 
 ## Cause
 
-An etcd that lacks a write is [given up](bug-empty-etcd-member.md#what-is-left), and nothing looks at it again but to object.
+An etcd that lacked a write was [given up](bug-empty-etcd-member.md#what-is-left) for good, whatever it held.
 
-The next thing to try is to resume once it has the old cluster's ID and every version that the server has seen, which is what a restart checks.
+## Fix
+
+An etcd that holds no record is treated as one that is away: nothing is read from it or written to it, and it is dialled again. Each new connection checks every version, as it always did.
+
+One that has records and lacks a write is still given up for good. Other servers may be running on it, and their writes could raise its versions to where they were. No server runs on an empty one, since the store refuses it.
+
+A server that starts on an empty coordinator now says so. It used to blame `store.url` and another cluster.
 
 ## Tests
 
-`an_etcd_that_came_up_empty_is_used_again_once_it_has_its_data_back`, in `crates/coordinator/tests/kv/etcd.rs`, is expected to fail.
+In `crates/coordinator/tests/kv/etcd.rs`: `an_etcd_that_came_up_empty_is_used_again_once_it_has_its_data_back` and `an_empty_etcd_in_the_place_of_the_only_member_is_given_up_once_somebody_fills_it`.
+The second replaces a test that required the empty one to be given up. Both check that it is not used, and stays empty.
+
+## Cost
+
+None.

@@ -136,30 +136,32 @@ fn a_member_that_came_up_empty_is_not_believed_for_a_barrier() {
     kv.settle(&write("key", 1, "after")).unwrap();
 }
 
-#[test]
-fn an_empty_etcd_in_the_place_of_the_only_member_is_given_up() {
-    let mut etcd = EtcdCluster::start(1);
-    let kv = connect(&etcd.config(0));
-    kv.settle(&write("key", 0, "value")).unwrap();
-    etcd.restart_as(0, "stray");
-    wait_until("it notices", || kv.has_given_up());
-}
-
-#[test]
-#[should_panic(expected = "etcd-given-up")]
-fn an_etcd_that_came_up_empty_is_used_again_once_it_has_its_data_back() {
+/// The only member has come up empty, and a write to it has been refused.
+fn emptied() -> (EtcdCluster, Kv) {
     let mut etcd = EtcdCluster::start(1);
     let kv = connect(&etcd.config(0));
     kv.settle(&write("key", 0, "before")).unwrap();
     etcd.restart_as(0, "stray");
-    // This sets no condition, since a cure may well give nothing up.
-    let started = Instant::now();
-    while !kv.has_given_up() && started.elapsed() < Duration::from_secs(20) {
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    wait_until("it notices", || !kv.is_reachable());
+    let error = kv.settle(&write("other", 0, "value")).unwrap_err();
+    assert!(format!("{error:#}").contains("has lost `key`"), "{error:#}");
+    assert!(!kv.is_reachable() && connect(&etcd.config(0)).versions().is_empty());
+    (etcd, kv)
+}
+
+#[test]
+fn an_empty_etcd_in_the_place_of_the_only_member_is_given_up_once_somebody_fills_it() {
+    let (etcd, kv) = emptied();
+    connect(&etcd.config(0)).settle(&write("cluster", 0, "another")).unwrap();
+    wait_until("it notices", || kv.has_given_up());
+}
+
+#[test]
+fn an_etcd_that_came_up_empty_is_used_again_once_it_has_its_data_back() {
+    let (mut etcd, kv) = emptied();
     etcd.restart_as(0, "m0");
     assert_eq!(version(&connect(&etcd.config(0)), "key"), 1);
-    kv.settle(&write("key", 1, "after")).expect("etcd-given-up");
+    kv.settle(&write("key", 1, "after")).unwrap();
 }
 
 #[test]

@@ -102,11 +102,10 @@ impl Reads {
 
     pub fn into_requests(self) -> impl Iterator<Item = RequestId> {
         let waiting = self.fetching.into_values().chain(self.writing.into_values().map(|it| it.1));
-        let operations =
-            waiting.flatten().filter_map(|operation| match operation {
-                PendingOperation::Request(id, _) => Some(id),
-                PendingOperation::Login(_) => None,
-            });
+        let operations = waiting.flatten().filter_map(|operation| match operation {
+            PendingOperation::Request(id, _) => Some(id),
+            PendingOperation::Login(_) => None,
+        });
         operations.chain(self.awaited.into_values().filter_map(|read| match read {
             Read::Export(id, _) => Some(id),
             Read::Fetch(_) => None,

@@ -7,8 +7,8 @@ use surefoot_node::counters::Count;
 use surefoot_node::store::{Row, Serial};
 use surefoot_wire::ShardId;
 
-use crate::cluster::{Cluster, SERVERS};
 use crate::cluster::player::Player;
+use crate::cluster::{Cluster, SERVERS};
 use crate::damage::answer;
 use crate::lasting_faults::{SECOND, members};
 use crate::losses::accept_loss;
