@@ -1,18 +1,30 @@
-# `api-misses-handover`: a server that has not heard of a handover cannot reach that shard
+# `api-misses-handover`: a server that had not heard of a handover could not reach that shard
 
-Open. Its API answers 503 for the shard's players until it hears from the coordinator again.
+Mended. A server that lacks the coordinator asks the others who leads each shard.
 
-## How it shows
+## How it showed
 
-One server of four loses the coordinator, and a shard of the three others is handed over. A read of one of its players waits for 10 s at that server, and fails. The others answer it.
-An [outage of etcd during a handover](bug-handover-in-outage.md#what-is-left) can leave a server's map in the same state.
+One server of four lost the coordinator, and a shard of the three others was handed over. A read of one of its players waited for 10 s at that server, and failed. The others answered it.
+An [outage of etcd during a handover](bug-handover-in-outage.md#what-is-left) could leave a server's map in the same state.
 
 ## Cause
 
-The API finds a shard's leader in its own server's map alone, and the old leader's refusal does not say who leads now.
+The API found a shard's leader in its own server's map alone, and the old leader's refusal does not say who leads now.
 
-The next thing to try is to ask the shard's followers after such a refusal. Only a leader would answer.
+## Fix
+
+While it cannot reach the coordinator, a server asks every other for the leaders in its map, twice a second, and goes by the latest version of each placement. That only directs requests, and `/v1/locate`: a worker that does not lead still refuses.
+
+To ask the shard's followers after a refusal would have missed an old leader that is dead or frozen, and so refuses nothing, and a shard that has moved on beyond its old followers.
 
 ## Tests
 
-`a_server_that_has_not_heard_of_a_handover_can_still_read_that_shards_players`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.
+`a_server_that_has_not_heard_of_a_handover_can_still_read_that_shards_players`, in `testing/end-to-end/server/routing.rs`.
+
+## Cost
+
+During an outage of etcd, each server sends each other one two small requests a second. It takes up to 4 s to notice the outage, which a request's 10 s cover.
+
+## What is left
+
+A server cannot reach one that has joined, or moved to another address, since it lost the coordinator. It cannot talk to that one as a peer either.

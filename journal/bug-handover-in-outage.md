@@ -35,7 +35,7 @@ One more message between servers. The players pause for 0.3 s, and the shard the
 
 If the old leader is stopped during the outage, the shard waits for etcd, as after any other loss of a server that it needs. So does a handover that the heir has yet to claim, while the old leader plays on.
 
-A server whose map lacks the claim still asks the old leader, so its API cannot reach that shard until etcd is back. The other servers' can. With real processes, one read of eight waited so.
+A server whose map lacked the claim still asked the old leader, so its API could not reach that shard until etcd was back. With real processes, one read of eight waited so. [It now asks the others](bug-api-misses-handover.md).
 
 ## The attack
 

@@ -43,5 +43,5 @@ A player is never split, and an answer may have two of the largest. So with such
 The first fix had pages of 2 MiB. We backed up about 150 players with 4,096 pending commands each, and then read them all in one request, over slower links. At 50 Mbit/s both succeeded on both kinds of store, and no shard moved.
 At 25 Mbit/s the read failed on PostgreSQL, and shards changed hands 27 times. At 12 Mbit/s the backup failed too, with 212 changes. That led to the smaller pages, the growing batches and the order of reads.
 
-With those, on PostgreSQL, the backup took 8.5 s at 25 Mbit/s and 17 s at 12, and no shard moved. The read succeeded at 25 Mbit/s. At 12 its 20 MB need longer than the 10 s that a request is given, so it got a 503, and moved no shard either. Ask for fewer such players at once.
+With those, on PostgreSQL, the backup took 8.5 s at 25 Mbit/s and 17 s at 12, and no shard moved. The read succeeded at 25 Mbit/s. At 12 its 20 MB need longer than the 10 s that a request is given, so it got a 503, and moved no shard either. [That is mended](bug-long-read.md).
 An orderly stop wrote 100,000 small players in 2 s, and a restart found them all.

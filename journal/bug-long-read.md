@@ -1,17 +1,24 @@
-# `long-read`: a read that needs over 10 s on the link to the store fails
+# `long-read`: a read that needed over 10 s on the link to the store failed
 
-Open. It gets a 503, however often it is repeated.
+Mended. A request for many players is given 10 s from the last that came.
 
-## How it shows
+## How it showed
 
-One request reads 200 offline players with 4,096 pending commands each, which are 26 MB, over a link of 12 Mbit/s. A read of three of them succeeds.
+One request read 200 offline players with 4,096 pending commands each, which are 26 MB, over a link of 12 Mbit/s. It got a 503, however often it was repeated. A read of three of them succeeded.
 
 ## Cause
 
-A request is given 10 s in all, whether or not its players are still coming in: see [`large-page`](bug-large-page.md#the-attack).
+A request was given 10 s in all, whether or not its players were still coming in: see [`large-page`](bug-large-page.md#the-attack).
 
-The next thing to try is to count those 10 s from the last player that came.
+## Fix
+
+Each answer that needs no repeating starts the 10 s again. That holds for imports and questions about commands too.
+A server that has been passed the requests answers them together, so it sends a zero byte ahead for each second in which some were done. It sends none to an older build.
 
 ## Tests
 
-`a_read_that_keeps_the_link_to_the_store_busy_for_over_ten_seconds_is_answered`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.
+`a_read_that_keeps_the_link_to_the_store_busy_for_over_ten_seconds_is_answered`, in `testing/end-to-end/server/routing.rs`.
+
+## Cost
+
+A request for many players can take longer than 10 s to fail. Its client has to wait for long enough: `AdminClient` gives up after 15 s, unless it is told otherwise with `with_command_patience`.

@@ -137,5 +137,5 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`carried-replies`](bug-carried-replies.md) | Mended |
 | [`two-lossy-servers`](bug-two-lossy-servers.md) | Mended |
 | [`etcd-given-up`](bug-etcd-given-up.md) | Mended |
-| [`api-misses-handover`](bug-api-misses-handover.md) | Open |
-| [`long-read`](bug-long-read.md) | Open |
+| [`api-misses-handover`](bug-api-misses-handover.md) | Mended |
+| [`long-read`](bug-long-read.md) | Mended |

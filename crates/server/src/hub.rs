@@ -16,6 +16,7 @@ use surefoot_wire::ShardId;
 use tokio::sync::Mutex;
 
 use crate::failovers::Failovers;
+use crate::route::Leaders;
 use crate::rules::Rules;
 use crate::translator::Translator;
 use crate::view_servers::ViewServers;
@@ -29,6 +30,8 @@ pub struct Hub {
     pub rules: Arc<dyn Rules>,
     pub translator: Translator,
     pub coordinator: Coordinator,
+    /// What the other servers' maps say, while the coordinator is away.
+    pub heard_leaders: RwLock<Leaders>,
     pub store: surefoot_store::Client,
     pub workers: Vec<Handle>,
     pub secrets: RwLock<Secrets>,

@@ -18,6 +18,7 @@ mod quarantine;
 mod relays;
 mod returning;
 mod rig;
+mod routing;
 mod stopping;
 mod store;
 mod successors;

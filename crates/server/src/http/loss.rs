@@ -55,9 +55,10 @@ async fn best_copies(hub: &Hub, member: &Member, shards: &[ShardStatus]) -> Opti
             .peers()
             .map(|(peer, _)| (peer.worker.index, Request::LogPosition { shard: shard.id }))
     });
-    let answers = timeout(ANSWER_WITHIN, hub.deliver(member.id, forwarded_requests.collect()))
-        .await
-        .ok()??;
+    let answers =
+        timeout(ANSWER_WITHIN, hub.deliver(member.id, forwarded_requests.collect(), || ()))
+            .await
+            .ok()??;
     let best = |answers: &[Response]| {
         answers.iter().try_fold(None, |best: Best, answer| match answer {
             Response::LogPosition(copy) => Some(best.max(*copy)),

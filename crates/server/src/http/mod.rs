@@ -17,22 +17,25 @@ use std::future::ready;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::Extension;
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
+use axum::{Extension, Json};
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use futures::stream;
 use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::time::timeout;
 use tower::{Layer, service_fn};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -97,6 +100,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(feed::feed))
         .route(dashboard::FIGURES_PATH, get(dashboard::figures))
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
+        .route(route::LEADERS_PATH, get(leaders))
 }
 
 /// The API's OpenAPI description, as `docs/openapi.json` holds it.
@@ -129,10 +133,30 @@ async fn authorize(State(hub): Shared, request: Request, next: Next) -> Answer<R
     Ok(next.run(request).await)
 }
 
-async fn forwarded_requests(State(hub): Shared, body: Bytes) -> Answer<Vec<u8>> {
+async fn forwarded_requests(State(hub): Shared, headers: HeaderMap, body: Bytes) -> Answer<Body> {
     let forwarded_requests = postcard::from_bytes(&body).map_err(Refusal::bad_request)?;
-    postcard::to_stdvec(&hub.run_forwarded_requests(forwarded_requests).await)
-        .map_err(Refusal::unavailable)
+    let takes_progress = headers.contains_key(route::TAKES_PROGRESS);
+    let has_news = Arc::new(AtomicBool::new(false));
+    let news = has_news.clone();
+    let run = Box::pin(async move {
+        let note = || news.store(takes_progress, Relaxed);
+        postcard::to_stdvec(&hub.run_forwarded_requests(forwarded_requests, note).await)
+    });
+    let pieces = stream::unfold(Some((run, has_news)), async |running| {
+        let (mut run, has_news) = running?;
+        loop {
+            if let Ok(responses) = timeout(Duration::from_secs(1), &mut run).await {
+                return Some((responses, None));
+            } else if has_news.swap(false, Relaxed) {
+                return Some((Ok(vec![route::PROGRESS]), Some((run, has_news))));
+            }
+        }
+    });
+    Ok(Body::from_stream(pieces))
+}
+
+async fn leaders(State(hub): Shared) -> Json<route::Leaders> {
+    Json(hub.mapped_leaders())
 }
 
 /// The API's port, bound early so that a mistake shows before the server joins the cluster.
