@@ -65,6 +65,10 @@ The instructions are from one run each of `input_cost` under callgrind, in the p
 
 With `saved = "disk"`, the API confirms a change after one more write to the store, and two rounds of timers, which are 20 ms. Changes that come together share a write, so a shard makes 50 a second at most.
 While the store is away, a worker whose answers are waiting writes to the coordinator up to 10 times a second.
+With real processes, 20 commands in a row took 16 to 26 ms each, and 20 to 124 ms with the store killed.
+
+With real processes and one player, every disk was put back by three ticks or so. The shard stalled in 4 runs of 4, and `accept-loss` told the player.
+`fleet-blackout` passed with `--saved disk`. `store-kill` missed T1 and T2 once on a busy machine (95.2% on time, a silence of 351 ms), which was not traced. A second run passed with 99.8%, and one of the build before proofs with 99.996%.
 
 ## What is left
 
