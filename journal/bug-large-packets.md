@@ -1,6 +1,6 @@
 # A leader whose link dropped large datagrams kept its shards for good
 
-Mended. A leader none of whose followers takes anything in sends datagrams of 512 bytes for 30 s, and so does a worker from which a candidate pulls in vain.
+Partly mended. A leader none of whose followers takes anything in sends datagrams of 512 bytes for 30 s, and so does a worker from which a candidate pulls in vain.
 
 ## How it showed
 
@@ -30,3 +30,11 @@ The dropped datagrams make the leader [`losing_packets`](bug-lossy-server.md), s
 It now turns to small datagrams too: `a_handover_ends_although_the_leaders_link_drops_full_datagrams`.
 
 Heavy loss of datagrams of every size is [another bug](bug-lossy-server.md).
+
+## What is left
+
+In [one run of eight](../reports/reproductions.md#large-packets) at `e14e204`, three shards confirmed nothing for 2.5 to 2.8 s, against T3. The 30 s of small datagrams had run out, and the leader became `losing_packets` and handed over.
+It went back to small datagrams only 1.7 s later.
+
+A source finds its puller stuck after 480 ms and eight time-outs of the link, but the puller claims a new epoch after 600 ms. In the node's tests, a drain with datagrams delayed by up to 20 ms paused play for 4 s, and with up to 50 ms for all 8 s of the run.
+`known_issues::a_handover_ends_although_a_slow_link_drops_full_datagrams` is expected to fail. To send small datagrams when a pull is cut short by a new epoch has not been tried.
