@@ -29,6 +29,9 @@ The dropped datagrams make the leader [`losing_packets`](bug-lossy-server.md), s
 `Follower::run_timers` only forgot a candidate that was stuck, which then claimed the next epoch, and so on. A drain did the same.
 It now turns to small datagrams too: `a_handover_ends_although_the_leaders_link_drops_full_datagrams`.
 
+One watched run of eight then still paused three shards for 2.5 to 2.8 s, since each new claim began the wait again. A worker now turns to small datagrams as soon as it is `losing_packets`:
+`a_server_that_steps_aside_for_its_losses_hands_over_in_small_datagrams`.
+
 Heavy loss of datagrams of every size is [another bug](bug-lossy-server.md).
 
 ## What is left

@@ -2,7 +2,9 @@
 
 use std::cell::RefCell;
 
+use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
+use surefoot_node::admin::Request;
 use surefoot_node::settings::Settings;
 use surefoot_node::status::Condition;
 
@@ -161,4 +163,24 @@ fn two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long() 
     assert!(pause_with(0, 1) <= 2 * SECOND, "one lossy server is too many");
     let pause = (0..10).map(|seed| pause_with(seed, 2)).max().unwrap();
     assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
+}
+
+#[test]
+fn a_server_that_steps_aside_for_its_losses_hands_over_in_small_datagrams() {
+    let mut cluster = warmed_up();
+    let leader = cluster.leader();
+    let fault = lose(0, 40, |from, _| from == leader);
+    for _ in 0..5 * SECOND {
+        if losing(&cluster).is_empty() {
+            longest_pause(&mut cluster, 1, &fault);
+        }
+    }
+    assert_eq!((losing(&cluster), cluster.leader()), (vec![leader], leader));
+    // Enough at once to fill a datagram.
+    for key in 0..40 {
+        cluster.ask(Request::Command { session: SessionId(0), key, bytes: [0; _] });
+    }
+    cluster.run(1);
+    let sent = cluster.to_peers.iter().filter(|it| it.from.ip() == ports(leader).peers.ip());
+    assert!(sent.map(|it| it.bytes.len()).max().is_some_and(|bytes| bytes <= 512));
 }
