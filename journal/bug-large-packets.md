@@ -1,6 +1,6 @@
 # A leader whose link dropped large datagrams kept its shards for good
 
-Partly mended. A leader none of whose followers takes anything in sends datagrams of 512 bytes for 30 s, and so does a worker from which a candidate pulls in vain.
+Mended. A leader none of whose followers takes anything in sends datagrams of 512 bytes for 30 s, and so does a worker from which a candidate pulls in vain.
 
 ## How it showed
 
@@ -29,15 +29,7 @@ The dropped datagrams make the leader [`losing_packets`](bug-lossy-server.md), s
 `Follower::run_timers` only forgot a candidate that was stuck, which then claimed the next epoch, and so on. A drain did the same.
 It now turns to small datagrams too: `a_handover_ends_although_the_leaders_link_drops_full_datagrams`.
 
-One watched run of eight then still paused three shards for 2.5 to 2.8 s, since each new claim began the wait again. A worker now turns to small datagrams as soon as it is `losing_packets`:
-`a_server_that_steps_aside_for_its_losses_hands_over_in_small_datagrams`.
+In [one run of eight](../reports/reproductions.md#large-packets), three shards then still paused for 2.5 to 2.8 s. A source finds its puller stuck after 480 ms and eight time-outs, but the puller claims anew after 600 ms, so on a slow link that never ended.
+A worker now also turns to small datagrams when it is `losing_packets`, and when a second claimant pulls from it. The tests are `a_server_that_steps_aside_for_its_losses_hands_over_in_small_datagrams` and `a_handover_ends_although_a_slow_link_drops_full_datagrams`.
 
 Heavy loss of datagrams of every size is [another bug](bug-lossy-server.md).
-
-## What is left
-
-In [one run of eight](../reports/reproductions.md#large-packets) at `e14e204`, three shards confirmed nothing for 2.5 to 2.8 s, against T3. The 30 s of small datagrams had run out, and the leader became `losing_packets` and handed over.
-It went back to small datagrams only 1.7 s later.
-
-A source finds its puller stuck after 480 ms and eight time-outs of the link, but the puller claims a new epoch after 600 ms. In the node's tests, a drain with datagrams delayed by up to 20 ms paused play for 4 s, and with up to 50 ms for all 8 s of the run.
-`known_issues::a_handover_ends_although_a_slow_link_drops_full_datagrams` is expected to fail. To send small datagrams when a pull is cut short by a new epoch has not been tried.

@@ -35,7 +35,7 @@ The simulator's fault `lossy` then found pauses of 2.2 to 3.6 s, in 4 seeds of 3
 - A lossy follower deposed its healthy leader, and kept its claim while it copied. A claim by a worker that is `losing_packets` is now displaced.
 - A candidate waited for a snapshot to reach the lossy server. It now asks another follower as well.
 
-Of 5,000 seeds, none then paused for over 1.9 s.
+Near 95%, the copies then kept a link alive that could carry no play, in 2 seeds of 2,000. A link that loses nine datagrams in ten is now taken for cut.
 
 ## Cost
 

@@ -59,7 +59,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`client-never-asks-for-a-token`](bug-client-never-asks-for-a-token.md) | Mended |
 | [`blind-follower`](bug-blind-follower.md) | Mended |
 | [`followers-cut-then-crash`](bug-followers-cut-then-crash.md) | Mended |
-| [`large-packets`](bug-large-packets.md) | Partly mended |
+| [`large-packets`](bug-large-packets.md) | Mended |
 | [`empty-etcd-member`](bug-empty-etcd-member.md) | Mended |
 | [`shared-disk-stall-stops-shards`](bug-shared-disk-stall-stops-shards.md) | Mended |
 | [`capped-worker-ignores-logins`](bug-capped-worker-ignores-logins.md) | Mended |

@@ -5,13 +5,18 @@ const MEMORY: f32 = 32.0;
 /// A longer gap counts as this long. It is an outage or a full queue, and says little of the next datagram.
 const LONGEST_GAP: u8 = 4;
 /// The same, for a gap that follows another at once.
-const LONGEST_SECOND_GAP: u8 = 16;
+const LONGEST_SECOND_GAP: u8 = 24;
 const HEAVY_FROM: f32 = 0.3;
 const HEAVY_UNTIL: f32 = 0.1;
 /// Beyond each of these shares, datagrams are worth doubling once more. That leaves a few percent.
 const DOUBLE_FROM: [f32; 3] = [0.05, 0.2, 0.4];
 /// The share of a light loss often dips, so the first doubling ends only here.
 const DOUBLE_UNTIL: f32 = 0.01;
+/// With a mean gap beyond the first, nine datagrams in ten are lost. No copies make up for that.
+const HOPELESS_FROM: f32 = 8.0;
+const HOPELESS_UNTIL: f32 = 3.0;
+/// The mean gap is an average over about so many datagrams that came.
+const GAP_MEMORY: f32 = 8.0;
 /// So many heartbeats come within a [`crate::health::loss_watch`]'s patience.
 const UNBROKEN_RUN: u8 = 8;
 
@@ -20,6 +25,8 @@ pub(super) struct Loss {
     share: f32,
     pub is_heavy: bool,
     is_noticeable: bool,
+    mean_gap: f32,
+    pub is_hopeless: bool,
     /// How many have come since the last gap.
     run: u8,
 }
@@ -52,7 +59,12 @@ impl Loss {
     /// A datagram has come, after `gap` that did not.
     #[inline]
     pub fn note(&mut self, gap: u8) {
-        for _ in 0..gap.min(if self.run == 1 { LONGEST_SECOND_GAP } else { LONGEST_GAP }) {
+        let gap = gap.min(if self.run == 1 { LONGEST_SECOND_GAP } else { LONGEST_GAP });
+        self.mean_gap =
+            (self.mean_gap + (f32::from(gap) - self.mean_gap) / GAP_MEMORY).max(f32::EPSILON);
+        self.is_hopeless =
+            self.mean_gap > if self.is_hopeless { HOPELESS_UNTIL } else { HOPELESS_FROM };
+        for _ in 0..gap {
             self.share += (1.0 - self.share) / MEMORY;
         }
         // Left to itself, the share would sink into the denormal numbers, which are slow.

@@ -1,9 +1,7 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
-use surefoot_game::SessionId;
 use surefoot_node::MemoryStore;
-use surefoot_node::admin::Request;
 
 use crate::cluster::{Cluster, SERVERS, record};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
@@ -88,32 +86,4 @@ fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_anot
     cluster.run(200);
     let (pause, _) = PLAIN.behind_nat(([10, 7, 7, 7], 1).into()).run(&mut cluster);
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
-}
-
-/// Datagrams between servers wait up to 50 ms, so the heir claims anew before its source finds it stuck.
-#[test]
-#[should_panic(expected = "large-packets")]
-fn a_handover_ends_although_a_slow_link_drops_full_datagrams() {
-    let mut cluster = Cluster::playing();
-    let leader = cluster.leader();
-    let (bad, mut held, mut pause) = (crate::ports(leader), Vec::new(), 0);
-    for pass in 0..10 * SECOND {
-        if pass == 2 * SECOND {
-            // Enough at once to fill a datagram.
-            for key in 0..40 {
-                cluster.ask(Request::Command { session: SessionId(0), key, bytes: [0; _] });
-            }
-            cluster.servers[leader].worker.as_mut().unwrap().drain();
-        }
-        let before = cluster.confirmed(1);
-        held.extend(cluster.to_peers.drain(..).filter(|it| {
-            it.bytes.len() <= 1_200 || (it.from != bad.players && it.to != bad.peers)
-        }));
-        if pass % 6 == 0 {
-            cluster.to_peers.extend(std::mem::take(&mut held));
-        }
-        cluster.run(1);
-        pause = if cluster.confirmed(1) > before { 0 } else { pause + 1 };
-        assert!(pause <= 2 * SECOND, "large-packets: it is stuck");
-    }
 }
