@@ -48,7 +48,11 @@ That now gives 503, as does a process that ends before it reaches the game's cod
 
 **A fourth reader found another 400 for a command that had been taken.** Once its player was reported, a repeat was refused before anybody looked at its key, though [a known key gives its receipt](../docs/api.md#commands).
 Before it refuses a command's JSON, a server now asks the owner for that key: `a_repeat_gets_its_receipt_though_its_players_json_is_no_longer_read`.
-So such a refusal costs a read, and is a 503 while that player cannot be read. A deleted player's keys are not looked at.
+So such a refusal costs a read, and is a 503 while that player cannot be read.
+
+**A fifth reader found that this asked by an ordinary read,** which hides a deleted player. So a confirmed command of one still got 400. Nor does a read wait for [the floor](bug-two-old-disks.md), as a confirmation must; that was not run.
+The server now sends `Request::Receipt`, which the leader answers just as it does a repeat: `a_repeat_whose_json_is_refused_gets_its_receipt_after_a_deletion_too`.
+Pending and applied commands, and those of players whom a restore had replaced or spared, got the same receipt with either JSON.
 
 ## What is left
 
