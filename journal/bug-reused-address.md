@@ -26,6 +26,19 @@ The first was expected to fail. It started its "new machine" under the old one's
 ## Cost
 
 A reboot looks like a start on a copy of the machine, so it counts as a move: two more writes to the coordinator, and `accept-loss` needs `--absent-are-stopped` after most servers have lost power.
+Even one planned reboot counts, for each shard until its leader next changes. So of five servers, two that are absent can then need the flag.
 So does the first start after an older build, and every start where `/proc` does not give the boot's ID. `member/ID` has the new field `holds`.
 
 A snapshot of a running machine's memory keeps the boot's ID. [The guide](../docs/going-back.md#a-machine-is-suspended-or-paused) forbids resuming one, since it repeats nonces too.
+
+## The attack
+
+Another reader ran real servers, and found no way to make a new machine vouch. The first case is refused, with an empty disk and with a copy.
+The lock is on the directory itself, and a namespace lasts as long as its process, so neither inode can be used again while the old process runs. That was read, and no container was run.
+
+**The way out misled.** After all three machines had rebooted, the refusal named all three and said to stop them, as did the runbook. But `accept-loss` needs two servers up.
+Both now say that only the earlier processes are meant, and the tests above assert that. With the flag the shards resumed, though the command was killed and repeated. A second crash, with no reboot, needed no flag.
+A crash of `9de5545` that was followed by the upgrade needed it too.
+
+**The cost was understated.** One server of five was stopped in good order and rebooted. Ten seconds later two others were killed, and `accept-loss --yes` refused. After a restart without a reboot it went ahead.
+A server could record its orderly end in the coordinator, which would spare planned reboots. That is not built.

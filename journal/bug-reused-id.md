@@ -41,6 +41,7 @@ A third reader made a loss wait on five real servers with etcd, by cutting links
 The flag ended it, though the command was killed and repeated. But neither the command nor the runbook named that way out: both sent the operator to a status that said only `moving`. Both now name it.
 
 A fourth reader tried it on a cluster that lacked a founder, where no loss waited. It asked for the flags that it had just been given. It now says that none waits: `accept_loss_does_not_ask_for_the_flags_that_it_was_given`.
+A fifth killed the command with both flags while it waited, and ran it twice more. The shards resumed, and it said that none was stalled.
 
 ## What is left
 

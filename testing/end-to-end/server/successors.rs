@@ -33,6 +33,7 @@ fn assert_that_a_new_machine_does_not_vouch(meddle: impl FnOnce(&Rig)) {
     });
     let refusal = rig.cli(&["accept-loss", "--yes"]).unwrap_err();
     assert!(refusal.contains("may only be"), "{refusal}");
+    assert!(refusal.contains("leave the present one running"), "{refusal}");
     rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap();
 }
 

@@ -184,7 +184,8 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
             let why = format!(
                 "nothing was done: servers {} may only be cut off, and are enough to go on \
                  confirming. Bring some back, or stop them all and add --absent-are-stopped. A \
-                 machine that has rebooted counts as a new one, since it may be a copy",
+                 server at its former address is the earlier process of one that is up: leave the \
+                 present one running. If its machine has only rebooted, the earlier one has stopped",
                 unaware.join(", ")
             );
             return Err(Refusal::new(StatusCode::CONFLICT, why));
