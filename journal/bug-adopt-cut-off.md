@@ -32,3 +32,11 @@ So it was, for the servers, a plain outage of the store, and could pass only if 
 ## Cost
 
 Scripts that run `adopt-store` need the flag, and so did three tests and the check of the promises.
+
+## The attack
+
+Another reader followed the guide with real servers. Without the flag, with `--empty` instead, or with the store away, the command refused. It was then killed three times and run twice, and the new cluster had all 64 players' commands.
+
+The guide's other use of it, for a copy from before an earlier `adopt-store`, did not name the flag, and the refusal's "stop them all" could be read as meaning one's own servers. The guide now says whose.
+
+The flag is needed for every store that has an owner, so the command tells no more cases apart than it did. The safety rests on the operator's word alone: see [the reading of the test](replaced-tests-thirteenth-check.md).

@@ -43,3 +43,8 @@ With that word the answers are as they were. Commands whose keys or fingerprints
 The cost is that field, for a backend that asks about commands of such a history which are older than the player's last 576, or than the last 64 that `9de5545` applied.
 
 `a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_backups` was expected to fail, and is now among the tests above. `a_fate_is_unknown_only_to_a_backend_that_may_have_dropped_a_receipt` asks real servers, with the word and without.
+
+### The attack on that
+
+Another reader found no false answer, by reading: the rule only ever turns `applied` into `unknown`, and the API has no other way to an outcome. After an upgrade from `9de5545`, 64 real receipts without a lineage were all `pending`, or `lost` where a loss had been accepted.
+But the tests' helper had come to ask by the new rule, which hid the mark `disputed` from its test. [That is mended](replaced-tests-thirteenth-check.md).

@@ -44,3 +44,18 @@ Where the third server's absence would give it away, let that be one which joine
 Nor can a server that was only frozen or cut off, and saw nothing, refuse: its shard [must resume by itself](../docs/operations.md#stalls).
 
 `a_restored_coordinator_shows_no_old_state_after_a_sole_follower_took_over_without_the_store`, in `testing/end-to-end/server/known_issues.rs`, is expected to fail.
+
+## The attack
+
+Another reader ran real servers, and found no loss beyond those above.
+
+- **The first case, with the store away throughout.** The followers confirmed nothing until it was back. On the restored copy, both servers ended once they reached it.
+- **Ten orderly stops** of two to five servers: at once and in turn, with either `node.saved`, with the store away at the stop or at the start, and with one server absent or wiped. Nothing was lost, and nobody needed an operator.
+  With both the store and one of three servers away, 13 of 32 shards stalled until the store was back. That is the cost above. The runbook named the store only after a crash, and now does here too.
+- **Seven upgrades from `9de5545`,** after stops and crashes, with a server or the store absent. They went the same way.
+- **Successors with no players, while the store was away,** kept their shards and exited with 0.
+
+**The rule only makes the quorum stricter.** It was `covers && (certain || clears)`, and is `covers && !awaits_follower && (certain && vouches || clears)`, which implies that. The choice of the best log is the same, and so is a salvage.
+So each takeover is one that the model check allows, and a wait is a delay that it already tries. It says nothing of whether the waits end: `after_an_orderly_stop_every_shard_resumes_without_one_server` now does.
+
+The README said that only failovers of which the store never heard can be undone. So can others, while the store is away and a server that saw nothing has kept running, as the guide says. The README now agrees.

@@ -7,6 +7,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use surefoot_coordinator::Coordinator;
 use surefoot_game::SessionId;
+use surefoot_node::status::{ShardHealth, ShardStatus};
 use surefoot_server::api;
 use surefoot_server::config::StoreConfig;
 use surefoot_store::Client;
@@ -297,4 +298,18 @@ pub fn restore_after_a_failover_without_the_store(followers: u8) {
 #[test]
 fn a_restored_coordinator_shows_no_old_state_after_two_followers_took_over_without_the_store() {
     restore_after_a_failover_without_the_store(2);
+}
+
+/// The tests above let a shard stall. With the true coordinator, one side's disks must be enough.
+#[test]
+fn after_an_orderly_stop_every_shard_resumes_without_one_server() {
+    let (mut rig, sessions) = (Rig::started(3), Vec::from_iter((0..40).map(SessionId)));
+    let admin = rig.admin(1);
+    sessions.iter().for_each(|it| _ = admin.send_command(*it, &teleport("a", 7.0)).unwrap());
+    let before = admin.players(&sessions).unwrap();
+    rig.stop_all();
+    (1..3).for_each(|server| rig.start(server));
+    let is_served = |it: &ShardStatus| it.health == ShardHealth::Unprotected;
+    wait_until("all is served", || admin.status().is_ok_and(|it| it.shards.iter().all(is_served)));
+    assert_have_their_commands(&rig, &before);
 }

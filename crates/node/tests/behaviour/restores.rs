@@ -55,9 +55,7 @@ pub fn outcome(
     (key, receipt, lineage): (u128, Receipt, Lineage),
 ) -> Outcome {
     match answer(cluster, Request::Commands { session: OFFLINE }) {
-        Response::Commands(log) => {
-            log.outcomes().answer(key, receipt, Some(lineage), Vouched::default())
-        }
+        Response::Commands(log) => log.outcomes().of(key, receipt, Some(lineage)),
         other => panic!("{other:?}"),
     }
 }
@@ -419,6 +417,7 @@ fn a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_
     let (key, receipt, _) = send(&mut Cluster::playing(), 1);
     let mut cluster = Cluster::playing();
     restore(&mut cluster, &backup);
-    let told = outcome(&mut cluster, (key, receipt, Lineage(0)));
+    let log = commands(&mut cluster);
+    let told = log.outcomes().answer(key, receipt, Some(Lineage(0)), Vouched::default());
     assert_ne!(told, Outcome::Applied);
 }
