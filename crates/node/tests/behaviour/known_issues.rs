@@ -9,7 +9,9 @@ use crate::lasting_faults::SECOND;
 use crate::losses::accept_loss;
 use crate::outrunning::PLAIN;
 use crate::store::{assign, begin_era, command, commands};
-use crate::witnesses::{add_older_clients, resumes_despite_two_cheats};
+use crate::witnesses::{
+    add_older_clients, resumes_despite_two_cheats, two_older_clients_stall_old_disks_beside,
+};
 
 /// No client comes back, so the servers hold the same bytes as after a crash at the time of the copy.
 #[test]
@@ -21,6 +23,23 @@ fn disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness() {
     cluster.players.clear();
     (0..3).for_each(|_| cluster.run(200));
     assert!(cluster.placement == placement, "two-old-disks: the shard goes on from the copies");
+}
+
+/// The servers hear what they would from two cheats who pose as older clients, beside two honest ones.
+#[test]
+#[should_panic(expected = "two-old-disks")]
+fn two_cheats_who_withhold_their_proofs_cannot_outvote_two_older_clients() {
+    assert!(two_older_clients_stall_old_disks_beside(2), "two-old-disks: the shard goes on");
+}
+
+/// The servers hear what they would from two honest older clients, beside a cheat.
+#[test]
+#[should_panic(expected = "false-witnesses")]
+fn cheats_who_pose_as_older_clients_stall_nothing_beside_one_client_with_proofs() {
+    let mut cluster = saving_to_disk();
+    cluster.players.truncate(1);
+    add_older_clients(&mut cluster, [2, 3]);
+    assert!(resumes_despite_two_cheats(&mut cluster, &[]), "false-witnesses: the shard stalls");
 }
 
 /// They send what two honest clients of version 4 would send to old disks.

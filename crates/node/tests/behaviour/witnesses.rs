@@ -211,9 +211,8 @@ fn two_older_clients_still_stall_old_disks() {
 }
 
 #[test]
-fn cheats_who_pose_as_older_clients_stall_nothing_beside_one_client_with_proofs() {
+fn cheats_who_pose_as_older_clients_stall_nothing_beside_as_many_clients_with_proofs() {
     let mut cluster = saving_to_disk();
-    cluster.players.truncate(1);
     add_older_clients(&mut cluster, [2, 3]);
     assert!(resumes_despite_two_cheats(&mut cluster, &[]));
 }
@@ -315,4 +314,82 @@ fn commands_are_confirmed_without_both_the_store_and_the_coordinator() {
         assert!(matches!(answer(&mut cluster, request), Response::Commanded(..)));
         assert!(cluster.now - asked_at <= most_passes * PASS);
     }
+}
+
+/// The first player's link is down, both ways, while its client runs on.
+fn run_with_the_link_down(cluster: &mut Cluster, passes: usize) {
+    let address = cluster.players[0].address;
+    cluster.players[0].deaf_to = (0..SERVERS).map(|server| ports(server).players).collect();
+    for _ in 0..passes {
+        cluster.from_players.retain(|it| it.from != address);
+        cluster.run(1);
+    }
+    cluster.from_players.retain(|it| it.from != address);
+    cluster.players[0].deaf_to.clear();
+}
+
+/// The new leader's states may reach it before its next probe leaves, and they have proofs too.
+#[test]
+fn a_witness_whose_link_comes_back_after_the_takeover_ends_the_era_whoever_speaks_first() {
+    for away_for in (100..700).step_by(21) {
+        let mut cluster = saving_to_disk();
+        lose_the_time_since_a_floor(&mut cluster);
+        cluster.players.truncate(1);
+        run_with_the_link_down(&mut cluster, away_for);
+        assert_eq!(cluster.placement.1.era, Era(0));
+        cluster.run(200);
+        assert!(cluster.placement.1.era > Era(0), "{away_for}");
+    }
+}
+
+#[test]
+fn a_witness_whose_link_comes_back_after_a_takeover_from_the_latest_disks_changes_nothing() {
+    for away_for in (100..700).step_by(21) {
+        let mut cluster = saving_to_disk();
+        crash_onto_older_disks(&mut cluster, 0, |_| {});
+        run_with_the_link_down(&mut cluster, away_for);
+        cluster.run(200);
+        assert_eq!((cluster.placement.1.era, cluster.players[0].losses), (Era(0), 0));
+    }
+}
+
+/// Each later candidate finds the first one's epoch on the disks, and so skips nothing itself.
+#[test]
+fn a_late_witness_ends_the_era_although_the_takeover_took_many_claims() {
+    let mut cluster = saving_to_disk();
+    lose_the_time_since_a_floor(&mut cluster);
+    let late = std::mem::take(&mut cluster.players);
+    cluster.proposes_in_vain = [true; SERVERS];
+    for _ in 0..1_500 {
+        cluster.run(1);
+        let proposals = std::mem::take(&mut cluster.lost_proposals).into_iter();
+        proposals.filter(|it| it.placement.claim.is_some()).for_each(|it| cluster.land(it));
+    }
+    assert!(cluster.placement.1.claim.unwrap().epoch > Epoch(4));
+    cluster.proposes_in_vain = [false; SERVERS];
+    cluster.run_until(|it| it.placement.1.claim.is_none());
+    cluster.players = late;
+    cluster.run(200);
+    assert!(cluster.placement.1.era > Era(0));
+}
+
+/// The first players are given proofs, and withhold them. Returns whether the shard stalls anyway.
+pub fn two_older_clients_stall_old_disks_beside(cheats: usize) -> bool {
+    let mut cluster = saving_to_disk();
+    cluster.players.truncate(cheats);
+    add_older_clients(&mut cluster, [2, 3]);
+    lose_the_time_since_a_floor(&mut cluster);
+    let placement = cluster.placement.clone();
+    for _ in 0..600 {
+        for Datagram { bytes, .. } in &mut cluster.from_players {
+            *bytes = Proof::split_probe(bytes).0.to_vec();
+        }
+        cluster.run(1);
+    }
+    cluster.placement == placement
+}
+
+#[test]
+fn one_cheat_who_withholds_its_proof_cannot_silence_the_older_clients() {
+    assert!(two_older_clients_stall_old_disks_beside(1));
 }
