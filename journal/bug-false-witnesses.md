@@ -1,6 +1,6 @@
 # `false-witnesses`: two lying accounts stall a shard that recovers from its disks
 
-Partly mended. It is gone with `node.believe_older_clients = false`. Otherwise two cheats can still pose as clients of protocol 4, in a shard where no newer client is waiting.
+Partly mended. It is gone with `node.believe_older_clients = false`. Otherwise two cheats can still pose as clients of protocol 4, in a shard where they are most of those who wait.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ Each state carries a proof that only servers can make: see [that page](bug-two-o
 | To alter a proof, or show one of another shard or cluster | The MAC fails |
 | To replay a true proof, its own or another's | It is sent only once it is true, so the latest disks are never behind it |
 | A proof from before an accepted loss | It is of another era, and counts for nothing |
-| To log in as a client of version 4 | Its word counts only while no client with proofs is waiting, and `node.believe_older_clients` is on |
+| To log in as a client of version 4 | Its word counts only while such are most of the waiting clients, and `node.believe_older_clients` is on |
 
 The first secret makes proofs and any checks them, so they outlast a rotation. A proof whose secret has been removed shows nothing.
 
@@ -31,9 +31,18 @@ The first secret makes proofs and any checks them, so they outlast a rotation. A
 Two honest clients of version 4 before old disks send the same packets as two cheats who pose as such before the latest. So a cluster that admits version 4 must either stall for the cheats or roll the honest back.
 A stall is the lesser harm, so that is the default. Only a studio knows when it has no such clients any more, and the setting is how it says so.
 
-The price of ignoring posers: two honest older clients no longer stall old disks beside a newer client that has heard nothing since the copy, or that withholds its proof.
+Each waiting client with proofs outweighs one without, and no more, since it may be a cheat who withholds its proof.
 
 ## Tests
 
 In the node's `witnesses`: `two_cheats_cannot_stall_a_shard_whose_disks_are_the_latest`, which was expected to fail, and a test for each row above. The one for shards is in `settings.rs`.
-`known_issues::two_cheats_who_pose_as_older_clients_and_are_alone_cannot_stall_a_shard` is expected to fail.
+`known_issues::two_cheats_who_pose_as_older_clients_and_are_alone_cannot_stall_a_shard` is expected to fail, and so is `cheats_who_pose_as_older_clients_stall_nothing_beside_one_client_with_proofs`.
+
+## The attack
+
+**The fix let one cheat have a shard rolled back.** At first, one waiting client with proofs silenced all older ones. So one account that probed without its proof had old disks believed against any number of honest clients of version 4, which had stalled them before there were proofs.
+It now outweighs only one, as it did then: `one_cheat_who_withholds_its_proof_cannot_silence_the_older_clients` failed first.
+
+That costs part of the fix. Two posers beside one honest client send what two honest older clients send beside one cheat, and a stall is the lesser harm. So posers can again stall a shard where they are the majority, unless the setting is off.
+
+A reading found no way to get a proof before it is true, nor to stall a shard or end an era with a true one while nothing is lost. [The other page](bug-two-old-disks.md#the-attack-on-proofs) has the runs.

@@ -44,7 +44,7 @@ The test of a client that is too late or alone now has clients of version 4, sin
 
 The simulator's fault `old-disks` puts two or all disks back. Of seeds 0 to 2,999, two failed. Without proofs at the takeover, 15 of the first 20 did.
 In both, the checker had watched the worker and seen what no client had: one player had been kicked, and the other's last states were still on their way. That is [what is left](#what-is-left).
-Mixed with other faults, 4 of 1,500 seeds failed. One was a read of a kicked player, and the other three, in which players were cut off, were not traced. So seeds draw this fault only on request, and otherwise one old disk at most.
+Mixed with other faults, 4 of 1,500 seeds failed. One was a read of a kicked player, and the other three, in which players were cut off, were not traced, though [others like them were](#the-attack-on-proofs). So seeds draw this fault only on request, and otherwise one old disk at most.
 
 The simulator's check for false alarms leaves these probes out, since `Behind` is their good answer.
 
@@ -73,7 +73,8 @@ With real processes and one player, every disk was put back by three ticks or so
 ## What is left
 
 If no client with a proof is waiting, the shard goes on from the copies, and uses their ticks again. The moves since the last floor are lost, though a read or the feed may have shown them.
-Nobody is told unless a client returns its proof later, to the worker that took over. That worker may have restarted or left the replica set, and a state of the new history may reach the client first and replace its proof.
+Nobody is told unless a client returns its proof later, to the worker that took over. That worker may have restarted or left the replica set, or the client may reach it only by way of a follower, which carries no probes.
+A client that waits but reaches no replica counts as absent. Older clients count only if they are most of those who wait, so as many cheats can outvote them.
 
 **No takeover can tell.** Take two histories. In one the power fails at the moment of the copy, and the shard must resume. In the other it fails half a second later, and the copies are put back.
 The disks, the store and the coordinator hold the same bytes in both, since no floor was written in between. Every server that knew more has lost its memory.
@@ -89,7 +90,7 @@ What differs is only what the clients hold. If none speaks, the servers see the 
 A change is in the same position if both the store and the coordinator are away when it is confirmed, or if the store has its floor and goes back with the disks before the coordinator has it.
 We tried refusing changes while both are away. The simulator's seed 768 then broke S11: its leader had lost the coordinator for good, and a store's outage may not keep a command out.
 
-`known_issues::disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness` is expected to fail.
+`known_issues::disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness` is expected to fail, and so is `two_cheats_who_withhold_their_proofs_cannot_outvote_two_older_clients`.
 
 ## The attack
 
@@ -101,3 +102,37 @@ With real processes, both of the guide's ways back worked, and `accept-loss` cou
 
 A later reader attacked the players' hearing, and broke nothing: `honest_clients_never_contradict_the_latest_disks`, and `clients_still_contradict_old_disks_after_half_a_minute_without_power`.
 Those attacks came before proofs.
+
+### The attack on proofs
+
+Three things broke, and are mended. Each test, in the node's `witnesses`, failed first.
+
+- **Most late witnesses never ended the era.** If a client ran on while its link was down, a state of the new history usually reached it before its next probe left, and replaced its proof. That was so for 58 of 86 lengths of outage, from 1 to 7 s. The witness told its own player, and nobody else was told.
+  A client now keeps its proof until it adopts a state of the later epoch. If that state contradicts the confirmed one, it probes with the old proof for 2 s, and is then told a second time, by the new era. No packet changes unless something was lost: `a_witness_whose_link_comes_back_after_the_takeover_ends_the_era_whoever_speaks_first`.
+- **A worker forgot what it had skipped if it claimed again,** as it does when the coordinator loses its proposal. It now keeps each part: `a_late_witness_ends_the_era_although_the_takeover_took_many_claims`.
+- **One cheat could silence every older client,** and so have old disks believed: see [`false-witnesses`](bug-false-witnesses.md#the-attack).
+
+Two things are as they were, since the loss is real by then. While the coordinator is away, a leader that has been shown the proof plays on in the old era. While the store is away, the new era keeps the shard's players waiting.
+
+**No era began without a loss** in 1,500 simulated blackouts, nor in 729 runs that saved to disk under crashes, splits, pauses, restores and outages of the coordinator.
+
+**With real processes,** on four servers and etcd:
+
+| Tried | Found |
+| --- | --- |
+| The first reproductions, with two and three old disks | Every shard with players stalled, and nobody went back |
+| Commands, kicks and deletions with the store frozen or killed | Each was confirmed within 0.14 s |
+| The same with etcd frozen | Within 0.04 s |
+| The same with both frozen | 1 s each for the first 4 s, until etcd was known to be away, and then 0.02 s |
+| 9,189 commands, while two servers were killed in turn under a frozen store, and then everything crashed three times | The slowest took 0.44 s, and 0.7 s across a crash of everything. Every player ended where its last command put it, the last 900 were `applied`, and no era began |
+
+Imports, relays and a rotation of secrets were not tried with real processes.
+
+**Thirteen failing seeds were traced,** and each is [what is left](#what-is-left). Six were among 3,000 of `old-disks` alone, and seven among 3,700 with other faults, mostly cuts of players.
+
+| Seeds | Why nobody showed a proof |
+| --- | --- |
+| 5 | The API had read fillers of a kicked player, which no client is sent |
+| 4 | The lost states were committed, but had reached no client |
+| 2 | The client was waiting, but was cut off from every replica |
+| 2 | The client had been kicked just before the crash. In one, a confirmed command was lost too, since the store went back with the disks |

@@ -338,7 +338,7 @@ fn a_witness_whose_link_comes_back_after_the_takeover_ends_the_era_whoever_speak
         run_with_the_link_down(&mut cluster, away_for);
         assert_eq!(cluster.placement.1.era, Era(0));
         cluster.run(200);
-        assert!(cluster.placement.1.era > Era(0), "{away_for}");
+        assert!(cluster.placement.1.era > Era(0) && cluster.players[0].losses > 0, "{away_for}");
     }
 }
 
