@@ -59,3 +59,7 @@ Another reader ran real servers, and found no loss beyond those above.
 So each takeover is one that the model check allows, and a wait is a delay that it already tries. It says nothing of whether the waits end: `after_an_orderly_stop_every_shard_resumes_without_one_server` now does.
 
 The README said that only failovers of which the store never heard can be undone. So can others, while the store is away and a server that saw nothing has kept running, as the guide says. The README now agrees.
+
+The simulator still catches the three bugs that are planted in the quorum, two of them at new seeds. `one-disk-is-proof` escaped 3,000 seeds from its old one, with the new conditions and without.
+That hunt met a seed which fails with no bug planted: 5773, with `--story beyond --faults crash,isolate,bounce --servers 3`, says that a command "was falsely promised for tick 187".
+The accepted loss there resumed from steps that no client was shown, as a deposed leader's would be, and the new era lists the command at that tick. So it may be a false alarm, but that is not shown, and it is not mended.
