@@ -62,7 +62,7 @@ impl Addresses {
         tag: AddressTag,
         order: (Epoch, u32),
     ) -> bool {
-        let better = match tag.likeness(self.wanted(now - since)) {
+        let better = match tag.likeness(self.wanted(now - since).abridged()) {
             Likeness::Unlike => 0,
             Likeness::SameHost => 1,
             Likeness::Same => 2,
@@ -82,7 +82,7 @@ impl Addresses {
 
     /// Whether a client that a follower serves may try the direct path at `tag`. It then counts as tried.
     pub fn may_go_direct(&mut self, now: Time, tag: AddressTag) -> bool {
-        if tag == self.known[0].0 {
+        if tag == self.known[0].0.abridged() {
             return true;
         }
         let may = now >= self.doubts_until;

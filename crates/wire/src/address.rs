@@ -6,13 +6,17 @@
 /// Older clients know nothing of tags, and are sent none.
 pub const TAGS_SINCE_VERSION: u16 = 5;
 
-const PART_BITS: u32 = 12;
+/// A server's answers show which of a stranger's addresses match a part, so a short one can be
+/// searched for.
+const PART_BITS: u32 = 31;
+/// A path proof has room for only the low bits of each part. No server goes by those.
+const ABRIDGED_BITS: u32 = 12;
 /// The rest of a path proof, which is the owner's MAC.
-const MAC_BITS: u32 = u64::BITS - 2 * PART_BITS;
+const MAC_BITS: u32 = u64::BITS - 2 * ABRIDGED_BITS;
 
-/// Twelve bits for the host, above twelve for the whole address. No stranger ever sees one.
+/// A part for the host, above one for the whole address. No stranger ever sees one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AddressTag(pub u32);
+pub struct AddressTag(pub u64);
 
 /// How close one address is to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,22 +31,29 @@ pub enum Likeness {
 
 impl AddressTag {
     /// It is unlike every address.
-    pub const NONE: AddressTag = AddressTag(u32::MAX);
+    pub const NONE: AddressTag = AddressTag(u64::MAX);
 
     /// From keyed hashes of the host and of the whole address.
     pub fn new(host: u64, whole: u64) -> AddressTag {
-        let [host, whole] = [host, whole].map(|hash| hash as u32 % (1 << PART_BITS));
+        let [host, whole] = [host, whole].map(|hash| hash % (1 << PART_BITS));
         AddressTag(host << PART_BITS | whole)
     }
 
-    /// The address that a path proof is for.
+    /// The address that a path proof is for, [abridged](AddressTag::abridged).
     pub fn in_proof(proof: u64) -> AddressTag {
-        AddressTag((proof >> MAC_BITS) as u32)
+        AddressTag::new(proof >> (MAC_BITS + ABRIDGED_BITS), proof >> MAC_BITS).abridged()
+    }
+
+    /// Without the bits of each part that a path proof lacks.
+    pub fn abridged(self) -> AddressTag {
+        let lacking = (1 << PART_BITS) - (1 << ABRIDGED_BITS);
+        AddressTag(self.0 & !AddressTag::new(lacking, lacking).0)
     }
 
     /// A path proof for this address, with the low bits of `mac`.
     pub fn into_proof(self, mac: u64) -> u64 {
-        (u64::from(self.0) << MAC_BITS) | (mac % (1 << MAC_BITS))
+        let [host, whole] = [self.0 >> PART_BITS, self.0].map(|part| part % (1 << ABRIDGED_BITS));
+        ((host << ABRIDGED_BITS | whole) << MAC_BITS) | (mac % (1 << MAC_BITS))
     }
 
     /// How close it is to `other`.

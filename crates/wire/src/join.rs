@@ -356,7 +356,7 @@ impl Answer {
                         out.put_u8((*has_proofs).into());
                     }
                     if let Some(AddressTag(tag)) = address {
-                        out.put_u32(*tag);
+                        out.put_u64(*tag);
                     }
                 }
                 Answer::Refused { why, retry_after } => {
@@ -382,7 +382,7 @@ impl Answer {
                 route: Route::read(body)?,
                 follows_loss: body.u8() == Ok(1),
                 has_proofs: body.u8() == Ok(1),
-                address: body.u32().ok().map(AddressTag),
+                address: body.u64().ok().map(AddressTag),
             },
             4 => Answer::Refused {
                 why: Refusal::read(body)?,

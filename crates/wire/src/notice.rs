@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use crate::address::AddressTag;
 use crate::codec::{Reader, Rejected, Writer};
 use crate::input::{Header, Uplink};
+use crate::seal::RANDOM_NONCE_BYTES;
 use crate::{Entropy, Epoch, Key, Kind, ShardId, Slot};
 
 /// So many of a client's packets lost in a row draw a [`Notice::Burst`].
@@ -60,9 +61,28 @@ impl Route {
 impl Notice {
     /// Appends the packet.
     pub fn write(&self, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
+        self.seal(key, entropy.bytes(), out);
+    }
+
+    /// Appends the packet, as the answer to the client's with this number. That stands in the nonce,
+    /// which older clients do not read.
+    pub fn write_answer(&self, number: u32, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
+        let mut unique = entropy.bytes();
+        unique[..size_of::<u32>()].copy_from_slice(&number.to_le_bytes());
+        self.seal(key, unique, out);
+    }
+
+    /// The number of the packet that a notice answers. For one that came unasked, it is random.
+    pub fn answered_number(packet: &[u8]) -> Result<u32, Rejected> {
+        let reader = &mut Reader::new(packet);
+        reader.u8()?;
+        reader.u32()
+    }
+
+    fn seal(&self, key: &Key, unique: [u8; RANDOM_NONCE_BYTES], out: &mut Vec<u8>) {
         let start = out.len();
         out.put_u8(Kind::Notice as u8);
-        key.seal_at_random(entropy, out, start, |out| match self {
+        key.seal_with(unique, out, start, |out| match self {
             Notice::Route(route) => {
                 out.put_u8(1);
                 route.write(out);
@@ -72,7 +92,8 @@ impl Notice {
             Notice::Burst => out.put_u8(4),
             Notice::Moved(address, (epoch, number)) => {
                 out.put_u8(5);
-                [address.0, epoch.0, *number].into_iter().for_each(|it| out.put_u32(it));
+                out.put_u64(address.0);
+                [epoch.0, *number].into_iter().for_each(|it| out.put_u32(it));
             }
             Notice::Quarantined => out.put_u8(16),
         });
@@ -86,7 +107,7 @@ impl Notice {
             2 => Ok(Notice::Replaced),
             3 => Ok(Notice::Kicked),
             4 => Ok(Notice::Burst),
-            5 => Ok(Notice::Moved(AddressTag(body.u32()?), (Epoch(body.u32()?), body.u32()?))),
+            5 => Ok(Notice::Moved(AddressTag(body.u64()?), (Epoch(body.u32()?), body.u32()?))),
             16 => Ok(Notice::Quarantined),
             _ => Err(Rejected::Malformed),
         }

@@ -11,7 +11,7 @@ use crate::{Entropy, Kind};
 /// The authentication tag that ends every sealed packet.
 pub const TAG_BYTES: usize = 16;
 
-const RANDOM_NONCE_BYTES: usize = 12;
+pub(crate) const RANDOM_NONCE_BYTES: usize = 12;
 
 /// An AEGIS-128L key. It is never printed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,11 +78,21 @@ impl Key {
         start: usize,
         body: impl FnOnce(&mut Vec<u8>),
     ) {
-        let random = entropy.bytes();
-        out.put(&random);
+        self.seal_with(entropy.bytes(), out, start, body);
+    }
+
+    /// The same with the caller's nonce, of which enough must be random that it never repeats.
+    pub(crate) fn seal_with(
+        &self,
+        unique: [u8; RANDOM_NONCE_BYTES],
+        out: &mut Vec<u8>,
+        start: usize,
+        body: impl FnOnce(&mut Vec<u8>),
+    ) {
+        out.put(&unique);
         let body_start = out.len();
         body(out);
-        self.seal(&nonce(out[start], random), out, start, body_start);
+        self.seal(&nonce(out[start], unique), out, start, body_start);
     }
 
     /// Opens what [`Key::seal_at_random`] sealed, given where its nonce begins.

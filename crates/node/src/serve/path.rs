@@ -5,7 +5,7 @@
 //! client that has really moved sends no later Input from where it was.
 //!
 //! If a cut does stop the originals, the client hears no states, and asks through a follower for an
-//! address at which it has heard them before.
+//! address at which it has heard them before. It asks us too: a stranger may have led it to a follower.
 
 use std::time::Duration;
 
@@ -17,9 +17,10 @@ use surefoot_wire::state::{Downlink, PathChallenge};
 use surefoot_wire::{Key, Slot};
 
 use super::local_session::PathValidation;
-use super::serving::Serving;
+use super::serving::{NOTIFY_EVERY, Serving};
 use crate::counters::{Count, Dropped};
 use crate::interval::Interval;
+use crate::map::Peer;
 use crate::outbox::PlayerAddress;
 use crate::state::entry::Change;
 
@@ -50,15 +51,21 @@ pub fn handle_complaint<G: Game>(
     let Some(connection) = serving.replica.sessions.get(slot).and_then(|it| it.connection) else {
         return;
     };
-    let (now, key, epoch) = (serving.cx.env.now, &connection.key, serving.epoch);
+    let now = serving.cx.env.now;
     if serving.local(slot).note_complaint(now) >= DETOUR_AFTER
-        && !serving.is_stalled()
         && let Some(detour) = detour
+    {
+        invite(serving, slot, detour, &connection.key);
+    }
+}
+
+fn invite<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress, key: &Key) {
+    if !serving.is_stalled()
         && let Some(number) = serving.local(slot).next_packet_number()
     {
-        let challenge = PathChallenge(proof(serving, detour, key));
+        let (challenge, epoch) = (PathChallenge(proof(serving, address, key)), serving.epoch);
         let write = |out: &mut _| challenge.write(Downlink { key, epoch, number }, out);
-        serving.out.to_players.push(detour, write);
+        serving.out.to_players.push(address, write);
     }
 }
 
@@ -86,7 +93,7 @@ pub(super) fn handle_stray<G: Game>(
 }
 
 /// A packet whose number has been seen. It is opened only if it could show that the client never
-/// left, or that it has turned to a follower.
+/// left, that it has turned to a follower, or that it wants to come back.
 #[cold]
 pub(super) fn handle_duplicate<G: Game>(
     serving: &mut Serving<G>,
@@ -95,26 +102,34 @@ pub(super) fn handle_duplicate<G: Game>(
     packet: &mut [u8],
 ) -> Result<(), Dropped> {
     let (now, connection) = (serving.cx.env.now, serving.session(header.slot).connection);
-    let connection = connection.filter(|_| !header.probe).ok_or(Dropped::Replayed)?;
+    let connection = connection.ok_or(Dropped::Replayed)?;
     let is_same_client = |address: PlayerAddress| address.via(None) == from.via(None);
     let is_detour = from.carrier.is_some() && from != connection.address;
     let local = serving.local(header.slot);
     let watched = local.validation.as_ref().filter(|it| now < it.until).map(|it| it.home);
-    if !is_detour && watched.is_none() {
+    let is_recent = connection.number_seen - header.number < MOST_OUTRUN;
+    let may_be_wanted = is_recent && from != connection.address && local.has_complained(now);
+    if !may_be_wanted && (header.probe || !is_detour && watched.is_none()) {
         return Err(Dropped::Replayed);
     }
     let opened = header.open(packet, &connection.key, size_of::<G::Input>());
     let report = opened.map_err(|_| Dropped::Replayed)?.report;
-    if connection.number_seen - header.number < MOST_OUTRUN
-        && reclaim(serving, header, from, &report)
-    {
+    if header.probe {
+        if from.likeness_to_wanted(&connection.key, &report) == Likeness::Same
+            && serving.local(header.slot).invite_timer.fire(now, NOTIFY_EVERY)
+        {
+            invite(serving, header.slot, from, &connection.key);
+        }
+        return Err(Dropped::Replayed);
+    }
+    if is_recent && reclaim(serving, header, from, &report) {
         return Err(Dropped::Replayed);
     }
     if is_detour && watched != Some(from) && is_same_client(connection.address) {
         // A stranger's copy may have outrun the answer to our invitation. But one who has just
         // drawn the replies away would make us forget the way back.
         if watched.is_none_or(is_same_client) {
-            take_detour(serving, header, from, &report);
+            take_invitation(serving, header, from, &report);
         }
     } else if let Some(validation) = &mut serving.local(header.slot).validation
         && now < validation.until
@@ -136,7 +151,7 @@ pub(super) fn handle_duplicate<G: Game>(
     Err(Dropped::Replayed)
 }
 
-/// Takes a detour to the address that the client asks for, whatever else is watched: a stranger
+/// Moves the replies to the address that the client asks for, whatever else is watched: a stranger
 /// who has the replies can make its own address seem alive for ever. Returns whether it did.
 pub(super) fn reclaim<G: Game>(
     serving: &mut Serving<G>,
@@ -144,16 +159,21 @@ pub(super) fn reclaim<G: Game>(
     from: PlayerAddress,
     report: &Report,
 ) -> bool {
-    let is_wanted = serving.session(header.slot).connection.is_some_and(|it| {
-        from.carrier.is_some()
-            && from != it.address
-            && from.likeness_to_wanted(&it.key, report) > Likeness::Unlike
-    });
-    is_wanted && !header.probe && take_detour(serving, header, from, report)
+    let (now, connection) = (serving.cx.env.now, serving.session(header.slot).connection);
+    let likeness = connection.filter(|it| from != it.address && !header.probe);
+    let likeness = likeness.map(|it| from.likeness_to_wanted(&it.key, report));
+    // Someone on the client's own host could otherwise undo each return with an old answer.
+    let has_returned = !serving.local(header.slot).return_timer.is_due(now, WATCH_AFTER_RETURN);
+    let is_wanted = match (likeness, from.carrier) {
+        (Some(Likeness::Same), Some(_)) => true,
+        (Some(Likeness::Same), None) | (Some(Likeness::SameHost), Some(_)) => !has_returned,
+        _ => false,
+    };
+    is_wanted && take_invitation(serving, header, from, report)
 }
 
-/// Moves the replies to a follower, if this packet answers an invitation. Returns whether it did.
-fn take_detour<G: Game>(
+/// Moves the replies, if this packet answers an invitation. Returns whether it did.
+fn take_invitation<G: Game>(
     serving: &mut Serving<G>,
     header: Header,
     from: PlayerAddress,
@@ -173,7 +193,11 @@ fn take_detour<G: Game>(
     if may_move {
         // The wait of a stranger who has drawn the replies away still stands.
         let watched_until = serving.local(header.slot).validation.as_ref().map(|it| it.until);
-        let until = watched_until.unwrap_or(now).max(now + WATCH_FOR);
+        let mut until = watched_until.unwrap_or(now).max(now + WATCH_FOR);
+        if from.carrier.is_none() {
+            serving.local(header.slot).return_timer = Interval::since(now);
+            until = until.max(now + WATCH_AFTER_RETURN);
+        }
         let number = header.number.saturating_add(1);
         let validation = PathValidation { until, home: from, number, may_move: false };
         serving.local(header.slot).validation = Some(Box::new(validation));
@@ -189,6 +213,12 @@ pub(super) fn vouch<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     if let Some(connection) = serving.session(slot).connection
         && let Some(carrier) = serving.cx.outside_carrier(serving.placement, connection.address)
     {
+        vouch_to(serving, slot, carrier);
+    }
+}
+
+pub(super) fn vouch_to<G: Game>(serving: &mut Serving<G>, slot: Slot, carrier: Peer) {
+    if let Some(connection) = serving.session(slot).connection {
         serving.cx.io.vouch(carrier, (serving.shard, serving.epoch), slot, &connection);
     }
 }

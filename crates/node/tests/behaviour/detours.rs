@@ -117,11 +117,11 @@ fn a_player_who_can_reach_only_a_server_without_its_shard_plays_on() {
     assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
 }
 
-/// Ten players on four servers. The first knows them all.
-pub fn four_servers() -> Cluster<4> {
-    let mut cluster = Cluster::<4>::new(Settings::default());
+/// Ten players on so many servers. The first knows them all.
+pub fn servers<const N: usize>() -> Cluster<N> {
+    let mut cluster = Cluster::new(Settings::default());
     cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
-    cluster.players[0].token.endpoints = (0..4).map(|it| ports(it).players).collect();
+    cluster.players[0].token.endpoints = (0..N).map(|it| ports(it).players).collect();
     cluster.players[0].log_in_again(cluster.now);
     cluster.run(200);
     cluster
@@ -142,7 +142,7 @@ pub fn play_without(cluster: &mut Cluster<4>, servers: &[usize], (up, down): (bo
 #[test]
 fn a_server_without_the_shard_carries_a_player_for_as_long_as_it_must() {
     for (way, is_new) in WAYS.into_iter().flat_map(|way| [(way, false), (way, true)]) {
-        let mut cluster = four_servers();
+        let mut cluster = servers::<4>();
         let replicas = members(&cluster);
         if is_new {
             cluster.players[0].log_in_again(cluster.now);
@@ -163,7 +163,7 @@ fn a_server_without_the_shard_carries_a_player_for_as_long_as_it_must() {
 
 #[test]
 fn a_server_without_the_shard_carries_nothing_for_a_stranger_or_a_player_who_has_gone_back() {
-    let mut cluster = four_servers();
+    let mut cluster = servers::<4>();
     let replicas = members(&cluster);
     let to = ports((0..4).find(|it| !replicas.contains(it)).unwrap()).players;
     let carries = |cluster: &mut Cluster<4>, is_forged: bool| {

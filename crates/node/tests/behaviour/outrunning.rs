@@ -8,7 +8,7 @@ use surefoot_wire::Kind;
 
 use crate::carrying::{WAYS, warmed_up};
 use crate::cluster::{Cluster, Datagram, SERVERS, ports};
-use crate::detours::{four_servers, play_without};
+use crate::detours::{play_without, servers};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 
 /// The stranger reaches the leader, and the player does not. So no original gives the copies away.
@@ -218,7 +218,7 @@ fn replays_of_an_invitation_to_its_old_address_do_not_hold_up_a_player_who_moves
 #[test]
 fn a_stranger_cannot_keep_the_replies_of_a_player_whom_a_server_without_its_shard_carries() {
     for attack in variants(PLAIN) {
-        let mut cluster = four_servers();
+        let mut cluster = servers::<4>();
         let replicas = members(&cluster);
         play_without(&mut cluster, &replicas, attack.cut);
         attack.assert_fails(cluster);

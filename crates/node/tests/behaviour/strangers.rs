@@ -1,0 +1,206 @@
+//! Strangers who see all of a player's packets, and search, copy or replay to keep it waiting.
+
+use std::net::SocketAddr;
+
+use surefoot_node::counters::Count;
+use surefoot_wire::Kind;
+use surefoot_wire::join::Answer;
+
+use crate::carrying::{WAYS, assert_short, warmed_up};
+use crate::cluster::{Cluster, Datagram, ports};
+use crate::detours::servers;
+use crate::lasting_faults::{SECOND, members};
+
+/// In each pass, `meddle` may change what the first player has sent, and all that comes back to any
+/// address. The cut then applies to the player's own. Returns its longest pause.
+pub fn play<const N: usize>(
+    cluster: &mut Cluster<N>,
+    passes: u32,
+    (cut, (up, down)): (&[usize], (bool, bool)),
+    mut meddle: impl FnMut(&mut Vec<Datagram>, &mut Vec<Datagram>),
+) -> u32 {
+    let cut = Vec::from_iter(cut.iter().map(|it| ports(*it).players));
+    let (victim, mut longest, mut pause) = (cluster.players[0].address, 0, 0);
+    for _ in 0..passes {
+        let (before, mut player) = (cluster.confirmed(0), cluster.players.remove(0));
+        cluster.run(1);
+        let (mut sent, mut arrived) = (Vec::new(), std::mem::take(&mut cluster.to_strangers));
+        arrived.retain(|it| !(down && it.to == victim && cut.contains(&it.from)));
+        player.play(cluster.now, |to, bytes| sent.push(Datagram { from: victim, to, bytes }));
+        meddle(&mut sent, &mut arrived);
+        sent.retain(|it| !(up && it.from == victim && cut.contains(&it.to)));
+        cluster.from_players.extend(sent);
+        // A state that only tells of fillers does not end a pause.
+        let mut is_answered = false;
+        for it in arrived.iter().filter(|it| it.to == victim) {
+            let reply = player.client.open_reply(&mut it.bytes.clone()).map(|it| it.account.spare);
+            is_answered |= matches!(reply, Ok(Some(_)));
+            player.hear(cluster.now, it.from, &it.bytes);
+        }
+        cluster.players.insert(0, player);
+        pause = if cluster.confirmed(0) > before && is_answered { 0 } else { pause + 1 };
+        longest = longest.max(pause);
+    }
+    assert_eq!(cluster.players[0].audit.findings().violations, []);
+    longest
+}
+
+const NO_CUT: (&[usize], (bool, bool)) = (&[], (false, false));
+
+fn is(kind: Kind, datagram: &Datagram) -> bool {
+    Kind::of(&datagram.bytes) == Ok(kind)
+}
+
+/// There is no cut. The player loses 300 ms of its replies once, and `copiers` outrun all its packets
+/// and pass back all but states. The followers see the player at `nat`. Returns its longest pause.
+fn play_outrun(cluster: &mut Cluster, copiers: &[SocketAddr], nat: SocketAddr) -> u32 {
+    let (victim, leader) = (cluster.players[0].address, ports(cluster.leader()).players);
+    let mut pass = 0;
+    play(cluster, 8 * SECOND, NO_CUT, |sent, arrived| {
+        for it in std::mem::take(sent) {
+            sent.extend(copiers.iter().map(|from| Datagram { from: *from, ..it.clone() }));
+            sent.push(Datagram { from: if it.to == leader { victim } else { nat }, ..it });
+        }
+        pass += 1;
+        arrived.retain(|it| match it.to == victim || it.to == nat {
+            true => pass > 30,
+            false => !is(Kind::State, it),
+        });
+        arrived.iter_mut().for_each(|it| it.to = victim);
+    })
+}
+
+/// A follower answers an old probe only at the host or the address that it asks for.
+#[test]
+fn a_stranger_cannot_search_for_an_address_that_passes_for_a_players() {
+    let mut cluster = warmed_up();
+    let (set, victim) = (members(&cluster), cluster.players[0].address);
+    let mut probes = Vec::new();
+    play(&mut cluster, 45, (&set, (false, true)), |sent, _| {
+        let is_wanted = |it: &&Datagram| is(Kind::Probe, it) && it.to == ports(set[1]).players;
+        probes.extend(sent.iter().filter(is_wanted).cloned());
+    });
+    play(&mut cluster, 2 * SECOND, NO_CUT, |_, _| {});
+    let mut last_answered = |nth: usize, addresses: Vec<SocketAddr>| {
+        let replays = addresses.into_iter().map(|from| Datagram { from, ..probes[nth].clone() });
+        cluster.from_players.extend(replays);
+        let mut last = None;
+        play(&mut cluster, 9, NO_CUT, |_, arrived| {
+            last = arrived.iter().map(|it| it.to).rfind(|it| *it != victim).or(last);
+        });
+        last
+    };
+    let hosts = (0..30_000u16).map(|it| ([10, 6, (it >> 8) as u8, it as u8], 1).into());
+    // The owner invites nobody at the first complaint.
+    last_answered(0, hosts.clone().collect());
+    let host = last_answered(1, hosts.collect());
+    let mut search = |nth, after: Option<SocketAddr>| {
+        let (host, port) = after.map(|it| (it.ip(), it.port()))?;
+        last_answered(nth, (port + 1..u16::MAX).map(|port| (host, port).into()).collect())
+    };
+    let first = search(2, host);
+    let twins = Vec::from_iter([first, search(3, first)].into_iter().flatten());
+    play(&mut cluster, 2 * SECOND, NO_CUT, |_, _| {});
+    assert_short(play_outrun(&mut cluster, &twins, victim));
+    assert_eq!(host, None);
+}
+
+#[test]
+fn no_nat_lets_a_stranger_keep_the_replies_without_a_cut() {
+    let own = [10, 0, 0, 0];
+    for nat in [(own, 1), (own, 2), ([10, 7, 7, 7], 1)] {
+        for (host, ports) in [(own, 1), (own, 8), ([10, 6, 6, 6], 1), ([10, 6, 6, 6], 8)] {
+            let copiers = Vec::from_iter((100..100 + ports).map(|port| (host, port).into()));
+            let pause = play_outrun(&mut warmed_up(), &copiers, nat.into());
+            assert!(pause <= 2 * SECOND, "a pause of {pause} passes with {nat:?} and {copiers:?}");
+        }
+    }
+}
+
+#[test]
+fn replayed_routes_do_not_hold_up_a_player_who_can_reach_no_replica() {
+    for way in WAYS {
+        let mut cluster = servers::<4>();
+        let (replicas, mut recorded) = (members(&cluster), Vec::new());
+        // Some of them the player has never heard.
+        play(&mut cluster, 60, (&replicas[..1], (true, true)), |_, arrived| {
+            recorded.extend(arrived.drain(..).filter(|it| is(Kind::Notice, it)));
+        });
+        play(&mut cluster, 3 * SECOND, NO_CUT, |_, _| {});
+        assert!(recorded.len() > 5);
+        let mut pass = 0;
+        assert_short(play(&mut cluster, 8 * SECOND, (&replicas, way), |_, arrived| {
+            pass += 1;
+            arrived.push(recorded[pass / 50 % recorded.len()].clone());
+        }));
+    }
+}
+
+/// The first server without the shard has made the connection, and the second brings the Welcome.
+#[test]
+fn a_welcome_that_is_repeated_by_another_way_is_good_for_that_way() {
+    for way in WAYS {
+        let mut cluster = servers::<5>();
+        let (replicas, logins) = (members(&cluster), cluster.count(Count::Logins));
+        cluster.players[0].log_in_again(cluster.now);
+        let (key, mut first) = (cluster.players[0].token.key, None);
+        let is_welcome = |it: &Datagram| {
+            is(Kind::JoinAnswer, it)
+                && matches!(
+                    Answer::open(&mut it.bytes.clone(), &key),
+                    Ok((_, Answer::Welcome { .. }))
+                )
+        };
+        assert_short(play(&mut cluster, 4 * SECOND, (&replicas, way), |_, arrived| {
+            arrived.retain(|it| !is_welcome(it) || *first.get_or_insert(it.from) != it.from);
+        }));
+        assert_eq!(cluster.count(Count::Logins), logins + 1);
+    }
+}
+
+/// Each endpoint that is out of reach takes a try, and there is no time for two.
+#[test]
+fn a_new_token_does_not_send_a_login_back_to_endpoints_that_it_has_tried() {
+    for renewed_after in [120, 130, 140] {
+        let mut cluster = servers::<4>();
+        let (replicas, confirmed) = (members(&cluster), cluster.confirmed(0));
+        let cut = (&replicas[..], (true, true));
+        play(&mut cluster, renewed_after, cut, |_, _| {});
+        assert_eq!(cluster.confirmed(0), confirmed);
+        let player = &mut cluster.players[0];
+        player.client.set_token(cluster.now, player.token.clone());
+        let mut tried = Vec::new();
+        let pause = play(&mut cluster, SECOND, cut, |sent, _| {
+            tried.extend(sent.iter().filter(|it| is(Kind::Join, it)).map(|it| it.to));
+        });
+        assert!(!tried.contains(&ports(replicas[0]).players), "{tried:?}");
+        assert_short(renewed_after + pause);
+    }
+}
+
+#[test]
+fn a_player_who_can_reach_no_replica_has_its_own_inputs_confirmed_in_time() {
+    for way in WAYS {
+        let mut cluster = servers::<4>();
+        let replicas = members(&cluster);
+        assert_short(play(&mut cluster, 4 * SECOND, (&replicas, way), |_, _| {}));
+    }
+}
+
+/// The stranger need not be fast, since no original reaches a replica. Its Welcome names no carrier.
+#[test]
+#[should_panic(expected = "outrun-behind-a-cut")]
+fn copies_of_its_joins_do_not_keep_out_a_player_who_can_reach_no_replica() {
+    let mut cluster = servers::<4>();
+    let (replicas, victim) = (members(&cluster), cluster.players[0].address);
+    cluster.players[0].log_in_again(cluster.now);
+    let (from, to) = (([10, 6, 6, 6], 1).into(), ports(replicas[0]).players);
+    let mut copies = Vec::new();
+    let pause = play(&mut cluster, 6 * SECOND, (&replicas, (true, true)), |sent, arrived| {
+        let joins = sent.iter().filter(|it| is(Kind::Join, it));
+        let next = joins.map(|it| Datagram { from, to, bytes: it.bytes.clone() }).collect();
+        sent.extend(std::mem::replace(&mut copies, next));
+        arrived.iter_mut().filter(|it| is(Kind::JoinAnswer, it)).for_each(|it| it.to = victim);
+    });
+    assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
+}
