@@ -88,6 +88,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A ninth check](replaced-tests-ninth-check.md) | The tests that changed with the lease, retirements and the acting leader |
 | [A tenth check](replaced-tests-tenth-check.md) | A watch on nonces that trusted the worker, and a test of handovers that carrying had blunted |
 | [An eleventh check](replaced-tests-eleventh-check.md) | Two false alarms of the simulator, the tests that the last attacks changed, and a reading of two late fixes |
+| [A twelfth check](replaced-tests-twelfth-check.md) | The tests that the mends of logins and carrying changed or moved |
 | [A thirteenth check](replaced-tests-thirteenth-check.md) | The tests that changed with new machines, adopted stores and restored coordinators, and whether those bugs are mended |
 | [A fourteenth check](replaced-tests-fourteenth-check.md) | The tests that changed with proofs, and one that hid a rollback |
 

@@ -21,3 +21,7 @@ The node's `detours::a_relay_that_cannot_reach_a_leader_goes_round_a_follower_th
 ## Cost
 
 A route that is over 128 versions old can pass for a later one. Its packets are then carried, and the leader corrects it.
+
+## The attack
+
+By reading, a packet with a later route is still opened first, keeps to the same limits, and passes no second carrier. With real processes, a relay was cut off from one server and from two, and every promise held. Nothing was found.

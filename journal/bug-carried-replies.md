@@ -18,3 +18,8 @@ The node's `carrying::carried_replies_keep_to_their_shares_and_starve_nobody` fa
 ## Cost
 
 While the common limit is used up, a carried player whose replies are larger than its share gets fewer of them: four a second, if each is a whole state of the largest size. A session is 8 bytes larger at its leader.
+
+## The attack
+
+With real processes, players with whole states of the largest size were carried while servers failed, and every promise held. By reading, a reply that finds no room never leaves, so its nonce may be used again.
+Welcomes and notices are outside this limit, and have those on logins and notices. Nothing was found.

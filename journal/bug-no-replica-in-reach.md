@@ -27,3 +27,20 @@ One in `outrunning` has a stranger outrun such a player.
 
 The protocol between servers has one more message, and a server without the shard learns its guests' keys. The pause is a second and a login, in which each endpoint that is out of reach takes up to 180 ms.
 A new leader costs the same again. The server within reach must be among the token's endpoints, and a relay turns only to followers.
+
+## The attack
+
+With real processes, ten of the project's own clients were cut off from three servers of four, in each way. The longest pause was 2.03 s, and REALAFTER with the mends below.
+With five servers of two workers, whole states of the largest size, and a stop, a crash and a freeze during the cut, every promise held.
+
+| Hole | Mend | Test in the node's `strangers`, which failed before |
+| --- | --- | --- |
+| A new token began the login again at the endpoints that were out of reach. Those clients get one every 3 s | It goes on from where it was | `a_new_token_does_not_send_a_login_back_to_endpoints_that_it_has_tried` |
+| After one lost packet, or a second Challenge, it went round those endpoints again too: 2.26 s | An endpoint that has carried a Challenge gets a second try | `one_lost_welcome_does_not_send_a_login_back_to_endpoints_that_it_has_tried` |
+| Replays of any Notice with a route put the login off from 1 s to 4 s | A route names the packet that it answers, in its nonce, and an old one is no sign of life. Such a nonce has 64 random bits | `replayed_routes_do_not_hold_up_a_player_who_can_reach_no_replica` |
+| If a Welcome was lost, and repeated by way of another server, that server never got the key | The Welcome's own carrier gets it | `a_welcome_that_is_repeated_by_another_way_is_good_for_that_way` |
+
+In the node's test cluster, these held for such a guest: a kick, a second login, a crash of its leader or a follower, a restart of its leader or its carrier, and Joins of version 4. The longest pause was 1.6 s.
+By reading, a tick that a cheat names cannot upset its carrier. A carrier keeps a guest's key until the next epoch or the slot's next guest, but uses it for only 2 s.
+
+There is little to spare for a long round trip. And a stranger [can still keep such a login out](bug-outrun-behind-a-cut.md#what-is-left).

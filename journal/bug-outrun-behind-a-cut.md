@@ -1,7 +1,7 @@
 # `outrun-behind-a-cut`: a stranger keeps the replies of a player who is cut off from its leader
 
 Partly mended. It takes a cut between a player and its leader, and a stranger who sees that player's packets and outruns them. The stranger reads and changes nothing.
-It now also takes a NAT behind which the player's address at the followers looks no more like its own than the stranger's does.
+It now also takes a NAT behind which the player's address at the followers looks no more like its own than the stranger's does, or a cut from all of its replicas.
 
 ## How it showed
 
@@ -36,9 +36,24 @@ All in the node's `outrunning` failed before, but for the one with replays of an
 - A NAT may show the followers another host than the leader, or another port while the stranger is on that same host. Nothing that the client knows then tells the two apart, and it waits until a login that the stranger does not outrun.
   `known_issues::a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host` is expected to fail.
 - By reading: a player who has moved since its login forgets its address if the stranger hands states on at two or three addresses of its own first. And while a stranger hands on a state in every 120 ms, the client does not search.
+- Someone who copies the Joins of a player that can reach no replica, and hands the answers back, keeps it out, however late the copies are. The client uses the stranger's cookie, and that Welcome names no carrier.
+  `strangers::copies_of_its_joins_do_not_keep_out_a_player_who_can_reach_no_replica` is expected to fail.
+- By reading: the client still judges a challenge by 24 bits of its tag. Behind a cut, its answers show a stranger which addresses match those, at some dozens of tries a second.
 - Clients of version 4 ask for nothing.
 
 ## Cost
 
 The client protocol has one more field in a Welcome and in an Input, and one more Notice. A path proof's MAC has 40 bits in place of 64. A follower opens duplicates among a session's last 128 packets.
 Once it has heard all four kinds of sender, it answers each 12 times a second. A player that is not at its login's address goes back from a follower only once in 5 s.
+
+## The attack
+
+It found two ways to keep a player's replies **with no cut**, after one gap of 300 ms in them. In the node's test cluster, each kept them for as long as it went on. The fix itself had opened the first.
+
+| Hole | Mend | Test in the node's `strangers`, which failed before |
+| --- | --- | --- |
+| A follower answers an old Probe only at the host or the address that it asks for. Each part of a tag had 12 bits, so four recorded Probes, replayed from some thousands of hosts and then ports, found two addresses with the player's own tag. Those could take the replies whatever the originals said | Each part has 31 bits. A challenge still has 12 of each, which only the client reads | `a_stranger_cannot_search_for_an_address_that_passes_for_a_players` |
+| Behind a NAT that shows the followers another address, the stranger's invitation led the client to a follower, so no more originals reached the leader. The leader dropped its Probes as replays | The leader too answers a Probe from the very address that it asks for, and takes the replies back there. For 2 s the host alone then does not count | `no_nat_lets_a_stranger_keep_the_replies_without_a_cut` |
+
+A tag now takes 4 bytes more on the wire, and a session 16 more at its leader. While followers hear a session's Probes, the leader opens duplicates among its last 128 packets.
+The attack also found the second case under [what is left](#what-is-left).

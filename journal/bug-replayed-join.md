@@ -26,3 +26,10 @@ The node's `old_answers::replays_of_its_first_join_keep_no_login_out` and `repla
 ## Cost
 
 256 KB for each worker that has logins. While all its rate limits are used up, up to a tenth of new requests pass for repeats, and may wait for the client's next try.
+
+## The attack
+
+In the node's test cluster, each Join was copied to all five servers, 10 or 30 ms late, from the stranger's address or the player's, and with up to three servers out of reach. The login took 1.1 s at most,
+unless it could reach no replica and the stranger [handed its own answers back](bug-outrun-behind-a-cut.md#what-is-left).
+
+A copy that comes first still takes the turn, and the original is then the repeat. So someone who outruns every Join keeps that login out, as before the fix. `SECURITY.md` lists outrunning a login as not defended.

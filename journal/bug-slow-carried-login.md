@@ -22,3 +22,7 @@ The node's `old_answers::a_login_that_must_be_carried_gets_into_the_next_cluster
 ## Cost
 
 Clients must be rebuilt to get this. Each endpoint of the old cluster that is gone still takes one try.
+
+## The attack
+
+Replays of every Redirect, in the name of each server, did not slow a login that had to be carried: see [`replayed-answer`](bug-replayed-answer.md#the-attack). A change of cluster was not tried again with real processes.

@@ -185,6 +185,7 @@ fn a_stranger_cannot_keep_the_replies_of_a_player_who_has_moved_since_its_login(
             cluster.players[0].address = ([10, 7, 7, *stay], 1).into();
             cluster.run(*stay);
         }
+        assert_eq!(cluster.count(Count::Logins), 2);
         attack.assert_fails(cluster);
     }
 }
