@@ -30,13 +30,14 @@ A new leader costs the same again. The server within reach must be among the tok
 
 ## The attack
 
-With real processes, ten of the project's own clients were cut off from three servers of four, in each way. The longest pause was 2.03 s, and REALAFTER with the mends below.
+With real processes, ten of the project's own clients were cut off from three servers of four, in each way. The longest pause was 2.1 s, and 1.72 s with all the mends below.
 With five servers of two workers, whole states of the largest size, and a stop, a crash and a freeze during the cut, every promise held.
 
 | Hole | Mend | Test in the node's `strangers`, which failed before |
 | --- | --- | --- |
 | A new token began the login again at the endpoints that were out of reach. Those clients get one every 3 s | It goes on from where it was | `a_new_token_does_not_send_a_login_back_to_endpoints_that_it_has_tried` |
 | After one lost packet, or a second Challenge, it went round those endpoints again too: 2.26 s | An endpoint that has carried a Challenge gets a second try | `one_lost_welcome_does_not_send_a_login_back_to_endpoints_that_it_has_tried` |
+| A Redirect in the login's first 250 ms sent it round them as well | A leader that left the connection waiting is not waited for again | `a_login_does_not_wait_again_for_a_leader_that_its_connection_has_waited_for` |
 | Replays of any Notice with a route put the login off from 1 s to 4 s | A route names the packet that it answers, in its nonce, and an old one is no sign of life. Such a nonce has 64 random bits | `replayed_routes_do_not_hold_up_a_player_who_can_reach_no_replica` |
 | If a Welcome was lost, and repeated by way of another server, that server never got the key | The Welcome's own carrier gets it | `a_welcome_that_is_repeated_by_another_way_is_good_for_that_way` |
 

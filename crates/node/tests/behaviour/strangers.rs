@@ -210,3 +210,18 @@ fn one_lost_welcome_does_not_send_a_login_back_to_endpoints_that_it_has_tried() 
         arrived.retain(|it| !is_welcome(it, &key) || std::mem::replace(&mut has_lost_one, true));
     }));
 }
+
+/// The server that carried it last time comes second in its list, and redirects it at once.
+#[test]
+fn a_login_does_not_wait_again_for_a_leader_that_its_connection_has_waited_for() {
+    let mut cluster = servers::<4>();
+    let replicas = members(&cluster);
+    let (cut, mut tries) = ((&replicas[..], (true, true)), 0);
+    play(&mut cluster, 3 * SECOND, cut, |_, _| {});
+    play(&mut cluster, 4 * SECOND, NO_CUT, |_, _| {});
+    assert_short(play(&mut cluster, 3 * SECOND, cut, |sent, _| {
+        let to = ports(replicas[0]).players;
+        tries += sent.iter().filter(|it| is(Kind::Join, it) && it.to == to).count();
+    }));
+    assert_eq!(tries, 1);
+}
