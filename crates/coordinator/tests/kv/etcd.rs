@@ -156,6 +156,15 @@ fn an_empty_etcd_in_the_place_of_the_only_member_is_given_up_once_somebody_fills
     wait_until("it notices", || kv.has_given_up());
 }
 
+/// A new cluster uses the old one's names, and its versions begin where those did.
+#[test]
+fn an_empty_etcd_is_given_up_though_others_fill_it_up_to_the_same_versions() {
+    let (etcd, kv) = emptied();
+    connect(&etcd.config(0)).settle(&write("key", 0, "another")).unwrap();
+    wait_until("it has looked again", || kv.has_given_up() || kv.is_reachable());
+    assert!(kv.has_given_up(), "it is believed");
+}
+
 #[test]
 fn an_etcd_that_came_up_empty_is_used_again_once_it_has_its_data_back() {
     let (mut etcd, kv) = emptied();
