@@ -197,11 +197,14 @@ impl Hub {
             .call(reqwest::Method::POST, server, FORWARDED_REQUESTS_PATH)?
             .header(TAKES_PROGRESS, "1")
             .body(postcard::to_stdvec(&forwarded_requests).ok()?);
+        // An answer that is longer than this holds more than requests to ask again.
+        let busy = vec![Response::Failed(Failure::Busy); forwarded_requests.len()];
+        let fruitless_bytes = postcard::to_stdvec(&busy).ok()?.len();
         let receive = async {
             let (mut answer, mut body) = (call.send().await?.error_for_status()?, Vec::new());
             while let Some(chunk) = answer.chunk().await? {
                 body.extend_from_slice(&chunk);
-                if body.iter().all(|byte| *byte == PROGRESS) {
+                if body.first() == Some(&PROGRESS) || body.len() > fruitless_bytes {
                     on_progress();
                 }
             }

@@ -50,8 +50,8 @@ fn is_unavailable<T>(answer: &Result<T, AdminError>) -> bool {
     matches!(answer, Err(AdminError::Refused(status, _)) if status.as_u16() == 503)
 }
 
-/// Returns another address for `store`, at which each connection brings 12 Mbit/s from it.
-fn slow_link_to(store: SocketAddr) -> SocketAddr {
+/// Returns another address for `service`, at which each connection brings 12 Mbit/s from it.
+fn slow_link_to(service: SocketAddr) -> SocketAddr {
     let pump = |mut from: TcpStream, mut to: TcpStream, each_byte: Duration| -> io::Result<()> {
         to.set_nodelay(true)?;
         let mut bytes = [0; 16_384];
@@ -65,7 +65,7 @@ fn slow_link_to(store: SocketAddr) -> SocketAddr {
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         for near in listener.incoming().flatten() {
-            let Ok(far) = TcpStream::connect(store) else { continue };
+            let Ok(far) = TcpStream::connect(service) else { continue };
             let (from, to) = (near.try_clone().unwrap(), far.try_clone().unwrap());
             thread::spawn(move || pump(from, to, Duration::ZERO));
             thread::spawn(move || pump(far, near, Duration::from_secs(8) / 12_000_000));
@@ -74,13 +74,26 @@ fn slow_link_to(store: SocketAddr) -> SocketAddr {
     address
 }
 
-/// The players are in one shard, and have 26 MB between them.
 #[test]
 fn a_read_that_keeps_the_link_to_the_store_busy_for_over_ten_seconds_is_answered() {
     let mut rig = Rig::new(2);
     let store = rig.configs[0].store.url.strip_prefix("surefoot://").unwrap().parse().unwrap();
     let link = StoreConfig::embedded(slow_link_to(store));
     rig.configs.iter_mut().for_each(|config| config.store = link.clone());
+    reads_large_players_at_either_server(rig);
+}
+
+#[test]
+fn a_read_that_keeps_the_link_between_two_servers_busy_for_over_ten_seconds_is_answered() {
+    let mut rig = Rig::new(2);
+    for config in &mut rig.configs {
+        config.admin.advertise = Some(slow_link_to(config.admin.bind));
+    }
+    reads_large_players_at_either_server(rig);
+}
+
+/// The players are in one shard, and have 26 MB between them.
+fn reads_large_players_at_either_server(mut rig: Rig) {
     rig.start_all();
     let admin = rig.admin(0).with_command_patience(Duration::from_secs(60));
     admin.accept_loss(AcceptLoss::All { after: Era(0) }).unwrap();
