@@ -234,6 +234,15 @@ fn a_player_whom_nobody_can_replay_is_kept_and_shown_to_nobody_until_the_right_b
     }
 }
 
+/// The store will never take them, and a restore, which can mend them, waits for this count to be 0.
+#[test]
+fn players_whom_nobody_can_replay_are_not_counted_as_online_for_ever() {
+    for mut cluster in [fail_over(&DRIFTS, 2), stranded()] {
+        cluster.run(250);
+        assert_eq!(answer(&mut cluster, Request::Online { shard: ShardId(0) }), Response::Online(0));
+    }
+}
+
 /// Neither player can be replayed, and the shard has entered a new era since.
 fn stranded() -> Cluster {
     let mut cluster = fail_over(&DRIFTS, 2);
