@@ -29,6 +29,25 @@ fn no_filler_is_made_while_a_players_packets_may_be_waiting_in_the_queue() {
     assert!(cluster.count(Count::Fillers) > 0);
 }
 
+/// The controller's level falls once an interval, so when fillers resume varies by as much.
+#[test]
+fn fillers_wait_for_a_second_after_a_backlog_and_keep_s11_whenever_it_begins() {
+    for phase in (0..100).step_by(10) {
+        let mut cluster = Cluster::playing();
+        cluster.run(200);
+        cluster.run_until(|it| it.now.millis() % 100 == phase);
+        cluster.players.clear();
+        overload_all(&mut cluster, true);
+        cluster.run(70);
+        overload_all(&mut cluster, false);
+        cluster.run(100);
+        assert_eq!(cluster.count(Count::Fillers), 0, "at {phase} ms");
+        cluster.run(40);
+        // Each has been silent for 210 ticks, and may trail by 50 now that the trouble is over.
+        assert!(cluster.count(Count::Fillers) >= 2 * (210 - 50), "at {phase} ms");
+    }
+}
+
 #[test]
 fn a_worker_that_is_behind_answers_every_second_input_and_so_each_within_a_tick() {
     let mut cluster = Cluster::playing();
