@@ -91,6 +91,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twelfth check](replaced-tests-twelfth-check.md) | The tests that the mends of logins and carrying changed or moved |
 | [A thirteenth check](replaced-tests-thirteenth-check.md) | The tests that changed with new machines, adopted stores and restored coordinators, and whether those bugs are mended |
 | [A fourteenth check](replaced-tests-fourteenth-check.md) | The tests that changed with proofs, and one that hid a rollback |
+| [A fifteenth check](replaced-tests-fifteenth-check.md) | The tests that changed with offline players, first logins and an emptied etcd, and a reading of one proof |
 
 | For studios | |
 | --- | --- |

@@ -28,3 +28,9 @@ During an outage of etcd, each server sends each other one two small requests a 
 ## What is left
 
 A server cannot reach one that has joined, or moved to another address, since it lost the coordinator. It cannot talk to that one as a peer either.
+
+## The attack
+
+By reading, and by rerunning its test and that of [`handover-in-outage`](bug-handover-in-outage.md) with real processes. Nothing broke.
+A wrong leader that is heard of can only delay a request, since a worker answers only after a commit and a renewal of its lease. What was heard is dropped when the coordinator is back, and never overrules a later map.
+The views and a `local` feed go by the server's own map, but only to ask which shards it leads itself.

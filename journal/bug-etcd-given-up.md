@@ -26,3 +26,11 @@ The second replaces a test that required the empty one to be given up. Both chec
 ## Cost
 
 None.
+
+## The attack
+
+**An emptied etcd was believed once others had filled it up to the same versions.** A new cluster uses the old one's keys, so a server that was cut off meanwhile could have taken that cluster's map for its own. The test that replaced the old one wrote another key, and so missed this.
+A key that has the version which we know, and another value, now counts as lost. That also catches a restored copy whose versions have been raised to ours. `an_empty_etcd_is_given_up_though_others_fill_it_up_to_the_same_versions` failed first.
+
+A key at a higher version cannot be checked in this way. So a server that looks again only when every key that differs has passed its own version still notices nothing here, as one that never saw the empty etcd never could.
+The reproduction of [`empty-etcd-member`](bug-empty-etcd-member.md) is still right.

@@ -1,6 +1,6 @@
 # `just-left`: two crashes cost an offline player its last moves
 
-Mended. A player who leaves is written at once, and nothing calls it offline until the store has it.
+Partly mended. A player who leaves is written at once, and nothing calls it offline until the store has it. One who leaves while the store is away can still lose its visit.
 
 ## How it showed
 
@@ -19,8 +19,6 @@ A command or a deletion for an offline player is written after a second. When it
 `online` is false, in a read or an export, only if the store has confirmed the very state that is shown. A read of a player who lacks only that write hurries it, and waits up to 0.5 s, so a command does not make an offline player seem online.
 `/v1/online` counts a visit until its end is stored, and `restore` waits up to 3 s for that count to fall to 0.
 
-Nothing can save a player who leaves while the store is away from the loss of all its replicas: there is no other place to put it. It stays online until the store is back, and is told of a loss as any online player is.
-
 ## Tests
 
 In the node's `offline.rs`, the first four. They replace two that were expected to fail, whose set-up required a read to say "offline" before the store had the player, which is the bug.
@@ -30,3 +28,25 @@ In the node's `offline.rs`, the first four. They replace two that were expected 
 - A player who says goodbye is written twice, and stays `online` for about 1.2 s. While the store takes no writes, everyone in memory is `online`, even one who is there only for a command. The feed shows who is playing.
 - A resting player leaves memory with its write, and not 2 s after it was last heard. So a quick return reads the store more often.
 - A read just after a change to an offline player waits for a write.
+
+## What is left
+
+A player leaves while the store takes no writes, and its replicas are lost before that ends. It loses what it lost before the fix. But no read has called it offline, and it is told at its next login.
+The node's `known_issues::no_crashes_touch_a_player_who_has_left_while_the_store_is_away` is expected to fail.
+
+No cure is whole. Only the store and etcd outlast the loss of every server, players must be able to play while both are away, and nothing can keep a client from going.
+To put such players in etcd would help while that is up, but every server holds a copy of all of etcd, and to fill it would end failover.
+
+## The attack
+
+**A player whose steps do not replay was counted as online for ever,** since the store never takes it. So `restore`, which can mend that player, refused to start and said to wait. `/v1/online` leaves it out again.
+The node's `players_whom_nobody_can_replay_are_not_counted_as_online_for_ever` failed first.
+
+**The page said "Mended",** though for a store that is away only the meaning of `online` had changed. That half is [a known issue again](#what-is-left).
+
+`restore --while-online` spares those whose clients are connected, as it did, and not all who are now called `online`. [The guide](../docs/backup.md) says so.
+After a failover, `/v1/online` also counts those who are in memory only for a command, until they are written. That can only delay a restore.
+
+`wipe` 11436, with half of the goodbyes left unsent, kept every promise with real processes.
+The node's test cluster ran 3,000 random histories of logins, goodbyes, commands, kicks, deletions, bursts of reads, a failover, and a store that refused writes or held its answers. Each ended in the loss of every replica.
+Nothing panicked, and all 167 players whom a read had called offline kept their states and commands. By reading: a drain, the views, the feed and the status do not go by `online`.

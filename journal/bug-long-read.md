@@ -22,3 +22,11 @@ A server that has been passed the requests answers them together, so it sends a 
 ## Cost
 
 A request for many players can take longer than 10 s to fail. Its client has to wait for long enough: `AdminClient` gives up after 15 s, unless it is told otherwise with `with_command_patience`.
+
+## The attack
+
+**The bug came back if the slow link was the one between two servers.** The zero bytes counted as progress, but the answer itself did not, so 26 MB at 12 Mbit/s got a 503 after 10 s. Every piece now counts, once the answer is longer than a list of refusals.
+`a_read_that_keeps_the_link_between_two_servers_busy_for_over_ten_seconds_is_answered` failed first.
+
+An answer that is cut short is asked for again in full, and its pieces count again. So a link that cuts every long answer keeps a request going until its client gives up.
+The reproduction of [`large-page`](bug-large-page.md) is still right.

@@ -40,3 +40,10 @@ The store goes back to a copy from before a player's first login, or is replaced
 
 The store is the only list of players that the cluster has. To tell every player whom it lacks would tell each new one, for ever, of a loss that it never had. A second list on the replicas would put every offline player
 back into each snapshot, and one in etcd would stop first logins while that is down. Either can be lost with the store. A backend can tell: it has an account that has played, and the player's read gives 404.
+
+## The attack
+
+Nothing broke. In [the random histories of `just-left`](bug-just-left.md#the-attack), each of 447 new players who had been shown a state, and came back after the loss, was told of it.
+
+With real processes, 300 new players joined 300 others within a second. The slowest login took 44 ms, and 375 ms if the busiest server was killed in the middle. If the store froze for 3 s, all were in within 64 ms of its return.
+The same storm on PostgreSQL kept T5 too. No storm was run beyond the cluster's room, nor while a standby was lost, when new players wait for about 5 s.

@@ -1,6 +1,6 @@
 # `unrecorded-write`: an old copy of the store is believed if nobody remembers what it lacks
 
-Open. A lost write goes unnoticed if the coordinator never recorded it, and every replica of its shard is lost too. No cure keeps the other promises.
+Open. A lost write goes unnoticed if the coordinator never recorded it, and every replica of its shard is lost too. No cure for the whole of it keeps the other promises, but [two could narrow it](#the-attack).
 
 ## How it shows
 
@@ -31,3 +31,14 @@ Only a party outside the cluster can know. A backend's receipts do, and [it can 
 
 The node's `known_issues::a_lost_write_is_noticed_though_neither_a_replica_nor_the_coordinator_remembers_it` is expected to fail.
 `offline::a_write_that_nobody_remembers_leaves_no_trace_but_its_loss_is_told` runs both histories, and finds the store and the coordinator equal, the command `lost` and the player told.
+
+## The attack
+
+A second reader checked the proof. The two histories do leave the same bytes, so no design that writes without the coordinator can tell an old copy from a sound one after the loss of every disk.
+
+To refuse both would touch no offline player, though: it is a pause, and a false alarm after every such crash. It would tell an operator no more than `accept-store-loss` does now, which says that it cannot speak for the last writes before a loss of replicas.
+
+The proof needs the coordinator to be away, and *every server's* disk to be lost. The bug is wider, and for the rest no cure has been tried or ruled out:
+
+- **The coordinator is up.** Writes are recorded there once a second. A shard could record each before it counts as confirmed, and go on without that only in an outage. That costs a write to etcd for each to the store.
+- **Other servers survive.** Only a shard's own replicas remember its last write. The others could hear of it too.

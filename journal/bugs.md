@@ -126,7 +126,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 
 | Bug | State |
 | --- | --- |
-| [`just-left`](bug-just-left.md) | Mended |
+| [`just-left`](bug-just-left.md) | Partly mended |
 | [`only-visit`](bug-only-visit.md) | Partly mended |
 | [`unrecorded-write`](bug-unrecorded-write.md) | Open |
 | [`unseen-restore`](bug-unseen-restore.md) | Partly mended |

@@ -8,6 +8,7 @@ use crate::cluster::{Cluster, SERVERS, record};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::SECOND;
 use crate::losses::accept_loss;
+use crate::offline::{after_a_disaster_in_an_outage, read};
 use crate::outrunning::PLAIN;
 use crate::store::{assign, begin_era, command, commands, salvage};
 use crate::witnesses::{
@@ -51,6 +52,13 @@ fn two_cheats_who_pose_as_older_clients_and_are_alone_cannot_stall_a_shard() {
     cluster.players.clear();
     add_older_clients(&mut cluster, [2, 3]);
     assert!(resumes_despite_two_cheats(&mut cluster, &[]), "false-witnesses: the shard stalls");
+}
+
+#[test]
+#[should_panic(expected = "just-left")]
+fn no_crashes_touch_a_player_who_has_left_while_the_store_is_away() {
+    let player = read(&mut after_a_disaster_in_an_outage(), SessionId(0));
+    assert_eq!(player.state[9], 0xff, "just-left: its visit is lost");
 }
 
 /// The store goes back to a dump from before the visit, by when the replicas have let the player go.

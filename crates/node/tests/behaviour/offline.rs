@@ -26,11 +26,21 @@ fn mark_and_leave(cluster: &mut Cluster, passes: u32) {
     (0..passes).for_each(|_| cluster.run(1));
 }
 
-fn read(cluster: &mut Cluster, session: SessionId) -> admin::Player {
+pub fn read(cluster: &mut Cluster, session: SessionId) -> admin::Player {
     match answer(cluster, Request::Read { session }) {
         Response::Players(mut found) if found.len() == 1 => found.remove(0),
         other => panic!("{other:?}"),
     }
+}
+
+/// The store is away from before the first player leaves until every replica has been lost.
+pub fn after_a_disaster_in_an_outage() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.store.is_away_for = [true; _];
+    mark_and_leave(&mut cluster, 10 * SECOND);
+    cluster.store.is_away_for = [false; _];
+    salvage(&mut cluster, Default::default());
+    cluster
 }
 
 /// Whether a read, an export or the count says that the first player is offline.
@@ -104,6 +114,14 @@ fn a_player_who_has_left_is_online_until_the_store_takes_it() {
         salvage(&mut cluster, Default::default());
         assert_eq!(read(&mut cluster, SessionId(0)).state[9], 0xff);
     }
+}
+
+#[test]
+fn a_player_who_has_left_while_the_store_is_away_is_told_if_every_replica_is_lost() {
+    let mut cluster = after_a_disaster_in_an_outage();
+    cluster.players[0] = Player::new(cluster.now, 0);
+    cluster.run(100);
+    assert_eq!(cluster.players[0].losses, 1);
 }
 
 #[test]

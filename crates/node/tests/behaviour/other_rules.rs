@@ -239,7 +239,10 @@ fn a_player_whom_nobody_can_replay_is_kept_and_shown_to_nobody_until_the_right_b
 fn players_whom_nobody_can_replay_are_not_counted_as_online_for_ever() {
     for mut cluster in [fail_over(&DRIFTS, 2), stranded()] {
         cluster.run(250);
-        assert_eq!(answer(&mut cluster, Request::Online { shard: ShardId(0) }), Response::Online(0));
+        assert_eq!(
+            answer(&mut cluster, Request::Online { shard: ShardId(0) }),
+            Response::Online(0)
+        );
     }
 }
 
