@@ -1,6 +1,6 @@
 # `no-replica-in-reach`: a player who can reach none of its shard's replicas waits
 
-Mended. It waited although it could reach another server, which could reach them all.
+Partly mended. It waited although it could reach another server, which could reach them all. It now plays on, but one lost packet can still take its pause beyond 2 s.
 
 ## How it showed
 
@@ -45,3 +45,11 @@ In the node's test cluster, these held for such a guest: a kick, a second login,
 By reading, a tick that a cheat names cannot upset its carrier. A carrier keeps a guest's key until the next epoch or the slot's next guest, but uses it for only 2 s.
 
 There is little to spare for a long round trip. And a stranger [can still keep such a login out](bug-outrun-behind-a-cut.md#what-is-left).
+
+A second attack lost each of the login's packets in turn, and [found what is left](#what-is-left). Behind NATs that show each server another port or host, the pause was 1.7 s, and 2.5 s if the first carrier's Welcomes were all lost.
+Replays of all that the player had heard, but for states, and forged Resets cost it nothing. By reading, a route's nonce keeps its kind and 64 random bits, and the longer tags leave each answer smaller than its request.
+
+## What is left
+
+A server gets a second try only once it has brought a Challenge. If that Challenge, the Redirect before it, or the Join for either is lost, the login goes round the replicas again: up to 2.3 s in the node's test cluster.
+`strangers::no_one_lost_packet_makes_a_player_who_can_reach_no_replica_wait_too_long` is expected to fail. A lost first Join looks just like a cut, so a mend must try the endpoints faster, or in another order. None has been tried.

@@ -38,6 +38,9 @@ All in the node's `outrunning` failed before, but for the one with replays of an
 - By reading: a player who has moved since its login forgets its address if the stranger hands states on at two or three addresses of its own first. And while a stranger hands on a state in every 120 ms, the client does not search.
 - Someone who copies the Joins of a player that can reach no replica, and hands the answers back, keeps it out, however late the copies are. The client uses the stranger's cookie, and that Welcome names no carrier.
   `strangers::copies_of_its_joins_do_not_keep_out_a_player_who_can_reach_no_replica` is expected to fail.
+- A stranger who sees what a cut keeps from such a player can hand on a fresh route twice a second. That is a sign of life, so the login begins only after 4 s, and the pause is 4.6 s.
+  One who outruns a carrier's answers with copies, and forges the leader's address as their source, makes the login wait for that leader again: 2.9 s.
+  `strangers::fresh_routes_that_are_handed_on_do_not_hold_up_a_player_who_can_hear_no_replica` and `strangers::copies_of_a_carriers_answers_do_not_turn_a_login_back_to_the_leader` are expected to fail.
 - By reading: the client still judges a challenge by 24 bits of its tag. Behind a cut, its answers show a stranger which addresses match those, at some dozens of tries a second.
 - Clients of version 4 ask for nothing.
 
@@ -57,3 +60,5 @@ It found two ways to keep a player's replies **with no cut**, after one gap of 3
 
 A tag now takes 4 bytes more on the wire, and a session 16 more at its leader. While followers hear a session's Probes, the leader opens duplicates among its last 128 packets.
 The attack also found the second case under [what is left](#what-is-left).
+
+A second attack found the two delays there, by fresh routes and by forged sources. The way back to the leader held, with and without a NAT: under cuts that hop between the replicas, and with its challenges handed on across a cut, no pause reached 0.7 s.

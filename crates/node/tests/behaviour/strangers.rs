@@ -225,3 +225,57 @@ fn a_login_does_not_wait_again_for_a_leader_that_its_connection_has_waited_for()
     }));
     assert_eq!(tries, 1);
 }
+
+/// The Probes still reach the followers. The stranger hands on one of their routes in each 500 ms.
+#[test]
+#[should_panic(expected = "outrun-behind-a-cut")]
+fn fresh_routes_that_are_handed_on_do_not_hold_up_a_player_who_can_hear_no_replica() {
+    let mut cluster = servers::<4>();
+    let replicas = Vec::from_iter(members(&cluster).iter().map(|it| ports(*it).players));
+    let (from, mut pass, mut due) = (([10, 6, 6, 6], 1).into(), 0, 0);
+    let pause = play(&mut cluster, 8 * SECOND, NO_CUT, |_, arrived| {
+        pass += 1;
+        let route = arrived.iter().find(|it| is(Kind::Notice, it) && it.from == replicas[1]);
+        let copy = route.filter(|_| pass >= due).map(|it| Datagram { from, ..it.clone() });
+        due = if copy.is_some() { pass + SECOND / 2 } else { due };
+        arrived.retain(|it| !replicas.contains(&it.from));
+        arrived.extend(copy);
+    });
+    assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
+}
+
+/// The copies outrun the answers, with the leader's address as their source.
+#[test]
+#[should_panic(expected = "outrun-behind-a-cut")]
+fn copies_of_a_carriers_answers_do_not_turn_a_login_back_to_the_leader() {
+    let mut cluster = servers::<4>();
+    let replicas = members(&cluster);
+    let from = ports(replicas[0]).players;
+    let pause = play(&mut cluster, 6 * SECOND, (&replicas, (true, true)), |_, arrived| {
+        let answers = arrived.iter().filter(|it| is(Kind::JoinAnswer, it));
+        let copies = Vec::from_iter(answers.map(|it| Datagram { from, ..it.clone() }));
+        arrived.splice(..0, copies);
+    });
+    assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
+}
+
+/// The packets to and from the only server within reach are lost in turn, one in each run.
+#[test]
+#[should_panic(expected = "no-replica-in-reach")]
+fn no_one_lost_packet_makes_a_player_who_can_reach_no_replica_wait_too_long() {
+    for lost in 1..10 {
+        let mut cluster = servers::<4>();
+        let (replicas, mut count) = (members(&cluster), 0);
+        let carrier = ports((0..4).find(|it| !replicas.contains(it)).unwrap()).players;
+        let mut passes = |it: &Datagram| {
+            let is_carriers = it.from == carrier || it.to == carrier;
+            count += u32::from(is_carriers);
+            !is_carriers || count != lost
+        };
+        let pause = play(&mut cluster, 4 * SECOND, (&replicas, (true, true)), |sent, arrived| {
+            arrived.retain(&mut passes);
+            sent.retain(&mut passes);
+        });
+        assert!(pause <= 2 * SECOND, "no-replica-in-reach: {pause} passes without packet {lost}");
+    }
+}
