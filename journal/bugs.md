@@ -140,3 +140,4 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`etcd-given-up`](bug-etcd-given-up.md) | Mended |
 | [`api-misses-handover`](bug-api-misses-handover.md) | Mended |
 | [`long-read`](bug-long-read.md) | Mended |
+| [`stale-replica-unsaved`](bug-stale-replica-unsaved.md) | Mended |

@@ -19,7 +19,7 @@ pub(crate) struct Acting {
     /// The placement as it will be once the last proposal has landed, but for an accepted loss.
     pub placement: Placement,
     /// The old leader alone, and each set of followers that has been proposed.
-    quorums: Vec<Vec<Peer>>,
+    pub(super) quorums: Vec<Vec<Peer>>,
     fence_timer: Interval,
 }
 

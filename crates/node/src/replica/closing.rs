@@ -9,6 +9,7 @@ use std::time::Duration;
 use surefoot_game::fixed::mix;
 use surefoot_game::{Game, Time};
 
+use super::acting::Acting;
 use super::core::ShardCore;
 use super::local::Replica;
 use crate::context::Context;
@@ -72,10 +73,20 @@ impl Closing {
     }
 
     /// As leader: whether the last follower that could commit anything is about to stop, or has.
-    pub fn is_deserted<G: Game>(&self, core: &ShardCore<G>, cx: &Context<G>) -> bool {
-        let (followers, is_closing) = (core.named_followers(), |it| self.peers.contains(it));
-        followers.iter().any(is_closing)
-            && followers.iter().all(|it| is_closing(it) || cx.io.links.is_down(cx.env.now, *it))
+    /// One that is `acting` needs other followers than the named ones, the old leader above all.
+    pub fn is_deserted<G: Game>(
+        &self,
+        core: &ShardCore<G>,
+        cx: &Context<G>,
+        acting: Option<&Acting>,
+    ) -> bool {
+        let is_closing = |it: &Peer| self.peers.contains(it);
+        let is_gone = |it: &Peer| is_closing(it) || cx.io.links.is_down(cx.env.now, *it);
+        let deserts = |quorum: &[Peer]| quorum.iter().any(is_closing) && quorum.iter().all(is_gone);
+        match acting {
+            Some(acting) => acting.quorums.iter().any(|quorum| deserts(quorum)),
+            None => deserts(core.named_followers()),
+        }
     }
 
     /// As a leader whose time has stopped: whether to tell the followers again how far it has got.
@@ -107,6 +118,13 @@ impl Closing {
     pub fn needed_for(&self, now: Time) -> Option<usize> {
         self.answer.filter(|(at, _)| now - *at < ANSWER_LIFE).map(|(_, players)| players as usize)
     }
+}
+
+/// Whom a leader tells unasked. Without the coordinator, some who hold its log are never named.
+pub(crate) fn audience<G: Game>(core: &ShardCore<G>) -> Vec<Peer> {
+    let named = core.named_followers();
+    let unnamed = core.progress.iter().map(|it| it.to).filter(|it| !named.contains(it));
+    named.iter().copied().chain(unnamed).collect()
 }
 
 /// Changes with any player's version.

@@ -9,7 +9,7 @@ use crate::lasting_faults::{SECOND, add_absent_members, longest_pause, members};
 use crate::pauses::run_apart;
 
 /// Returns at the moment when the claim is written, with the old leader, the heir and the third.
-fn begin_handover(cluster: &mut Cluster) -> [usize; 3] {
+pub fn begin_handover(cluster: &mut Cluster) -> [usize; 3] {
     cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain();
     cluster.run_until(|it| it.placement.1.claim.is_some());
     let (old, heir) = (members(cluster)[0], cluster.leader());

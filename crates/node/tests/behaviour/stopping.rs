@@ -5,6 +5,7 @@ use surefoot_node::rescue::Rescue;
 
 use crate::cluster::toy::Toy;
 use crate::cluster::{Cluster, SERVERS, record};
+use crate::handovers::begin_handover;
 use crate::lasting_faults::members;
 use crate::quarantine::report;
 
@@ -76,6 +77,49 @@ fn a_leader_saves_its_players_before_its_last_follower_stops_and_later_plays_on(
     cluster.start(last);
     cluster.run_until(|it| it.confirmed(0).unwrap() > before + 100);
     assert_eq!(cluster.leader(), leader);
+}
+
+/// The heir leads without having been named. Returns the old leader, the heir and the third.
+fn hand_over_unconfirmed(cluster: &mut Cluster) -> [usize; 3] {
+    let servers = begin_handover(cluster);
+    cluster.coordinator_is_down = true;
+    let before = cluster.confirmed(0).unwrap();
+    cluster.run_until(|it| it.confirmed(0).unwrap() > before + 50);
+    servers
+}
+
+#[test]
+fn an_old_leader_hears_when_its_unconfirmed_heir_has_saved_everybody() {
+    let mut cluster = Cluster::playing();
+    let servers = hand_over_unconfirmed(&mut cluster);
+    cluster.store.takes_no_writes = true;
+    servers.into_iter().for_each(|it| close(&mut cluster, it));
+    cluster.run(200);
+    assert_eq!(servers.map(|it| left_behind(&mut cluster, it)), [2; 3]);
+    cluster.store.takes_no_writes = false;
+    cluster.run(100);
+    assert_eq!(stored_ticks(&mut cluster), [0, 1].map(|it| cluster.confirmed(it)));
+    assert_eq!(servers.map(|it| left_behind(&mut cluster, it)), [0; 3]);
+}
+
+#[test]
+fn an_unconfirmed_heir_saves_its_players_before_the_old_leader_stops_and_later_plays_on() {
+    let mut cluster = Cluster::playing();
+    let [old, ..] = hand_over_unconfirmed(&mut cluster);
+    cluster.store.takes_no_writes = true;
+    close(&mut cluster, old);
+    cluster.run(50);
+    assert_eq!(left_behind(&mut cluster, old), 2);
+    cluster.store.takes_no_writes = false;
+    cluster.run(100);
+    assert_eq!(left_behind(&mut cluster, old), 0);
+    cluster.stop(old);
+    cluster.run(200);
+    assert_eq!(stored_ticks(&mut cluster), [0, 1].map(|it| cluster.confirmed(it)));
+
+    let before = cluster.confirmed(0).unwrap();
+    cluster.coordinator_is_down = false;
+    cluster.run_until(|it| it.confirmed(0).unwrap() > before + 100);
 }
 
 #[test]
