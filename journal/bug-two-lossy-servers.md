@@ -25,3 +25,10 @@ Lossy links [send each datagram up to eight times](bug-light-loss.md#fix), heart
 ## Tests
 
 The node's `lossy_links::two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long`.
+
+## What is left
+
+Real servers do worse than the test cluster. In the schedule `two-lossy-servers` of the check of the promises, with seed 12102, all three links lost 70% for 22 s, with `saved = "disk"`, 48 shards and 160 players.
+The longest pause of each second was about 1 s throughout. One was 2.44 s, which breaks T3, for a client that logs in afresh after 1 s. Nothing was lost, and seed 12101 held.
+
+The cause is not known. The node's test cluster, with the same loss and setting but one shard and two players, paused for at most 0.2 s in 60 seeds. The copies' budget of 256 KiB a second is a suspect, since two players never use it up.
