@@ -9,10 +9,12 @@ import (
 )
 
 type Carrying struct {
-	carrier                     Addr
-	carriers, redirect          []Addr // All that it has asked to carry, and the latest Redirect's route.
-	redirectVersion             uint32
-	redirected, switched, tried float64
+	carrier, informant                   Addr            // The second sent the latest route.
+	answers                              map[Addr]uint32 // The version in each endpoint's last Redirect.
+	cookies                              map[Addr][]byte
+	carriers, redirect                   []Addr // All that it has asked to carry, and the best Redirect's route.
+	redirectVersion                      uint32
+	redirected, adopted, switched, tried float64
 }
 
 // bind keeps the clients that take no part below the system's own range of ports, so that `cut_some` can spare them.
@@ -62,10 +64,14 @@ func (c *Client) tryOwner(t float64) {
 	}
 }
 
-func (c *Client) noteRedirect(version uint32, route []Addr) {
+func (c *Client) noteRedirect(from Addr, version uint32, route []Addr) {
 	if c.style != "carried" || len(route) == 0 {
 		return
 	}
+	if c.answers[from] = version; version < c.redirectVersion && now()-c.adopted < 3 {
+		return
+	}
+	c.adopted, c.informant = now(), from
 	if c.redirect == nil || c.redirect[0] != route[0] {
 		c.redirected = now()
 	}
@@ -75,8 +81,14 @@ func (c *Client) noteRedirect(version uint32, route []Addr) {
 func (c *Client) asksToBeCarried() bool { return c.redirect != nil && now()-c.redirected > 0.25 }
 
 func (c *Client) nextTarget() Addr {
-	if c.asksToBeCarried() {
-		return c.redirect[(slices.Index(c.redirect, c.target)+1)%len(c.redirect)]
+	turns := endpoints()
+	if c.asksToBeCarried() { // It begins with one that has answered, which may be the only one within reach.
+		if len(c.carriers) == 0 && c.target != c.informant {
+			return c.informant
+		}
+		turns = slices.Concat(c.redirect, slices.DeleteFunc(slices.Clone(turns), func(it Addr) bool { return slices.Contains(c.redirect, it) }))
+	} else if c.style != "carried" || !c.target.IsValid() {
+		return pick(turns)
 	}
-	return pick(config.Players)
+	return turns[(slices.Index(turns, c.target)+1)%len(turns)]
 }

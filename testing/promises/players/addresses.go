@@ -1,0 +1,49 @@
+package main
+
+// "Asking for an address", in docs/protocol.md. Only clients of version 5 take part.
+
+import "slices"
+
+const noAddress = 0xffffffff
+
+type Addresses struct {
+	tags      []uint32 // The login's, and then that of each challenge.
+	match     int
+	matchedAt float64
+}
+
+func (c *Client) wantedTag(asks bool) uint32 {
+	if asks {
+		return c.tags[0]
+	}
+	return noAddress
+}
+
+// prefers notes a challenge's tag, and tells whether no challenge has lately matched the login's better.
+func (c *Client) prefers(tag uint32, at float64) bool {
+	if c.protocol == 4 {
+		return true
+	}
+	c.tags = append(c.tags, tag)
+	match := 0
+	if tag == c.tags[0] {
+		match = 2
+	} else if tag>>12 == c.tags[0]>>12 {
+		match = 1
+	} else {
+		broken("C1", "session %d: tags %06x and %06x name one host", c.id, c.tags[0], tag)
+	}
+	if match < c.match && at-c.matchedAt < 0.4 && c.heard < c.matchedAt {
+		return false
+	}
+	c.match, c.matchedAt = match, at
+	return true
+}
+
+// noteMove reads a Notice of type 5. It has arrived, so it must name one of this client's addresses.
+func (c *Client) noteMove(r *reader) {
+	if tag := le.Uint32(r.take(12)); !slices.Contains(c.tags, tag) || len(r.b) > 0 {
+		broken("C1", "session %d, of version %d: its replies moved to %06x, which it does not know", c.id, c.protocol, tag)
+	}
+	note(Event{Kind: "held", Text: "C1"})
+}
