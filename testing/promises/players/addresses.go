@@ -4,17 +4,21 @@ package main
 
 import "slices"
 
-const noAddress = 0xffffffff
+const noAddress = 1<<64 - 1
 
 type Addresses struct {
-	tags      []uint32 // The login's, and then that of each challenge.
+	login     uint64
+	tags      []uint32 // Abridged: the login's, and then that of each challenge.
 	match     int
 	matchedAt float64
 }
 
-func (c *Client) wantedTag(asks bool) uint32 {
+// abridged is what a challenge shows of a tag.
+func abridged(tag uint64) uint32 { return uint32(tag>>31&0xfff<<12 | tag&0xfff) }
+
+func (c *Client) wantedTag(asks bool) uint64 {
 	if asks {
-		return c.tags[0]
+		return c.login
 	}
 	return noAddress
 }
@@ -42,7 +46,7 @@ func (c *Client) prefers(tag uint32, at float64) bool {
 
 // noteMove reads a Notice of type 5. It has arrived, so it must name one of this client's addresses.
 func (c *Client) noteMove(r *reader) {
-	if tag := le.Uint32(r.take(12)); !slices.Contains(c.tags, tag) || len(r.b) > 0 {
+	if tag := abridged(le.Uint64(r.take(16))); !slices.Contains(c.tags, tag) || len(r.b) > 0 {
 		broken("C1", "session %d, of version %d: its replies moved to %06x, which it does not know", c.id, c.protocol, tag)
 	}
 	note(Event{Kind: "held", Text: "C1"})
