@@ -54,6 +54,9 @@ So such a refusal costs a read, and is a 503 while that player cannot be read.
 The server now sends `Request::Receipt`, which the leader answers just as it does a repeat: `a_repeat_whose_json_is_refused_gets_its_receipt_after_a_deletion_too`.
 Pending and applied commands, and those of players whom a restore had replaced or spared, got the same receipt with either JSON.
 
+A sixth reader found nothing. On three real servers, either JSON got the same receipt after the owner's crash, 8 s after a deletion, after a restart of all, and in a new era.
+A new key, an empty one and a deletion's got 400, and made no player.
+
 ## What is left
 
 The first command whose JSON crashes the game's `Deserialize` is blamed on the player that it was for. Such commands for several players, which reach several servers before the first report does, end each of those servers once.
