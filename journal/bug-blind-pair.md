@@ -25,3 +25,7 @@ The node's `lasting_faults::a_leader_without_the_coordinator_outlives_its_only_f
 ## Cost
 
 If a shard's last follower dies while the coordinator is slow, the shard may also change leaders.
+
+## The attack
+
+A reader who wrote none of it read the fix, and found nothing. The route that a follower makes up has no version that a later leader's could have, and its answers to strangers keep their old limit. No new case was run.

@@ -32,4 +32,6 @@ It now turns to small datagrams too: `a_handover_ends_although_the_leaders_link_
 In [one run of eight](../reports/reproductions.md#large-packets), three shards then still paused for 2.5 to 2.8 s. A source finds its puller stuck after 480 ms and eight time-outs, but the puller claims anew after 600 ms, so on a slow link that never ended.
 A worker now also turns to small datagrams when it is `losing_packets`, and when a second claimant pulls from it. The tests are `a_server_that_steps_aside_for_its_losses_hands_over_in_small_datagrams` and `a_handover_ends_although_a_slow_link_drops_full_datagrams`.
 
+A second reader ran the watched reproduction three more times at `8740c50`. All held, and the longest silence of a shard was 1.3 s.
+
 Heavy loss of datagrams of every size is [another bug](bug-lossy-server.md).

@@ -42,3 +42,9 @@ The node's `lossy_links::the_players_of_a_server_that_loses_some_of_its_packets_
 ## Cost
 
 Up to 256 KiB a second more on each lossy link. A datagram between servers has one more flag, and room for two more bytes of header: peer protocol 14.
+
+## The attack
+
+A reader who wrote none of it lost 10%, 40% and 70% on every link of the node's test cluster, and shuffled and replayed the rest. No pause reached 0.2 s, and the player's checker found nothing. With 80% lost on every link, copies cut the pauses from 20 s to under 0.2 s.
+
+**Copies feed a shortage that has no queue,** since the worker then stays calm. Behind a policer, a leader offered its peers six times the bytes that it needed, against about twice without copies. That makes [an older bug](bug-shortage-without-queue.md) worse, and is open.

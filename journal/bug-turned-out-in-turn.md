@@ -29,6 +29,17 @@ A first attempt waited 850 ms for that gossip before any server stepped aside. C
 
 The node's `lasting_faults::brief_complaints_of_many_players_do_not_leave_one_server_with_every_shard`, and `the_trouble_is_the_players_only_if_many_complain_of_most_other_servers` in `ejection.rs`.
 
+## The attack
+
+A reader who wrote none of it made ten players lose 130 to 300 ms of packets, every 0.4 to 3 s: from their leader, from every server, or to their leader. Only 300 ms of silence from all in every 400 turned the leader out.
+Nor did a server step aside in 180 runs in which the servers themselves were stopped at random, for up to 0.45 s.
+
+One real server still did, on cores that were 97% busy. The record shows that its players got no state for 0.42 s, and then those of that whole time at once. It stepped aside 55 ms later, when they had complained for 0.3 s.
+The other servers' players were held up at the same time, but got a few states in between, so they had probably not complained enough to count. No server was suspected, which suggests that the packets waited at the clients' end. The logs do not prove that.
+To that server it looked just like a cut. Only one stepped aside, and its shards moved within 0.1 s.
+
+Behind a policer, shards [move again and again](bug-shortage-without-queue.md).
+
 ## Cost
 
 One more byte in each rumour. At a real cut, a client that cannot be carried waits about 50 ms longer: a median of 598 ms against 551, over 1,000 seeds.

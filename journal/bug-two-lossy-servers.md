@@ -32,3 +32,8 @@ Real servers do worse than the test cluster. In the schedule `two-lossy-servers`
 The longest pause of each second was about 1 s throughout. One was 2.44 s, which breaks T3, for a client that logs in afresh after 1 s. Nothing was lost, and seed 12101 held.
 
 The cause is not known. The node's test cluster, with the same loss and setting but one shard and two players, paused for at most 0.2 s in 60 seeds. The copies' budget of 256 KiB a second is a suspect, since two players never use it up.
+
+## The attack
+
+With five servers and 80% to 100% lost on every link but the leader's, nobody paused. With that loss on every link, play resumed within a second of its end, and a crash 3 s later cost the usual 0.4 s.
+But from 88% on, [all links are taken for cut](bug-all-links-cut.md), which stops what the copies would keep playing.

@@ -121,6 +121,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Mended |
 | [`false-witnesses`](bug-false-witnesses.md) | Partly mended |
 | [`light-loss`](bug-light-loss.md) | Mended |
+| [`all-links-cut`](bug-all-links-cut.md) | Open |
+| [`shortage-without-queue`](bug-shortage-without-queue.md) | Open |
 
 ## Left by the fixes
 

@@ -11,3 +11,13 @@ A reader who did not write them read and ran the tests that changed with [proofs
 
 That reader then changed one test, which nobody else has checked. `cheats_who_pose_as_older_clients_stall_nothing_beside_one_client_with_proofs` is now expected to fail, with the same steps.
 It cannot pass together with `one_cheat_who_withholds_its_proof_cannot_silence_the_older_clients`, since the servers hear the same in both, and a stall is better than a rollback. A copy with two honest clients passes.
+
+## A second reading
+
+A third reader checked that change. Its steps and its assertion are the same, and it fails for its own reason. **The conclusion is right, but the reason given was not quite.**
+
+The servers do not hear the same in those two tests: the honest client shows a proof, and that cheat shows none. A rule that only a client who shows a true proof silences older ones would pass both.
+But a cheat can keep the proof that it was given when the disks were copied, and show that. Then the servers do hear the same, and such a rule would let one account have two honest players rolled back.
+`one_cheat_who_shows_an_old_proof_cannot_silence_the_older_clients` now rules that out. The cheat causes no rollback by itself: the disks must have gone back first.
+
+A reading of the other two mends found nothing. A client keeps its old proof until it has adopted a later epoch's state, and the skipped parts of a log are forgotten with their era.

@@ -393,3 +393,25 @@ pub fn two_older_clients_stall_old_disks_beside(cheats: usize) -> bool {
 fn one_cheat_who_withholds_its_proof_cannot_silence_the_older_clients() {
     assert!(two_older_clients_stall_old_disks_beside(1));
 }
+
+/// It sends just what an honest client would send if the disks were the latest.
+#[test]
+fn one_cheat_who_shows_an_old_proof_cannot_silence_the_older_clients() {
+    let mut cluster = saving_to_disk();
+    cluster.players.truncate(1);
+    add_older_clients(&mut cluster, [2, 3]);
+    let old = proof_of(&mut cluster, 0).unwrap();
+    lose_the_time_since_a_floor(&mut cluster);
+    let (placement, mut shown) = (cluster.placement.clone(), 0);
+    for _ in 0..600 {
+        for Datagram { bytes, .. } in &mut cluster.from_players {
+            if let (probe, Some(_)) = Proof::split_probe(bytes) {
+                *bytes = probe.to_vec();
+                old.write_after_probe(bytes);
+                shown += 1;
+            }
+        }
+        cluster.run(1);
+    }
+    assert!(shown > 0 && cluster.placement == placement);
+}
