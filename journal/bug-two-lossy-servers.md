@@ -1,6 +1,6 @@
 # `two-lossy-servers`: neither of two lossy servers of three steps aside
 
-Mended. Their players paused for over 2 s, again and again.
+Partly mended. Their players paused for over 2 s, again and again. With many players, [they still can](#what-is-left).
 
 ## How it showed
 
@@ -31,7 +31,19 @@ The node's `lossy_links::two_servers_of_three_that_lose_most_of_their_packets_pa
 Real servers do worse than the test cluster. In the schedule `two-lossy-servers` of the check of the promises, with seed 12102, all three links lost 70% for 22 s, with `saved = "disk"`, 48 shards and 160 players.
 The longest pause of each second was about 1 s throughout. One was 2.44 s, which breaks T3, for a client that logs in afresh after 1 s. Nothing was lost, and seed 12101 held.
 
-The cause is not known. The node's test cluster, with the same loss and setting but one shard and two players, paused for at most 0.2 s in 60 seeds. The copies' budget of 256 KiB a second is a suspect, since two players never use it up.
+The node's test cluster shows it once it has enough players. These are the longest pauses of a run with the same loss and setting, and one shard.
+
+| Players | Seeds | Longest pause of a run |
+| --- | --- | --- |
+| 2 | 60 | Up to 0.07 s |
+| 60 | 3 | 0.1 s |
+| 160 | 3 | 0.3 to 0.4 s |
+| 250 | 10 | 0.7 to 4.1 s, and over 2 s in six |
+
+The cause there is `LOSSY_LINK_BYTES_PER_S`, which is both the budget for copies and the rate that losses leave a stream. With 16 times as much, the 250 players paused for at most 0.06 s.
+That was not kept: it only moves the limit, and nobody has measured what it does to a congested network.
+
+The test that is expected to fail is the node's `known_issues::many_players_do_not_pause_for_long_while_every_link_loses_most_of_its_packets`.
 
 ## The attack
 

@@ -138,7 +138,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Partly mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |
-| [`two-lossy-servers`](bug-two-lossy-servers.md) | Mended |
+| [`two-lossy-servers`](bug-two-lossy-servers.md) | Partly mended |
 | [`etcd-given-up`](bug-etcd-given-up.md) | Mended |
 | [`api-misses-handover`](bug-api-misses-handover.md) | Mended |
 | [`long-read`](bug-long-read.md) | Mended |

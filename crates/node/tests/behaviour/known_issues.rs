@@ -186,3 +186,18 @@ fn links_that_all_lose_nine_packets_in_ten_are_not_taken_for_cut() {
         assert!(pause <= 2 * SECOND, "all-links-cut: a pause of {pause} passes with seed {seed}");
     }
 }
+
+/// Two players would not use up what a lossy link may send.
+#[test]
+#[should_panic(expected = "two-lossy-servers")]
+fn many_players_do_not_pause_for_long_while_every_link_loses_most_of_its_packets() {
+    for seed in 0..10 {
+        let mut cluster = saving_to_disk();
+        cluster.players.extend((2..250).map(|number| Player::new(cluster.now, number)));
+        cluster.run(200);
+        let fault = lose(seed, 70, |_, _| true);
+        longest_pause(&mut cluster, 3 * SECOND, &fault);
+        let pause = longest_pause(&mut cluster, 20 * SECOND, &fault);
+        assert!(pause <= 2 * SECOND, "two-lossy-servers: a pause of {pause} passes");
+    }
+}
