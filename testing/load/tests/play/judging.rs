@@ -1,6 +1,9 @@
 //! The tally raises no false alarm, and has no blind spot: each test spoils one thing, and the
 //! verdict that speaks of that thing must fail.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use surefoot_load::{Rigour, ServerSide, Tally};
 use surefoot_wire::Kind;
 
@@ -22,12 +25,25 @@ fn is_state(passing: &Passing) -> bool {
 
 #[test]
 fn steady_play_passes_with_every_input_counted() {
-    let report = Rig::new(STEADY).play().passed();
-    let players = &report.players;
+    let seen = Rc::new(Cell::new((0, 0)));
+    let count = {
+        let seen = seen.clone();
+        move |passing: &Passing| {
+            let is_input = passing.at_s < 6.0 && Kind::of(passing.bytes) == Ok(Kind::Input);
+            let (inputs, states) = seen.get();
+            seen.set((inputs + u64::from(is_input), states + u64::from(is_state(passing))));
+            Some(0)
+        }
+    };
+    let report = Rig::new(STEADY).meddling(count).play().passed();
+    let (players, (input_packets, state_packets)) = (&report.players, seen.get());
     assert_eq!((players.sessions_offered, players.sessions_joined), (24, 24));
     assert_eq!(players.inputs_healthy, 24 * 400);
     assert_eq!(players.inputs_applied, players.inputs_scheduled);
-    assert!(players.states_checked >= players.inputs_applied + 2 * 24);
+    assert_eq!(players.states_checked, state_packets);
+    assert!(players.states_checked >= input_packets + 2 * 24);
+    // A client that begins a tick behind the server's clock makes that up with two inputs at once.
+    assert!(input_packets + 24 >= players.inputs_applied);
     assert_eq!((players.on_time_share, players.corrections), (1.0, 0));
     assert!(
         report.seconds[2..].iter().all(|row| row.inputs_scheduled == 2_400 && row.sessions == 24)
