@@ -3,6 +3,8 @@
 
 use surefoot_game::{Era, SessionId};
 use surefoot_node::{MemoryDisk, MemoryStore};
+use surefoot_wire::join::{Body, Request};
+use surefoot_wire::{Entropy, Kind};
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, SERVERS, ports, record};
@@ -200,4 +202,37 @@ fn many_players_do_not_pause_for_long_while_every_link_loses_most_of_its_packets
         let pause = longest_pause(&mut cluster, 20 * SECOND, &fault);
         assert!(pause <= 2 * SECOND, "two-lossy-servers: a pause of {pause} passes");
     }
+}
+
+/// Cuts so many of ten players off from their first leader. They send no Input to a follower, and ask
+/// none to carry a Join. Returns the first one's longest pause.
+fn pause_of_uncarried(count: usize) -> u32 {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    let unreachable = ports(cluster.leader()).players;
+    longest_pause(&mut cluster, 6 * SECOND, |cluster| {
+        let (leader, mut entropy) = (ports(cluster.leader()).players, Entropy::new([0; 32]));
+        cluster.from_players.retain_mut(|it| {
+            let cut_off = cluster.players[..count].iter().find(|player| player.address == it.from);
+            let Some(Player { token, .. }) = cut_off else { return true };
+            let kind = Kind::of(&it.bytes).unwrap();
+            if kind == Kind::Join {
+                let request = Request::read(&it.bytes).unwrap();
+                let body = Request::open(&mut it.bytes, &token.key).unwrap();
+                let body = Body { unanswered_route: None, ..body };
+                it.bytes.clear();
+                request.write(body, &token.key, &mut entropy, &mut it.bytes);
+            }
+            it.to != unreachable && (kind != Kind::Input || it.to == leader)
+        });
+    })
+}
+
+#[test]
+#[should_panic(expected = "uncarried-minority")]
+fn a_few_players_who_cannot_be_carried_do_not_wait_for_a_cut_to_end() {
+    assert!(pause_of_uncarried(10) <= 2 * SECOND, "not even all of them move the shard");
+    let pause = pause_of_uncarried(3);
+    assert!(pause <= 2 * SECOND, "uncarried-minority: a pause of {pause} passes");
 }
