@@ -34,3 +34,5 @@ A key that has the version which we know, and another value, now counts as lost.
 
 A key at a higher version cannot be checked in this way. So a server that looks again only when every key that differs has passed its own version still notices nothing here, as one that never saw the empty etcd never could.
 The reproduction of [`empty-etcd-member`](bug-empty-etcd-member.md) is still right.
+
+A second reader looked for a sound etcd that this would give up, and found none: all that a server knows of a key came from etcd, with etcd's own version, and a member of another cluster is skipped first.

@@ -50,3 +50,5 @@ After a failover, `/v1/online` also counts those who are in memory only for a co
 `wipe` 11436, with half of the goodbyes left unsent, kept every promise with real processes.
 The node's test cluster ran 3,000 random histories of logins, goodbyes, commands, kicks, deletions, bursts of reads, a failover, and a store that refused writes or held its answers. Each ended in the loss of every replica.
 Nothing panicked, and all 167 players whom a read had called offline kept their states and commands. By reading: a drain, the views, the feed and the status do not go by `online`.
+
+By a second reading, a leader has tried every replay before it serves, so `/v1/online` leaves out nobody who can play. But its 0 no longer says that the store has everybody, which [the guide](../docs/api.md) now tells. An orderly stop still counts such a player.

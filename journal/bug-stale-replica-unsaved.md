@@ -30,3 +30,10 @@ Each first has the store refuse writes, and asserts that the old leader then cou
 ## Cost
 
 No change to a format or a protocol. An heir that has not been named stops time as soon as the old leader is about to stop, rather than when it has stopped.
+
+## The attack
+
+It found no false exit code of 0, and no needless stop of time. In 500 random histories, three servers closed in any order around such a handover, while the store, etcd and a link came and went.
+In the 117 in which all said that they left nobody behind, the store had every confirmed tick. And an heir plays on if a follower stops that it can do without. Both are tests in `stopping`.
+
+The cost can be seen if etcd is back within the 4 s that the old leader used to wait: its players now pause until then, and did not before.

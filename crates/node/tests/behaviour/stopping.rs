@@ -1,12 +1,14 @@
 //! Whom a worker leaves behind when it stops, and how a disk's players reach the store after all.
 
+use surefoot_game::fixed::Rng;
 use surefoot_game::{SessionId, Tick};
 use surefoot_node::rescue::Rescue;
+use surefoot_node::settings::{Saved, Settings};
 
 use crate::cluster::toy::Toy;
-use crate::cluster::{Cluster, SERVERS, record};
+use crate::cluster::{Cluster, SERVERS, ports, record};
 use crate::handovers::begin_handover;
-use crate::lasting_faults::members;
+use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::quarantine::report;
 
 fn close(cluster: &mut Cluster, server: usize) {
@@ -120,6 +122,62 @@ fn an_unconfirmed_heir_saves_its_players_before_the_old_leader_stops_and_later_p
     let before = cluster.confirmed(0).unwrap();
     cluster.coordinator_is_down = false;
     cluster.run_until(|it| it.confirmed(0).unwrap() > before + 100);
+}
+
+/// Each server closes at its own time, and stops as soon as it leaves nobody behind. Meanwhile the
+/// store, the coordinator and one link come and go. Returns whether all have stopped.
+fn stop_around_a_handover(seed: u64) -> bool {
+    let mut rng = Rng::new(seed);
+    let mut draw = |below: usize| rng.between(0, below as i64 - 1) as usize;
+    let saved = [Saved::Memory, Saved::Disk][draw(2)];
+    let mut cluster = Cluster::playing_with(Settings { saved, ..Settings::default() });
+    begin_handover(&mut cluster);
+    cluster.coordinator_is_down = true;
+    let (closes_at, mut cut) = ([(); SERVERS].map(|()| draw(150)), None);
+    for pass in 0..600 {
+        match draw(200) {
+            0 | 1 => cluster.store.takes_no_writes ^= true,
+            2 => cluster.coordinator_is_down ^= true,
+            3 => cut = Some((ports(draw(SERVERS)).players, ports(draw(SERVERS)).peers)),
+            4 | 5 => cut = None,
+            _ => {}
+        }
+        cluster.to_peers.retain(|it| cut != Some((it.from, it.to)));
+        cluster.run(1);
+        for server in (0..SERVERS).filter(|it| pass >= closes_at[*it]) {
+            let Some(worker) = &mut cluster.servers[server].worker else { continue };
+            worker.close();
+            if worker.left_behind() == Some(0) {
+                cluster.stop(server);
+            }
+        }
+    }
+    let have_stopped = cluster.servers.iter().all(|it| it.worker.is_none());
+    if have_stopped {
+        let stored = stored_ticks(&mut cluster);
+        assert!((0..2).all(|it| stored[it] >= cluster.confirmed(it)), "seed {seed}");
+    }
+    have_stopped
+}
+
+#[test]
+fn the_store_has_everybody_if_no_server_that_stops_around_a_handover_leaves_anybody_behind() {
+    let stopped = (0..500).filter(|seed| stop_around_a_handover(*seed)).count();
+    assert!(stopped >= 50, "only {stopped} runs were judged");
+}
+
+#[test]
+fn an_unconfirmed_heir_plays_on_while_it_can_do_without_the_server_that_stops() {
+    let mut cluster = Cluster::<4>::new(Settings::default());
+    cluster.run(200);
+    let old = cluster.leader();
+    cluster.servers[old].worker.as_mut().unwrap().drain();
+    cluster.run_until(|it| it.placement.1.claim.is_some());
+    cluster.coordinator_is_down = true;
+    cluster.run(100);
+    let other = (0..4).find(|it| ![old, cluster.leader()].contains(it)).unwrap();
+    cluster.servers[other].worker.as_mut().unwrap().close();
+    assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < 5);
 }
 
 #[test]
