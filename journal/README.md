@@ -92,6 +92,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A thirteenth check](replaced-tests-thirteenth-check.md) | The tests that changed with new machines, adopted stores and restored coordinators, and whether those bugs are mended |
 | [A fourteenth check](replaced-tests-fourteenth-check.md) | The tests that changed with proofs, and one that hid a rollback |
 | [A fifteenth check](replaced-tests-fifteenth-check.md) | The tests that changed with offline players, first logins and an emptied etcd, and a reading of one proof |
+| [A sixteenth check](replaced-tests-sixteenth-check.md) | The check of the promises with protocol 5, the simulator's new faults, two moved seeds, and five tests that were expected to fail |
 
 | For studios | |
 | --- | --- |
