@@ -37,3 +37,5 @@ It found no false exit code of 0, and no needless stop of time. In 500 random hi
 In the 117 in which all said that they left nobody behind, the store had every confirmed tick. And an heir plays on if a follower stops that it can do without. Both are tests in `stopping`.
 
 The cost can be seen if etcd is back within the 4 s that the old leader used to wait: its players now pause until then, and did not before.
+
+With real processes, `stop-all` kept every promise with seed 12001, which first showed the bug, and with 12002 and 12003.
