@@ -13,4 +13,9 @@ A reader who wrote none of them read these changes. None has loosened a limit. T
 | The simulator's new faults (`e14e204`) | Yes. No seed draws anything new unless it is asked to, the draws come in the same order, and no limit has changed |
 | Five tests that were expected to fail are ordinary (`a3c7729`, `cb37e31`, `8740c50`) | Yes. Only the bugs' names have left their messages. The one of `two-lossy-servers` has two players, and a new one with 250 is expected to fail |
 
-Both new seeds pass without their bugs. So, by now, does [seed 5773](bug-unseen-restore.md#the-attack), though nothing was mended for it. Its failure is still not explained.
+Both new seeds catch their bugs, and pass without them.
+
+## Seed 5773
+
+[That failure](bug-unseen-restore.md#the-attack) repeats at `eb01ffd`. Later commits have changed the seed's run, and seeds 4,000 to 13,000 now pass with its options, but nothing was mended for it.
+It is probably the checker's false alarm. The player sent two payloads for some ticks, and the salvaged state holds the second one of tick 189. To explain such a state, the checker tries only two histories, and not each choice of payloads. That has not been shown to be the cause.
