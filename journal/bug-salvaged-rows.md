@@ -7,6 +7,9 @@ Open. A deposed leader's unconfirmed steps are written to the store under ticks 
 In the promise check's schedule `just-left`, both times that it ran with PostgreSQL. A leader was cut off from its peers and stepped on, its successors confirmed other steps and lost their disks, and the loss was accepted from the old leader's replica.
 Seventeen rows then had such ticks. Clients, reads and backups all gave the new era, and were right.
 
+A later run (seed 13000) also broke A7. A command had a receipt for tick 309, and after the loss the API gave it tick 288 of the same era, which the confirmed history had without it.
+The cause is probably the same, but that was not traced, and the test below does not cover it.
+
 ## Cause
 
 By [rule 8](shared-store.md), a new era moves no resident into it. Each is written with its old tick, so that the store can keep a later row, and is lifted only when it is read back. Nothing writes the lifted session until it changes.

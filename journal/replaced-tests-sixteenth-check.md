@@ -19,3 +19,8 @@ Both new seeds catch their bugs, and pass without them.
 
 [That failure](bug-unseen-restore.md#the-attack) repeats at `eb01ffd`. Later commits have changed the seed's run, and seeds 4,000 to 13,000 now pass with its options, but nothing was mended for it.
 It is probably the checker's false alarm. The player sent two payloads for some ticks, and the salvaged state holds the second one of tick 189. To explain such a state, the checker tries only two histories, and not each choice of payloads. That has not been shown to be the cause.
+
+## Steady play
+
+`steady_play_passes_with_every_input_counted` wanted a state for each input. Once first logins waited for the store, four clients each made two inputs in one frame soon after theirs, which is ordinary pacing.
+Another reader agreed that the test was wrong, but found that its first replacement let one lost state pass. It now has that reader's exact counts, which catch a planted loss.

@@ -25,23 +25,28 @@ fn is_state(passing: &Passing) -> bool {
 
 #[test]
 fn steady_play_passes_with_every_input_counted() {
-    let seen = Rc::new(Cell::new((0, 0)));
+    let seen = Rc::new(Cell::new((0, 0, 0)));
     let count = {
         let seen = seen.clone();
         move |passing: &Passing| {
-            let is_input = passing.at_s < 6.0 && Kind::of(passing.bytes) == Ok(Kind::Input);
-            let (inputs, states) = seen.get();
-            seen.set((inputs + u64::from(is_input), states + u64::from(is_state(passing))));
+            let is_input = passing.at_s <= 6.0 && Kind::of(passing.bytes) == Ok(Kind::Input);
+            let (inputs, measured, states) = seen.get();
+            seen.set((
+                inputs + u64::from(is_input),
+                measured + u64::from(is_input && passing.at_s > 2.0),
+                states + u64::from(is_state(passing)),
+            ));
             Some(0)
         }
     };
     let report = Rig::new(STEADY).meddling(count).play().passed();
-    let (players, (input_packets, state_packets)) = (&report.players, seen.get());
+    let (players, (input_packets, measured_packets, state_packets)) = (&report.players, seen.get());
     assert_eq!((players.sessions_offered, players.sessions_joined), (24, 24));
     assert_eq!(players.inputs_healthy, 24 * 400);
     assert_eq!(players.inputs_applied, players.inputs_scheduled);
     assert_eq!(players.states_checked, state_packets);
-    assert!(players.states_checked >= input_packets + 2 * 24);
+    assert_eq!(players.states_checked, input_packets + 2 * 24);
+    assert_eq!(measured_packets, 24 * 400);
     // A client that begins a tick behind the server's clock makes that up with two inputs at once.
     assert!(input_packets + 24 >= players.inputs_applied);
     assert_eq!((players.on_time_share, players.corrections), (1.0, 0));
