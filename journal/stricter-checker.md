@@ -29,3 +29,7 @@ Of `sim --seeds 700000..800000`, two failed. Neither lost or forked a state.
 - **Seed 771996** says that a command was kept out for 3.2 s, against S11. The simulator's backend has no time-out, and spent all but 0.1 s of that waiting for a frozen server. Its next try met one refusal. The referee counts that wait against the cluster, and is not mended.
 
 All 42 planted bugs were caught during this work, one of them only after 5,000 seeds.
+
+## A second sweep
+
+Of `sim --seeds 900000..1000000` at `678e047`, one failed. In seed 961009, which has two restores and a disaster, three states were older than the history that the checker held, so it could not replay them. That was not traced.
