@@ -108,6 +108,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`deposed-receipt`](bug-deposed-receipt.md) | Mended |
 | [`full-core`](bug-full-core.md) | Open |
 | [`kick-misses-its-own-millisecond`](bug-kick-misses-its-own-millisecond.md) | Mended |
+| [`kill-without-victims`](bug-kill-without-victims.md) | Mended |
 | [`latest-receipt`](bug-latest-receipt.md) | Mended |
 | [`outrun-behind-a-cut`](bug-outrun-behind-a-cut.md) | Partly mended |
 | [`replayed-answer`](bug-replayed-answer.md) | Mended |

@@ -108,6 +108,18 @@ fn a_server_comes_back_with_a_damaged_disk() {
 }
 
 #[test]
+fn a_kill_of_a_peer_passes_over_one_that_has_no_players_any_more() {
+    let scenario = r#"
+        duration_s = 15
+        fault = [
+            { id = "down", at_s = 2, action = "kill" },
+            { at_s = 4, for_s = 6, action = "starve", target = "peer:down" },
+            { at_s = 10.5, action = "kill", target = "peer:down" },
+        ]"#;
+    trial("--servers 5", scenario).assert_played_through(2);
+}
+
+#[test]
 fn a_server_that_restarts_before_it_is_missed_counts_as_new() {
     let scenario = r#"
         duration_s = 7

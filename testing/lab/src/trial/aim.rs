@@ -40,10 +40,7 @@ pub fn aim(
             let servers = rig.servers.iter().map(|server| server.config.id).collect();
             return Ok(Struck { servers, etcd_member, shards_before: status.shards.clone() });
         }
-        Target::Busiest => best(rig, &[], |id| {
-            let seen = status.servers.iter().filter(|server| server.member.id == id);
-            seen.flat_map(|server| &server.loads).map(|load| load.sessions as usize).sum()
-        }),
+        Target::Busiest => best(rig, &[], |id| sessions(status, id)),
         // None is drawn twice until all have been, so a list of these is a rolling restart.
         Target::Random => {
             let fewest = present().map(|server| server.faults_suffered).min();
@@ -58,7 +55,7 @@ pub fn aim(
             return Ok(Struck { servers, etcd_member, shards_before: status.shards.clone() });
         }
         Target::Heir(_) => heir(earlier()?, rig, status),
-        Target::Peer(_) => closest_peer(earlier()?, rig),
+        Target::Peer(_) => closest_peer_with_players(earlier()?, rig, status),
         Target::Relay | Target::View | Target::Store => None,
     };
     let servers = vec![one.context("no server is left to aim at")?];
@@ -67,16 +64,29 @@ pub fn aim(
 
 /// The server that shared the most shards with those struck.
 pub fn closest_peer(struck: &Struck, rig: &Rig) -> Option<ServerId> {
-    let theirs = |shard: &&ShardStatus| replica_set(shard).any(|id| struck.servers.contains(&id));
+    best(rig, &struck.servers, |id| shards_shared(struck, id))
+}
+
+/// On a busy machine the closest peer may have stepped aside since, and no player would feel a fault there.
+fn closest_peer_with_players(
+    struck: &Struck,
+    rig: &Rig,
+    status: &ClusterStatus,
+) -> Option<ServerId> {
     best(rig, &struck.servers, |id| {
-        struck
-            .shards_before
-            .iter()
-            .filter(theirs)
-            .flat_map(replica_set)
-            .filter(|it| *it == id)
-            .count()
+        let shared = shards_shared(struck, id);
+        (shared > 0 && sessions(status, id) > 0, shared)
     })
+}
+
+fn shards_shared(struck: &Struck, id: ServerId) -> usize {
+    let theirs = |shard: &&ShardStatus| replica_set(shard).any(|it| struck.servers.contains(&it));
+    struck.shards_before.iter().filter(theirs).flat_map(replica_set).filter(|it| *it == id).count()
+}
+
+fn sessions(status: &ClusterStatus, id: ServerId) -> usize {
+    let seen = status.servers.iter().filter(|server| server.member.id == id);
+    seen.flat_map(|server| &server.loads).map(|load| load.sessions as usize).sum()
 }
 
 /// The servers that hold a shard, its leader first.
@@ -95,7 +105,7 @@ fn heir(struck: &Struck, rig: &Rig, status: &ClusterStatus) -> Option<ServerId> 
 }
 
 /// The server with the highest score. One that is in trouble already is a last resort.
-fn best(rig: &Rig, except: &[ServerId], score: impl Fn(ServerId) -> usize) -> Option<ServerId> {
+fn best<S: Ord>(rig: &Rig, except: &[ServerId], score: impl Fn(ServerId) -> S) -> Option<ServerId> {
     let eligible = |it: &&Server| it.life != Life::Down && !except.contains(&it.config.id);
     let rank = |it: &&Server| (it.is_present(), score(it.config.id), Reverse(it.config.id));
     rig.servers.iter().filter(eligible).max_by_key(rank).map(|server| server.config.id)

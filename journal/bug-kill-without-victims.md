@@ -1,0 +1,19 @@
+# `kill-without-victims`: a test of the lab failed by chance on a busy machine
+
+Mended. It was a fault of the lab's aim, and cost no player anything.
+
+## How it showed
+
+`a_server_comes_back_with_a_damaged_disk` and its siblings failed in about one full run of eight, though the trial kept its promises. Their second kill must hit somebody, and hit nobody.
+
+## Cause
+
+The target `peer:ID` went by who had shared shards at the earlier fault. Beside the suite's other clusters, that server was sometimes starved, and had stepped aside since.
+
+## Fix
+
+Among the servers that shared any shard, one with players comes first. The tests' scenarios and assertions are as they were.
+
+## Test
+
+The lab's `a_kill_of_a_peer_passes_over_one_that_has_no_players_any_more` starves the closest peer first. It failed without the fix.
