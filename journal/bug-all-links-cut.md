@@ -1,6 +1,6 @@
 # `all-links-cut`: loss of nine datagrams in ten on every link stops all play
 
-Open. It costs only service, and play resumes within a second of the fault's end.
+Mended. It cost only service, and play resumed within a second of the fault's end.
 
 ## How it showed
 
@@ -9,7 +9,7 @@ A policer of packets between servers does the same, since it drops [copies](bug-
 
 ## Cause
 
-[A link that loses nine datagrams in ten is taken for cut](bug-lossy-server.md#the-attack), so that a shard leaves one bad server. Nothing asks whether there is a better link.
+[A link that loses nine datagrams in ten is taken for cut](bug-lossy-server.md#the-attack), so that a shard leaves one bad server. Nothing asked whether there was a better link.
 
 ## Attempt
 
@@ -17,6 +17,18 @@ A link was taken for cut only if one of its ends had a clean one. The test below
 But with `--then-crash` and four servers, 2 seeds of 300 (162 and 293) were not protected again within 10 s, where none had failed at `8740c50`. Keeping the verdict for as long as the loss lasted left 5 of 400.
 Probably a worker that watches no link knows of no clean one, and so keeps the bad server alive in gossip. One bad server is likelier than this bug, so the attempt was undone.
 
-## Test
+## Fix
 
-The node's `known_issues::links_that_all_lose_nine_packets_in_ten_are_not_taken_for_cut` is expected to fail.
+The burden of proof is turned round. Such a link is cut unless both of its ends say that they have nothing better: no clean link, and lossy ones to two servers, or to the only other that is up.
+A worker that watches no link says no such thing, so one bad server is cut off as before. The flags of a link that is cut are still read, so that the verdict can change.
+
+The policer of packets is also [known for what it is](bug-shortage-without-queue.md#fix) now.
+
+## Tests
+
+In the node's `lossy_links`: `links_that_all_lose_nine_packets_in_ten_are_not_taken_for_cut`, `the_only_link_between_two_servers_is_not_taken_for_cut_for_its_losses` and `a_policer_of_packets_between_servers_pauses_nobody_for_long`.
+The 400 seeds of `--faults lossy --then-crash --servers 4` that undid the attempt all hold.
+
+## Cost
+
+One more flag between servers, in peer protocol 15.

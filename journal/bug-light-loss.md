@@ -30,7 +30,7 @@ But `a_lossy_server_is_out_within_three_seconds_and_stays_out_until_it_is_well` 
 A lossy link sends each datagram several times (`node/src/link/repetition.rs`). The receiver asks for 2, 4 or 8 copies once it has lost 5%, 20% or 40%, and takes the messages of the first that comes.
 Each copy has its own place in the link's sequence, so the loss is still measured, and a very lossy server still steps aside.
 
-Copies would feed congestion. So only a calm worker sends them, and no more than 256 KiB a second on one link. Beyond that, traffic is dense enough for the next datagram to show a gap at once.
+Copies would feed congestion. So only a calm worker sends them, and no more than 256 KiB a second on one link. Beyond that, traffic is dense enough for the next datagram to show a gap at once. [Heavy noise](bug-two-lossy-servers.md#with-many-players) has since been freed of that budget.
 
 The simulator's new fault `lossy` found a second cause. On a link that reorders, a datagram waits up to 25 ms for a gap to fill, and that wait counted as a queue in the network.
 So a lossy server took itself for overloaded: it slowed its players, refused logins, sent no copies and did not step aside. A round trip now ends when the datagram arrives.
@@ -47,4 +47,4 @@ Up to 256 KiB a second more on each lossy link. A datagram between servers has o
 
 A reader who wrote none of it lost 10%, 40% and 70% on every link of the node's test cluster, and shuffled and replayed the rest. No pause reached 0.2 s, and the player's checker found nothing. With 80% lost on every link, copies cut the pauses from 20 s to under 0.2 s.
 
-**Copies feed a shortage that has no queue,** since the worker then stays calm. Behind a policer, a leader offered its peers six times the bytes that it needed, against about twice without copies. That makes [an older bug](bug-shortage-without-queue.md) worse, and is open.
+**Copies feed a shortage that has no queue,** since the worker then stays calm. Behind a policer, a leader offered its peers six times the bytes that it needed, against about twice without copies. That made [an older bug](bug-shortage-without-queue.md) worse, and is mended with it.

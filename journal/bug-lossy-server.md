@@ -37,7 +37,7 @@ The simulator's fault `lossy` then found pauses of 2.2 to 3.6 s, in 4 seeds of 3
 
 Near 95%, the copies then kept a link alive that could carry no play, in 2 seeds of 2,000. A link that loses nine datagrams in ten is now taken for cut.
 
-A second reader found that this cuts every link if all are that bad: [`all-links-cut`](bug-all-links-cut.md). The first reproduction, with real servers and 70% loss, paused for 199 ms. One server that lost 80% to 100% paused its players for under 1 s in the node's test cluster, and 300 seeds of `--faults lossy --then-crash` held.
+A second reader found that this cut every link if all were that bad: [`all-links-cut`](bug-all-links-cut.md). The first reproduction, with real servers and 70% loss, paused for 199 ms. One server that lost 80% to 100% paused its players for under 1 s in the node's test cluster, and 300 seeds of `--faults lossy --then-crash` held.
 
 ## Cost
 

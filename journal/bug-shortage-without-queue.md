@@ -1,6 +1,6 @@
 # `shortage-without-queue`: servers behind a policer do not slow down, and shards move in vain
 
-Open. It costs service and unconfirmed inputs. No run had a wrong state.
+Mended. It cost service and unconfirmed inputs. No run had a wrong state.
 
 ## How it showed
 
@@ -17,13 +17,39 @@ Each row is one run. The same limit on one server alone, or on what all receive,
 
 ## Cause
 
-The [controller](../docs/overload.md#what-a-worker-measures) sees a shortage only as a queue. Without one a worker stays calm, so it repeats what was lost, sends copies, and moves shards, all of which add bytes.
+The [controller](../docs/overload.md#what-a-worker-measures) saw a shortage only as a queue. Without one a worker stayed calm, so it repeated what was lost, sent copies, and moved shards, all of which add bytes.
 Most moves were of servers that took themselves for cut off, though the others were no better off.
 
-## What a fix needs
+## Fix
 
-A worker must tell loss that grows with what it sends from loss that does not, since the first calls for fewer bytes and the second for more. That was not attempted. Leaving out the copies is not enough, as the last row shows.
+A worker must tell loss that grows with what it sends from loss that does not, since the first calls for fewer bytes and the second for more.
+The copies themselves are the experiment (`node/src/link/policing.rs`). They have one size and leave in a row. Noise takes the first of a row as often as the last, even in bursts. A policer takes the last, and never the first alone.
 
-## Test
+- The receiver counts one up for a row that lacks only its last copy, and four down for one that lacks only its first. At 24 the link is *policed*, until the count is back at 0 or the loss has been over for 5 s.
+- A policed link gets no copies, but for one datagram in 16, which keeps the count going.
+- If a worker has such a link, and over two thirds of its traffic is on links that are policed or lose, it is short of network. Loss then raises its level as a long queue does, and it does not step aside.
+- From a count of 8, the link is no witness against either end. Without that, a leader with thin links stepped aside before the proof.
 
-The node's `known_issues::a_shortage_of_network_without_a_queue_moves_no_shard` is expected to fail. With its one shard it shows the moves, but not the long pause.
+To send more and less in turn, and compare what arrives, was not built. One worker of many moves a server's total too little, and each trial would pause the players of a link that is merely noisy.
+
+The first version counted only links with a proof of their own. But copies stop with the first proofs, so other links never got theirs, the level fell to 0 again and again, and 5 seeds of 400 failed.
+
+## Tests
+
+The simulator's `a_cluster_behind_policers_slows_down_and_moves_no_shard`, with the new option `--policed`. Of its first 100 seeds 67 failed before, and none does now.
+The node's `lossy_links::a_shortage_of_network_without_a_queue_moves_no_shard` and `loss_by_chance_slows_nobody_down`, and the tests in `repetition.rs`.
+
+The lab's `throttle-out-75` was run once with each build, with that nftables rule in place of its queue.
+
+| Build | Longest pause | Dropped inputs | Moves of shards while all were short |
+| --- | --- | --- | --- |
+| Before | 7.7 s | 51,209 | 87 |
+| After | 0.34 s | 0 | 0 |
+
+## Cost
+
+Three more flags in each datagram between servers, which often take one more byte: peer protocol 15. A single server behind a policer now slows its players down, as it does behind a queue, where it used to step aside.
+
+## Limits
+
+The proof needs copies, which only a calm worker sends. A policer that drops by chance, or refills by a datagram within a row, may look like noise. Neither was tried.

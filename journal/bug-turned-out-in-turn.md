@@ -38,7 +38,7 @@ One real server still did, on cores that were 97% busy. The record shows that it
 The other servers' players were held up at the same time, but got a few states in between, so they had probably not complained enough to count. No server was suspected, which suggests that the packets waited at the clients' end. The logs do not prove that.
 To that server it looked just like a cut. Only one stepped aside, and its shards moved within 0.1 s.
 
-Behind a policer, shards [move again and again](bug-shortage-without-queue.md).
+Behind a policer, shards [moved again and again](bug-shortage-without-queue.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # `two-lossy-servers`: neither of two lossy servers of three steps aside
 
-Partly mended. Their players paused for over 2 s, again and again. With many players, [they still can](#what-is-left).
+Mended. Their players paused for over 2 s, again and again. [Many players](#with-many-players) needed a second fix.
 
 ## How it showed
 
@@ -26,12 +26,12 @@ Lossy links [send each datagram up to eight times](bug-light-loss.md#fix), heart
 
 The node's `lossy_links::two_servers_of_three_that_lose_most_of_their_packets_pause_nobody_for_long`.
 
-## What is left
+## With many players
 
-Real servers do worse than the test cluster. In the schedule `two-lossy-servers` of the check of the promises, with seed 12102, all three links lost 70% for 22 s, with `saved = "disk"`, 48 shards and 160 players.
+After that fix, real servers did worse than the test cluster. In the schedule `two-lossy-servers` of the check of the promises, with seed 12102, all three links lost 70% for 22 s, with `saved = "disk"`, 48 shards and 160 players.
 The longest pause of each second was about 1 s throughout. One was 2.44 s, which breaks T3, for a client that logs in afresh after 1 s. Nothing was lost, and seed 12101 held.
 
-The node's test cluster shows it once it has enough players. These are the longest pauses of a run with the same loss and setting, and one shard.
+The node's test cluster showed it once it had enough players. These are the longest pauses of a run with the same loss and setting, and one shard.
 
 | Players | Seeds | Longest pause of a run |
 | --- | --- | --- |
@@ -40,12 +40,15 @@ The node's test cluster shows it once it has enough players. These are the longe
 | 160 | 3 | 0.3 to 0.4 s |
 | 250 | 10 | 0.7 to 4.1 s, and over 2 s in six |
 
-The cause there is `LOSSY_LINK_BYTES_PER_S`, which is both the budget for copies and the rate that losses leave a stream. With 16 times as much, the 250 players paused for at most 0.06 s.
-That was not kept: it only moves the limit, and nobody has measured what it does to a congested network.
+The cause was `LOSSY_LINK_BYTES_PER_S`, the budget for copies. A larger one would only have moved the limit, and fed congestion.
+Now that a link [can tell noise from a policer](bug-shortage-without-queue.md#fix), one that loses over 20% to noise has no budget. It needs fresh evidence every half second, and a worker that is not calm still sends no copies.
 
-The test that is expected to fail is the node's `known_issues::many_players_do_not_pause_for_long_while_every_link_loses_most_of_its_packets`.
+The 250 players pause for at most 0.06 s: `lossy_links::many_players_do_not_pause_for_long_while_every_link_loses_most_of_its_packets`.
+The schedule holds with seeds 12102 and 13000. With the first, the longest pause was 0.09 s, and the slowest login took 0.95 s.
+
+The cost is up to eight times the bytes on such a link, and the time to seal them.
 
 ## The attack
 
 With five servers and 80% to 100% lost on every link but the leader's, nobody paused. With that loss on every link, play resumed within a second of its end, and a crash 3 s later cost the usual 0.4 s.
-But from 88% on, [all links are taken for cut](bug-all-links-cut.md), which stops what the copies would keep playing.
+But from 88% on, [all links were taken for cut](bug-all-links-cut.md), which is mended too.

@@ -122,8 +122,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Mended |
 | [`false-witnesses`](bug-false-witnesses.md) | Partly mended |
 | [`light-loss`](bug-light-loss.md) | Mended |
-| [`all-links-cut`](bug-all-links-cut.md) | Open |
-| [`shortage-without-queue`](bug-shortage-without-queue.md) | Open |
+| [`all-links-cut`](bug-all-links-cut.md) | Mended |
+| [`shortage-without-queue`](bug-shortage-without-queue.md) | Mended |
 
 ## Left by the fixes
 
@@ -140,7 +140,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`uncarried-minority`](bug-uncarried-minority.md) | Open |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |
-| [`two-lossy-servers`](bug-two-lossy-servers.md) | Partly mended |
+| [`two-lossy-servers`](bug-two-lossy-servers.md) | Mended |
 | [`etcd-given-up`](bug-etcd-given-up.md) | Mended |
 | [`api-misses-handover`](bug-api-misses-handover.md) | Mended |
 | [`long-read`](bug-long-read.md) | Mended |

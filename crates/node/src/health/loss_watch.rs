@@ -31,7 +31,8 @@ impl LossWatch {
     /// Call it more often than a link's watch runs out. A worker that is short of network loses
     /// packets to its own queues, and slows its players down instead.
     pub fn review(&mut self, now: Time, links: &mut Links, view: &ClusterView, is_short: bool) {
-        let (survey, me) = (links.survey_loss(now), view.me().worker.server);
+        let alive = view.alive().map(|(peer, _)| peer.worker.server);
+        let (survey, me) = (links.survey_loss(now, alive), view.me().worker.server);
         if !survey.lossy.is_empty() || self.is_unfit(now) {
             let mut others = Vec::from_iter(view.alive().map(|(peer, _)| peer));
             others.dedup_by_key(|peer| peer.worker.server);

@@ -5,5 +5,6 @@ mod loss;
 pub mod message;
 mod order;
 pub mod parcel;
+mod policing;
 mod repetition;
 pub mod rtt;

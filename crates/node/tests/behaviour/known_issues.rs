@@ -11,7 +11,6 @@ use crate::cluster::{Cluster, SERVERS, ports, record};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, longest_pause};
 use crate::losses::accept_loss;
-use crate::lossy_links::lose;
 use crate::offline::{after_a_disaster_in_an_outage, read};
 use crate::outrunning::PLAIN;
 use crate::store::{assign, begin_era, command, commands, salvage};
@@ -142,66 +141,6 @@ fn a_deposed_leaders_unconfirmed_steps_reach_the_store_under_no_tick_of_the_old_
     let row = cluster.store.contents.rows().find(|it| it.session == SessionId(0)).unwrap();
     let is_unambiguous = row.tick.era() == Era(1) || row.tick <= last_shared;
     assert!(is_unambiguous, "salvaged-rows: {} is of a history that nobody saw", row.tick);
-}
-
-/// For 15 s every server may send three quarters of what the leader needs for its peers and players.
-/// The rest is dropped at once, as by a policer, so no queue shows the shortage.
-#[test]
-#[should_panic(expected = "shortage-without-queue")]
-fn a_shortage_of_network_without_a_queue_moves_no_shard() {
-    const HEADERS: usize = 28;
-    let mut cluster = Cluster::playing();
-    cluster.players.extend((2..40).map(|number| Player::new(cluster.now, number)));
-    (0..3).for_each(|_| cluster.run(200));
-    let (leader, mut needed, mut credit) = (cluster.leader(), 0, [0; SERVERS]);
-    for pass in 0..16 * SECOND {
-        let allowed = needed * 3 / 4;
-        credit = credit.map(|it| allowed.min(it + allowed / SECOND as usize));
-        let mut passes = |server: usize, packet: &[u8]| {
-            let bytes = HEADERS + packet.len();
-            needed += bytes * usize::from(pass < SECOND && server == leader);
-            pass < SECOND
-                || credit[server].checked_sub(bytes).map(|it| credit[server] = it).is_some()
-        };
-        cluster.players.iter_mut().for_each(|it| it.held = Some(Vec::new()));
-        cluster.run(1);
-        for player in &mut cluster.players {
-            for packet in player.held.take().unwrap().iter().filter(|it| passes(leader, it)) {
-                player.hear(cluster.now, ports(leader).players, packet);
-            }
-        }
-        let sender = |from| (0..SERVERS).find(|it| ports(*it).players == from).unwrap();
-        cluster.to_peers.retain(|it| passes(sender(it.from), &it.bytes));
-        assert!(cluster.leader() == leader || pass > SECOND, "it moved before the shortage");
-        assert_eq!(cluster.leader(), leader, "shortage-without-queue: the shard moves");
-    }
-}
-
-/// The copies alone would keep every pause under a second.
-#[test]
-#[should_panic(expected = "all-links-cut")]
-fn links_that_all_lose_nine_packets_in_ten_are_not_taken_for_cut() {
-    for seed in 0..6 {
-        let mut cluster = Cluster::<5>::new(Default::default());
-        cluster.run(200);
-        let pause = longest_pause(&mut cluster, 20 * SECOND, lose(seed, 88, |_, _| true));
-        assert!(pause <= 2 * SECOND, "all-links-cut: a pause of {pause} passes with seed {seed}");
-    }
-}
-
-/// Two players would not use up what a lossy link may send.
-#[test]
-#[should_panic(expected = "two-lossy-servers")]
-fn many_players_do_not_pause_for_long_while_every_link_loses_most_of_its_packets() {
-    for seed in 0..10 {
-        let mut cluster = saving_to_disk();
-        cluster.players.extend((2..250).map(|number| Player::new(cluster.now, number)));
-        cluster.run(200);
-        let fault = lose(seed, 70, |_, _| true);
-        longest_pause(&mut cluster, 3 * SECOND, &fault);
-        let pause = longest_pause(&mut cluster, 20 * SECOND, &fault);
-        assert!(pause <= 2 * SECOND, "two-lossy-servers: a pause of {pause} passes");
-    }
 }
 
 /// Cuts so many of ten players off from their first leader. They send no Input to a follower, and ask

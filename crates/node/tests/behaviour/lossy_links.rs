@@ -8,7 +8,9 @@ use surefoot_node::admin::Request;
 use surefoot_node::settings::Settings;
 use surefoot_node::status::Condition;
 
-use crate::cluster::{Cluster, Datagram, ports};
+use crate::cluster::player::Player;
+use crate::cluster::{Cluster, Datagram, SERVERS, ports};
+use crate::disks::saving_to_disk;
 use crate::lasting_faults::{SECOND, longest_pause, members};
 
 fn warmed_up() -> Cluster {
@@ -183,4 +185,109 @@ fn a_server_that_steps_aside_for_its_losses_hands_over_in_small_datagrams() {
     cluster.run(1);
     let sent = cluster.to_peers.iter().filter(|it| it.from.ip() == ports(leader).peers.ip());
     assert!(sent.map(|it| it.bytes.len()).max().is_some_and(|bytes| bytes <= 512));
+}
+
+/// For 15 s every server may send three quarters of what the leader needs for its peers and players.
+/// The rest is dropped at once, as by a policer, so no queue shows the shortage.
+#[test]
+fn a_shortage_of_network_without_a_queue_moves_no_shard() {
+    const HEADERS: usize = 28;
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..40).map(|number| Player::new(cluster.now, number)));
+    (0..3).for_each(|_| cluster.run(200));
+    let (leader, mut needed, mut credit) = (cluster.leader(), 0, [0; SERVERS]);
+    for pass in 0..16 * SECOND {
+        let allowed = needed * 3 / 4;
+        credit = credit.map(|it| allowed.min(it + allowed / SECOND as usize));
+        let mut passes = |server: usize, packet: &[u8]| {
+            let bytes = HEADERS + packet.len();
+            needed += bytes * usize::from(pass < SECOND && server == leader);
+            pass < SECOND
+                || credit[server].checked_sub(bytes).map(|it| credit[server] = it).is_some()
+        };
+        cluster.players.iter_mut().for_each(|it| it.held = Some(Vec::new()));
+        cluster.run(1);
+        for player in &mut cluster.players {
+            for packet in player.held.take().unwrap().iter().filter(|it| passes(leader, it)) {
+                player.hear(cluster.now, ports(leader).players, packet);
+            }
+        }
+        let sender = |from| (0..SERVERS).find(|it| ports(*it).players == from).unwrap();
+        cluster.to_peers.retain(|it| passes(sender(it.from), &it.bytes));
+        assert!(cluster.leader() == leader || pass > SECOND, "it moved before the shortage");
+        assert_eq!(cluster.leader(), leader, "the shard moves");
+    }
+}
+
+/// The copies alone would keep every pause under a second.
+#[test]
+fn links_that_all_lose_nine_packets_in_ten_are_not_taken_for_cut() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::<5>::new(Default::default());
+        cluster.run(200);
+        let pause = longest_pause(&mut cluster, 20 * SECOND, lose(seed, 88, |_, _| true));
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes with seed {seed}");
+    }
+}
+
+/// Two players would not use up what a lossy link may send.
+#[test]
+fn many_players_do_not_pause_for_long_while_every_link_loses_most_of_its_packets() {
+    for seed in 0..10 {
+        let mut cluster = saving_to_disk();
+        cluster.players.extend((2..250).map(|number| Player::new(cluster.now, number)));
+        cluster.run(200);
+        let fault = lose(seed, 70, |_, _| true);
+        longest_pause(&mut cluster, 3 * SECOND, &fault);
+        let pause = longest_pause(&mut cluster, 20 * SECOND, &fault);
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
+    }
+}
+
+#[test]
+fn the_only_link_between_two_servers_is_not_taken_for_cut_for_its_losses() {
+    for seed in 0..6 {
+        let mut cluster = warmed_up();
+        cluster.servers[members(&cluster)[2]].worker = None;
+        cluster.run(250);
+        let pause = longest_pause(&mut cluster, 20 * SECOND, lose(seed, 88, |_, _| true));
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes with seed {seed}");
+    }
+}
+
+/// Each server may send its peers this share of the datagrams that the leader needs.
+#[test]
+fn a_policer_of_packets_between_servers_pauses_nobody_for_long() {
+    for percent in [75, 50] {
+        let mut cluster = warmed_up();
+        let (leader, mut needed) = (ports(cluster.leader()).players, 0);
+        for _ in 0..SECOND {
+            cluster.run(1);
+            needed += cluster.to_peers.iter().filter(|it| it.from == leader).count() as u32;
+        }
+        let (price, credit) = (100 * SECOND, RefCell::new([0; SERVERS]));
+        let pause = longest_pause(&mut cluster, 20 * SECOND, |cluster| {
+            for (server, credit) in credit.borrow_mut().iter_mut().enumerate() {
+                *credit = (*credit + needed * percent).min(10 * price);
+                cluster.to_peers.retain(|it| {
+                    it.from != ports(server).players
+                        || credit.checked_sub(price).map(|left| *credit = left).is_some()
+                });
+            }
+        });
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes at {percent}%");
+    }
+}
+
+#[test]
+fn loss_by_chance_slows_nobody_down() {
+    for (seed, percent) in (0..4).flat_map(|seed| [10, 30, 50, 70].map(|it| (seed, it))) {
+        let (mut cluster, fault) = (warmed_up(), lose(seed, percent, |_, _| true));
+        for _ in 0..20 * SECOND {
+            fault(&mut cluster);
+            cluster.run(1);
+            let mut workers = cluster.servers.iter().flat_map(|it| &it.worker);
+            assert!(workers.all(|it| it.load().level == 0), "seed {seed}, {percent}%");
+        }
+    }
 }
