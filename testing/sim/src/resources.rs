@@ -12,12 +12,18 @@ const FRAMING_BYTES: u64 = 42;
 const NEED_MEASURED_OVER: Duration = Duration::from_secs(1);
 /// A throttled link drops a datagram that would wait longer than this.
 const LONGEST_QUEUE: Duration = Duration::from_millis(300);
+/// A policer saves up for this long, and always enough for a full datagram.
+const POLICER_BURST: Duration = Duration::from_millis(100);
+const LEAST_BURST_BYTES: f64 = 3_000.0;
 
 /// Something that a server can be left too little of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resource {
     NetworkOut,
     NetworkIn,
+    /// The same two, but what is too much is dropped at once, so no queue shows the shortage.
+    PolicedOut,
+    PolicedIn,
     /// Granted anew in each period, as a container's quota is.
     Cpu {
         period: Duration,
@@ -48,6 +54,8 @@ pub(crate) struct Pipe {
     /// `None` while it is not throttled.
     bytes_per_s: Option<f64>,
     free_at: Time,
+    /// What a policer had saved up at `free_at`. `None` if the pipe queues instead.
+    saved_bytes: Option<f64>,
 }
 
 /// The core that one worker runs on.
@@ -111,9 +119,26 @@ impl Pipe {
         self.bytes_per_s = share.map(|share| (share * self.bytes.per_second(now)).max(1_000.0));
     }
 
-    /// When a datagram that enters now comes out, unless the queue is full.
+    /// The same, without a queue.
+    pub fn police(&mut self, now: Time, share: Option<f64>) {
+        self.throttle(now, share);
+        self.saved_bytes = share.map(|_| 0.0);
+    }
+
+    /// When a datagram that enters now comes out, unless it is dropped.
     pub fn carry(&mut self, now: Time, packet: &[u8]) -> Option<Time> {
         let bytes = FRAMING_BYTES + packet.len() as u64;
+        if let Some((saved, rate)) = self.saved_bytes.as_mut().zip(self.bytes_per_s) {
+            let most = LEAST_BURST_BYTES.max(rate * POLICER_BURST.as_secs_f64());
+            *saved = most.min(*saved + rate * (now - self.free_at).as_secs_f64());
+            self.free_at = self.free_at.max(now);
+            if *saved < bytes as f64 {
+                return None;
+            }
+            *saved -= bytes as f64;
+            self.bytes.add(now, bytes);
+            return Some(now);
+        }
         if self.free_at - now > LONGEST_QUEUE {
             return None;
         }

@@ -48,6 +48,12 @@ impl Shortage {
         }
     }
 
+    /// The same shortage, but of network, behind policers, and for long enough to do harm.
+    pub fn policed(self, rng: &mut Rng) -> Shortage {
+        let resource = rng.one_of([Resource::PolicedOut, Resource::PolicedIn]);
+        Shortage { resource, lasts: 3 * self.lasts, ..self }
+    }
+
     fn is_promised(&self) -> bool {
         self.share >= LEAST_PROMISED_SHARE
     }
@@ -86,6 +92,8 @@ impl<G: Playtest> World<G> {
         match resource {
             Resource::NetworkOut => server.outward.throttle(now, share),
             Resource::NetworkIn => server.inward.throttle(now, share),
+            Resource::PolicedOut => server.outward.police(now, share),
+            Resource::PolicedIn => server.inward.police(now, share),
             Resource::Cpu { period } => {
                 for thread in server.process.iter_mut().flat_map(|it| &mut it.threads) {
                     match share {

@@ -100,6 +100,11 @@ fn a_cluster_that_is_short_of_cpu_or_network_slows_down_and_does_not_stop() {
 }
 
 #[test]
+fn a_cluster_behind_policers_slows_down_and_moves_no_shard() {
+    check(Fixed { story: Some(Story::Shortage), policed: true, ..Fixed::default() }, 0..40);
+}
+
+#[test]
 fn no_offline_player_is_lost_to_a_fault_of_the_servers_or_the_store() {
     check(Fixed { offline_players: 1_000, ..Fixed::default() }, 0..60);
 }
