@@ -37,7 +37,7 @@ So a lossy server took itself for overloaded: it slowed its players, refused log
 
 ## Tests
 
-The node's `lossy_links::the_players_of_a_server_that_loses_some_of_its_packets_are_on_time_after_three_seconds`, the tests in `repetition.rs`, and the simulator's `a_server_that_loses_any_share_of_its_packets_pauses_nobody_for_long`.
+The node's `lossy_links::the_players_of_a_server_that_loses_some_of_its_packets_are_on_time_after_three_seconds` and `a_wait_for_a_gap_to_fill_is_not_taken_for_a_queue`, the tests in `repetition.rs`, and the simulator's `a_server_that_loses_any_share_of_its_packets_pauses_nobody_for_long`.
 
 ## Cost
 

@@ -39,6 +39,11 @@ Near 95%, the copies then kept a link alive that could carry no play, in 2 seeds
 
 A second reader found that this cut every link if all were that bad: [`all-links-cut`](bug-all-links-cut.md). The first reproduction, with real servers and 70% loss, paused for 199 ms. One server that lost 80% to 100% paused its players for under 1 s in the node's test cluster, and 300 seeds of `--faults lossy --then-crash` held.
 
+Each of those four rules has a test that fails without it: one in `loss.rs`, and the last three of `lossy_links.rs`.
+
+Seed 2579 of `--faults lossy --story within` trips the simulator's limit on flapping, but not for the loss. A lone player falls silent and complains every 2 s, from before the fault, and moves its shard each time.
+[The damping](../docs/overload.md#a-worker-that-fails-alone) allows the first few such moves on purpose, and the referee counts them all against one fault.
+
 ## Cost
 
 Three more flags in each datagram between servers, which sometimes take one more byte, and a few more heartbeats while a link is lossy.

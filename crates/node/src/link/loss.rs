@@ -75,3 +75,20 @@ impl Loss {
         self.run = if gap == 0 { self.run.saturating_add(1) } else { 1 };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(gaps: &[u8]) -> Loss {
+        let mut loss = Loss::default();
+        gaps.iter().for_each(|gap| loss.note(*gap));
+        loss
+    }
+
+    #[test]
+    fn long_gaps_in_a_row_are_heavy_loss_at_once_and_one_outage_is_not() {
+        assert!(after(&[0, 12, 12]).is_heavy);
+        assert!(!after(&[0, 200, 0, 200]).is_heavy);
+    }
+}

@@ -5,8 +5,11 @@ use std::cell::RefCell;
 use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
 use surefoot_node::admin::Request;
+use surefoot_node::counters::Suspicion;
+use surefoot_node::map::{Claim, Placement, Proposal};
 use surefoot_node::settings::Settings;
 use surefoot_node::status::Condition;
+use surefoot_wire::{Epoch, ShardId};
 
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports};
@@ -289,5 +292,84 @@ fn loss_by_chance_slows_nobody_down() {
             let mut workers = cluster.servers.iter().flat_map(|it| &it.worker);
             assert!(workers.all(|it| it.load().level == 0), "seed {seed}, {percent}%");
         }
+    }
+}
+
+/// Half of the datagrams are lost, and a few of the rest are overtaken, so most wait behind a gap.
+#[test]
+fn a_wait_for_a_gap_to_fill_is_not_taken_for_a_queue() {
+    for seed in 0..5 {
+        let (mut cluster, mut rng) = (warmed_up(), Rng::new(seed));
+        let (fault, mut held) = (lose(seed + 5, 80, |_, _| true), Vec::new());
+        for pass in 0..10 * SECOND {
+            fault(&mut cluster);
+            let late = cluster.to_peers.extract_if(.., |_| rng.between(0, 99) < 20).collect();
+            cluster.to_peers.extend(std::mem::replace(&mut held, late));
+            cluster.run(1);
+            let mut workers = cluster.servers.iter().flat_map(|it| &it.worker);
+            assert!(workers.all(|it| it.load().level == 0), "seed {seed}, pass {pass}");
+        }
+    }
+}
+
+/// The copies would bring an echo in time, and so keep the follower.
+#[test]
+fn one_link_that_loses_nine_packets_in_ten_is_taken_for_cut() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::<4>::new(Settings::default());
+        cluster.run(200);
+        let [leader, _, follower] = members(&cluster);
+        let fault = |percent| lose(seed, percent, move |from, to| (from, to) == (follower, leader));
+        // The loss sets in gently, so that there are copies before it could silence the link.
+        longest_pause(&mut cluster, SECOND, fault(50));
+        longest_pause(&mut cluster, 2 * SECOND, fault(92));
+        let suspicions = cluster.servers[leader].worker.as_ref().unwrap().counters().suspicions;
+        assert!(suspicions[Suspicion::Silent] > 0, "seed {seed}");
+    }
+}
+
+/// Any other claim is left alone for 1.2 s.
+#[test]
+fn the_claim_of_a_server_that_loses_its_packets_is_displaced_at_once() {
+    for seed in 0..10 {
+        let mut cluster = warmed_up();
+        let lossy = members(&cluster)[2];
+        let fault = lose(seed, 60, |from, to| from == lossy || to == lossy);
+        longest_pause(&mut cluster, 3 * SECOND, &fault);
+        assert_eq!(losing(&cluster), [lossy]);
+        let (expected, placement) = cluster.placement.clone();
+        let active = placement.active.as_ref().unwrap();
+        let by = active.members().find(|it| usize::from(it.worker.server.0) == lossy).unwrap();
+        let claim = Some(Claim { epoch: Epoch(active.epoch.0 + 1), by });
+        let placement = Placement { claim, ..placement };
+        cluster.land(Proposal { shard: ShardId(0), expected, placement });
+        cluster.proposes_in_vain[lossy] = true;
+        longest_pause(&mut cluster, SECOND, &fault);
+        assert_ne!(cluster.leader(), lossy, "seed {seed}");
+    }
+}
+
+/// A sole follower must copy the shard to a spare server before it can lead. One of the two spares
+/// is behind a link that loses half of its datagrams, and all of the large ones.
+#[test]
+fn a_candidate_does_not_wait_for_a_snapshot_to_cross_a_lossy_link() {
+    for (seed, nth_spare) in (0..5).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let mut cluster = Cluster::<4>::new(Settings { followers: 1, ..Settings::default() });
+        cluster.players.extend((2..60).map(|number| Player::new(cluster.now, number)));
+        cluster.run(200);
+        let active = |it: &Cluster<4>| it.placement.1.active.clone().unwrap();
+        let (leader, heir) = (cluster.leader(), active(&cluster).followers[0]);
+        let follower = usize::from(heir.worker.server.0);
+        let spare = (0..4).filter(|it| ![leader, follower].contains(it)).nth(nth_spare).unwrap();
+        let noise = lose(seed, 50, |from, to| (from, to) == (follower, spare));
+        let fault = |cluster: &mut Cluster<4>| {
+            noise(cluster);
+            cluster.to_peers.retain(|it| it.to != ports(spare).peers || it.bytes.len() < 600);
+        };
+        longest_pause(&mut cluster, 8 * SECOND, fault);
+        cluster.servers[leader].worker = None;
+        let pause = longest_pause(&mut cluster, 3 * SECOND, fault);
+        assert_eq!(active(&cluster).leader, heir);
+        assert!(pause < 70, "a pause of {pause} passes with seed {seed} and spare {spare}");
     }
 }
