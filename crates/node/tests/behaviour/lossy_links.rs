@@ -1,6 +1,7 @@
 //! Links between servers that lose many of their packets, but not all.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
@@ -258,25 +259,24 @@ fn the_only_link_between_two_servers_is_not_taken_for_cut_for_its_losses() {
     }
 }
 
-/// Each server may send its peers this share of the datagrams that the leader needs.
+/// Each link may carry this share of the datagrams that the leader needs for one follower.
 #[test]
 fn a_policer_of_packets_between_servers_pauses_nobody_for_long() {
     for percent in [75, 50] {
         let mut cluster = warmed_up();
-        let (leader, mut needed) = (ports(cluster.leader()).players, 0);
+        let (follower, mut needed) = (ports(members(&cluster)[1]).peers, 0);
         for _ in 0..SECOND {
             cluster.run(1);
-            needed += cluster.to_peers.iter().filter(|it| it.from == leader).count() as u32;
+            needed += cluster.to_peers.iter().filter(|it| it.to == follower).count() as u32;
         }
-        let (price, credit) = (100 * SECOND, RefCell::new([0; SERVERS]));
+        let (price, credits) = (100 * SECOND, RefCell::new(BTreeMap::new()));
         let pause = longest_pause(&mut cluster, 20 * SECOND, |cluster| {
-            for (server, credit) in credit.borrow_mut().iter_mut().enumerate() {
-                *credit = (*credit + needed * percent).min(10 * price);
-                cluster.to_peers.retain(|it| {
-                    it.from != ports(server).players
-                        || credit.checked_sub(price).map(|left| *credit = left).is_some()
-                });
-            }
+            let mut credits = credits.borrow_mut();
+            credits.values_mut().for_each(|it| *it = (5 * price).min(*it + needed * percent));
+            cluster.to_peers.retain(|it| {
+                let credit = credits.entry((it.from, it.to)).or_insert(price);
+                credit.checked_sub(price).map(|left| *credit = left).is_some()
+            });
         });
         assert!(pause <= 2 * SECOND, "a pause of {pause} passes at {percent}%");
     }
