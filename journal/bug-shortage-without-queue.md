@@ -29,6 +29,7 @@ The copies themselves are the experiment (`node/src/link/policing.rs`). They hav
 - A policed link gets no copies, but for one datagram in 16, which keeps the count going.
 - If a worker has such a link, and over two thirds of its traffic is on links that are policed or lose, it is short of network. Loss then raises its level as a long queue does, and it does not step aside.
 - From a count of 8, the link is no witness against either end. Without that, a leader with thin links stepped aside before the proof.
+- A worker that has slowed down as far as it can, and still loses a second later, is [ejected](../docs/overload.md#a-worker-that-fails-alone) if the fleet is calm. Without that, a single server with 15% of its need kept shards that it could not protect, in 9 seeds of 300.
 
 To send more and less in turn, and compare what arrives, was not built. One worker of many moves a server's total too little, and each trial would pause the players of a link that is merely noisy.
 
@@ -48,7 +49,7 @@ The lab's `throttle-out-75` was run once with each build, with that nftables rul
 
 ## Cost
 
-Three more flags in each datagram between servers, which often take one more byte: peer protocol 15. A single server behind a policer now slows its players down, as it does behind a queue, where it used to step aside.
+Three more flags in each datagram between servers, which often take one more byte: peer protocol 15. A single server behind a policer now slows its players down before it steps aside, as it does behind a queue.
 
 ## Limits
 

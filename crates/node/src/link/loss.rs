@@ -88,7 +88,7 @@ mod tests {
 
     #[test]
     fn long_gaps_in_a_row_are_heavy_loss_at_once_and_one_outage_is_not() {
-        assert!(after(&[0, 12, 12]).is_heavy);
-        assert!(!after(&[0, 200, 0, 200]).is_heavy);
+        assert!(after(&[0, 0, 12, 12]).is_heavy);
+        assert!(!after(&[0, 0, 200, 0, 200]).is_heavy);
     }
 }

@@ -262,7 +262,7 @@ fn the_only_link_between_two_servers_is_not_taken_for_cut_for_its_losses() {
 /// Each link may carry this share of the datagrams that the leader needs for one follower.
 #[test]
 fn a_policer_of_packets_between_servers_pauses_nobody_for_long() {
-    for percent in [75, 50] {
+    for percent in [75, 50, 30] {
         let mut cluster = warmed_up();
         let (follower, mut needed) = (ports(members(&cluster)[1]).peers, 0);
         for _ in 0..SECOND {
