@@ -29,6 +29,14 @@ The kernel consults the filter at a worker's system calls. The game cannot start
 A second reader looked for a lawful call that the filter traps, and found none. No thread that has it, or inherits it, exits or starts a program: a watchdog starts before the filter, and `up` runs no game.
 An orderly stop and restart of a library game passed, as did a view server's fresh starts. `cargo xtask cost` starts no server. The container image was not run.
 
+## Where seccomp is refused
+
+The server used to log an error there, as under an emulator, and run without the filter. One player could then end one server after another.
+`serve` and `view` now try the filter first, and refuse to start without it. Defining `_exit` in the program itself was not built: it would miss a raw system call.
+
+The test is `where_seccomp_is_refused_the_game_is_run_only_if_the_operator_insists`, which refuses the call with a filter of its own.
+The cost is that such a machine runs no server, unless it is given `--seccomp-optional`, which is for development and brings the bug back.
+
 ## What is left
 
-Where seccomp is refused, as under an emulator, the server logs an error and runs without the filter. The kernel's own SIGKILL, as when memory runs out, is a crash that names nobody.
+The kernel's own SIGKILL, as when memory runs out, is a crash that names nobody.

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use surefoot_game::SessionId;
 use surefoot_node::incident::{Call, Cause};
 use surefoot_server::AdminClient;
@@ -66,6 +67,34 @@ fn a_step_that_ends_the_process_without_a_signal_costs_one_server() {
     });
     // A server that starts afresh does not end, so the count alone could miss an endless round.
     wait_until("it is quarantined", || rig.admin(0).quarantine().is_ok_and(|it| it.len() == 1));
+}
+
+/// From now on, this thread and the processes that it starts find no seccomp, as under an emulator.
+fn refuse_seccomp() {
+    let (calls, arch) = ([(libc::SYS_seccomp, Vec::new())], std::env::consts::ARCH);
+    let (allow, refuse) = (SeccompAction::Allow, SeccompAction::Errno(libc::ENOSYS as u32));
+    let filter = SeccompFilter::new(calls.into(), allow, refuse, arch.try_into().unwrap());
+    seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+}
+
+#[test]
+fn where_seccomp_is_refused_the_game_is_run_only_if_the_operator_insists() {
+    let rig = Rig::new(1);
+    let log = || fs::read_to_string(rig.file("log")).unwrap();
+    let start = |command: &mut Command| {
+        Running(command.stderr(File::create(rig.file("log")).unwrap()).spawn().unwrap())
+    };
+    let check = || {
+        refuse_seccomp();
+        for mut command in [rig.serve(0), view_of(rig.program, &rig, 0, &rig.secrets.views[0])] {
+            let mut refused = start(&mut command);
+            wait_until("it refuses to start", || refused.0.try_wait().unwrap().is_some());
+            assert!(log().contains("seccomp is refused"), "{}", log());
+        }
+        let _allowed = start(rig.serve(0).env("SUREFOOT_SECCOMP_OPTIONAL", "true"));
+        wait_until("it serves", || log().contains("serving") && log().contains("could spread"));
+    };
+    std::thread::scope(|scope| scope.spawn(check).join().unwrap());
 }
 
 #[test]
@@ -356,6 +385,28 @@ fn one_players_commands_that_hang_the_parser_do_not_hold_up_anothers() {
     wait_until("one is refused, so the others wait", || refused() > 0);
     order(&admin, 2, 2).unwrap();
     assert!(refused() < LOOPS - 2, "it has waited for {} of them", refused());
+}
+
+#[test]
+#[should_panic(expected = "looping-commands")]
+fn several_players_commands_that_hang_the_parser_do_not_hold_up_anothers() {
+    const LOOPS: usize = 12;
+    let mut rig = brittle(4);
+    order(&rig.admin(0), 0, CRASHES_PARSER).unwrap_err();
+    wait_until("it has ended a server", || supervise(&mut rig) > 0);
+    let admin = rig.admin(1);
+    wait_until("another has the report, and takes other commands", || {
+        has_report(&admin) && order(&admin, 2, 1).is_ok()
+    });
+    let loops: [_; LOOPS] = std::array::from_fn(|nth| {
+        let admin = admin.clone();
+        std::thread::spawn(move || order(&admin, 100 + nth as u64, LOOPS_PARSER))
+    });
+    let refused = || loops.iter().filter(|it| it.is_finished()).count();
+    wait_until("one is refused, so the others wait", || refused() > 0);
+    let is_taken = order(&admin, 2, 2).is_ok();
+    let waited_for = refused();
+    assert!(is_taken && waited_for < LOOPS / 2, "looping-commands: it waited for {waited_for}");
 }
 
 #[test]

@@ -23,6 +23,7 @@ use self::remote::Remote;
 use crate::api::{IssuedToken, Release, TokenRequest};
 use crate::parser;
 use crate::serve::PlayersLeftBehind;
+use crate::serve::process::Seccomp;
 use crate::{Config, Secrets, Served, build, relay, serve, view};
 
 /// Runs the authoritative movement of every player in one world, and keeps it through crashes.
@@ -181,6 +182,8 @@ struct Serve {
     /// Override any key, such as node.saved=disk
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    #[command(flatten)]
+    seccomp: Seccomp,
     /// Stop in good order when the thread that started this process ends
     #[arg(long)]
     stop_with_parent: bool,
@@ -272,6 +275,7 @@ impl Serve {
         if self.stop_with_parent {
             set_parent_process_death_signal(Some(Signal::TERM))?;
         }
+        self.seccomp.check()?;
         let short_forms = [
             self.id.map(|id| format!("id={id}")),
             self.data.map(|data| format!("data={data:?}")),

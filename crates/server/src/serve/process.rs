@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use surefoot_net::thread::{allowed_cores, pin_to_cores, unpin};
+use surefoot_net::thread::{allowed_cores, pin_to_cores, trap_exits, unpin};
 use surefoot_node::guard::Guard;
 use tokio::runtime::{Builder, Runtime};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -31,6 +31,30 @@ thread_local! {
     static GUARD: OnceCell<Arc<Guard>> = const { OnceCell::new() };
     /// Whether this thread is inside [`catch_panic`].
     static IS_CATCHING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For a process that runs the game's code on what players send.
+#[derive(clap::Args)]
+pub struct Seccomp {
+    /// Start even where seccomp is refused, as under an emulator. Not for production
+    #[arg(long, env = "SUREFOOT_SECCOMP_OPTIONAL")]
+    seccomp_optional: bool,
+}
+
+impl Seccomp {
+    /// Fails unless a thread of this process can have the filter that makes `_exit` a crash.
+    pub fn check(&self) -> Result<()> {
+        if self.seccomp_optional {
+            return Ok(());
+        }
+        // A filter cannot be taken off again, so a thread of its own tries it.
+        let trial = std::thread::Builder::new().name("seccomp".into()).spawn(trap_exits)?;
+        trial.join().expect("setting a filter does not panic").context(
+            "seccomp is refused here. Without it, one player on whom the game's code calls `_exit` \
+             could end every server. Allow the system call `seccomp`, or for development set \
+             SUREFOOT_SECCOMP_OPTIONAL=true",
+        )
+    }
 }
 
 /// Lines are written by a thread of their own, and dropped if it falls far behind, so that a full
