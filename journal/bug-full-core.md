@@ -1,6 +1,6 @@
 # `full-core`
 
-Open. Five players whose steps take just under 2 ms fill a worker's core, and its other players get their replies after more than 20 ms.
+Partly mended. Players whose steps take just under 2 ms now take turns. If they send several inputs in each packet, their worker's other players still get replies after more than 20 ms.
 
 ## How it showed
 
@@ -10,18 +10,40 @@ It is what [`slow-step`](bug-slow-step.md) left. With five steps of 1.9 ms in ev
 
 Each of those steps is within its allowance, so it counts as load. Long calls may take 20 ms of a pass, and a reply waits for three passes: the one in which its input arrives, the one that steps it, and the one that hears of its commit.
 
-## The attempt
+## The first attempt
 
 Long calls were given 4 ms of a pass, and no step beyond that. The neighbour was then on time, but the costly players no longer kept up with the clock, and nor did the honest players of a costly game after a takeover.
 One of ten slow players was not quarantined in time either. Three tests failed, so it was undone: an input that finds no time is dropped until its client sends it again, and the first in the queue take the whole budget.
 
 A lower allowance only raises the number of players that it takes, and would quarantine honest ones.
 
+## Fix
+
+Once long calls have taken 1.5 ms of a pass, the packets of players whose last step was long are kept, unopened, for the next passes (`crates/node/src/worker/turns.rs`). Those follow without a sleep.
+Cheap inputs, acks and replies go in between. A packet that has waited 20 ms is handled at once, so a worker that is short of CPU still shows that to its controller.
+
+With real servers, and players whose steps take 1 ms on one worker, a cheap neighbour waited as follows. Each build ran twice, in turn, for 500 inputs, on four shared cores.
+
+| Costly players | Build | Median, ms | 99th percentile, ms | Late |
+| --- | --- | --- | --- | --- |
+| 9 | Before | 9.8, 10.0 | 19.7, 20.0 | 1, 8 |
+| 9 | After | 6.6, 5.6 | 8.0, 7.5 | 0, 0 |
+| 10, which is more than a core | Before | 96, 91 | 158, 132 | all |
+| 10 | After | 96, 85 | 154, 151 | nearly all |
+
 ## Tests
 
-In `crates/node/tests/behaviour/slow_steps.rs`, on clocks that move by hand. `players_who_fill_a_core_within_their_allowance_make_no_neighbour_late` is expected to fail.
-`players_who_fill_a_core_within_their_allowance_cost_nobody_an_input_even_in_a_crash` passes: everybody keeps up, and nobody is quarantined or given a filler.
+In `crates/node/tests/behaviour/slow_steps.rs`, on clocks that move by hand. In `players_who_fill_a_core_within_their_allowance_make_no_neighbour_late`, the wait fell from 29.0 to 6.2 ms.
+That test used to make one pass for each tick, in which no worker could both keep up and be on time. Its passes now follow each other as a server's do, and it also checks that everybody keeps up.
+`players_who_fill_a_core_within_their_allowance_cost_nobody_an_input_even_in_a_crash` is unchanged.
+
+`players_who_fill_a_core_with_several_inputs_in_each_packet_make_no_neighbour_late` is expected to fail. Its wait fell from 42 to 30 ms.
+
+## Cost
+
+A costly player's input can wait 20 ms longer, and a costly game makes more and shorter passes.
 
 ## What is left
 
-All of it. A worker would have to keep costly players' inputs, and step them in turn, a few in each pass. That has not been tried.
+A turn is a whole packet. A worker would have to keep opened inputs too, across goodbyes, new logins and stalls, and answer later packets as if those had been stepped. That has not been built.
+Steps that need more than the core make everybody late, as any shortage of CPU does.

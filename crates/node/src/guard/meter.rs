@@ -23,6 +23,8 @@ const MOST_EXCESS: Duration = Duration::from_millis(100);
 const MOST_CHARGED: Duration = Duration::from_millis(20);
 /// Long calls may take this much of a pass. Heartbeats leave only at its end.
 const PASS_BUDGET: Duration = Duration::from_millis(20);
+/// After long calls have taken this much of a pass, costly players' packets wait for the next.
+const TURN: Duration = Duration::from_micros(1_500);
 /// Beyond the budget each session still gets so many steps, or the first in the queue would get all.
 const LEAST_STEPS_IN_PASS: u32 = 2;
 /// A takeover should have about this much to repeat for one session, at most.
@@ -59,6 +61,7 @@ struct Account {
     unlogged: Duration,
     pass_took: Duration,
     steps_in_pass: u32,
+    was_last_step_long: bool,
 }
 
 /// The clocks at the start of a call. The costlier one is read only for a session with an account.
@@ -105,6 +108,9 @@ impl Meter {
         self.pass_took += took;
         account.pass_took += took;
         account.steps_in_pass += u32::from(is_step);
+        if is_step {
+            account.was_last_step_long = took >= LONG_CALL;
+        }
         account.unlogged += took * u32::from(is_step);
         let Some(before) = start.spent else { return Ok(()) };
         let spent = match took >= LONG_CALL {
@@ -147,6 +153,14 @@ impl Meter {
 
     pub fn is_over_budget(&self) -> bool {
         self.pass_took >= PASS_BUDGET
+    }
+
+    pub fn is_turn_over(&self) -> bool {
+        self.pass_took >= TURN
+    }
+
+    pub fn is_costly(&self, session: SessionId) -> bool {
+        self.accounts.get(&session).is_some_and(|it| it.was_last_step_long)
     }
 
     /// Whether the session may step in a pass that is over its budget.

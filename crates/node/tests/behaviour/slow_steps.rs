@@ -1,6 +1,7 @@
 //! Steps that return, but take long: who is quarantined for that, and who never is.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surefoot_client::{Ending, Status};
@@ -179,18 +180,45 @@ fn players_who_fill_a_core_within_their_allowance_cost_nobody_an_input_even_in_a
     assert_eq!([Count::Quarantines, Count::Fillers].map(|it| cluster.count(it)), [0, 0]);
 }
 
+/// Plays for 3 s, in which each pass follows the last at once, as in a server's own loop. Returns
+/// the longest that a cheap player has waited for a reply, once the costly ones are known.
+fn neighbours_longest_wait(cluster: &mut Cluster) -> Duration {
+    const NEIGHBOUR: usize = PLAYERS - 1;
+    // A loop sleeps for this long after a pass that had little to do.
+    const SHORTEST_PASS: Duration = Duration::from_micros(500);
+    let before = Vec::from_iter((0..PLAYERS).map(|it| cluster.confirmed(it).unwrap()));
+    let (began, mut took, mut longest) = (cluster.now, PASS, Duration::ZERO);
+    let mut made = BTreeMap::new();
+    while cluster.now - began < 300 * PASS {
+        let wall = WALL.get();
+        cluster.servers.iter().flat_map(|it| &it.worker).for_each(|it| it.guard().time_calls());
+        cluster.run_spaced(1, took);
+        took = (WALL.get() - wall).max(SHORTEST_PASS);
+        let (tick, _) = cluster.players[NEIGHBOUR].client.predicted().unwrap();
+        // An input that was made in a pass may have waited for all of it.
+        made.entry(tick).or_insert(cluster.now);
+        for (_, at) in made.extract_if(..=cluster.confirmed(NEIGHBOUR).unwrap(), |_, _| true) {
+            if at - began > 100 * PASS {
+                longest = longest.max((cluster.now + took) - at);
+            }
+        }
+    }
+    assert!((0..PLAYERS).all(|it| cluster.confirmed(it).unwrap() >= before[it] + 290));
+    assert_eq!([Count::Quarantines, Count::Fillers].map(|it| cluster.count(it)), [0, 0]);
+    longest
+}
+
+#[test]
+fn players_who_fill_a_core_within_their_allowance_make_no_neighbour_late() {
+    let waited = neighbours_longest_wait(&mut with_a_full_core());
+    assert!(waited <= Duration::from_millis(20), "it waited {waited:?} for steps");
+}
+
 #[test]
 #[should_panic(expected = "full-core")]
-fn players_who_fill_a_core_within_their_allowance_make_no_neighbour_late() {
-    const NEIGHBOUR: usize = PLAYERS - 1;
+fn players_who_fill_a_core_with_several_inputs_in_each_packet_make_no_neighbour_late() {
     let mut cluster = with_a_full_core();
-    for _ in 0..20 {
-        let (tick, _) = cluster.players[NEIGHBOUR].client.predicted().unwrap();
-        let sent_at = WALL.get();
-        while cluster.confirmed(NEIGHBOUR).unwrap() < tick {
-            run(&mut cluster, 1);
-        }
-        let waited = WALL.get() - sent_at;
-        assert!(waited <= Duration::from_millis(20), "full-core: it waited {waited:?} for steps");
-    }
+    cluster.players[..5].iter_mut().for_each(|it| it.client.set_send_rate(25));
+    let waited = neighbours_longest_wait(&mut cluster);
+    assert!(waited <= Duration::from_millis(20), "full-core: it waited {waited:?} for steps");
 }
