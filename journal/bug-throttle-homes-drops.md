@@ -1,6 +1,6 @@
 # Across a throttle, players on poor links lost a few inputs
 
-Partly mended. Three causes are gone, but one run in six with many mobile players still drops some inputs across a throttle of CPU.
+Partly mended. Four causes are gone. A slowed player can still lose a few inputs, if its link loses two packets in a row just before it fails for over half a second.
 
 ## How it showed
 
@@ -25,10 +25,28 @@ The lab used to excuse what a burst cost a player who had not felt the throttle.
 
 None in bytes. An input of over about 65 bytes does not fit into a Probe.
 
+## The trace
+
+With 3,000 players, most of them mobile, and 75% of the CPU, one run of six had dropped 63 inputs. Four more such runs dropped none.
+So the links were made worse: 12% loss, and more stalls and new ports. One run then dropped none, and two dropped 515 and 34 while a compiler shared their cores. Every packet of those players was traced, and ten cases were read.
+
+| Cases | What happened | Whose fault |
+| --- | --- | --- |
+| 6 | The client had no state for 2.35 s, and so could make no more inputs. Each had a new port, and a stall or long bursts. In the two with a trace of both ways, the owner sent challenge after challenge, and the link lost those or their answers | The link's, in those two. The lab excuses no input that was not made |
+| 1 | The link delivered nothing for 530 ms | The link's |
+| 2 | An Input arrived in time, just behind a Probe, and was dropped as a replay. The Probe had room only for older inputs. Then the link stalled for a second | Ours. Mended |
+| 1 | A slowed client's packet arrived after a short burst, and left out what the burst had taken. Then the link stalled | Ours. Open |
+
+One of the overtaken Inputs is from the same links on a simulated clock, with no throttle.
+
+The owner now steps the inputs of an Input that only Probes have overtaken, and heeds nothing else in it. A replay gains nothing: it is opened once, is no sign of life, and gets no answer.
+The test is `inputs_that_did_not_fit_into_the_probe_that_overtook_them_are_still_applied`.
+
 ## What is left
 
-`throttle-in-homes` and `throttle-out-homes` dropped nothing in five runs each. With 3,000 players, most of them mobile, and 75% of the CPU, one run of six dropped 63 inputs. Before the fixes, three of four dropped from 8 to 327.
-That run was not traced, so it may be what the lab used to excuse. `players_on_mobile_links_lose_no_input_across_a_throttle`, in `testing/end-to-end/server/poor_links.rs`, is that trial, and says so when the bug does not show.
+A slowed client sends an input twice where it would send it four times, unless its link is known to lose bursts. More copies would [feed a shortage of network](bug-slowing-down-adds-bytes.md), and the client is not told which kind it meets.
+The node's `a_short_burst_just_before_a_link_fails_costs_no_more_inputs_in_a_throttle` is expected to fail, and loses 12 inputs in every run.
+`players_on_mobile_links_lose_no_input_across_a_throttle`, in `testing/end-to-end/server/poor_links.rs`, is the trial with real processes, and says so when the bug does not show.
 
 ## The attack
 

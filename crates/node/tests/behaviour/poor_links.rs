@@ -42,3 +42,62 @@ fn inputs_that_a_probe_has_overtaken_are_still_applied() {
     }
     assert!(cluster.confirmed(0) > before);
 }
+
+#[test]
+fn inputs_that_did_not_fit_into_the_probe_that_overtook_them_are_still_applied() {
+    let mut cluster = Cluster::playing();
+    let (player, owner) = (cluster.players[0].address, ports(cluster.leader()));
+    let is_probe = |it: &Datagram| Kind::of(&it.bytes) == Ok(Kind::Probe);
+    // It hears nothing, so its unconfirmed inputs outgrow a probe, although the owner has them all.
+    cluster.players[0].held = Some(Vec::new());
+    for nth in 0..40 {
+        cluster.players[0].input = Some([nth, !nth, 3 * nth]);
+        cluster.from_players.retain(|it| it.from != player || it.to == owner.players);
+        cluster.run(1);
+    }
+    // Jitter holds its next Input up until a probe has passed.
+    let mut held = Vec::new();
+    while held.iter().all(is_probe) || !held.last().is_some_and(is_probe) {
+        let its_own = cluster.from_players.extract_if(.., |it| it.from == player);
+        held.extend(its_own.filter(|it| it.to == owner.players));
+        cluster.run(1);
+    }
+    cluster.from_players.retain(|it| it.from != player);
+    cluster.from_players.extend(held.into_iter().rev());
+    // Then its link fails. The other player's inputs are lost too, so as not to be counted.
+    cluster.from_players.retain(|it| it.from == player);
+    let before = cluster.count(Count::Inputs);
+    cluster.run(1);
+    assert!(cluster.count(Count::Inputs) > before);
+}
+
+/// Two of a player's packets are lost, the third gets through, and then its link fails. Returns how
+/// many of the inputs that it had made by then were not applied.
+fn lost_to_a_short_burst(is_throttled: bool) -> u64 {
+    let mut cluster = Cluster::playing();
+    // A new link is expected to lose bursts, and this one is to have lost none.
+    (0..6).for_each(|_| cluster.run(100));
+    cluster.servers.iter_mut().for_each(|it| it.pass.backlogged = is_throttled);
+    cluster.run(60);
+    let player = cluster.players[0].address;
+    let mut next_packet = |is_lost: bool| {
+        cluster.from_players.retain(|it| it.from == player);
+        while cluster.from_players.is_empty() {
+            cluster.run(1);
+            cluster.from_players.retain(|it| it.from == player);
+        }
+        let (newest, _) = cluster.players[0].client.predicted().unwrap();
+        cluster.from_players.retain(|_| !is_lost);
+        cluster.run(1);
+        (newest, cluster.count(Count::Inputs))
+    };
+    let [before, .., after] = [false, true, true, false].map(&mut next_packet);
+    after.0.since(before.0) - (after.1 - before.1)
+}
+
+#[test]
+#[should_panic(expected = "throttle-homes-drops")]
+fn a_short_burst_just_before_a_link_fails_costs_no_more_inputs_in_a_throttle() {
+    assert_eq!(lost_to_a_short_burst(false), 0);
+    assert_eq!(lost_to_a_short_burst(true), 0, "throttle-homes-drops");
+}
