@@ -31,4 +31,4 @@ A request for many players can take longer than 10 s to fail. Its client has to 
 An answer that is cut short is asked for again in full, and its pieces count again. So a link that cuts every long answer keeps a request going until its client gives up.
 The reproduction of [`large-page`](bug-large-page.md) is still right.
 
-By a second reading, no list of refusals can count as progress, so a shard without a leader still fails a request after 10 s. The way to the other server does not count, so an import that takes 10 s to get there still fails. For the largest, that needs a link of under 7 Mbit/s.
+By a second reading, no list of refusals can count as progress, so a shard without a leader still fails a request after 10 s. The way to the other server does not count, so an import that took 10 s to get there still failed: see [`slow-upload`](bug-slow-upload.md).

@@ -242,7 +242,10 @@ impl AdminClient {
 
     /// Restores up to [`MAX_BULK`] exported players.
     pub fn import(&self, players: &[Player], restore: Restore) -> Result<Imported, AdminError> {
-        let finish = |it: RequestBuilder| it.query(&restore).json(players);
+        // The server may have to pass the players on, over a slow link.
+        let bytes = serde_json::to_vec(players).map_or(0, |it| it.len());
+        let patience = self.command_patience + crate::route::SLOWEST_BYTE * bytes as u32;
+        let finish = |it: RequestBuilder| it.query(&restore).json(players).timeout(patience);
         Ok(self.send(Method::POST, "/v1/import", finish)?.json()?)
     }
 

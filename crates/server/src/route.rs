@@ -25,6 +25,8 @@ pub const PROGRESS: u8 = 0;
 pub const LEADERS_PATH: &str = "/internal/v1/leaders";
 /// Several failovers long.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+/// What a byte takes on a link of 1 Mbit/s. Nothing tells how far requests have got on their way.
+pub const SLOWEST_BYTE: Duration = Duration::from_micros(8);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 const ASK_FOR_LEADERS_EVERY: Duration = Duration::from_millis(500);
 
@@ -72,7 +74,9 @@ impl Hub {
 
     /// Counts [`PATIENCE`] from the last request that was answered, since large players come slowly.
     pub async fn ask_while_answered(&self, requests: &[Request]) -> Vec<Response> {
-        self.keep_asking(requests, &Deadline::new(PATIENCE, PATIENCE)).await
+        let bytes = postcard::experimental::serialized_size(requests).unwrap_or(0);
+        let on_their_way = SLOWEST_BYTE * bytes as u32;
+        self.keep_asking(requests, &Deadline::new(PATIENCE + on_their_way, PATIENCE)).await
     }
 
     async fn keep_asking(&self, requests: &[Request], deadline: &Deadline) -> Vec<Response> {

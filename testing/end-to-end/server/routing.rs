@@ -52,6 +52,11 @@ fn is_unavailable<T>(answer: &Result<T, AdminError>) -> bool {
 
 /// Returns another address for `service`, at which each connection brings 12 Mbit/s from it.
 fn slow_link_to(service: SocketAddr) -> SocketAddr {
+    link_to(service, Duration::ZERO, Duration::from_secs(8) / 12_000_000)
+}
+
+/// Returns another address for `service`, at which each byte takes so long on its way `there` or `back`.
+fn link_to(service: SocketAddr, there: Duration, back: Duration) -> SocketAddr {
     let pump = |mut from: TcpStream, mut to: TcpStream, each_byte: Duration| -> io::Result<()> {
         to.set_nodelay(true)?;
         let mut bytes = [0; 16_384];
@@ -67,8 +72,8 @@ fn slow_link_to(service: SocketAddr) -> SocketAddr {
         for near in listener.incoming().flatten() {
             let Ok(far) = TcpStream::connect(service) else { continue };
             let (from, to) = (near.try_clone().unwrap(), far.try_clone().unwrap());
-            thread::spawn(move || pump(from, to, Duration::ZERO));
-            thread::spawn(move || pump(far, near, Duration::from_secs(8) / 12_000_000));
+            thread::spawn(move || pump(from, to, there));
+            thread::spawn(move || pump(far, near, back));
         }
     });
     address
@@ -90,6 +95,31 @@ fn a_read_that_keeps_the_link_between_two_servers_busy_for_over_ten_seconds_is_a
         config.admin.advertise = Some(slow_link_to(config.admin.bind));
     }
     reads_large_players_at_either_server(rig);
+}
+
+/// The players are in one shard, and have 3.2 MB between them. The link takes 2 Mbit/s.
+#[test]
+fn an_import_that_takes_over_ten_seconds_to_reach_its_leader_is_saved() {
+    let mut rig = Rig::new(2);
+    for config in &mut rig.configs {
+        let link = link_to(config.admin.bind, Duration::from_micros(4), Duration::ZERO);
+        config.admin.advertise = Some(link);
+    }
+    rig.start_all();
+    let admin = rig.admin(0);
+    admin.accept_loss(AcceptLoss::All { after: Era(0) }).unwrap();
+    admin.send_command(SessionId(0), &teleport("exist", 0.0)).unwrap();
+    let small = admin.players(&[SessionId(0)]).unwrap().remove(0);
+
+    let cluster = admin.cluster().unwrap();
+    let sessions = (1..).map(SessionId).filter(|it| cluster.shard_of(*it).0 == 0);
+    let large = Vec::from_iter(sessions.take(44).map(|session| {
+        let pending = (0..MAX_PENDING_COMMANDS).map(|key| (key as u128, [1; _])).collect();
+        let commands = Some(CommandLog { pending, ..CommandLog::default() }.into());
+        api::Player { session, commands, ..small.clone() }
+    }));
+    let other = rig.admin(1 - rig.owner(large[0].session));
+    assert_eq!(other.import(&large, Restore { after: None }).unwrap().saved as usize, large.len());
 }
 
 /// The players are in one shard, and have 26 MB between them.

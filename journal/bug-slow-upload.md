@@ -1,0 +1,23 @@
+# `slow-upload`: an import that needed over 10 s to reach its leader failed
+
+Mended. A request is given the time that its bytes take at 1 Mbit/s, on top of its 10 s.
+
+## How it showed
+
+It is what [`long-read`](bug-long-read.md#the-attack) left. An import of 3.2 MB, which a server had to pass on over a link of 2 Mbit/s, got a 503.
+
+## Cause
+
+Only answers counted as progress, and none can come before the whole request has arrived.
+
+## Fix
+
+The server and `AdminClient::import` both add that time. Counting the bytes that a socket takes would not do: it takes megabytes at once, and again at each repeat.
+
+## Tests
+
+`an_import_that_takes_over_ten_seconds_to_reach_its_leader_is_saved`, in `testing/end-to-end/server/routing.rs`.
+
+## Cost
+
+The largest import takes about 75 s to fail if its shard has no leader, and `restore` waits over two minutes for a frozen server before it tries the next.
