@@ -106,7 +106,11 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`blind-pair`](bug-blind-pair.md) | Mended |
 | [`carried-crowded-out`](bug-carried-crowded-out.md) | Mended |
 | [`deposed-receipt`](bug-deposed-receipt.md) | Mended |
-| [`full-core`](bug-full-core.md) | Open |
+| [`full-core`](bug-full-core.md) | Partly mended |
+| [`looping-commands`](bug-looping-commands.md) | Open |
+| [`mingw-fma`](bug-mingw-fma.md) | Open |
+| [`slow-upload`](bug-slow-upload.md) | Mended |
+| [`unheard-replica`](bug-unheard-replica.md) | Open |
 | [`kick-misses-its-own-millisecond`](bug-kick-misses-its-own-millisecond.md) | Mended |
 | [`kill-without-victims`](bug-kill-without-victims.md) | Mended |
 | [`latest-receipt`](bug-latest-receipt.md) | Mended |

@@ -63,6 +63,13 @@ const CROSS_BUILD: &str = "export CARGO_TARGET_DIR=$SDK/$TARGET
     cd games/walker
     cargo test --release --target $TARGET --test determinism known_hash";
 
+/// Expected to fail: it passes only while MinGW's result is wrong and Linux's is right.
+const MINGW_FMA: &str = "cc sdk/tests/fma.c -lm -o $SDK/fma
+    $SDK/fma | grep right
+    x86_64-w64-mingw32-gcc sdk/tests/fma.c -o $SDK/fma.exe
+    wine $SDK/fma.exe | grep wrong
+    echo 'known issue mingw-fma: it still rounds more than once'";
+
 /// Files in `sdk/tests`.
 const TESTS: [&str; 4] = ["new-game", "physics", "clients", "image"];
 
@@ -90,6 +97,7 @@ pub fn test(shell: &Shell) -> Result<()> {
     let cross = cross
         .map(|(name, target)| (name, command(shell, &format!("TARGET={target}\n{CROSS_BUILD}"))));
     steps.run_together(builds.into_iter().chain(cross))?;
+    steps.run("fma in C", command(shell, MINGW_FMA))?;
     for name in TESTS {
         let line = format!("node --test sdk/tests/{name}.test.js");
         steps.run(&format!("sdk/tests/{name}"), command(shell, &line))?;

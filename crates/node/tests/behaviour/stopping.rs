@@ -212,3 +212,24 @@ fn a_followers_disk_gives_the_last_state_of_a_quarantined_player() {
     let rescued = rescue.finish(&Toy, &record()).remove(0);
     assert!(rescued.rewound.is_empty() && Some(rescued.rows[0].tick) >= cluster.confirmed(0));
 }
+
+#[test]
+#[should_panic(expected = "unheard-replica")]
+fn a_replica_that_hears_no_leader_leaves_nobody_behind_whom_the_store_has() {
+    let mut cluster = Cluster::playing();
+    let [leader, other, spare] = members(&cluster);
+    cluster.lacks_coordinator[spare] = true;
+    let run_cut_off = |cluster: &mut Cluster| {
+        for _ in 0..3 * SECOND {
+            cluster.to_peers.retain(|it| it.to != ports(spare).peers);
+            cluster.to_peers.retain(|it| it.from != ports(spare).players);
+            cluster.run(1);
+        }
+    };
+    run_cut_off(&mut cluster);
+    (0..SERVERS).for_each(|server| close(&mut cluster, server));
+    run_cut_off(&mut cluster);
+    assert_eq!([leader, other].map(|it| left_behind(&mut cluster, it)), [0, 0]);
+    assert_eq!(stored_ticks(&mut cluster).len(), 2);
+    assert_eq!(left_behind(&mut cluster, spare), 0, "unheard-replica");
+}
