@@ -32,7 +32,7 @@ So the links were made worse: 12% loss, and more stalls and new ports. One run t
 
 | Cases | What happened | Whose fault |
 | --- | --- | --- |
-| 6 | The client had no state for 2.35 s, and so could make no more inputs. Each had a new port, and a stall or long bursts. In the two with a trace of both ways, the owner sent challenge after challenge, and the link lost those or their answers | The link's, in those two. The lab excuses no input that was not made |
+| 6 | The client had no state for 2.35 s, and so could make no more inputs. Each had a new port, and a stall or long bursts. Two were traced both ways. In one, the owner sent challenge after challenge, and the link lost those or their answers. In the other, the link delivered at only two moments in 2 s, and the starved owner answered at neither | The link's in the first, and not settled in the rest. The lab excuses no input that was not made |
 | 1 | The link delivered nothing for 530 ms | The link's |
 | 2 | An Input arrived in time, just behind a Probe, and was dropped as a replay. The Probe had room only for older inputs. Then the link stalled for a second | Ours. Mended |
 | 1 | A slowed client's packet arrived after a short burst, and left out what the burst had taken. Then the link stalled | Ours. Open |
@@ -45,6 +45,7 @@ The test is `inputs_that_did_not_fit_into_the_probe_that_overtook_them_are_still
 ## What is left
 
 A slowed client sends an input twice where it would send it four times, unless its link is known to lose bursts. More copies would [feed a shortage of network](bug-slowing-down-adds-bytes.md), and the client is not told which kind it meets.
+A silence of over 2.35 s after a change of port, on links far worse than the trial's, has not been reproduced on a simulated clock.
 The node's `a_short_burst_just_before_a_link_fails_costs_no_more_inputs_in_a_throttle` is expected to fail, and loses 12 inputs in every run.
 `players_on_mobile_links_lose_no_input_across_a_throttle`, in `testing/end-to-end/server/poor_links.rs`, is the trial with real processes, and says so when the bug does not show.
 
