@@ -119,7 +119,7 @@ fn an_import_that_takes_over_ten_seconds_to_reach_its_leader_is_saved() {
         api::Player { session, commands, ..small.clone() }
     }));
     let other = rig.admin(1 - rig.owner(large[0].session));
-    assert_eq!(other.import(&large, Restore { after: None }).unwrap().saved as usize, large.len());
+    assert_eq!(other.import(&large, Restore { after: None }).unwrap().saved, large.len());
 }
 
 /// The players are in one shard, and have 26 MB between them.
