@@ -1,11 +1,11 @@
 //! Turning the disks of a cluster that will never run again into rows for the player store.
 //!
 //! As in a takeover under an accepted loss, the replica with the highest position is the best. Its
-//! last entries may never have been committed, so its rows may be read only in a later era.
+//! last entries may never have been committed, so its rows are [lifted](lift) before they are written.
 
 use std::collections::BTreeMap;
 
-use surefoot_game::{Game, SessionId};
+use surefoot_game::{Era, Game, SessionId};
 use surefoot_wire::codec::Reader;
 use surefoot_wire::{Rejected, ShardId};
 
@@ -16,6 +16,7 @@ use crate::map::Cluster;
 use crate::replica::replay::replay_with;
 use crate::state::entry::Entry;
 use crate::state::log::Position;
+use crate::state::session::{Session, note_rescued_version, read_rescued_version};
 use crate::state::session_table::SessionTable;
 use crate::state::snapshot::Snapshot;
 use crate::store::Row;
@@ -94,6 +95,33 @@ impl<G: Game> Rescue<G> {
         };
         self.0.into_iter().map(rescue).collect()
     }
+}
+
+/// A rescued `row` of `cluster`, moved to the start of `era`, or `None` unless it supersedes the
+/// `held` one. Under its own tick, clients may have been shown another state.
+///
+/// It remembers its version and keeps its term, so that a better disk can still replace it.
+pub fn lift<G: Game>(
+    row: &Row,
+    held: Option<&Row>,
+    cluster: &Cluster,
+    era: Era,
+) -> Result<Option<Row>, Rejected> {
+    let mut session = Session::<G>::from_row(row, cluster)?;
+    session.lift(era);
+    if let Some(held) = held {
+        let rescued = read_rescued_version(&mut Reader::new(&held.rest))?;
+        let (tick, revision) = rescued.unwrap_or(held.version());
+        if !row.supersedes(&Row { tick, revision, ..held.clone() }) {
+            return Ok(None);
+        }
+        if held.tick == session.tick {
+            session.revision = session.revision.max(held.revision.saturating_add(1));
+        }
+    }
+    let mut lifted = session.to_row(cluster, row.term, row.position);
+    note_rescued_version(&mut lifted, row.version());
+    Ok(Some(lifted))
 }
 
 fn locate<G: Game>(game: &G, guard: &Guard, id: SessionId, state: &G::State) -> Option<[i64; 3]> {

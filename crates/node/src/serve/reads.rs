@@ -51,6 +51,10 @@ impl Reads {
         self.awaited.len() < MAX_READS && !self.fetching.contains_key(&id)
     }
 
+    pub fn fetches(&self) -> usize {
+        self.fetching.len()
+    }
+
     pub fn await_fetch(&mut self, id: SessionId, read: Serial) {
         self.awaited.insert(read, Read::Fetch(id));
         self.fetching.insert(id, Vec::new());

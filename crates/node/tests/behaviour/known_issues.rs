@@ -1,8 +1,8 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
-use surefoot_game::{Era, SessionId};
-use surefoot_node::{MemoryDisk, MemoryStore};
+use surefoot_game::SessionId;
+use surefoot_node::MemoryStore;
 use surefoot_wire::join::{Body, Request};
 use surefoot_wire::{Entropy, Kind};
 
@@ -13,7 +13,7 @@ use crate::lasting_faults::{SECOND, longest_pause};
 use crate::losses::accept_loss;
 use crate::offline::{after_a_disaster_in_an_outage, read};
 use crate::outrunning::PLAIN;
-use crate::store::{assign, begin_era, command, commands, salvage};
+use crate::store::{assign, begin_era, command, commands};
 use crate::witnesses::{
     add_older_clients, resumes_despite_two_cheats, two_older_clients_stall_old_disks_beside,
 };
@@ -117,30 +117,6 @@ fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_anot
     cluster.run(200);
     let (pause, _) = PLAIN.behind_nat(([10, 7, 7, 7], 1).into()).run(&mut cluster);
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
-}
-
-/// The leader steps inputs that no follower hears of. Its successor confirms others for those ticks.
-#[test]
-#[should_panic(expected = "salvaged-rows")]
-fn a_deposed_leaders_unconfirmed_steps_reach_the_store_under_no_tick_of_the_old_era() {
-    let mut cluster = Cluster::playing();
-    let leader = cluster.leader();
-    for _ in 0..20 {
-        cluster.run(1);
-        cluster.to_peers.clear();
-    }
-    let last_shared = cluster.confirmed(0).unwrap() + 2;
-    let mut disks: [MemoryDisk; SERVERS] = Default::default();
-    disks[leader] = cluster.servers[leader].disk.clone();
-    cluster.servers[leader].worker = None;
-    cluster.run(100);
-    assert!(cluster.confirmed(0).unwrap() > last_shared + 50);
-
-    cluster.players.clear();
-    salvage(&mut cluster, disks);
-    let row = cluster.store.contents.rows().find(|it| it.session == SessionId(0)).unwrap();
-    let is_unambiguous = row.tick.era() == Era(1) || row.tick <= last_shared;
-    assert!(is_unambiguous, "salvaged-rows: {} is of a history that nobody saw", row.tick);
 }
 
 /// Cuts so many of ten players off from their first leader. They send no Input to a follower, and ask

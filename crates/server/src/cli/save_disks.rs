@@ -7,7 +7,7 @@
 //! It wants every disk in one run. A deposed leader's disk can have higher versions, never committed,
 //! than its successor's, and the store would not let a second run replace those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use surefoot_game::{Era, Loaded};
 use surefoot_node::map::{Cluster, ServerId};
-use surefoot_node::rescue::{Rescue, Rescued};
+use surefoot_node::rescue::{Rescue, Rescued, lift};
 use surefoot_node::store::{Description, Failure, Op, Request, Row, Serial, take_page};
 use surefoot_store::Port;
 use surefoot_wire::{Epoch, ShardId};
@@ -27,7 +27,7 @@ use crate::serve::seen;
 use crate::{Config, Secrets, Served};
 
 const ROWS_PER_WRITE: usize = 256;
-const WRITTEN_WITHIN: Duration = Duration::from_secs(30);
+const ANSWERED_WITHIN: Duration = Duration::from_secs(30);
 const TOO_LATE: &str = "a cluster has served from this store since `adopt-store` last ran. Stop its \
     servers, run `adopt-store` with an empty coordinator, and then run this again";
 
@@ -83,7 +83,17 @@ impl SaveDisks {
             let mut rows = rows.into_iter();
             while rows.len() > 0 {
                 let page = take_page(rows.by_ref().take(ROWS_PER_WRITE));
-                write(&port, (found.cluster.id, shard), &mut serial, &page)?;
+                let fetches = Vec::from_iter(page.iter().map(|row| Op::Fetch(row.session)));
+                let held = ask(&port, (found.cluster.id, shard), &mut serial, &fetches)?;
+                let held = BTreeMap::from_iter(held.iter().map(|row| (row.session, row)));
+                let mut later = Vec::new();
+                for row in &page {
+                    let lifted = lift::<G>(row, held.get(&row.session).copied(), &old, serial.era);
+                    later.extend(
+                        lifted.map_err(|_| anyhow!("cannot read player {}", row.session.0))?,
+                    );
+                }
+                ask(&port, (found.cluster.id, shard), &mut serial, &[Op::Write(later)])?;
             }
         }
         say(&format!(
@@ -188,24 +198,32 @@ fn check_fit(shards: &[Rescued], store: &Description) -> Result<()> {
     Ok(())
 }
 
-/// `last` is the shard's last serial, and becomes this write's.
-fn write(
+/// Makes some reads at once, or one write. `last` is the shard's last serial, and becomes a write's.
+fn ask(
     port: &Port,
     (cluster, shard): (u64, ShardId),
     last: &mut Serial,
-    rows: &[Row],
-) -> Result<()> {
-    let (deadline, after) = (Instant::now() + WRITTEN_WITHIN, *last);
+    ops: &[Op],
+) -> Result<Vec<Row>> {
+    let (deadline, mut serial) = (Instant::now() + ANSWERED_WITHIN, *last);
     loop {
-        last.number += 1;
-        port.submit(Request { cluster, shard, serial: *last, after, op: Op::Write(rows.into()) });
-        match port.wait().outcome {
-            Ok(_) => return Ok(()),
+        for op in ops {
+            serial.number += 1;
+            port.submit(Request { cluster, shard, serial, after: *last, op: op.clone() });
+        }
+        let outcomes = Vec::from_iter(ops.iter().map(|_| port.wait().outcome));
+        match outcomes.into_iter().collect::<Result<Vec<_>, _>>() {
+            Ok(found) => {
+                if let [Op::Write(_)] = ops {
+                    *last = serial;
+                }
+                return Ok(found.concat());
+            }
             Err(Failure::Unavailable) if Instant::now() < deadline => {
                 std::thread::sleep(Duration::from_millis(100));
             }
             Err(Failure::Superseded) => bail!(TOO_LATE),
-            Err(why) => bail!("the player store refused a write ({why:?}): run this again"),
+            Err(why) => bail!("the player store refused a request ({why:?}): run this again"),
         }
     }
 }

@@ -1,0 +1,179 @@
+//! What a deposed leader never committed is shown and stored only in the new era.
+
+use surefoot_game::{Era, SessionId, Tick};
+use surefoot_node::MemoryDisk;
+use surefoot_node::admin::{Request, Response};
+use surefoot_node::commands::{Lineage, Outcome, Receipt};
+use surefoot_node::rescue::{Rescue, lift};
+use surefoot_node::store::{Op, Row};
+
+use crate::cluster::player::Player;
+use crate::cluster::toy::Toy;
+use crate::cluster::{Cluster, SERVERS, record};
+use crate::damage::answer;
+use crate::restores::{later_backup, outcome, read, restore, send};
+use crate::store::{OFFLINE, salvage};
+
+/// The leader steps inputs that no follower hears of. Its successor confirms others for those ticks.
+#[test]
+fn a_deposed_leaders_unconfirmed_steps_reach_the_store_under_no_tick_of_the_old_era() {
+    let mut cluster = Cluster::playing();
+    let leader = cluster.leader();
+    for _ in 0..20 {
+        cluster.run(1);
+        cluster.to_peers.clear();
+    }
+    let last_shared = cluster.confirmed(0).unwrap() + 2;
+    let mut disks: [MemoryDisk; SERVERS] = Default::default();
+    disks[leader] = cluster.servers[leader].disk.clone();
+    cluster.servers[leader].worker = None;
+    cluster.run(100);
+    assert!(cluster.confirmed(0).unwrap() > last_shared + 50);
+
+    cluster.players.clear();
+    salvage(&mut cluster, disks);
+    let row = cluster.store.contents.rows().find(|it| it.session == SessionId(0)).unwrap();
+    let is_unambiguous = row.tick.era() == Era(1) || row.tick <= last_shared;
+    assert!(is_unambiguous, "{} is of a history that nobody saw", row.tick);
+}
+
+/// A leader takes command 1, steps on for `passes`, and dies unheard. Its successor confirms that
+/// command for a later tick. Returns the first one's disk alone, and the receipt.
+fn depose(cluster: &mut Cluster, passes: u32) -> ([MemoryDisk; SERVERS], (u128, Receipt, Lineage)) {
+    cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
+    cluster.run(50);
+    let (leader, mut player) = (cluster.leader(), None);
+    for pass in 0..20 {
+        if pass == 3 + passes {
+            player = cluster.players.pop();
+        }
+        if pass == 5 {
+            cluster.ask(Request::Command { session: OFFLINE, key: 1, bytes: [0; _] });
+        }
+        cluster.run(1);
+        cluster.to_peers.clear();
+    }
+    cluster.players.extend(player);
+    let mut disks: [MemoryDisk; SERVERS] = Default::default();
+    disks[leader] = cluster.servers[leader].disk.clone();
+    cluster.servers[leader].worker = None;
+    cluster.run(100);
+    let confirmed = send(cluster, 1);
+    cluster.run(10);
+    cluster.players.clear();
+    (disks, confirmed)
+}
+
+fn row(cluster: &mut Cluster) -> Row {
+    cluster.store.contents.rows().find(|it| it.session == OFFLINE).unwrap().clone()
+}
+
+#[test]
+fn a_deposed_leaders_command_is_given_no_tick_that_was_shown_without_it() {
+    let mut cluster = Cluster::playing();
+    let (disks, confirmed) = depose(&mut cluster, 10);
+    salvage(&mut cluster, disks);
+    let moved = Receipt { tick: Era(1).first_tick(), number: 1 };
+    assert_eq!(send(&mut cluster, 1).1, moved);
+    let first = read(&mut cluster, OFFLINE).unwrap();
+    assert_eq!(first.commands.as_ref().unwrap().applied, [(1, moved)]);
+    let export = Request::Export { shard: record().shard_of(OFFLINE), after: None };
+    let Response::Players(exported) = answer(&mut cluster, export) else { panic!() };
+    assert!(exported.iter().any(|it| it.session == OFFLINE && it.commands == first.commands));
+
+    // So it stays once its key has left the list, and across restores of either kind of backup.
+    let later = later_backup(&mut cluster);
+    assert!(later.commands.as_ref().unwrap().applied.iter().all(|it| it.0 != 1));
+    for backup in [None, Some(&first), Some(&later)] {
+        assert!(backup.is_none_or(|it| !restore(&mut cluster, it).contains(&1)));
+        let repeated = send(&mut cluster, 1);
+        assert_eq!(repeated.1, moved);
+        assert_eq!(
+            [confirmed, repeated].map(|it| outcome(&mut cluster, it)),
+            [Outcome::Applied; 2]
+        );
+    }
+}
+
+#[test]
+fn nor_is_one_that_a_deposed_leader_had_pending() {
+    let mut cluster = Cluster::playing();
+    let (disks, _) = depose(&mut cluster, 0);
+    salvage(&mut cluster, disks);
+    assert_eq!(read(&mut cluster, OFFLINE).unwrap().commands.unwrap().pending.len(), 1);
+    later_backup(&mut cluster);
+    assert_eq!(send(&mut cluster, 1).1, Receipt { tick: Era(1).first_tick() + 1, number: 1 });
+}
+
+/// The store is away, and then takes no writes, so that each step of the way is cut short.
+#[test]
+fn no_row_of_an_ended_era_is_written_though_a_failover_and_a_second_loss_come_between() {
+    for (is_lifted, is_second_loss) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut cluster = Cluster::playing();
+        let (disks, confirmed) = depose(&mut cluster, 10);
+        let before = row(&mut cluster);
+        cluster.store.is_away_for = [true; _];
+        salvage(&mut cluster, disks);
+        if is_lifted {
+            cluster.store.is_away_for = [false; _];
+            let serial = |it: &Cluster| it.store.contents.describe().unwrap().serials[0];
+            cluster.run_until(|it| serial(it).era == Era(1));
+            cluster.store.takes_no_writes = true;
+        }
+        cluster.run(100);
+        assert_eq!(row(&mut cluster), before);
+        let leader = cluster.leader();
+        if is_second_loss {
+            let mut disks: [MemoryDisk; SERVERS] = Default::default();
+            disks[(leader + 1) % SERVERS] = cluster.servers[(leader + 1) % SERVERS].disk.clone();
+            salvage(&mut cluster, disks);
+        } else {
+            cluster.servers[leader].worker = None;
+        }
+        (cluster.store.is_away_for, cluster.store.takes_no_writes) = ([false; _], false);
+        cluster.run(250);
+        let era = cluster.placement.1.era;
+        assert_eq!(row(&mut cluster).tick, era.first_tick());
+        assert!(send(&mut cluster, 1).1.tick >= Era(1).first_tick());
+        assert_eq!(outcome(&mut cluster, confirmed), Outcome::Applied);
+        for request in &cluster.store.late_requests {
+            let Op::Write(rows) = &request.op else { continue };
+            assert!(rows.iter().all(|it| it.tick.era() == request.serial.era));
+        }
+    }
+}
+
+#[test]
+fn an_orderly_stop_just_after_a_loss_stores_everybody_in_the_new_era() {
+    let mut cluster = Cluster::playing();
+    let (disks, _) = depose(&mut cluster, 10);
+    cluster.store.is_away_for = [true; _];
+    salvage(&mut cluster, disks);
+    cluster.servers.iter_mut().flat_map(|it| &mut it.worker).for_each(|it| it.close());
+    cluster.store.is_away_for = [false; _];
+    cluster.run(50);
+    assert!(cluster.store.contents.rows().all(|it| it.tick == Era(1).first_tick()));
+    assert!(cluster.servers.iter().flat_map(|it| &it.worker).all(|it| it.load().unsaved == 0));
+}
+
+#[test]
+fn a_rescued_row_is_in_the_new_era_and_only_a_better_disk_replaces_it() {
+    let mut cluster = Cluster::playing();
+    let (disks, _) = depose(&mut cluster, 10);
+    let rescue = |disks: &[&MemoryDisk]| {
+        let mut rescue = Rescue::<Toy>::default();
+        disks.iter().flat_map(|it| it.recovered()).for_each(|held| rescue.add(&held).unwrap());
+        let rows = rescue.finish(&Toy, &record()).remove(0).rows;
+        rows.into_iter().find(|it| it.session == OFFLINE).unwrap()
+    };
+    let deposed = rescue(&disks.each_ref());
+    let best = rescue(&[&cluster.servers[cluster.leader()].disk]);
+    let lifted = |row, held: &Row| lift::<Toy>(row, Some(held), &record(), Era(1)).unwrap();
+    let first = lifted(&deposed, &row(&mut cluster)).unwrap();
+    let second = lifted(&best, &first).unwrap();
+    assert!([&first, &second].map(|it| it.tick) == [Era(1).first_tick(); 2]);
+    assert!(second.supersedes(&first) && second.state == best.state);
+    assert_eq!([lifted(&deposed, &second), lifted(&best, &second)], [None, None]);
+    assert_eq!(lifted(&deposed, &Row { tick: Tick(1), ..best.clone() }), None, "its term is lower");
+}
