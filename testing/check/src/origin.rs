@@ -1,5 +1,6 @@
 //! Where the first state of an era came from. It is taken on trust, but it accounts for a false
-//! receipt only if a replay gives it: from an import that was asked for, or from the last era.
+//! receipt only if a replay gives it from an import that was asked for. And it must not be a known
+//! state that lacks a command which it is said to have.
 
 use std::ops::RangeInclusive;
 
@@ -54,7 +55,7 @@ impl<G: Playtest> Chain<G> {
         let shown = self.firsts.iter().map(|it| it.tick).filter(|it| it.era() == era).max();
         let is_put_off =
             commands.is_applied(key, tick + 1, None) || !commands.listed.covers_step(tick + 1);
-        let is_imported = match earlier {
+        match earlier {
             Some(it) if !is_first_step(it) || tick != it + 1 => false,
             Some(it) => shown.unwrap_or(it) >= it && made.any(|nth| nth < imports),
             None if !is_first_step(tick) => false,
@@ -62,9 +63,34 @@ impl<G: Playtest> Chain<G> {
                 self.imports.iter().any(|it| it.after < era)
             }
             None => made.any(|nth| is_put_off || self.imports[nth].keys.contains(&key)),
+        }
+    }
+
+    /// Whether `era` may have begun with a salvaged copy that had applied this command.
+    pub fn may_have_salvaged(&self, game: &G, key: u128, era: Era) -> bool {
+        let Some(commands) = &self.commands else { return false };
+        let (bytes, issued_in) = commands.issued(key);
+        if self.imports_in(game, era).next().is_some() {
+            return issued_in < era;
+        }
+        let (issued, applied) = commands.times_issued_and_applied(&bytes, era);
+        let began_without = |first: &First<G::State>| {
+            let mut commanded = first.state;
+            apply_command(game, &mut commanded, &bytes);
+            let leads_there = |at: &Tick| {
+                self.history.replay_to(game, *at).is_some_and(|it| self.fills_to(game, it, first))
+            };
+            let lacks_it = |at: Tick| {
+                let steps = at.era().first_tick()..at;
+                at.era() == issued_in
+                    && (steps.is_empty() || commands.listed.covers(steps.clone()))
+                    && self.commands_in(steps).iter().all(|it| it.1 != bytes)
+            };
+            let origins = self.history.ticks().filter(|at| at.era() < era).filter(leads_there);
+            !same::<G>(&commanded, &first.state) && origins.map(lacks_it).min() == Some(true)
         };
-        let mut heirs = commands.heirs(promised);
-        is_imported || heirs.any(|(heir, past)| self.was_salvaged(game, tick, &past, heir))
+        let first = self.firsts.iter().find(|it| it.tick.era() == era);
+        issued_in < era && applied < issued && !first.is_some_and(began_without)
     }
 
     /// A tick that applied a command which its era had begun with, whatever the era's list says.
@@ -97,23 +123,6 @@ impl<G: Playtest> Chain<G> {
             };
             after < era && self.firsts.iter().filter(|it| it.tick.era() == era).all(follows)
         })
-    }
-
-    /// Whether a copy that left the known history before `tick`, and then applied the commands in
-    /// `past`, gives the first state of an era up to `heir`.
-    fn was_salvaged(&self, game: &G, tick: Tick, past: &[Applied], heir: Era) -> bool {
-        let firsts = Vec::from_iter(self.firsts.iter().filter(|it| {
-            let (era, steps) = (it.tick.era(), it.tick.since(it.tick.era().first_tick()));
-            let is_imported = || self.imports_in(game, era).next().is_some();
-            tick.era() < era && era <= heir && (steps == it.fillers || steps > 0 && is_imported())
-        }));
-        let is_goal = |at: Tick, state: &G::State| {
-            at >= tick && firsts.iter().any(|it| self.fills_to(game, *state, it))
-        };
-        let (start, end) = (tick.era().first_tick(), tick + MOST_FILLERS_BEFORE_REST);
-        let agrees = |at: &Tick| self.commands_in(start..*at).iter().all(|it| past.contains(it));
-        let forks = (start.0..tick.0).rev().take(MOST_FILLERS_BEFORE_REST as usize).map(Tick);
-        forks.filter(agrees).any(|fork| self.goes_on(game, (fork, end), past, &is_goal))
     }
 
     /// Whether some of the inputs that were sent after `fork`, and then fillers, reach a goal by `end`.

@@ -31,11 +31,6 @@ impl Presence {
         losses >= self.losses_felt.max(1)
     }
 
-    /// Whether one of so many accepted `losses` can have ended `era`.
-    pub fn may_have_left(&self, era: Era, losses: u32) -> bool {
-        self.losses_felt < losses || self.shown.is_some_and(|(newest, _)| newest > era)
-    }
-
     /// A read that was sent at `asked` found no such player, after so many accepted `losses`.
     pub fn miss(&mut self, asked: Time, now: Time, losses: u32) -> Verdict {
         let was_shown = self.shown.is_some_and(|(_, at)| at.micros() <= asked.micros());

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 
 use surefoot_client::Event;
-use surefoot_game::{Playtest, Time};
+use surefoot_game::{Era, Playtest, Time};
 
 use crate::commands::{false_receipt, shown_again};
 use crate::{Audit, Checker, ClientId};
@@ -21,10 +21,9 @@ impl<G: Playtest> Checker<G> {
         !self.waiting.is_empty()
     }
 
-    /// Whether a receipt has proved false of its era, and no later era has listed it yet.
+    /// Whether a receipt has proved false of its era, unless that began with an import.
     pub fn doubts_a_receipt(&self) -> bool {
-        let mut commands = self.chain.commands.iter();
-        commands.any(|all| all.doubted.iter().any(|it| all.heirs(it).next().is_none()))
+        self.chain.commands.iter().any(|it| !it.doubted.is_empty())
     }
 
     /// The run is over. A state whose commands are still untold now fails it.
@@ -34,6 +33,13 @@ impl<G: Playtest> Checker<G> {
         let mut doubted = self.chain.commands.iter().flat_map(|it| &it.doubted);
         if let Some(it) = doubted.find(|it| !self.chain.explains(&audit.game, it)) {
             audit.judge(self.session(), self.chain.tick, false_receipt(it.receipt));
+        }
+        let mut salvaged = self.chain.commands.iter().flat_map(|it| &it.salvaged);
+        let is_false = |((key, era), _): &(&(u128, Era), _)| {
+            audit.losses_accepted == 0 || !self.chain.may_have_salvaged(&audit.game, *key, *era)
+        };
+        if let Some((_, receipt)) = salvaged.find(is_false) {
+            audit.judge(self.session(), self.chain.tick, false_receipt(*receipt));
         }
         if let Some(tick) = self.chain.find_repeat(&audit.game) {
             audit.judge(self.session(), tick, shown_again(tick));

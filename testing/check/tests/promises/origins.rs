@@ -1,10 +1,10 @@
-//! An import or a salvaged copy accounts for a false receipt only if a replay shows it.
+//! Only an import accounts for a false receipt, and only if a replay shows it.
 
 use surefoot_check::Promise;
-use surefoot_game::{Era, Movement, Playtest};
+use surefoot_game::Era;
 use surefoot_node::commands::Receipt;
 
-use crate::rig::{CHEATER, Rig, played};
+use crate::rig::{Rig, played};
 
 /// What the operator asked to have imported.
 #[derive(Clone, Copy, PartialEq)]
@@ -155,10 +155,13 @@ fn a_salvaged_copy_must_not_have_applied_the_command_twice() {
 }
 
 #[test]
-fn a_salvaged_copy_must_follow_from_the_inputs_and_the_command_that_it_lists() {
-    for (has_command, is_changed) in [(true, false), (false, false), (true, true)] {
+fn a_salvaged_copy_must_have_its_command_and_give_it_the_first_tick_of_the_new_era() {
+    let cases = [(true, true), (true, false), (false, true), (false, false)];
+    for ((has_command, is_moved), is_listed) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut rig = played(10);
-        let (deposed, receipt) = (rig.owner.clone(), rig.issue(1));
+        let (deposed, mut receipt) = (rig.owner.clone(), rig.issue(1));
         let inputs = [(); 5].map(|()| {
             let input = rig.send_next();
             rig.step(input);
@@ -172,38 +175,33 @@ fn a_salvaged_copy_must_follow_from_the_inputs_and_the_command_that_it_lists() {
             rig.owner.state = without;
         }
         inputs[..2].iter().for_each(|input| rig.step(*input));
-        rig.fill(7);
-        rig.owner.account.fillers = 0;
-        rig.owner.state.position[0] += i32::from(is_changed);
         rig.enter_next_era();
-        rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
-        rig.read_back();
-        passes_only_if(has_command && !is_changed, rig, Promise::S10);
+        if is_moved {
+            receipt.tick = Era(1).first_tick();
+        }
+        if is_listed {
+            rig.owner.applied = vec![(1, receipt)];
+            rig.read_back();
+        } else {
+            rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
+        }
+        passes_only_if(has_command && is_moved, rig, Promise::S10);
     }
 }
 
 #[test]
-fn a_salvaged_copy_may_have_either_payload_that_a_cheat_sent_but_no_other() {
-    for taken in 0..3 {
-        let mut rig = Rig::new(CHEATER);
-        rig.play(10);
-        let deposed = rig.owner.clone();
-        let [applied, rival, unsent] = [1, 2, 3]
-            .map(|seed| rig.game.play(&mut rig.game.bot(seed, Movement::Active), &rig.owner.state));
-        for _ in 0..5 {
-            rig.send(applied);
-            rig.send(rival);
-            rig.step(applied);
-            rig.answer();
-        }
-        rig.owner = deposed;
-        let receipt = rig.issue(1);
-        rig.apply_command(1);
-        (0..2).for_each(|_| rig.step([applied, rival, unsent][taken]));
+fn a_read_that_arrives_after_its_era_has_ended_must_extend_that_era() {
+    for is_changed in [false, true] {
+        let mut rig = played(10);
+        let asked = rig.now;
+        (0..3).for_each(|_| rig.step_next());
+        rig.fill(2);
+        let mut late = rig.player(Some(Default::default()));
+        late.state[0] ^= u8::from(is_changed);
+        rig.owner.account.fillers = 0;
         rig.enter_next_era();
-        rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
-        rig.read_back();
-        passes_only_if(taken < 2, rig, Promise::S10);
+        rig.checker.read_back(&mut rig.audit, asked, rig.now, Some(&late));
+        passes_only_if(!is_changed, rig, Promise::S1);
     }
 }
 
