@@ -118,7 +118,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`replayed-answer`](bug-replayed-answer.md) | Mended |
 | [`replayed-join`](bug-replayed-join.md) | Mended |
 | [`reused-id`](bug-reused-id.md) | Mended |
-| [`salvaged-rows`](bug-salvaged-rows.md) | Open |
+| [`salvaged-rows`](bug-salvaged-rows.md) | Mended |
+| [`salvaged-receipts`](bug-salvaged-receipts.md) | Mended |
 | [`slow-carried-login`](bug-slow-carried-login.md) | Mended |
 | [`two-old-histories`](bug-two-old-histories.md) | Mended |
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |

@@ -33,7 +33,7 @@ The obvious design is wrong in three ways, which rules 1, 8 and 9 mend. A row's 
 | 5 | A leader writes only committed states | The store holds a state that the next leader never had |
 | 6 | It evicts only what was confirmed and has not changed since, and logs that serial first | A player is in neither place |
 | 7 | Only a successful read with no row means a new player | A time-out makes a player new |
-| 8 | A new era moves no resident into it. Each is written, evicted and read back | An old state gets the highest version. In 600 seeds of losses, the store was newer than the salvaged replica 1,208 times |
+| 8 | A new era moves no resident into it. Each is held against its row first ([until lately](bug-salvaged-rows.md), it was written, evicted and read back) | An old state gets the highest version. In 600 seeds of losses, the store was newer than the salvaged replica 1,208 times |
 | 9 | A new era drops the reads under way, and reads nothing until one write is confirmed | A write or a read from the lost history gives one tick two states |
 | 10 | A server that alone lacks the store gives its shards away. A shard reads nobody while 2,048 wait to be written | Its logins wait for ever, or memory fills |
 

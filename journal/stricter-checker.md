@@ -32,4 +32,8 @@ All 42 planted bugs were caught during this work, one of them only after 5,000 s
 
 ## A second sweep
 
-Of `sim --seeds 900000..1000000` at `678e047`, one failed. In seed 961009, which has two restores and a disaster, three states were older than the history that the checker held, so it could not replay them. That was not traced.
+Of `sim --seeds 900000..1000000` at `678e047`, one failed. In seed 961009, which has two restores and a disaster, the checker could not replay three states, and called them too old.
+
+The fault was the checker's. They were reads, asked for at 0.9 s and answered at 2.4 s, after a restore had begun a new era. Each was three steps *beyond* the last state that its client had seen of the old era,
+and the checker could replay an ended era only up to there. It now goes on from that state, with the inputs that were sent and the commands that the read lists, and a state that does not follow breaks S1.
+The test is `a_read_that_arrives_after_its_era_has_ended_must_extend_that_era`.

@@ -1,5 +1,7 @@
 # Imports and salvaged copies are replayed, not excused
 
+A salvaged copy [no longer accounts for any false receipt](bug-salvaged-receipts.md). What follows is as it was written.
+
 **The problem.** [A review](replaced-tests-third-check.md) gave a million random histories to the checker of `087c4b6` and to ours. About 530 passed ours only through two excuses for a false receipt.
 After any loss, the checker allowed that an import might have put a command off by a tick. And it took a later era's word for a salvaged copy, unless it could trace that era to a state without the command.
 Both passed whatever the checker could not disprove, so the more wrong a state was, the more surely it passed.
