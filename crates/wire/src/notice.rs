@@ -42,8 +42,10 @@ pub enum Notice {
 /// seal it with, so anyone on the path can forge one. It is smaller than any packet that it answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reset {
-    shard: ShardId,
-    slot: Slot,
+    /// The packet's shard.
+    pub shard: ShardId,
+    /// The packet's place in that shard.
+    pub slot: Slot,
     number: u32,
 }
 
@@ -120,9 +122,16 @@ impl Reset {
         Reset { shard, slot, number }
     }
 
+    /// Asks a client that takes no invitations to log in again. It names no packet, which older
+    /// clients overlook.
+    pub fn unasked(shard: ShardId, slot: Slot) -> Reset {
+        Reset { shard, slot, number: 0 }
+    }
+
     /// Whether it names a packet that `uplink` has sent.
     pub fn answers(&self, uplink: &Uplink) -> bool {
-        (self.shard, self.slot) == (uplink.shard, uplink.slot) && self.number <= uplink.sent
+        (self.shard, self.slot) == (uplink.shard, uplink.slot)
+            && (1..=uplink.sent).contains(&self.number)
     }
 
     /// Appends the packet.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use surefoot_game::Game;
 use surefoot_wire::address::Likeness;
 use surefoot_wire::input::{Header, Report};
-use surefoot_wire::notice::Notice;
+use surefoot_wire::notice::{Notice, Reset};
 use surefoot_wire::state::{Downlink, PathChallenge};
 use surefoot_wire::{Key, Slot};
 
@@ -31,6 +31,8 @@ const WATCH_AFTER_RETURN: Duration = Duration::from_secs(2);
 /// The first round of probes may only mark the end of a gap in the player's own link. This is less
 /// than the time to the second.
 const DETOUR_AFTER: Duration = Duration::from_millis(40);
+/// A client that takes invitations has answered one by now, even on a long path.
+const RESET_AFTER: Duration = Duration::from_millis(600);
 /// A carrier that is no follower is told this often that its guest is still there.
 pub const VOUCH_EVERY: Duration = Duration::from_millis(500);
 /// An original trails its copy by fewer packets than this. Any older duplicate is a replay.
@@ -42,7 +44,8 @@ pub(super) fn proof<G: Game>(serving: &Serving<G>, address: PlayerAddress, key: 
 }
 
 /// A follower says that this session's client cannot hear us. If that goes on, a challenge by way
-/// of that follower, to `detour`, shows the client a path that works.
+/// of that follower, to `detour`, shows the client a path that works. One that takes no such
+/// invitation is told to log in there: see [`crate::redirected`].
 pub fn handle_complaint<G: Game>(
     serving: &mut Serving<G>,
     slot: Slot,
@@ -52,10 +55,12 @@ pub fn handle_complaint<G: Game>(
         return;
     };
     let now = serving.cx.env.now;
-    if serving.local(slot).note_complaint(now) >= DETOUR_AFTER
-        && let Some(detour) = detour
-    {
-        invite(serving, slot, detour, &connection.key);
+    let lasted = serving.local(slot).note_complaint(now);
+    let Some(detour) = detour.filter(|_| lasted >= DETOUR_AFTER) else { return };
+    invite(serving, slot, detour, &connection.key);
+    if lasted >= RESET_AFTER && !serving.is_stalled() {
+        let reset = Reset::unasked(serving.shard, slot);
+        serving.out.to_players.push(detour, |out| reset.write(out));
     }
 }
 

@@ -3,13 +3,10 @@
 
 use surefoot_game::SessionId;
 use surefoot_node::MemoryStore;
-use surefoot_wire::join::{Body, Request};
-use surefoot_wire::{Entropy, Kind};
 
-use crate::cluster::player::Player;
-use crate::cluster::{Cluster, SERVERS, ports, record};
+use crate::cluster::{Cluster, SERVERS, record};
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
-use crate::lasting_faults::{SECOND, longest_pause};
+use crate::lasting_faults::SECOND;
 use crate::losses::accept_loss;
 use crate::offline::{after_a_disaster_in_an_outage, read};
 use crate::outrunning::PLAIN;
@@ -117,37 +114,4 @@ fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_anot
     cluster.run(200);
     let (pause, _) = PLAIN.behind_nat(([10, 7, 7, 7], 1).into()).run(&mut cluster);
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
-}
-
-/// Cuts so many of ten players off from their first leader. They send no Input to a follower, and ask
-/// none to carry a Join. Returns the first one's longest pause.
-fn pause_of_uncarried(count: usize) -> u32 {
-    let mut cluster = Cluster::playing();
-    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
-    cluster.run(200);
-    let unreachable = ports(cluster.leader()).players;
-    longest_pause(&mut cluster, 6 * SECOND, |cluster| {
-        let (leader, mut entropy) = (ports(cluster.leader()).players, Entropy::new([0; 32]));
-        cluster.from_players.retain_mut(|it| {
-            let cut_off = cluster.players[..count].iter().find(|player| player.address == it.from);
-            let Some(Player { token, .. }) = cut_off else { return true };
-            let kind = Kind::of(&it.bytes).unwrap();
-            if kind == Kind::Join {
-                let request = Request::read(&it.bytes).unwrap();
-                let body = Request::open(&mut it.bytes, &token.key).unwrap();
-                let body = Body { unanswered_route: None, ..body };
-                it.bytes.clear();
-                request.write(body, &token.key, &mut entropy, &mut it.bytes);
-            }
-            it.to != unreachable && (kind != Kind::Input || it.to == leader)
-        });
-    })
-}
-
-#[test]
-#[should_panic(expected = "uncarried-minority")]
-fn a_few_players_who_cannot_be_carried_do_not_wait_for_a_cut_to_end() {
-    assert!(pause_of_uncarried(10) <= 2 * SECOND, "not even all of them move the shard");
-    let pause = pause_of_uncarried(3);
-    assert!(pause <= 2 * SECOND, "uncarried-minority: a pause of {pause} passes");
 }

@@ -1,0 +1,57 @@
+//! Which Joins a worker carries although they do not ask for it.
+//!
+//! An older client sends only to the first endpoint of its route, and takes another route only if its
+//! version is higher. But a Welcome may name any route. So such a client is carried by a login whose
+//! Welcome names the carrier first. It never tries the direct path after that, so this is kept for
+//! those who have shown that they cannot reach the leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use surefoot_game::{SessionId, Time};
+use surefoot_wire::join::Attempt;
+
+use crate::interval::Interval;
+
+/// Each sends the client to the leader. One that can ask to be carried does so before it has had these.
+const REDIRECTS: u8 = 3;
+/// A client comes round to each endpoint within this. One that a full leader refuses waits for longer.
+const LIFE: Duration = Duration::from_millis(1_500);
+
+/// The rate limits on logins bound its size.
+#[derive(Default)]
+pub(crate) struct Redirected {
+    sessions: BTreeMap<SessionId, Tries>,
+    sweep_timer: Interval,
+}
+
+struct Tries {
+    /// `None` after a Reset, whose login has yet to begin.
+    attempt: Option<Attempt>,
+    count: u8,
+    at: Time,
+}
+
+impl Redirected {
+    /// The leader has told this client to log in here.
+    pub fn note_reset(&mut self, now: Time, session: SessionId) {
+        self.note(session, Tries { attempt: None, count: REDIRECTS, at: now });
+    }
+
+    /// Notes a Join, and returns whether another Redirect would be in vain.
+    pub fn is_in_vain(&mut self, now: Time, session: SessionId, attempt: Attempt) -> bool {
+        let last = self.sessions.get(&session).filter(|it| now - it.at < LIFE);
+        let last = last.filter(|it| it.attempt.is_none_or(|it| it == attempt));
+        let count = last.map_or(0, |it| it.count);
+        let next = Tries { attempt: Some(attempt), count: REDIRECTS.min(count + 1), at: now };
+        self.note(session, next);
+        count == REDIRECTS
+    }
+
+    fn note(&mut self, session: SessionId, tries: Tries) {
+        if self.sweep_timer.fire(tries.at, LIFE) {
+            self.sessions.retain(|_, it| tries.at - it.at < LIFE);
+        }
+        self.sessions.insert(session, tries);
+    }
+}
