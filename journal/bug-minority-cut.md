@@ -24,4 +24,4 @@ It found [two holes in carrying](carrying.md#the-attack), which are mended, and 
 
 ## Cost
 
-A pause of about 200 ms, and then one more hop each way. Clients and relays must be rebuilt to get this, and [the others still wait](bug-uncarried-minority.md).
+A pause of about 200 ms, and then one more hop each way. Clients and relays must be rebuilt to get this, and [the others take longer](bug-uncarried-minority.md).

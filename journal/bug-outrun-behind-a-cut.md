@@ -34,8 +34,9 @@ All in the node's `outrunning` failed before, but for the one with replays of an
 ## What is left
 
 - A NAT may show the followers another host than the leader, or another port while the stranger is on that same host. Nothing that the client knows then tells the two apart, and it waits until a login that the stranger does not outrun.
-  `known_issues::a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host` is expected to fail.
-- By reading: a player who has moved since its login forgets its address if the stranger hands states on at two or three addresses of its own first. And while a stranger hands on a state in every 120 ms, the client does not search.
+  `known_issues::a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host` is expected to fail. [No search can end this](#why-trying-each-address-is-no-cure).
+- By reading: a player who has moved since its login forgets its address if the stranger hands states on at two or three addresses of its own first. Those look just like true moves, and a longer memory takes only more addresses.
+  While a stranger hands on a state in every 120 ms, the client does not search. It has no pause then either, and searches once that ends.
 - Someone who copies the Joins of a player that can reach no replica, and hands the answers back, keeps it out, however late the copies are. The client uses the stranger's cookie, and that Welcome names no carrier.
   `strangers::copies_of_its_joins_do_not_keep_out_a_player_who_can_reach_no_replica` is expected to fail.
 - A stranger who sees what a cut keeps from such a player can hand on a fresh route twice a second. That is a sign of life, so the login begins only after 4 s, and the pause is 4.6 s.
@@ -43,6 +44,17 @@ All in the node's `outrunning` failed before, but for the one with replays of an
   `strangers::fresh_routes_that_are_handed_on_do_not_hold_up_a_player_who_can_hear_no_replica` and `strangers::copies_of_a_carriers_answers_do_not_turn_a_login_back_to_the_leader` are expected to fail.
 - By reading: the client still judges a challenge by 24 bits of its tag. Behind a cut, its answers show a stranger which addresses match those, at some dozens of tries a second.
 - Clients of version 4 ask for nothing.
+
+## Why trying each address is no cure
+
+A client could try each invitation in turn, and keep the one by which states come. But a follower gets the same bytes from the player and from each of the stranger's addresses, and the stranger chooses the order.
+Each invitation is sealed by the leader, and the stranger hands its own on with the follower's address as their source. So with *n* addresses of the stranger's, neither side can tell which of *n* + 1 to try first.
+A try takes a round trip and a wait for states, and the stranger can hand on states for as long as it takes to be believed. A few dozen addresses outlast 2 s, and it can take new ones as the old are ruled out.
+
+A search would stop only a stranger with few hosts. It would also have to let an address that the client has never named take the replies against the originals, which [the attack](#the-attack) showed to be a hole without any cut. So it has not been built.
+
+What can tell the two apart is knowledge from before the attack. A client could repeat its Join by way of each follower while all is well, and keep the tags of those Welcomes. That has not been tried.
+It would triple the handshakes of every login, and would not help against a stranger who is there from the start, or after the followers or the NAT's choice have changed.
 
 ## Cost
 

@@ -5,7 +5,7 @@ use surefoot_wire::Kind;
 
 use crate::carrying::{WAYS, assert_short, play_cut_off};
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, ports};
+use crate::cluster::{Cluster, Datagram, ports};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 
 /// Ten players, of whom the first `count` are older.
@@ -104,4 +104,31 @@ fn a_client_that_takes_invitations_heeds_no_reset_that_is_meant_for_an_older_one
     assert!(cluster.players[0].client.next_input_at(cluster.now).is_some());
     cluster.run(100);
     assert_eq!(cluster.count(Count::Logins), logins);
+}
+
+#[test]
+fn a_client_that_knows_of_carriers_goes_back_from_one_that_it_has_not_asked_for() {
+    let mut cluster = with_older(1);
+    let (leader, logins) = ([cluster.leader()], cluster.count(Count::Logins));
+    let address = cluster.players[0].address;
+    cluster.players[0].log_in_again(cluster.now);
+    while cluster.count(Count::Logins) == logins {
+        cluster.from_players.retain(|it| (it.from, it.to) != (address, ports(leader[0]).players));
+        cluster.run(1);
+    }
+    cluster.players[0].is_uncarried = false;
+    assert_short(play_cut_off(&mut cluster, &leader, (true, true)));
+    assert!(play_cut_off(&mut cluster, &[], (true, true)) < 5 && is_direct(&cluster));
+    assert_eq!(cluster.count(Count::Logins), logins + 1);
+}
+
+/// Each would otherwise count as one more Redirect in vain, and then take a place among carried Joins.
+#[test]
+fn replays_of_a_join_that_does_not_ask_for_it_are_not_carried() {
+    let mut cluster = with_older(0);
+    let (mut player, mut bytes) = (Player::new(cluster.now, 10), Vec::new());
+    player.play(cluster.now, |_, it| bytes = it);
+    let join = Datagram { from: player.address, to: ports(members(&cluster)[1]).players, bytes };
+    longest_pause(&mut cluster, SECOND, |it| it.from_players.push(join.clone()));
+    assert!(cluster.to_strangers.len() > 50 && cluster.count(Count::Carried) == 0);
 }

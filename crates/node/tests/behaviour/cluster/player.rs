@@ -24,7 +24,8 @@ pub struct Player {
     /// Whether its Joins name the oldest version of the protocol.
     pub is_older: bool,
     /// Whether it knows nothing of carrying: it sends its Inputs only to the first endpoint of its
-    /// route, takes challenges only from there, asks nobody to carry a Join, and heeds any Reset.
+    /// route, takes that for the leader,
+    /// takes challenges only from there, asks nobody to carry a Join, and heeds any Reset.
     pub is_uncarried: bool,
     /// By the last Welcome, or a later route.
     route: Route,
@@ -139,11 +140,15 @@ impl Player {
             }
             Some(Kind::Reset) => packet[5] |= u8::from(copy[5..] == [0; 4]),
             Some(Kind::JoinAnswer) => {
-                if let Ok((_, Answer::Welcome { route, .. })) =
-                    Answer::open(&mut copy, &self.token.key)
-                {
-                    self.route = route;
+                let (echo, mut answer) = Answer::open(&mut copy, &self.token.key).ok()?;
+                if let Answer::Welcome { route, .. } = &mut answer {
+                    self.route = route.clone();
+                    let first = route.endpoints[0];
+                    route.endpoints.retain(|it| *it != first);
+                    route.endpoints.insert(0, first);
                 }
+                packet.clear();
+                answer.write(echo, &self.token.key, &mut self.entropy, &mut packet);
             }
             Some(Kind::Notice) => {
                 if let Ok(Notice::Route(route)) =
