@@ -23,7 +23,8 @@ S8 holds as before. The cookie proves the address, a Welcome has at most five en
 In the node's `older_clients`. The test that was expected to fail dropped every Input to a follower, which no real client does if its route names that one first. Its players now follow their routes.
 The others cover each kind of cut, first logins, later routes, crashes, a slow leader and replayed Joins.
 
-REALRUNS
+With real processes, ten clients that were built from `9de5545` played the schedule `some-cut`, seed 1. Their longest pause was 9.4 s before, and 0.99 s now.
+In the case that first showed it, the longest pause is now 1.5 s. The check took each unasked carrier for a second owner there, and so reported O1. Once its client heeds that a Welcome names such a carrier twice, every promise holds.
 
 ## Cost
 

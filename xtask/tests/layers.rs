@@ -21,6 +21,7 @@ const LAYERS: &[&str] = &[
     "context",
     "replica",
     "rescue serve",
+    "redirected",
     "carrier",
     "shard",
     "control status_report",
