@@ -47,7 +47,7 @@ impl<G: Game> Rescue<G> {
         let mut log = Reader::new(&held.log);
         while !log.is_empty() {
             let entry = Entry::read(&mut log).ok_or(Rejected::Malformed)??;
-            if let Entry::Epoch(epoch) = entry {
+            if let Entry::Epoch(epoch, _) = entry {
                 position.epoch = epoch;
             }
             sessions.apply(&entry)?;

@@ -8,7 +8,6 @@
 use std::collections::BTreeSet;
 
 use surefoot_game::{Era, SessionId};
-use surefoot_wire::Epoch;
 
 use crate::state::log::Position;
 
@@ -16,11 +15,7 @@ use crate::state::log::Position;
 pub(crate) struct Witnesses {
     /// The latest era of which there is a proof, and the furthest that its log is proven committed.
     proven: (Era, Position),
-    /// What each of this worker's takeovers from disks took to have never been committed, in which
-    /// era: from the end of the best disk to the start of its own epoch. A later one starts from the
-    /// epoch of an earlier one, and so cannot stand for it.
-    skipped: Vec<(Era, Position, Epoch)>,
-    /// The era in which a proof has shown that to be wrong, too late.
+    /// The era in which a proof has shown, too late, that the shard went on from old disks.
     pub lost_in: Option<Era>,
     /// Where the replica's log ended when the clients named their ticks.
     position: Position,
@@ -32,19 +27,6 @@ pub(crate) struct Witnesses {
 impl Witnesses {
     pub fn note_proven(&mut self, era: Era, committed: Position) {
         self.proven = self.proven.max((era, committed));
-        if self
-            .skipped
-            .iter()
-            .any(|&(its, end, epoch)| its == era && end < committed && committed.epoch < epoch)
-        {
-            self.lost_in = Some(era);
-        }
-    }
-
-    /// The leader of `epoch` goes on from `end`, on the word of disks.
-    pub fn note_takeover(&mut self, era: Era, end: Position, epoch: Epoch) {
-        self.skipped.retain(|(its, ..)| *its == era);
-        self.skipped.push((era, end, epoch));
     }
 
     /// What an earlier era committed may have been given up.

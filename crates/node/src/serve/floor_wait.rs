@@ -1,7 +1,7 @@
 //! Getting the shard's floor raised for the answers that wait for it.
 //!
-//! No client holds a proof of what only the API has confirmed. So with `Saved::Disk`, a change is
-//! confirmed once the store or the coordinator could show that old disks lack it.
+//! No client holds a proof of what only the API has confirmed or shown. So with `Saved::Disk`, a change
+//! or a read is answered once the store or the coordinator could show that old disks lack it.
 
 use std::time::Duration;
 

@@ -5,7 +5,7 @@ use surefoot_node::admin::{Request, Response};
 use surefoot_node::settings::{Keys, Saved, Settings};
 use surefoot_wire::input::Report;
 use surefoot_wire::proof::Proof;
-use surefoot_wire::{Epoch, Secret};
+use surefoot_wire::{Epoch, Secret, ShardId};
 
 use crate::cluster::player::Player;
 use crate::cluster::{CLUSTER_ID, Cluster, Datagram, PASS, SECRET, SERVERS, ports};
@@ -371,6 +371,90 @@ fn a_late_witness_ends_the_era_although_the_takeover_took_many_claims() {
     cluster.players = late;
     cluster.run(200);
     assert!(cluster.placement.1.era > Era(0));
+}
+
+/// The disks go back by less than a second, and the shard goes on while its clients are away.
+fn after_an_unnoticed_takeover() -> (Cluster, Vec<Player>) {
+    let mut cluster = saving_to_disk();
+    lose_the_time_since_a_floor(&mut cluster);
+    let late = std::mem::take(&mut cluster.players);
+    cluster.run(200);
+    assert_eq!((cluster.placement.1.era, cluster.placement.1.claim), (Era(0), None));
+    (cluster, late)
+}
+
+#[test]
+fn a_late_witness_ends_the_era_although_it_reaches_only_a_follower() {
+    for nth in 1..SERVERS {
+        let (mut cluster, late) = after_an_unnoticed_takeover();
+        let follower = ports((cluster.leader() + nth) % SERVERS).players;
+        cluster.players = late;
+        for _ in 0..200 {
+            cluster.from_players.retain(|it| it.to == follower);
+            cluster.run(1);
+        }
+        assert!(cluster.placement.1.era > Era(0));
+    }
+}
+
+#[test]
+fn a_late_witness_ends_the_era_although_the_servers_have_restarted_since() {
+    let restarts: [fn(&mut Cluster); 3] = [
+        |it| (0..SERVERS).for_each(|server| it.start(server)),
+        |it| {
+            (0..SERVERS).for_each(|server| it.stop(server));
+            (0..SERVERS).for_each(|server| it.start(server));
+        },
+        |it| {
+            for server in 0..SERVERS {
+                it.servers[server].disk = Default::default();
+                it.start(server);
+                (0..3).for_each(|_| it.run(200));
+            }
+        },
+    ];
+    for restart in restarts {
+        let (mut cluster, late) = after_an_unnoticed_takeover();
+        restart(&mut cluster);
+        cluster.run(200);
+        assert_eq!((cluster.placement.1.era, cluster.placement.1.claim), (Era(0), None));
+        cluster.players = late;
+        cluster.run(200);
+        assert!(cluster.placement.1.era > Era(0));
+    }
+}
+
+#[test]
+fn old_disks_that_lack_what_the_api_has_shown_stall_the_shard_without_any_witness() {
+    let (shard, session) = (ShardId(0), SessionId(0));
+    for is_store_away in [false, true] {
+        for request in [
+            Request::Read { session },
+            Request::Commands { session },
+            Request::Survey { shard, region: [(); 3].map(|()| i64::MIN..=i64::MAX) },
+            Request::Export { shard, after: None },
+        ] {
+            let mut cluster = saving_to_disk();
+            run_past_a_floor(&mut cluster);
+            let copies = cluster.servers.each_ref().map(|server| server.disk.clone());
+            cluster.run(5);
+            // An export needs the store.
+            cluster.store.is_away_for =
+                [is_store_away && !matches!(request, Request::Export { .. }); SERVERS];
+            let asked_at = cluster.now;
+            let response = answer(&mut cluster, request);
+            assert!(matches!(response, Response::Players(_) | Response::Commands(_)));
+            assert!(cluster.now - asked_at <= 15 * PASS, "it waited for a regular floor");
+            cluster.players.clear();
+            for (server, copy) in copies.into_iter().enumerate() {
+                cluster.servers[server].disk = copy;
+                cluster.start(server);
+            }
+            cluster.to_peers.clear();
+            cluster.store.is_away_for = [false; SERVERS];
+            assert_stalled(&mut cluster);
+        }
+    }
 }
 
 /// The first players are given proofs, and withhold them. Returns whether the shard stalls anyway.
