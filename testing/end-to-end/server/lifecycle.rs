@@ -9,6 +9,7 @@ use surefoot_client::Status;
 use surefoot_coordinator::Coordinator;
 use surefoot_game::SessionId;
 use surefoot_node::map::Proposal;
+use surefoot_node::status::ShardHealth;
 use surefoot_server::Secrets;
 use surefoot_server::api::{self, ClusterStatus};
 
@@ -306,6 +307,62 @@ fn an_id_that_is_started_at_another_address_does_not_end_the_wait_of_an_accepted
     assert!(refusal.contains("--absent-are-stopped"), "{refusal}");
     rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap();
     wait_until("every shard has resumed", || placements().values().all(|it| !it.1.loss_accepted));
+}
+
+/// Freezes a shard's leader and a follower, two servers of five. To the others, that is how a paused
+/// machine looks. Returns them, and another server, once that one calls the shard stalled.
+fn freeze_a_leader_and_a_follower(rig: &Rig) -> ([usize; 2], usize) {
+    wait_until("all is protected", || rig.admin(0).status().is_ok_and(|it| it.is_protected()));
+    let shard = rig.admin(0).status().unwrap().shards.remove(0);
+    let frozen = [shard.leader.unwrap(), shard.followers[0]].map(|it| usize::from(it.server.0));
+    frozen.into_iter().for_each(|server| rig.signal(server, Signal::STOP));
+    let other = (0..5).find(|it| !frozen.contains(it)).unwrap();
+    let is_stalled = |it: ClusterStatus| matches!(it.shards[0].health, ShardHealth::Stalled(_));
+    wait_until("it has stalled", || rig.admin(other).status().is_ok_and(is_stalled));
+    (frozen, other)
+}
+
+fn accept_loss_through(rig: &Rig, server: usize, flags: &[&str]) -> Result<String, String> {
+    let cluster = rig.configs[server].admin.bind.to_string();
+    run(rig.command(&["accept-loss", "--yes", "--cluster", &cluster]).args(flags))
+}
+
+#[test]
+fn no_loss_is_accepted_while_its_leader_may_be_paused_unless_the_operator_vouches() {
+    let rig = Rig::started(5);
+    let ([leader, _], other) = freeze_a_leader_and_a_follower(&rig);
+    let era = || rig.admin(other).status().unwrap().shards[0].era;
+    let (before, refusal) = (era(), accept_loss_through(&rig, other, &[]).unwrap_err());
+    assert!(
+        refusal.contains(&leader.to_string()) && refusal.contains("may be paused"),
+        "{refusal}"
+    );
+    assert_eq!(era(), before);
+    accept_loss_through(&rig, other, &["--absent-are-not-paused"]).unwrap();
+    assert!(era() > before);
+}
+
+#[test]
+fn a_leader_whose_machine_says_that_it_has_ended_needs_nobody_to_vouch() {
+    let mut rig = Rig::started(5);
+    let (frozen, other) = freeze_a_leader_and_a_follower(&rig);
+    frozen.into_iter().for_each(|server| rig.kill(server));
+    accept_loss_through(&rig, other, &[]).unwrap();
+}
+
+#[test]
+fn a_leader_may_be_paused_although_its_id_has_been_started_elsewhere() {
+    let mut rig = Rig::started(5);
+    let (frozen @ [leader, _], other) = freeze_a_leader_and_a_follower(&rig);
+    frozen.into_iter().for_each(|server| rig.kill(server));
+    fs::remove_dir_all(&rig.configs[leader].data).unwrap();
+    let mut elsewhere = rig.configs[leader].admin.advertised();
+    elsewhere.set_port(elsewhere.port() + 1);
+    rig.configs[leader].admin = elsewhere.into();
+    rig.start(leader);
+    wait_until("it is up", || rig.admin(other).status().is_ok_and(|it| it.endpoints().len() == 8));
+    let refusal = accept_loss_through(&rig, other, &[]).unwrap_err();
+    assert!(refusal.contains(&format!("{leader} (at its former address) led")), "{refusal}");
 }
 
 #[test]

@@ -91,15 +91,14 @@ fn a_client_that_was_playing_before_the_pause_is_confirmed_no_step_after_it() {
     }
 }
 
+/// `accept-loss` refuses such a loss, so the operator has falsely vouched that nobody is paused.
 #[test]
-#[should_panic(expected = "paused-client")]
-fn a_client_that_was_paused_with_the_servers_is_confirmed_no_step_after_it() {
+fn a_client_that_was_paused_with_the_servers_is_confirmed_no_longer_than_their_lease() {
     let (mut cluster, paused) = pause_through_a_loss(Clients::Pause, |_| Vec::new());
     let before = cluster.confirmed(0).unwrap();
     run_apart(&mut cluster, paused, 3 * SECOND);
     let steps = cluster.confirmed(0).unwrap().since(before);
     assert!(steps <= 2 * u64::from(SECOND) + 2, "{steps} steps outlast the lease");
-    assert!(steps <= 2, "paused-client: {steps} steps of the ended era are confirmed");
 }
 
 #[test]

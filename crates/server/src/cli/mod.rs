@@ -104,6 +104,9 @@ enum Command {
         /// You have made sure that no server which is down or cut off is still running
         #[arg(long)]
         absent_are_stopped: bool,
+        /// You have made sure that none of them is a paused virtual machine. They may be running
+        #[arg(long)]
+        absent_are_not_paused: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -249,8 +252,8 @@ fn run<G: Served>(command: Command) -> Result<()> {
             remote.client()?.retire(ServerId(server))?;
             say(&format!("Server {server} is retired."))
         }
-        Command::AcceptLoss { yes, absent_are_stopped, remote } => {
-            remote::accept_loss(&remote.client()?, yes, absent_are_stopped)
+        Command::AcceptLoss { yes, absent_are_stopped, absent_are_not_paused, remote } => {
+            remote::accept_loss(&remote.client()?, yes, absent_are_stopped, absent_are_not_paused)
         }
         Command::AcceptStoreLoss { yes, remote } => {
             remote::accept_store_loss(&remote.client()?, yes)

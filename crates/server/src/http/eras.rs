@@ -1,13 +1,16 @@
 //! Moving shards to a new era: the stalled ones with a loss, those of which the player store has
 //! lost writes, or all of them for a restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use futures::future::join_all;
 use surefoot_coordinator::Map;
 use surefoot_game::Era;
 use surefoot_node::admin::{Request, Response};
@@ -15,7 +18,8 @@ use surefoot_node::map::{Placement, Proposal, ServerId};
 use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus, Status};
 use surefoot_node::store::Assignment;
 use surefoot_wire::{Epoch, ShardId};
-use tokio::time::{Instant, sleep};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Answer, Refusal, Shared, store_loss};
 use crate::api::{AcceptLoss, LossAccepted, StoreLoss};
@@ -35,14 +39,14 @@ const HIGHEST_PLAUSIBLE_ERA: Era = Era(3 << 28);
 /// clients are told of a loss. It returns once the shards are served again.
 #[utoipa::path(post, path = "/v1/accept-loss", tag = "operate", request_body = AcceptLoss,
     responses((status = 200, body = LossAccepted),
-        (status = 409, description = "Absent servers may still be confirming, stalled shards are in the way, or the store is not this cluster's")))]
+        (status = 409, description = "Absent servers may still be confirming or be paused, stalled shards are in the way, or the store is not this cluster's")))]
 pub async fn accept_loss(
     State(hub): Shared,
     Json(which): Json<AcceptLoss>,
 ) -> Answer<Json<LossAccepted>> {
     let shards = match which {
-        AcceptLoss::Stalled { absent_are_stopped } => {
-            resume_stalled(&hub, absent_are_stopped).await?
+        AcceptLoss::Stalled { absent_are_stopped, absent_are_not_paused } => {
+            resume_stalled(&hub, absent_are_stopped, absent_are_not_paused).await?
         }
         AcceptLoss::Store => give_up_writes(&hub).await?,
         AcceptLoss::All { after } => move_all(&hub, after).await?,
@@ -106,7 +110,11 @@ async fn enter_era(hub: &Hub, shards: &[ShardId], era: Era) -> Answer<()> {
     }
 }
 
-async fn resume_stalled(hub: &Hub, absent_are_stopped: bool) -> Answer<Vec<ShardId>> {
+async fn resume_stalled(
+    hub: &Hub,
+    absent_are_stopped: bool,
+    absent_are_not_paused: bool,
+) -> Answer<Vec<ShardId>> {
     let deadline = Instant::now() + PATIENCE;
     // The decision is final, and is carried out by whichever servers are up first. Written while
     // none could act on it, it would pass over the better replicas of those that start later.
@@ -122,9 +130,18 @@ async fn resume_stalled(hub: &Hub, absent_are_stopped: bool) -> Answer<Vec<Shard
     if !absent_are_stopped {
         refuse_if_absent_may_confirm(hub).await?;
     }
+    let judged = status(hub).await?;
+    if !absent_are_stopped && !absent_are_not_paused {
+        refuse_if_a_leader_may_be_paused(hub, &judged).await?;
+    }
     let mut old_eras: BTreeMap<_, _> =
-        stalled(&status(hub).await?).map(|shard| (shard.id, shard.era)).collect();
-    tracing::warn!(shards = old_eras.len(), absent_are_stopped, "an operator is accepting a loss");
+        stalled(&judged).map(|shard| (shard.id, shard.era)).collect();
+    tracing::warn!(
+        shards = old_eras.len(),
+        absent_are_stopped,
+        absent_are_not_paused,
+        "an operator is accepting a loss"
+    );
     // A repeated request waits for the shards that the first one is still resuming.
     hub.coordinator.read(|map| {
         let resuming = map.placements.iter().filter(|(_, (_, it))| it.loss_accepted);
@@ -192,6 +209,50 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
         }
         sleep(CHECK_EVERY).await;
     }
+}
+
+/// A paused machine's clocks stand still, so its lease outlasts any wait. Once it resumed, it could
+/// confirm moves of the ended era to a client that was paused with it.
+async fn refuse_if_a_leader_may_be_paused(hub: &Hub, status: &Status) -> Answer<()> {
+    let map = hub.coordinator.read(Map::clone);
+    let (mut unknown, mut silent) = (BTreeSet::new(), BTreeMap::new());
+    for shard in stalled(status) {
+        let Some((_, placement)) = map.placements.get(&shard.id) else { continue };
+        for leader in placement.possible_leaders() {
+            let id = leader.worker.server;
+            match status.servers.iter().find(|it| it.member.id == id) {
+                None => _ = unknown.insert(format!("{} (retired)", id.0)),
+                Some(server) if server.member.incarnation == leader.incarnation => {
+                    silent.extend(is_absent(server).then_some((id, server.member.admin)));
+                }
+                // A restart that is no move has shown that the process before it had ended.
+                Some(_) => {
+                    let moved_at = hub.coordinator.epochs_at_move(id).remove(&shard.id);
+                    if moved_at.is_some_and(|epoch| placement.was_led_as_of(epoch)) {
+                        unknown.insert(format!("{} (at its former address)", id.0));
+                    }
+                }
+            }
+        }
+    }
+    let asked = silent.into_iter().map(async |(id, at)| (!has_ended(at).await).then_some(id));
+    unknown.extend(join_all(asked).await.into_iter().flatten().map(|id| id.0.to_string()));
+    if unknown.is_empty() {
+        return Ok(());
+    }
+    let why = format!(
+        "nothing was done: servers {} led stalled shards, and may be paused virtual machines, which \
+         could confirm moves when they resume. Power off any that is, and add \
+         --absent-are-not-paused",
+        Vec::from_iter(unknown).join(", ")
+    );
+    Err(Refusal::new(StatusCode::CONFLICT, why))
+}
+
+/// A server listens for as long as its process exists, and a paused machine refuses nothing.
+async fn has_ended(admin: SocketAddr) -> bool {
+    let connected = timeout(HEARD_OF_WITHIN, TcpStream::connect(admin)).await;
+    matches!(connected, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
 }
 
 fn too_few_for_lease(status: &Status, map: &Map, shard: ShardId) -> Option<u16> {

@@ -171,7 +171,11 @@ impl<'a> Faults<'a> {
             Action::Starve => self.stutter(index, true, rig, now),
             Action::AcceptLoss => {
                 let (admin, _) = rig.status().context("no server answers")?;
-                admin.accept_loss(AcceptLoss::Stalled { absent_are_stopped: false })?;
+                // No fault stops a server's clocks.
+                admin.accept_loss(AcceptLoss::Stalled {
+                    absent_are_stopped: false,
+                    absent_are_not_paused: true,
+                })?;
             }
             _ => {
                 self.hold(index, rig, true)?;
