@@ -61,27 +61,29 @@ fn no_crashes_touch_a_player_who_has_left_while_the_store_is_away() {
     assert_eq!(player.state[9], 0xff, "just-left: its visit is lost");
 }
 
-/// The store goes back to a dump from before the visit, by when the replicas have let the player go.
+/// Every replica is lost as well, so nothing is left that names the player.
 #[test]
 #[should_panic(expected = "only-visit")]
-fn a_player_whose_only_visit_is_lost_by_the_store_is_told() {
+fn a_player_whose_only_visit_is_lost_by_the_store_and_every_replica_is_told() {
     let mut cluster = Cluster::playing();
     cluster.run(100);
-    cluster.players[0].client.leave();
-    cluster.run(250);
+    let mut visitor = cluster.players.remove(0);
+    visitor.client.leave();
     cluster.store.contents = MemoryStore::founded_by(&record());
+    salvage(&mut cluster, Default::default());
     let era = begin_era(&mut cluster);
     assign(&mut cluster, era);
-    cluster.run(250);
-    assert_eq!(cluster.players[1].losses, 1, "not even the player who stayed is told");
+    cluster.run_until(|it| it.confirmed(0).is_some_and(|tick| tick.era() == era));
+    assert_eq!(cluster.players[0].losses, 1, "not even the player who stayed is told");
 
-    cluster.players[0].log_in_again(cluster.now);
+    visitor.log_in_again(cluster.now);
+    cluster.players.insert(0, visitor);
     cluster.run(100);
     assert_eq!(cluster.confirmed(0).unwrap().era(), era);
     assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
 }
 
-/// The second command reaches the store while the coordinator is away.
+/// The second command reaches the store while the coordinator is away, and no server survives.
 #[test]
 #[should_panic(expected = "unrecorded-write")]
 fn a_lost_write_is_noticed_though_neither_a_replica_nor_the_coordinator_remembers_it() {

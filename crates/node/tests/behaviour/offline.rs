@@ -1,6 +1,7 @@
 //! What the store must have before a player is called offline, or is let in for the first time.
 
 use surefoot_game::{Era, SessionId};
+use surefoot_node::MemoryStore;
 use surefoot_node::admin::{self, Request, Response};
 use surefoot_node::commands::Outcome;
 use surefoot_node::counters::Count;
@@ -8,13 +9,13 @@ use surefoot_node::store::{Row, Serial};
 use surefoot_wire::ShardId;
 
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, SERVERS};
+use crate::cluster::{Cluster, SERVERS, record};
 use crate::damage::answer;
 use crate::lasting_faults::{SECOND, members};
 use crate::losses::accept_loss;
 use crate::missed_news::renew;
 use crate::restores::outcome;
-use crate::store::{OFFLINE, command, salvage};
+use crate::store::{OFFLINE, assign, begin_era, command, salvage};
 
 /// The first player marks a byte that no filler touches, and leaves. Then so many passes go by.
 fn mark_and_leave(cluster: &mut Cluster, passes: u32) {
@@ -148,6 +149,52 @@ fn a_player_whose_only_visit_is_erased_by_an_accepted_loss_is_told() {
     cluster.run(100);
     assert_eq!(cluster.confirmed(0).unwrap().era(), Era(1));
     assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
+}
+
+/// The store goes back to a dump from before the visit, by when the replicas have let the player go.
+#[test]
+fn a_player_whose_only_visit_is_lost_by_the_store_is_told() {
+    let mut cluster = Cluster::playing();
+    cluster.run(100);
+    cluster.players[0].client.leave();
+    cluster.run(250);
+    cluster.store.contents = MemoryStore::founded_by(&record());
+    let era = begin_era(&mut cluster);
+    assign(&mut cluster, era);
+    cluster.run(250);
+    assert_eq!(cluster.players[1].losses, 1, "not even the player who stayed is told");
+
+    cluster.players[0].log_in_again(cluster.now);
+    cluster.run(100);
+    assert_eq!(cluster.confirmed(0).unwrap().era(), era);
+    assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
+}
+
+/// The list of recent newcomers goes through snapshots, and names nobody who has lost nothing.
+#[test]
+fn of_those_whom_an_old_store_lacks_only_they_who_had_played_are_told() {
+    let mut cluster = Cluster::playing();
+    cluster.run(100);
+    cluster.players.iter_mut().for_each(|it| it.client.leave());
+    answer(&mut cluster, Request::Delete { session: SessionId(1), key: 1 });
+    cluster.run(250);
+    for server in 0..SERVERS {
+        cluster.servers[server].disk = Default::default();
+        cluster.start(server);
+        (0..3).for_each(|_| cluster.run(200));
+    }
+    cluster.store.contents = MemoryStore::founded_by(&record());
+    let era = begin_era(&mut cluster);
+    assign(&mut cluster, era);
+    cluster.run(100);
+    answer(&mut cluster, Request::Command { session: SessionId(0), key: 1, bytes: [0; _] });
+
+    for losses in [[1, 0, 0], [0; 3]] {
+        cluster.players = Vec::from_iter((0..3).map(|number| Player::new(cluster.now, number)));
+        cluster.run(200);
+        assert!((0..3).all(|player| cluster.confirmed(player).is_some()));
+        assert_eq!(Vec::from_iter(cluster.players.iter().map(|it| it.losses)), losses);
+    }
 }
 
 /// The store is slow to take the newcomer, and every replica is lost as soon as it has had a state.
