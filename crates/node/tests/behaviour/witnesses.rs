@@ -457,6 +457,39 @@ fn old_disks_that_lack_what_the_api_has_shown_stall_the_shard_without_any_witnes
     }
 }
 
+#[test]
+fn old_disks_that_lack_what_the_api_has_said_stall_the_shard_though_the_store_went_back_too() {
+    let session = SessionId(0);
+    for request in [Request::Command { session, key: 1, bytes: [0; _] }, Request::Read { session }]
+    {
+        let mut cluster = saving_to_disk();
+        run_past_a_floor(&mut cluster);
+        let copies = cluster.servers.each_ref().map(|server| server.disk.clone());
+        let dump = cluster.store.contents.clone();
+        assert!(!matches!(answer(&mut cluster, request), Response::Failed(_)));
+        cluster.players.clear();
+        for (server, copy) in copies.into_iter().enumerate() {
+            cluster.servers[server].disk = copy;
+            cluster.start(server);
+        }
+        cluster.to_peers.clear();
+        cluster.store.contents = dump;
+        assert_stalled(&mut cluster);
+    }
+}
+
+#[test]
+fn only_the_first_change_waits_long_for_a_coordinator_that_takes_no_floor() {
+    let mut cluster = saving_to_disk();
+    cluster.proposes_in_vain = [true; SERVERS];
+    for (key, most_passes) in [(1, 60), (2, 10), (3, 10)] {
+        let asked_at = cluster.now;
+        let request = Request::Command { session: SessionId(0), key, bytes: [0; _] };
+        assert!(matches!(answer(&mut cluster, request), Response::Commanded(..)));
+        assert!(cluster.now - asked_at <= most_passes * PASS);
+    }
+}
+
 /// The first players are given proofs, and withhold them. Returns whether the shard stalls anyway.
 pub fn two_older_clients_stall_old_disks_beside(cheats: usize) -> bool {
     let mut cluster = saving_to_disk();
