@@ -343,10 +343,16 @@ fn no_loss_is_accepted_while_its_leader_may_be_paused_unless_the_operator_vouche
 }
 
 #[test]
-fn a_leader_whose_machine_says_that_it_has_ended_needs_nobody_to_vouch() {
+fn a_leader_that_has_been_restarted_needs_nobody_to_vouch() {
     let mut rig = Rig::started(5);
-    let (frozen, other) = freeze_a_leader_and_a_follower(&rig);
+    let (frozen @ [leader, _], other) = freeze_a_leader_and_a_follower(&rig);
     frozen.into_iter().for_each(|server| rig.kill(server));
+    fs::remove_dir_all(&rig.configs[leader].data).unwrap();
+    // The follower has led other shards, so it must be known to have ended too.
+    frozen.into_iter().for_each(|server| rig.start(server));
+    wait_until("all are back", || {
+        rig.admin(other).status().is_ok_and(|it| it.endpoints().len() == 10)
+    });
     accept_loss_through(&rig, other, &[]).unwrap();
 }
 

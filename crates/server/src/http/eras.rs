@@ -2,15 +2,12 @@
 //! lost writes, or all of them for a restore.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use futures::future::join_all;
 use surefoot_coordinator::Map;
 use surefoot_game::Era;
 use surefoot_node::admin::{Request, Response};
@@ -18,8 +15,7 @@ use surefoot_node::map::{Placement, Proposal, ServerId};
 use surefoot_node::status::{Condition, ServerStatus, ShardHealth, ShardStatus, Status};
 use surefoot_node::store::Assignment;
 use surefoot_wire::{Epoch, ShardId};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{Answer, Refusal, Shared, store_loss};
 use crate::api::{AcceptLoss, LossAccepted, StoreLoss};
@@ -132,7 +128,7 @@ async fn resume_stalled(
     }
     let judged = status(hub).await?;
     if !absent_are_stopped && !absent_are_not_paused {
-        refuse_if_a_leader_may_be_paused(hub, &judged).await?;
+        refuse_if_a_leader_may_be_paused(hub, &judged)?;
     }
     let mut old_eras: BTreeMap<_, _> =
         stalled(&judged).map(|shard| (shard.id, shard.era)).collect();
@@ -213,9 +209,9 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
 
 /// A paused machine's clocks stand still, so its lease outlasts any wait. Once it resumed, it could
 /// confirm moves of the ended era to a client that was paused with it.
-async fn refuse_if_a_leader_may_be_paused(hub: &Hub, status: &Status) -> Answer<()> {
+fn refuse_if_a_leader_may_be_paused(hub: &Hub, status: &Status) -> Answer<()> {
     let map = hub.coordinator.read(Map::clone);
-    let (mut unknown, mut silent) = (BTreeSet::new(), BTreeMap::new());
+    let mut unknown = BTreeSet::new();
     for shard in stalled(status) {
         let Some((_, placement)) = map.placements.get(&shard.id) else { continue };
         for leader in placement.possible_leaders() {
@@ -223,7 +219,7 @@ async fn refuse_if_a_leader_may_be_paused(hub: &Hub, status: &Status) -> Answer<
             match status.servers.iter().find(|it| it.member.id == id) {
                 None => _ = unknown.insert(format!("{} (retired)", id.0)),
                 Some(server) if server.member.incarnation == leader.incarnation => {
-                    silent.extend(is_absent(server).then_some((id, server.member.admin)));
+                    unknown.extend(is_absent(server).then(|| id.0.to_string()));
                 }
                 // A restart that is no move has shown that the process before it had ended.
                 Some(_) => {
@@ -235,8 +231,6 @@ async fn refuse_if_a_leader_may_be_paused(hub: &Hub, status: &Status) -> Answer<
             }
         }
     }
-    let asked = silent.into_iter().map(async |(id, at)| (!has_ended(at).await).then_some(id));
-    unknown.extend(join_all(asked).await.into_iter().flatten().map(|id| id.0.to_string()));
     if unknown.is_empty() {
         return Ok(());
     }
@@ -247,12 +241,6 @@ async fn refuse_if_a_leader_may_be_paused(hub: &Hub, status: &Status) -> Answer<
         Vec::from_iter(unknown).join(", ")
     );
     Err(Refusal::new(StatusCode::CONFLICT, why))
-}
-
-/// A server listens for as long as its process exists, and a paused machine refuses nothing.
-async fn has_ended(admin: SocketAddr) -> bool {
-    let connected = timeout(HEARD_OF_WITHIN, TcpStream::connect(admin)).await;
-    matches!(connected, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
 }
 
 fn too_few_for_lease(status: &Status, map: &Map, shard: ShardId) -> Option<u16> {
