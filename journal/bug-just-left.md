@@ -35,7 +35,14 @@ A player leaves while the store takes no writes, and its replicas are lost befor
 The node's `known_issues::no_crashes_touch_a_player_who_has_left_while_the_store_is_away` is expected to fail.
 
 No cure is whole. Only the store and etcd outlast the loss of every server, players must be able to play while both are away, and nothing can keep a client from going.
-To put such players in etcd would help while that is up, but every server holds a copy of all of etcd, and to fill it would end failover.
+So there are only four places for such a player, and none is a cure for a part either:
+
+| Place | Why not |
+| --- | --- |
+| The shard's replicas | It is there, and on their disks within 50 ms. It is as safe as a player who plays on, and is lost only by an operator's `accept-loss` |
+| Other servers | That is one more follower by another name. One more lost disk shows the same bug |
+| etcd | It is [promised to stay well under a megabyte](../docs/etcd.md), and every server holds a copy. That is under 4 KB for each of 256 shards, so a few players of each. Its history would also keep the states of [deleted players](../docs/api.md#deleting-a-player) |
+| Its client | It has gone, and the next may be a new one. Nor could the cluster tell its latest state from an earlier one that it chose to return |
 
 ## The attack
 

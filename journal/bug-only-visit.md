@@ -1,6 +1,6 @@
 # `only-visit`: a player of whom a loss leaves nothing is not told
 
-Partly mended. A player whose only visit `accept-loss` erases is now told. One whose only visit the store itself loses is still taken for new.
+Partly mended. A player whose only visit `accept-loss` erases is now told. So is one whose only visit the store loses, unless its shard's replicas are lost too, or the shard has had 4,096 newcomers since.
 
 ## How it showed
 
@@ -17,11 +17,14 @@ That also holds for a player whom a command has made, and for one who starts ane
 
 The login hurries the shard's next write, and goes on when that is confirmed. The player takes no place among the sessions until then, and its time does not run.
 
+**A shard's replicas remember its last 4,096 newcomers,** until they are deleted. If one of those seems to log in for the first time again, the store has lost it, and it is told. With 256 shards that covers about the last million.
+
 The later login showed that the credit in a first state could be a few ticks old on a quiet shard, which set the client's pace back by as much. The clock is now logged while anybody waits for a first state.
 
 ## Tests
 
 In the node's `offline.rs`: `a_player_whose_only_visit_is_erased_by_an_accepted_loss_is_told` and `a_first_visit_begins_only_once_the_store_knows_of_it`.
+For the list: `a_player_whose_only_visit_is_lost_by_the_store_is_told`, which was expected to fail, and `of_those_whom_an_old_store_lacks_only_they_who_had_played_are_told`.
 
 Some tests took it for granted that a player who has never left has no row. They now allow for those rows, with the same assertions about all others: one each in the node's `damage.rs` and `deletion.rs`, four in its `store.rs`,
 and `an_old_copy_of_the_store_is_refused_until_its_loss_is_accepted`, whose two players now log in before the copy. `no_filler_is_made_while_a_players_packets_may_be_waiting_in_the_queue` depended on how long the first logins took, and now starts at the same point of an interval as before.
@@ -33,13 +36,14 @@ and `an_old_copy_of_the_store_is_refused_until_its_loss_is_accepted`, whose two 
 - A first login that is refused at the last moment, for lack of room, leaves a player at `spawn`.
 - A copy of the store that lacks a first login is `behind` for that shard, as for any other write.
 - A row has one more flag in its spare bits.
+- Each replica and snapshot has up to 32 KB of IDs.
 
 ## What is left
 
-The store goes back to a copy from before a player's first login, or is replaced by an empty one, after the player has left memory. The node's `known_issues::a_player_whose_only_visit_is_lost_by_the_store_is_told` is expected to fail.
+The store goes back to a copy from before a player's first login, and the list has lost that player too: with the replicas, or by its age. The node's `known_issues::a_player_whose_only_visit_is_lost_by_the_store_and_every_replica_is_told` is expected to fail.
 
-The store is the only list of players that the cluster has. To tell every player whom it lacks would tell each new one, for ever, of a loss that it never had. A second list on the replicas would put every offline player
-back into each snapshot, and one in etcd would stop first logins while that is down. Either can be lost with the store. A backend can tell: it has an account that has played, and the player's read gives 404.
+Nothing in the cluster then names the player, so it gets the answer that a new one gets. To tell every player whom the store lacks would tell each new one, for ever, of a loss that it never had, and a summary that is smaller than the list would tell some.
+A whole list grows with the offline players, which memory, snapshots and etcd must not. A longer one only moves the limit. A backend can tell: it has an account that has played, and the player's read gives 404.
 
 ## The attack
 

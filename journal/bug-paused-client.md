@@ -1,6 +1,6 @@
 # `paused-client`: a paused machine confirms moves of an ended era to a client that was paused with it
 
-Open. A virtual machine that resumes after `accept-loss` confirms such a client's moves until its lease runs out, which takes up to 2 s.
+Mended. `accept-loss` no longer takes a silent leader for one whose clock runs. It refuses until that leader is known to have ended, or the operator vouches that it is not paused.
 
 ## How it shows
 
@@ -21,8 +21,22 @@ Asking the coordinator sooner would put a write to etcd into every reply. And am
 No cheaper question will do. Until it hears from outside, the paused host does just what it would have done with no pause, so it must either confirm, or always wait for an answer from outside.
 That answer must come from someone who has a part in every accepted loss, which is the coordinator, or a majority. Waiting for both followers only moves the bug to a host that has all three replicas.
 
-The other way is for `accept-loss` to refuse whenever a leader and one more server are absent, until the operator vouches that they are not paused. We did not build that. It is the very case that the command is promised for, with servers that are out of reach and of which nobody can vouch.
+## Fix
+
+So the era must not end while such a leader may exist. `accept-loss` looks at each worker that may be leading a stalled shard (`server/src/http/eras.rs`). It goes on if that server is up, or has restarted without moving, which shows that its last process has ended.
+It refuses, before it writes anything, if the server is absent or retired, or its ID has moved. The follower is not looked at, since it could fall silent just after the check.
+
+`--absent-are-stopped` would have served as the operator's word, but it cannot truthfully be given for servers that are only out of reach, and it also lifts the refusal for an absent majority, whose harm has no bound.
+So there is a weaker word, `--absent-are-not-paused`. With it the command does just what it did before, and everything that it promised for frozen and cut-off servers holds.
+
+We also built an exception for a leader whose address refuses connections, and took it out: a firewall or a proxy can refuse in a paused machine's name.
 
 ## Tests
 
-The node's `pauses::a_client_that_was_paused_with_the_servers_is_confirmed_no_step_after_it` is expected to fail. It also holds the 2 s.
+In `testing/end-to-end/server/lifecycle.rs`: `no_loss_is_accepted_while_its_leader_may_be_paused_unless_the_operator_vouches` and `a_leader_may_be_paused_although_its_id_has_been_started_elsewhere`, which failed first, and `a_leader_that_has_been_restarted_needs_nobody_to_vouch`.
+
+They replace the node's `pauses::a_client_that_was_paused_with_the_servers_is_confirmed_no_step_after_it`, which was expected to fail. It wrote the accepted loss into the coordinator by hand, as only a false word now can. It stays under another name, and holds the harm of that to 2 s.
+
+## Cost
+
+A script that accepts a loss while a leader is still down, or after its machine has rebooted, needs the flag. The lab and the check of the promises give it, since they stop no clocks. As with [`adopt-cut-off`](bug-adopt-cut-off.md), the safety then rests on the operator's word.

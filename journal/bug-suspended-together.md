@@ -43,7 +43,7 @@ With half of the members down, each waits 50 ms and for a write to the coordinat
 ## What is left
 
 What was asked before the pause may be answered after it. No design can prevent that: the pause may fall between the last check and the sending, and to the one who asked, it is a reply that the network delayed.
-The same holds for a client that was paused with the servers, clock and all, for up to 2 s: it sees just what it would if the pause had begun that much later. Each is told of the loss when it logs in again.
+The same holds for a client that was paused with the servers, clock and all, for up to 2 s: it sees just what it would if the pause had begun that much later. Each is told of the loss when it logs in again. So `accept-loss` now [asks for the operator's word](bug-paused-client.md) that no leader is paused.
 
 A client that sleeps and skips no numbers, as those before this change, is confirmed for as long. And `--absent-are-stopped` is still trusted.
 

@@ -1,6 +1,6 @@
 # `two-old-disks`: old copies of disks were believed together
 
-Partly mended. Disks that go back by less than about a second are still believed if no client is waiting and the API has confirmed no change since. No takeover can tell that case from a plain crash.
+Partly mended. Disks that go back by less than about a second are still believed if no client is waiting and the API has confirmed or shown no state since. No takeover can tell that case from a plain crash.
 
 ## How it showed
 
@@ -26,10 +26,10 @@ A takeover by disks listens for 0.4 s, and the shard stalls if one proof is beyo
 
 A proof names a place in the log, and not a session's tick, and travels outside the seal. So it counts even if the disks are older than the login, and so lack the session and its key.
 
-**A change waits for the floor** (`node/src/serve/floor_wait.rs`). No client holds a proof of a command, a kick, a deletion or an import that only the API has confirmed. So that answer waits for a write to the store, which is made at once.
-If the store is away or takes over 0.1 s, the floor goes to the coordinator too. Our first version had only the store, and the simulator's seed 45 brought a deleted player back during an outage.
+**A change or a read waits for the floor** (`node/src/serve/floor_wait.rs`). No client holds a proof of a command, a kick, a deletion or an import that only the API has confirmed, nor of fillers that only it has shown.
+So that answer waits until the coordinator has the floor, since the store may go back with the disks. The store stands in while the coordinator is away or takes over 0.5 s, and for a feed with states. Our first version had only the store, and the simulator's seed 45 brought a deleted player back during an outage.
 
-**A witness who comes after the takeover** cannot undo it, since the new history has been confirmed too. The worker that took over remembers which part of the log it skipped. A proof in that part has it log an error and propose a new era.
+**A witness who comes after the takeover** cannot undo it, since the new history has been confirmed too. The first entry of its epoch says which part of the log it skipped, and snapshots keep that until the era ends. A proof in that part has any replica log an error and propose a new era.
 Every player of the shard is then told, also those who have left. A client also notices by itself, if its next state counts fillers in ticks where it was confirmed inputs.
 
 ## Tests
@@ -40,11 +40,12 @@ For the last second: `disks_that_go_back_by_less_than_a_second_roll_nobody_back`
 
 In the node's `witnesses`, for proofs: `disks_that_go_back_by_less_than_a_second_are_noticed_without_two_witnesses`, which was expected to fail, `a_player_whose_login_the_old_disks_lack_stalls_them` and `a_witness_who_reaches_only_the_oldest_disk_stalls_the_others_too`.
 For the rest: `old_disks_that_lack_a_confirmed_change_stall_the_shard_without_any_witness`, the same with the store away, and `a_witness_who_comes_after_the_takeover_has_every_player_told_of_the_loss`.
+For reads: `old_disks_that_lack_what_the_api_has_shown_…` and `…_has_said_stall_the_shard_though_the_store_went_back_too`. For late witnesses: `…_although_it_reaches_only_a_follower` and `…_although_the_servers_have_restarted_since`. Each failed first.
 The test of a client that is too late or alone now has clients of version 4, since a newer one stalls the shard alone. Its assertions are as they were.
 
-The simulator's fault `old-disks` puts two or all disks back. Of seeds 0 to 2,999, two failed. Without proofs at the takeover, 15 of the first 20 did.
-In both, the checker had watched the worker and seen what no client had: one player had been kicked, and the other's last states were still on their way. That is [what is left](#what-is-left).
-Mixed with other faults, 4 of 1,500 seeds failed. One was a read of a kicked player, and the other three, in which players were cut off, were not traced, though [others like them were](#the-attack-on-proofs). So seeds draw this fault only on request, and otherwise one old disk at most.
+The simulator's fault `old-disks` puts two or all disks back. Without proofs at the takeover, 15 of its first 20 seeds failed.
+Of seeds 0 to 2,999, six failed before reads waited for the floor, four of them on a read. None does since, though the checker watches the workers, and so can see what no client had.
+That is [what is left](#what-is-left), so seeds draw this fault only on request, and otherwise one old disk at most.
 
 The simulator's check for false alarms leaves these probes out, since `Behind` is their good answer.
 
@@ -63,17 +64,17 @@ Proofs need client protocol 5 and peer protocol 14, and a connection's record in
 
 The instructions are from one run each of `input_cost` under callgrind, in the profile `dev`, so they are higher than those of `cargo xtask cost`.
 
-With `saved = "disk"`, the API confirms a change after one more write to the store, and two rounds of timers, which are 20 ms. Changes that come together share a write, so a shard makes 50 a second at most.
-While the store is away, a worker whose answers are waiting writes to the coordinator up to 10 times a second.
-With real processes, 20 commands in a row took 16 to 26 ms each, and 20 to 124 ms with the store killed.
+With `saved = "disk"`, the API answers a change or a read after one more write to the store and one to the coordinator, and two rounds of timers, which are 20 ms. Answers that come together share them.
+A server's writes to the coordinator are 10 ms apart for each member, and 200 ms at most, so an answer may wait for as long. A feed with states makes each shard that it shows write to the store for each frame, and so has 50 frames a second at most.
+The log has a new kind of entry, and a snapshot a new list: peer protocol 15.
 
 With real processes and one player, every disk was put back by three ticks or so. The shard stalled in 4 runs of 4, and `accept-loss` told the player.
 `fleet-blackout` passed with `--saved disk`. `store-kill` missed T1 and T2 once on a busy machine (95.2% on time, a silence of 351 ms), which was not traced. A second run passed with 99.8%, and one of the build before proofs with 99.996%.
 
 ## What is left
 
-If no client with a proof is waiting, the shard goes on from the copies, and uses their ticks again. The moves since the last floor are lost, though a read or the feed may have shown them.
-Nobody is told unless a client returns its proof later, to the worker that took over. That worker may have restarted or left the replica set, or the client may reach it only by way of a follower, which carries no probes.
+If no client with a proof is waiting, the shard goes on from the copies, and uses their ticks again. The moves since the last floor are lost, though a view or a feed of positions may have drawn them.
+Nobody is told unless a client returns its proof later, to any replica.
 A client that waits but reaches no replica counts as absent. Older clients count only if they are most of those who wait, so as many cheats can outvote them.
 
 **No takeover can tell.** Take two histories. In one the power fails at the moment of the copy, and the shard must resume. In the other it fails half a second later, and the copies are put back.
@@ -83,11 +84,11 @@ What differs is only what the clients hold. If none speaks, the servers see the 
 | Option | Why not |
 | --- | --- |
 | Each reply waits for its floor | Every shard would write to the store or to etcd a hundred times a second, inside the 20 ms. And play is promised to go on without either |
-| Each read of the API waits for the floor, as changes do | Not built. It would save only the moves that a backend has read. The feed shows the same states many times a second |
+| Views and positions wait for the floor, as reads do | They only draw players, and confirm nothing to anybody. The moves that they have not drawn would be lost all the same |
 | Wait for every client that the disks name | A player who has quit never comes, and a crash of everything is promised to resume by itself |
 | Start a new era after every takeover from disks | Players would be told of a loss after each crash that lost nothing |
 
-A change is in the same position if both the store and the coordinator are away when it is confirmed, or if the store has its floor and goes back with the disks before the coordinator has it.
+A change or a read is in the same position if the coordinator is away when it is answered, and the store is away too, or goes back with the disks.
 We tried refusing changes while both are away. The simulator's seed 768 then broke S11: its leader had lost the coordinator for good, and a store's outage may not keep a command out.
 
 `known_issues::disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness` is expected to fail, and so is `two_cheats_who_withhold_their_proofs_cannot_outvote_two_older_clients`.
@@ -128,7 +129,7 @@ Two things are as they were, since the loss is real by then. While the coordinat
 
 Imports, relays and a rotation of secrets were not tried with real processes.
 
-**Thirteen failing seeds were traced,** and each is [what is left](#what-is-left). Six were among 3,000 of `old-disks` alone, and seven among 3,700 with other faults, mostly cuts of players.
+**Thirteen failing seeds were traced,** before reads waited for the floor. Six were among 3,000 of `old-disks` alone, and seven among 3,700 with other faults, mostly cuts of players.
 
 | Seeds | Why nobody showed a proof |
 | --- | --- |

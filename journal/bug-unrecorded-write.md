@@ -1,6 +1,6 @@
 # `unrecorded-write`: an old copy of the store is believed if nobody remembers what it lacks
 
-Open. A lost write goes unnoticed if the coordinator never recorded it, and every replica of its shard is lost too. No cure for the whole of it keeps the other promises, but [two could narrow it](#the-attack).
+Partly mended. A write counts only once the coordinator has recorded it, or in an outage, once every other server has been sent it. Its loss still goes unnoticed if the coordinator is away and no server that heard of it keeps running. No cure for that keeps the other promises.
 
 ## How it shows
 
@@ -8,7 +8,26 @@ An offline player's second command is stored while the coordinator is away. Ever
 
 The loss itself is not silent. The shard is in a new era, the player is told at its next login, and the command's outcome is `lost`. What is missing is that the store be called `behind`, so that an operator looks for a later copy.
 
-## Why no cure keeps the other promises
+The same happened with the coordinator up, since it was told only once a second, and with other servers alive, since only a shard's replicas remembered.
+
+## Fix
+
+A write that the store has confirmed waits until the coordinator has its serial (`eviction::finish_write`). Only then are its players called offline, evicted, or welcomed for the first time.
+A write whose serial is lost before that is one that the cluster never relied on, as if the crash had come a moment sooner. One record serves all of a server's workers and shards.
+
+If the coordinator is away, or has taken over 1 s, the leader sends the serial to every other server and goes on. It repeats that four times a second until the coordinator has caught up.
+A server that has heard it asks the store for it if it comes to lead the shard, and has it recorded once the shard's leader is down.
+
+## Cost
+
+- Peer protocol 15.
+- A first login, and a read that waits for a write, take one write to the coordinator longer. As an outage of it begins, one write of each shard waits for up to 1 s.
+- While players come and go, a server writes to the coordinator more than once a second. Its records are 10 ms apart for each member, and 200 ms at most: so 100 a second in all up to 20 servers, and 5 a second for each server beyond. A write may wait for as long.
+- In an outage, a worker with such writes sends each other server 4 to 20 datagrams a second.
+
+## What is left
+
+The coordinator is away, and every server that was sent the serial has ended or missed it by the time that it is back. The simplest case is the loss of every server, for which no cure keeps the other promises.
 
 Take any design, and cut it off from the coordinator at some moment, when the store holds D. Either it goes on writing to the store, or it does not.
 
@@ -29,6 +48,8 @@ Only a party outside the cluster can know. A backend's receipts do, and [it can 
 
 ## Tests
 
+The node's `unrecorded` has five, each of which failed first: for a read and a first login with the coordinator up, and for other servers with it away, with it silent, and after their own restart.
+
 The node's `known_issues::a_lost_write_is_noticed_though_neither_a_replica_nor_the_coordinator_remembers_it` is expected to fail.
 `offline::a_write_that_nobody_remembers_leaves_no_trace_but_its_loss_is_told` runs both histories, and finds the store and the coordinator equal, the command `lost` and the player told.
 
@@ -38,7 +59,4 @@ A second reader checked the proof. The two histories do leave the same bytes, so
 
 To refuse both would touch no offline player, though: it is a pause, and a false alarm after every such crash. It would tell an operator no more than `accept-store-loss` does now, which says that it cannot speak for the last writes before a loss of replicas.
 
-The proof needs the coordinator to be away, and *every server's* disk to be lost. The bug is wider, and for the rest no cure has been tried or ruled out:
-
-- **The coordinator is up.** Writes are recorded there once a second. A shard could record each before it counts as confirmed, and go on without that only in an outage. That costs a write to etcd for each to the store.
-- **Other servers survive.** Only a shard's own replicas remember its last write. The others could hear of it too.
+That reader also saw that the bug was wider than the proof, which led to [the fix](#fix).

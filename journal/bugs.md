@@ -136,9 +136,9 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | --- | --- |
 | [`just-left`](bug-just-left.md) | Partly mended |
 | [`only-visit`](bug-only-visit.md) | Partly mended |
-| [`unrecorded-write`](bug-unrecorded-write.md) | Open |
+| [`unrecorded-write`](bug-unrecorded-write.md) | Partly mended |
 | [`unseen-restore`](bug-unseen-restore.md) | Partly mended |
-| [`paused-client`](bug-paused-client.md) | Open |
+| [`paused-client`](bug-paused-client.md) | Mended |
 | [`reused-address`](bug-reused-address.md) | Mended |
 | [`adopt-cut-off`](bug-adopt-cut-off.md) | Mended |
 | [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Partly mended |
