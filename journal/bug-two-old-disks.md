@@ -28,6 +28,7 @@ A proof names a place in the log, and not a session's tick, and travels outside 
 
 **A change or a read waits for the floor** (`node/src/serve/floor_wait.rs`). No client holds a proof of a command, a kick, a deletion or an import that only the API has confirmed, nor of fillers that only it has shown.
 So that answer waits until the coordinator has the floor, since the store may go back with the disks. The store stands in while the coordinator is away or takes over 0.5 s, and for a feed with states. Our first version had only the store, and the simulator's seed 45 brought a deleted player back during an outage.
+A new era fails the reads that still wait. Seed 3138 had answered three in an era that their player's client had left, which the checker could not judge.
 
 **A witness who comes after the takeover** cannot undo it, since the new history has been confirmed too. The first entry of its epoch says which part of the log it skipped, and snapshots keep that until the era ends. A proof in that part has any replica log an error and propose a new era.
 Every player of the shard is then told, also those who have left. A client also notices by itself, if its next state counts fillers in ticks where it was confirmed inputs.

@@ -1,7 +1,7 @@
 //! What clients can prove, or only claim, of a shard that starts again from its disks.
 
 use surefoot_game::{Era, SessionId};
-use surefoot_node::admin::{Request, Response};
+use surefoot_node::admin::{Failure, Request, Response};
 use surefoot_node::settings::{Keys, Saved, Settings};
 use surefoot_wire::input::Report;
 use surefoot_wire::proof::Proof;
@@ -15,6 +15,7 @@ use crate::disks::{
     saving_to_disk,
 };
 use crate::losses::accept_loss;
+use crate::store::begin_era;
 
 /// Adds players whose clients speak version 4.
 pub fn add_older_clients(cluster: &mut Cluster, numbers: [u8; 2]) {
@@ -488,6 +489,17 @@ fn only_the_first_change_waits_long_for_a_coordinator_that_takes_no_floor() {
         assert!(matches!(answer(&mut cluster, request), Response::Commanded(..)));
         assert!(cluster.now - asked_at <= most_passes * PASS);
     }
+}
+
+#[test]
+fn a_read_that_waits_for_the_floor_does_not_outlast_its_era() {
+    let mut cluster = saving_to_disk();
+    cluster.proposes_in_vain = [true; SERVERS];
+    cluster.ask(Request::Read { session: SessionId(0) });
+    cluster.run(10);
+    begin_era(&mut cluster);
+    cluster.run(100);
+    assert_eq!(cluster.responses, [Response::Failed(Failure::Busy)]);
 }
 
 /// The first players are given proofs, and withhold them. Returns whether the shard stalls anyway.
