@@ -10,7 +10,7 @@ use crate::lasting_faults::SECOND;
 use crate::losses::accept_loss;
 use crate::offline::{after_a_disaster_in_an_outage, read};
 use crate::outrunning::PLAIN;
-use crate::store::{assign, begin_era, command, commands};
+use crate::store::{assign, begin_era, command, commands, salvage};
 use crate::witnesses::{
     add_older_clients, resumes_despite_two_cheats, two_older_clients_stall_old_disks_beside,
 };
