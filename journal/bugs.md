@@ -150,3 +150,4 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`api-misses-handover`](bug-api-misses-handover.md) | Mended |
 | [`long-read`](bug-long-read.md) | Mended |
 | [`stale-replica-unsaved`](bug-stale-replica-unsaved.md) | Mended |
+| [`limping-voter`](bug-limping-voter.md) | Mended |
