@@ -1,6 +1,6 @@
 # `shortage-without-queue`: servers behind a policer do not slow down, and shards move in vain
 
-Mended. It cost service and unconfirmed inputs. No run had a wrong state.
+Partly mended. It cost service and unconfirmed inputs, and [with large inputs](#what-is-left) it still can. No run had a wrong state.
 
 ## How it showed
 
@@ -27,7 +27,7 @@ The copies themselves are the experiment (`node/src/link/policing.rs`). They hav
 
 - The receiver counts one up for a row that lacks only its last copy, and four down for one that lacks only its first. At 24 the link is *policed*, until the count is back at 0 or the loss has been over for 5 s.
 - A policed link gets no copies, but for one datagram in 16, which keeps the count going.
-- If a worker has such a link, and over two thirds of its traffic is on links that are policed or lose, it is short of network. Loss then raises its level as a long queue does, and it does not step aside.
+- If a worker has such a link, and over two thirds of its traffic is on links that are policed or lose, it is short of network. Loss then raises its level as a long queue does, it is not calm, it does not step aside, and it may [skip a follower](bug-slowing-down-adds-bytes.md#fix).
 - From a count of 8, the link is no witness against either end. Without that, a leader with thin links stepped aside before the proof.
 - A worker that has slowed down as far as it can, and still loses a second later, is [ejected](../docs/overload.md#a-worker-that-fails-alone) if the fleet is calm. Without that, a single server with 15% of its need kept shards that it could not protect, in 9 seeds of 300.
 
@@ -38,7 +38,7 @@ The first version counted only links with a proof of their own. But copies stop 
 ## Tests
 
 The simulator's `a_cluster_behind_policers_slows_down_and_moves_no_shard`, with the new option `--policed`. Of its first 100 seeds 67 failed before, and none does now.
-The node's `lossy_links::a_shortage_of_network_without_a_queue_moves_no_shard` and `loss_by_chance_slows_nobody_down`, and the tests in `repetition.rs`.
+The node's `lossy_links::a_shortage_of_network_without_a_queue_moves_no_shard` and `loss_by_chance_slows_nobody_down`, its `overload::behind_a_policer_a_follower_is_skipped`, and the tests in `repetition.rs`.
 
 The lab's `throttle-out-75` was run once with each build, with that nftables rule in place of its queue.
 
@@ -51,6 +51,17 @@ The lab's `throttle-out-75` was run once with each build, with that nftables rul
 
 Three more flags in each datagram between servers, which often take one more byte: peer protocol 15. A single server behind a policer now slows its players down before it steps aside, as it does behind a queue.
 
-## Limits
+## What is left
+
+With the game `heavy`, whose inputs take most of the bytes, 7 of the simulator's first 160 seeds still drop inputs, and one pauses for 3.7 s. Those that were traced have the policer on what servers receive.
+Before followers were skipped behind a policer, 16 of 120 did. The level falls to 0 whenever the loss stops, and skipped followers come back, so the limit is overrun again and again. Three further changes were built and undone.
+
+| Change | Seeds of 160 that failed |
+| --- | --- |
+| Skip a follower on a policed link at any level | 15, most for moves of shards |
+| The attempt at [`crash-in-a-shortage`](bug-crash-in-a-shortage.md#attempt) | 5 |
+| Raise the level for any loss, keep the verdict for 10 s, and give a policed link the least window | 5, two for moves and one for a late recovery |
+
+The test that is expected to fail is `no_large_input_is_dropped_behind_a_policer`, in `games/heavy/bin/tests/known_issues.rs`.
 
 The proof needs copies, which only a calm worker sends. A policer that drops by chance, or refills by a datagram within a row, may look like noise. Neither was tried.

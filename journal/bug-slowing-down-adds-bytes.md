@@ -33,7 +33,7 @@ While it is slowed, a client with large inputs needs a round trip to make up for
 
 While a follower is skipped, the last 3 s at most are on two servers, not three. If the other follower dies then, the shard pauses for a snapshot, where it would not have paused at all. A drain may wait 3 s longer.
 
-T6 still ends at 75%. When one server of five was also killed, which left the others about 60% of their need, players paused for up to 6.5 s. Nothing saved was lost.
+T6 still ends at 75%. When one server of five was also killed, which left the others about 60% of their need, players paused for up to 6.5 s. Nothing saved was lost. That is [`crash-in-a-shortage`](bug-crash-in-a-shortage.md).
 
 ## The attack
 

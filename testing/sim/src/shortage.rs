@@ -54,6 +54,12 @@ impl Shortage {
         Shortage { resource, lasts: 3 * self.lasts, ..self }
     }
 
+    /// All `servers` may receive as little as T6 allows, and then one of them crashes.
+    pub fn with_crash(self, servers: u16) -> Shortage {
+        let (resource, share, lasts) = (Resource::NetworkIn, LEAST_PROMISED_SHARE, 3 * self.lasts);
+        Shortage { resource, share, servers, lasts, crash: true, ..self }
+    }
+
     fn is_promised(&self) -> bool {
         self.share >= LEAST_PROMISED_SHARE
     }
