@@ -22,6 +22,8 @@ const RETRY: Duration = Duration::from_millis(2);
 const STARVED_FOR: Duration = Duration::from_millis(60);
 const FED_FOR: Duration = Duration::from_millis(10);
 const CRASH_WITHIN: Duration = Duration::from_secs(3);
+/// A server whose step loops is as good as dead until its watchdog ends it, which takes less than this.
+const HANGS_FOR: Duration = Duration::from_millis(200);
 const AN_HOUR_BACK_S: i64 = -3_600;
 
 /// One thing to do. Faults are named by their index in the scenario.
@@ -138,6 +140,7 @@ impl<'a> Faults<'a> {
         if self.scenario.hits_store(fault) {
             return self.strike_store(index, rig, generators);
         }
+        let due = generators.elapsed();
         let struck = self.aim(fault, rig, status)?;
         let (ids, etcd_member) = (struck.servers.clone(), struck.etcd_member);
         self.struck.insert(index, struck);
@@ -150,8 +153,12 @@ impl<'a> Faults<'a> {
             }
         }
         let victims = if fault.action == Action::Add { Vec::new() } else { ids.clone() };
-        generators.fault_hit(index, Hit { servers: victims, ..Hit::default() });
         let now = generators.elapsed();
+        let began = match fault.action {
+            Action::AwaitCrash => due.max(now.saturating_sub(HANGS_FOR)),
+            _ => now,
+        };
+        generators.fault_hit_at(began, index, Hit { servers: victims, ..Hit::default() });
         match fault.action {
             Action::Kill | Action::AwaitCrash | Action::Restart | Action::Stop => {
                 rig.etcd.iter_mut().zip(etcd_member).for_each(|(etcd, member)| etcd.kill(member));
@@ -295,8 +302,7 @@ impl<'a> Faults<'a> {
     }
 }
 
-/// The first server to end by itself. It was silent for a moment before, and its players' inputs
-/// of that moment count as late.
+/// The first server to end by itself.
 fn await_crash(rig: &mut Rig) -> Result<ServerId> {
     let began = Instant::now();
     while began.elapsed() < CRASH_WITHIN {
