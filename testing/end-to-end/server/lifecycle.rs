@@ -368,7 +368,8 @@ fn a_leader_may_be_paused_although_its_id_has_been_started_elsewhere() {
     rig.start(leader);
     wait_until("it is up", || rig.admin(other).status().is_ok_and(|it| it.endpoints().len() == 8));
     let refusal = accept_loss_through(&rig, other, &[]).unwrap_err();
-    assert!(refusal.contains(&format!("{leader} (at its former address) led")), "{refusal}");
+    assert!(refusal.contains(&format!("{leader} (at its former address)")), "{refusal}");
+    assert!(refusal.contains("may be paused"), "{refusal}");
 }
 
 #[test]
