@@ -69,11 +69,15 @@ pub(crate) fn trap_exits() -> io::Result<()> {
     let mut filter = exit_filter();
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
     rustix::thread::set_no_new_privs(true)?;
+    let install = |flags: libc::c_ulong| {
+        let mode = libc::SECCOMP_SET_MODE_FILTER;
+        // SAFETY: the kernel copies `program`, which points to `len` instructions.
+        let result = unsafe { libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program) };
+        check(result as libc::c_int).map(drop)
+    };
     // Without the flag, older kernels take a filter for a sandbox, and slow the thread's stores down.
-    let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW);
-    // SAFETY: the kernel copies `program`, which points to `len` instructions.
-    let result = unsafe { libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program) };
-    check(result as libc::c_int).map(drop)
+    // gVisor has filters, but not the flag.
+    install(libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW).or_else(|_| install(0))
 }
 
 /// It guards against mistakes and not against malice, so it ignores other architectures' calls.
