@@ -62,6 +62,8 @@ struct Account {
     pass_took: Duration,
     steps_in_pass: u32,
     was_last_step_long: bool,
+    /// Whether a step has been long by its own doing. Cheap ones in between must not hide that.
+    has_spent_long_step: bool,
 }
 
 /// The clocks at the start of a call. The costlier one is read only for a session with an account.
@@ -119,6 +121,7 @@ impl Meter {
         };
         if spent >= LONG_CALL {
             self.timing_until = Some(now + MEMORY);
+            account.has_spent_long_step |= is_step;
         }
         let allowance = (usual * USUAL_STEPS_ALLOWED).clamp(LEAST_ALLOWANCE, TICK);
         // Only a step pays an excess off, since the other calls come in any number.
@@ -160,7 +163,9 @@ impl Meter {
     }
 
     pub fn is_costly(&self, session: SessionId) -> bool {
-        self.accounts.get(&session).is_some_and(|it| it.was_last_step_long)
+        self.accounts
+            .get(&session)
+            .is_some_and(|it| it.was_last_step_long || it.has_spent_long_step)
     }
 
     /// Whether the session may step in a pass that is over its budget.

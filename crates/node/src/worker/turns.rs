@@ -19,6 +19,7 @@ const MOST_KEPT: usize = 256;
 
 pub(super) struct Kept {
     since: Time,
+    place: Option<(ShardId, Slot)>,
     from: PlayerAddress,
     bytes: Vec<u8>,
 }
@@ -41,16 +42,20 @@ impl<G: Game> Worker<G> {
         let session = place.and_then(|(shard, slot)| {
             self.shards[usize::from(shard.0)].core.replica.as_ref()?.sessions.get(slot)
         });
-        // A packet that overtook one of its own session's would have that dropped as a replay.
         let must_wait = !self.kept.is_empty() || guard.is_turn_over();
         if !must_wait || !session.is_some_and(|it| guard.is_costly(it.id)) {
+            // Its session may have seemed costly a moment ago. What this packet overtook would be
+            // dropped as a replay.
+            while let Some(at) = self.kept.iter().position(|it| it.place == place) {
+                self.handle_kept(at, out);
+            }
             return false;
         }
         if self.kept.len() == MOST_KEPT {
-            self.handle_oldest_kept(out);
+            self.handle_kept(0, out);
         }
         let (since, from) = (self.cx.env.now, packet.from);
-        self.kept.push_back(Kept { since, from, bytes: packet.bytes.to_vec() });
+        self.kept.push_back(Kept { since, place, from, bytes: packet.bytes.to_vec() });
         true
     }
 
@@ -59,13 +64,13 @@ impl<G: Game> Worker<G> {
         while let Some(Kept { since, .. }) = self.kept.front()
             && (self.cx.env.now - *since >= MOST_WAIT || !self.cx.env.guard.is_turn_over())
         {
-            self.handle_oldest_kept(out);
+            self.handle_kept(0, out);
         }
     }
 
     #[cold]
-    fn handle_oldest_kept(&mut self, out: &mut Outbox) {
-        if let Some(Kept { from, mut bytes, .. }) = self.kept.pop_front()
+    fn handle_kept(&mut self, at: usize, out: &mut Outbox) {
+        if let Some(Kept { from, mut bytes, .. }) = self.kept.remove(at)
             && let Err(why) = self.route_player(from, &mut bytes, out)
         {
             self.cx.io.counters.dropped[why] += 1;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surefoot_client::{Ending, Status};
-use surefoot_node::counters::Count;
+use surefoot_node::counters::{Count, Dropped};
 use surefoot_node::guard::Clocks;
 
 use crate::cluster::player::Player;
@@ -19,6 +19,7 @@ thread_local! {
     static WALL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static STEPS: Cell<u64> = const { Cell::new(0) };
+    static STEPS_OF: [Cell<u64>; PLAYERS] = const { [const { Cell::new(0) }; PLAYERS] };
     static COST: Cell<Cost> = const { Cell::new(|_, _| (0, 0)) };
 }
 
@@ -163,15 +164,12 @@ fn a_worker_takes_on_trust_only_as_many_players_as_it_can_step() {
 }
 
 /// Five players, whose packets arrive together, each spend just under the allowance.
-fn with_a_full_core() -> Cluster {
-    let mut cluster = playing(|player, _| (if player < 5 { 1_900 } else { 1 }, 0));
-    run(&mut cluster, 50);
-    cluster
-}
+const FULL_CORE: Cost = |player, _| (if player < 5 { 1_900 } else { 1 }, 0);
 
 #[test]
 fn players_who_fill_a_core_within_their_allowance_cost_nobody_an_input_even_in_a_crash() {
-    let mut cluster = with_a_full_core();
+    let mut cluster = playing(FULL_CORE);
+    run(&mut cluster, 50);
     let before = Vec::from_iter((0..PLAYERS).map(|it| cluster.confirmed(it).unwrap()));
     run(&mut cluster, 300);
     crash_leader(&mut cluster);
@@ -198,7 +196,7 @@ fn neighbours_longest_wait(cluster: &mut Cluster) -> Duration {
         // An input that was made in a pass may have waited for all of it.
         made.entry(tick).or_insert(cluster.now);
         for (_, at) in made.extract_if(..=cluster.confirmed(NEIGHBOUR).unwrap(), |_, _| true) {
-            if at - began > 100 * PASS {
+            if at - began > 50 * PASS {
                 longest = longest.max((cluster.now + took) - at);
             }
         }
@@ -210,15 +208,46 @@ fn neighbours_longest_wait(cluster: &mut Cluster) -> Duration {
 
 #[test]
 fn players_who_fill_a_core_within_their_allowance_make_no_neighbour_late() {
-    let waited = neighbours_longest_wait(&mut with_a_full_core());
+    let waited = neighbours_longest_wait(&mut playing(FULL_CORE));
     assert!(waited <= Duration::from_millis(20), "it waited {waited:?} for steps");
 }
 
 #[test]
 #[should_panic(expected = "full-core")]
 fn players_who_fill_a_core_with_several_inputs_in_each_packet_make_no_neighbour_late() {
-    let mut cluster = with_a_full_core();
+    let mut cluster = playing(FULL_CORE);
     cluster.players[..5].iter_mut().for_each(|it| it.client.set_send_rate(25));
     let waited = neighbours_longest_wait(&mut cluster);
     assert!(waited <= Duration::from_millis(20), "full-core: it waited {waited:?} for steps");
+}
+
+/// Counts a step of the player's, and returns whether it is one of each `period` that is long.
+fn is_long_step(player: u8, period: u64) -> bool {
+    let count = |steps: &Cell<u64>| steps.replace(steps.get() + 1);
+    STEPS_OF.with(|it| count(&it[usize::from(player)])).is_multiple_of(period)
+}
+
+#[test]
+fn players_who_fill_a_core_with_every_second_step_make_no_neighbour_late() {
+    let cost: Cost = |player, _| (if player < 5 && is_long_step(player, 2) { 3_800 } else { 1 }, 0);
+    let waited = neighbours_longest_wait(&mut playing(cost));
+    assert!(waited <= Duration::from_millis(20), "it waited {waited:?} for steps");
+}
+
+#[test]
+#[should_panic(expected = "full-core")]
+fn a_player_who_spends_its_allowance_on_a_few_very_long_steps_makes_no_neighbour_late() {
+    let cost: Cost =
+        |player, _| (if player == 0 && is_long_step(player, 20) { 38_000 } else { 1 }, 0);
+    let waited = neighbours_longest_wait(&mut playing(cost));
+    assert!(waited <= Duration::from_millis(20), "full-core: it waited {waited:?} for steps");
+}
+
+/// The worker is stopped in one step of every few, so each player seems costly now and then.
+#[test]
+fn no_packet_overtakes_one_of_the_same_player_that_waits_for_its_turn() {
+    let mut cluster = playing(|_, nth| (1, if nth % 5 == 0 { 2_000 } else { 0 }));
+    run(&mut cluster, 300);
+    let leader = cluster.servers[cluster.leader()].worker.as_ref().unwrap();
+    assert_eq!(leader.counters().dropped[Dropped::Replayed], 0);
 }
