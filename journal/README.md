@@ -93,6 +93,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A fourteenth check](replaced-tests-fourteenth-check.md) | The tests that changed with proofs, and one that hid a rollback |
 | [A fifteenth check](replaced-tests-fifteenth-check.md) | The tests that changed with offline players, first logins and an emptied etcd, and a reading of one proof |
 | [A sixteenth check](replaced-tests-sixteenth-check.md) | The check of the promises with protocol 5, the simulator's new faults, two moved seeds, and five tests that were expected to fail |
+| [A seventeenth check](replaced-tests-seventeenth-check.md) | The test of a full core, which measured too late, and the lab's aim at a peer |
 
 | For studios | |
 | --- | --- |

@@ -37,6 +37,14 @@ The server used to log an error there, as under an emulator, and run without the
 The test is `where_seccomp_is_refused_the_game_is_run_only_if_the_operator_insists`, which refuses the call with a filter of its own.
 The cost is that such a machine runs no server, unless it is given `--seccomp-optional`, which is for development and brings the bug back.
 
+### The attack on that
+
+A second reader found that the check also refused a machine that has seccomp filters but not the flag `SPEC_ALLOW`, such as gVisor. The filter is now set without the flag if it fails with it.
+The test is `exits_are_trapped_where_seccomp_takes_no_flags`, which refuses the flag with a filter of its own. gVisor itself was not run.
+
+With seccomp refused, a real `up` ended at once with the server's message, and with the variable set it ran and saved its world. The variable takes only `true` and `false`, and anything else is a clear error.
+By a reading, every game's program, the host of libraries, `up` and the lab start servers and view servers only through those two commands. Nothing in `deploy/` forbids the call: systemd's unit filters none, and Kubernetes uses the runtime's default profile. No container was run.
+
 ## What is left
 
 The kernel's own SIGKILL, as when memory runs out, is a crash that names nobody.

@@ -21,3 +21,9 @@ The server and `AdminClient::import` both add that time. Counting the bytes that
 ## Cost
 
 The largest import takes about 75 s to fail if its shard has no leader, and `restore` waits over two minutes for a frozen server before it tries the next.
+
+## The attack
+
+A second reader found no fault, by a reading alone. Only a caller with the admin token gets the longer time, and the limit on a body bounds it. An early answer from one server does not shorten it for another.
+An import that lands late is judged when it lands, so it changes no player who has logged in since or has been restored already. `AdminClient` waits longer than the server, since its JSON is the larger form.
+A bulk of commands or reads gets the time for its bytes too, which is under 2 s. If a shard changes hands during the upload, all of it is sent again within the same time, so near 1 Mbit/s that request gets a 503 and must be repeated.

@@ -52,3 +52,9 @@ The node's `a_short_burst_just_before_a_link_fails_costs_no_more_inputs_in_a_thr
 ## The attack
 
 Inputs in a Probe leave S8 as it was, by a reading of the code: they are sealed and numbered like an Input's, and the Probe's size is fixed, so no answer has grown. One more trial, with 1,000 players on two cores, dropped nothing.
+
+A later reader attacked the stepping of overtaken Inputs, and found no fault. In `replays_of_overtaken_inputs_are_applied_once_get_no_state_and_keep_nobody_online`, every Input of a player who has gone is replayed in every pass, from its own address and a stranger's.
+That applies no more inputs than one delivery does, moves no address, earns no strike, gets the stranger nothing but Resets, and does not put off the session's rest.
+By a reading, an overtaken Input is held to the same credit, stall and absence as any other, and a forged one costs one attempt to open it, as one with a new number always did.
+It can carry only inputs that the player has sealed, for ticks that are still open, which a copy that outran the original could always deliver. So [`SECURITY.md`](../SECURITY.md) promises no less.
+The five silences after a change of port were not traced further.

@@ -1,5 +1,6 @@
 //! Players whose own links lose packets.
 
+use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
 use surefoot_node::counters::Count;
 use surefoot_wire::Kind;
@@ -69,6 +70,51 @@ fn inputs_that_did_not_fit_into_the_probe_that_overtook_them_are_still_applied()
     let before = cluster.count(Count::Inputs);
     cluster.run(1);
     assert!(cluster.count(Count::Inputs) > before);
+}
+
+/// A stranger has every packet of a player whose last Inputs were lost and whose probes were not. The
+/// player is gone. Returns the inputs applied, and the passes until its session rests.
+fn after_probes_alone(replays: u32) -> (u64, u32) {
+    let mut cluster = Cluster::playing();
+    let (player, stranger) = (cluster.players[0].address, ([10, 9, 9, 9], 1).into());
+    let is_probe = |it: &Datagram| Kind::of(&it.bytes) == Ok(Kind::Probe);
+    let owner = ports(cluster.leader()).players;
+    cluster.players.truncate(1);
+    // It hears nothing, so its unconfirmed inputs outgrow a probe.
+    cluster.players[0].held = Some(Vec::new());
+    let mut recorded = Vec::new();
+    for nth in 0..52 {
+        cluster.players[0].input = Some([nth, !nth, 3 * nth]);
+        recorded.extend(cluster.from_players.iter().cloned());
+        cluster.from_players.retain(|it| it.to == owner && (nth < 40 || is_probe(it)));
+        cluster.run(1);
+    }
+    recorded.truncate(recorded.iter().rposition(|it| is_probe(it) && it.to == owner).unwrap());
+    recorded.retain(|it| it.from == player && !is_probe(it));
+    cluster.players.clear();
+    cluster.from_players.clear();
+    let mut passes = 0;
+    while crate::offline::read(&mut cluster, SessionId(0)).online {
+        assert!(passes < 10 * SECOND, "it is kept alive");
+        for it in recorded.iter().filter(|_| passes < replays) {
+            let copies = [stranger, player].map(|from| Datagram { from, ..it.clone() });
+            cluster.from_players.extend(copies);
+        }
+        cluster.run(1);
+        passes += 1;
+    }
+    assert_eq!([Count::AddressChanges, Count::Strikes].map(|it| cluster.count(it)), [0, 0]);
+    // Once the session rests, it has no connection.
+    let is_reset = |it: &Datagram| Kind::of(&it.bytes) == Ok(Kind::Reset);
+    assert!(cluster.to_strangers.iter().filter(|it| it.to == stranger).all(is_reset));
+    (cluster.count(Count::Inputs), passes)
+}
+
+#[test]
+fn replays_of_overtaken_inputs_are_applied_once_get_no_state_and_keep_nobody_online() {
+    let [never, once, always] = [0, 1, u32::MAX].map(after_probes_alone);
+    assert!(once.0 > never.0, "{once:?} {never:?}");
+    assert_eq!((always, once.1), (once, never.1));
 }
 
 /// Two of a player's packets are lost, the third gets through, and then its link fails. Returns how
