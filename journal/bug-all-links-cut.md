@@ -29,6 +29,13 @@ The policer of packets is also [known for what it is](bug-shortage-without-queue
 In the node's `lossy_links`: `links_that_all_lose_nine_packets_in_ten_are_not_taken_for_cut`, `the_only_link_between_two_servers_is_not_taken_for_cut_for_its_losses` and `a_policer_of_packets_between_servers_pauses_nobody_for_long`.
 The 400 seeds of `--faults lossy --then-crash --servers 4` that undid the attempt all hold.
 
+## The attack
+
+That first test passed by luck. Of 200 seeds, 8 paused for over 2 s, all at the onset of the loss. Copies began only once a peer had measured the loss, and its wish for them had got through.
+
+A link that has brought no echo for 75 ms now sends its small datagrams eight times, unasked, within the usual budget. And a link that a worker has just given up still counts among its lossy ones.
+The longest pause of 1,200 seeds is now 1.3 s. `the_onset_of_such_loss_pauses_nobody_for_long_either` has seeds that failed without each change.
+
 ## Cost
 
-One more flag between servers, in peer protocol 15.
+One more flag between servers, in peer protocol 15. A dead or frozen worker is sent eight times as many heartbeats, for as long as it is watched.

@@ -43,6 +43,8 @@ pub(super) enum Room {
     /// Its loss has been shown to be noise.
     Plenty,
     Unknown,
+    /// Nothing comes back, so neither would a wish for copies.
+    Blind,
     Policed,
     /// The worker is not calm.
     None,
@@ -62,10 +64,11 @@ impl Repetition {
     /// How many times to send a datagram of so many bytes, and its note.
     pub fn plan(&mut self, now: Time, bytes: usize, wish: u8, room: Room) -> (u32, u8) {
         let copies = match room {
+            Room::Blind => self.spend(now, bytes, WISH_MASK),
             _ if self.wished == 0 => 0,
             // Where traffic is dense, the next datagram shows a rare loss at once.
             Room::Plenty if self.wished > 1 => (1 << self.wished) - 1,
-            Room::Plenty | Room::Unknown => self.spend(now, bytes),
+            Room::Plenty | Room::Unknown => self.spend(now, bytes, self.wished),
             Room::Policed => {
                 self.unprobed = (self.unprobed + 1) % PROBE_EVERY;
                 u32::from(self.unprobed == 0)
@@ -79,11 +82,11 @@ impl Repetition {
         (1 + copies, self.serial << SERIAL_SHIFT | wish)
     }
 
-    /// Returns as many of the copies that were asked for as the budget allows.
-    fn spend(&mut self, now: Time, bytes: usize) -> u32 {
+    /// Returns as many of the copies that so many doublings make as the budget allows.
+    fn spend(&mut self, now: Time, bytes: usize, doublings: u8) -> u32 {
         let cost = Duration::from_micros(bytes as u64 * 1_000_000 / LOSSY_LINK_BYTES_PER_S);
         let affordable = INTERVAL.saturating_sub(self.spent_until - now).div_duration_f32(cost);
-        let copies = (affordable as u32).min((1 << self.wished) - 1);
+        let copies = (affordable as u32).min((1 << doublings) - 1);
         self.spent_until = self.spent_until.max(now) + cost * copies;
         copies
     }

@@ -234,6 +234,17 @@ fn links_that_all_lose_nine_packets_in_ten_are_not_taken_for_cut() {
     }
 }
 
+/// Until a peer has measured the loss and been heard to say so, nobody has asked for copies.
+#[test]
+fn the_onset_of_such_loss_pauses_nobody_for_long_either() {
+    for seed in (0..150).chain([627]) {
+        let mut cluster = Cluster::<5>::new(Default::default());
+        cluster.run(200);
+        let pause = longest_pause(&mut cluster, 4 * SECOND, lose(seed, 88, |_, _| true));
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes with seed {seed}");
+    }
+}
+
 /// Two players would not use up what a lossy link may send.
 #[test]
 fn many_players_do_not_pause_for_long_while_every_link_loses_most_of_its_packets() {
