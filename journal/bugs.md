@@ -106,6 +106,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`blind-pair`](bug-blind-pair.md) | Mended |
 | [`carried-crowded-out`](bug-carried-crowded-out.md) | Mended |
 | [`deposed-receipt`](bug-deposed-receipt.md) | Mended |
+| [`failover-unlisted`](bug-failover-unlisted.md) | Mended |
 | [`full-core`](bug-full-core.md) | Partly mended |
 | [`looping-commands`](bug-looping-commands.md) | Open |
 | [`mingw-fma`](bug-mingw-fma.md) | Open |

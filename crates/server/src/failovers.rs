@@ -18,14 +18,20 @@ use crate::api::Failover;
 use crate::hub::Hub;
 use crate::unix_ms;
 
-/// Gossip takes this long to agree that a silent worker is down.
+/// Gossip takes this long to agree that a silent worker is down, and longer on a busy machine.
 const JUDGE_AFTER: Duration = Duration::from_millis(1_300);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// So many rounds of a dead worker's gossip may still have been on their way.
+const ROUNDS_UNDER_WAY: u64 = 6;
 const REMEMBERED: usize = 32;
 /// Shards that leave one server this close together are one failover.
 const SAME_FAILOVER_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub struct Failovers(Mutex<VecDeque<Failover>>);
+
+/// A worker's condition, and the round of its gossip that told of it.
+type News = (Condition, u64);
 
 /// A shard that has changed leaders.
 struct Move {
@@ -107,20 +113,55 @@ pub async fn track(hub: Arc<Hub>) {
 /// shard over for balance, still seems unfit. So the first look only excuses the servers that are
 /// draining, which may be gone by the second.
 async fn judge(hub: Arc<Hub>, mut moves: Vec<Move>) {
-    let Some(servers) = hub.recent_servers().await else { return };
-    moves.retain(|moved| condition(&servers, moved.from) != Condition::Draining);
+    let before = look(&hub).await;
+    moves.retain(|moved| news(&before, moved.from).0 != Condition::Draining);
     tokio::time::sleep(JUDGE_AFTER).await;
-    let Some(servers) = hub.recent_servers().await else { return };
-    for moved in moves {
-        if !matches!(condition(&servers, moved.from), Condition::Fit | Condition::Draining) {
-            hub.failovers.add(moved);
+    while !moves.is_empty() {
+        let servers = look(&hub).await;
+        let verdict = |moved: &Move| failed(news(&before, moved.from), news(&servers, moved.from));
+        for moved in moves.extract_if(.., |moved| verdict(moved).is_some()) {
+            if verdict(&moved) == Some(true) {
+                hub.failovers.add(moved);
+            }
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn look(hub: &Hub) -> Arc<[ServerStatus]> {
+    loop {
+        match hub.recent_servers().await {
+            Some(servers) => return servers,
+            None => tokio::time::sleep(LOOK_EVERY).await,
         }
     }
 }
 
-fn condition(servers: &[ServerStatus], leader: Peer) -> Condition {
+/// Whether an old leader had failed. That it seems fit means nothing until it is heard of again.
+fn failed((_, before): News, (condition, round): News) -> Option<bool> {
+    match condition {
+        Condition::Fit => (round > before + ROUNDS_UNDER_WAY).then_some(false),
+        other => Some(other != Condition::Draining),
+    }
+}
+
+fn news(servers: &[ServerStatus], leader: Peer) -> News {
+    let index = usize::from(leader.worker.index);
     let server = servers.iter().find(|it| it.member.id == leader.worker.server);
     let server = server.filter(|it| it.member.incarnation == leader.incarnation);
-    let load = server.and_then(|it| it.loads.get(usize::from(leader.worker.index)));
-    load.map_or(Condition::Down, |load| load.condition)
+    let news = server.and_then(|it| Some((it.loads.get(index)?.condition, *it.rounds.get(index)?)));
+    news.unwrap_or((Condition::Down, 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_that_gossip_is_slow_to_give_up_is_not_taken_for_one_that_handed_over() {
+        let before = (Condition::Fit, 50);
+        assert_eq!(failed(before, (Condition::Fit, 52)), None);
+        assert_eq!(failed(before, (Condition::Down, 52)), Some(true));
+        assert_eq!(failed(before, (Condition::Fit, 63)), Some(false));
+    }
 }

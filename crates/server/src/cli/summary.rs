@@ -70,7 +70,7 @@ fn servers(status: &ClusterStatus) -> String {
     let mut table = Table::new();
     let header = ["SERVER", "START", "WORKERS", "LEADS", "FOLLOWS", "SESSIONS", "LIMIT"];
     table.load_preset(NOTHING).set_header(header.iter().chain(&["CONDITION", "ZONE", "ADMIN"]));
-    for ServerStatus { member, loads } in &status.servers {
+    for ServerStatus { member, loads, .. } in &status.servers {
         let total = |part: fn(&Load) -> u32| loads.iter().map(|it| part(it) as usize).sum();
         let leaders = status.shards.iter().filter_map(|it| it.leader);
         let followers = status.shards.iter().flat_map(|it| &it.followers);

@@ -1,0 +1,24 @@
+# `failover-unlisted`: on a busy machine, `status` could leave a failover out
+
+Mended. Play and `surefoot_failovers_total` were not affected.
+
+## How it showed
+
+`a_command_is_applied_once_through_a_failover` failed once on busy cores: one of three survivors never listed the failover.
+
+## Cause
+
+By reading, since the run left no trace. A server looked once, 1.3 s after a shard had moved, at how its old leader was. Gossip gives a worker up after 1.2 s, and does not count time in which it did not run itself.
+So a dead leader could still seem fit, and the move passed for a handover. If the server's own worker was too busy to answer, the move was dropped too.
+
+## Fix
+
+It looks again until the old leader is either given up or has gossiped since.
+
+## Test
+
+The server's `a_leader_that_gossip_is_slow_to_give_up_is_not_taken_for_one_that_handed_over` checks that rule. The failure itself has not been reproduced.
+
+## Cost
+
+None.
