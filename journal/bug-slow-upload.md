@@ -24,6 +24,12 @@ The largest import takes about 75 s to fail if its shard has no leader, and `res
 
 ## The attack
 
-A second reader found no fault, by a reading alone. Only a caller with the admin token gets the longer time, and the limit on a body bounds it. An early answer from one server does not shorten it for another.
+For a second reader, this bug's test failed four times of four. The import arrived, and its 44 large players were all handled in one pass, at several milliseconds each.
+The leader was silent for so long that its shards failed over, which began the upload again, until the time was up. Any import of such players could cause a failover, whatever the link.
+
+That is mended: requests, and the store's answers, may each take 10 ms of a pass, and the rest follow in the next without a sleep. The test then passed three times of three, side by side as before.
+It shows this fault only where those players take long enough, so a much faster machine may pass without the mend. The cost is one reading of the clock for each request or answer.
+
+The rest held, by a reading. Only a caller with the admin token gets the longer time, and the limit on a body bounds it. An early answer from one server does not shorten it for another.
 An import that lands late is judged when it lands, so it changes no player who has logged in since or has been restored already. `AdminClient` waits longer than the server, since its JSON is the larger form.
 A bulk of commands or reads gets the time for its bytes too, which is under 2 s. If a shard changes hands during the upload, all of it is sent again within the same time, so near 1 Mbit/s that request gets a 503 and must be repeated.
