@@ -1,6 +1,6 @@
 # `no-replica-in-reach`: a player who can reach none of its shard's replicas waits
 
-Partly mended. It waited although it could reach another server, which could reach them all. It now plays on, but one lost packet can still take its pause beyond 2 s.
+Mended. It waited although it could reach another server, which could reach them all.
 
 ## How it showed
 
@@ -44,12 +44,32 @@ With five servers of two workers, whole states of the largest size, and a stop, 
 In the node's test cluster, these held for such a guest: a kick, a second login, a crash of its leader or a follower, a restart of its leader or its carrier, and Joins of version 4. The longest pause was 1.6 s.
 By reading, a tick that a cheat names cannot upset its carrier. A carrier keeps a guest's key until the next epoch or the slot's next guest, but uses it for only 2 s.
 
-There is little to spare for a long round trip. And a stranger [can still keep such a login out](bug-outrun-behind-a-cut.md#what-is-left).
-
-A second attack lost each of the login's packets in turn, and [found what is left](#what-is-left). Behind NATs that show each server another port or host, the pause was 1.7 s, and 2.5 s if the first carrier's Welcomes were all lost.
+A second attack lost each of the login's packets in turn, and [found one more hole](#one-lost-packet). Behind NATs that show each server another port or host, the pause was 1.7 s, and 2.5 s if the first carrier's Welcomes were all lost.
 Replays of all that the player had heard, but for states, and forged Resets cost it nothing. By reading, a route's nonce keeps its kind and 64 random bits, and the longer tags leave each answer smaller than its request.
 
-## What is left
+## One lost packet
 
-A server gets a second try only once it has brought a Challenge. If that Challenge, the Redirect before it, or the Join for either is lost, the login goes round the replicas again: up to 2.3 s in the node's test cluster.
-`strangers::no_one_lost_packet_makes_a_player_who_can_reach_no_replica_wait_too_long` is expected to fail. A lost first Join looks just like a cut, so a mend must try the endpoints faster, or in another order. None has been tried.
+If the first Join to the server within reach was lost, or its answer, the login went round the replicas again: 2.3 s in the node's test cluster, and 2.4 s in the schedule `no-replica-in-reach` of [the check of the promises](../reports/promises-fourth.md).
+A login cannot begin much sooner, since it replaces the connection, and every slow failover would end in a storm of them.
+
+But a Join with the connection's own attempt replaces nothing, and its Welcome already gives the carrier the key. So after 500 ms the client [sends those](../docs/protocol.md#by-way-of-another-server), only to the servers that it is not probing. No server has changed, and no byte of the protocol.
+
+In the node's `strangers`, `no_one_lost_packet_makes_a_player_who_can_reach_no_replica_wait_too_long` failed before. Others show a pause of under 1 s with no login, and that a replaced client cannot come back in this way.
+
+The first rerun of that schedule still broke T3, with 2.9 s in seed 12411. There, servers have two workers, so six endpoints are out of reach, and a new token comes every 3 s with its endpoints in a new order.
+By its times, one Join in 150 ms had not come to the right one before the login began, and then a new token sent that login round again. So up to three are now asked in that time, and a login keeps its order. Two more tests in `strangers` show each of those, and failed before.
+
+The schedule then held in both seeds that had broken it, with 1.7 s at most.
+
+It costs up to 25 Joins a second from each client that has heard nothing for 500 ms, beside its 30 or more Probes. That falls to 8 once the leader has answered one, and to 2.5 after a second. An answer may add two more. Clients must be rebuilt to get it.
+
+## A crash during a lasting cut
+
+The simulator's `--then-crash` used to end a cut from two servers before the crash. It now lets that last too, and `--faults cut-players-from-two` then broke T3 in 7 of 1,500 seeds, with up to 2.8 s. With these mends it breaks it in none.
+
+| Hole | Mend | Test in the node, which failed before |
+| --- | --- | --- |
+| Seed 9: on a link that loses bursts, a Challenge cancels a login, since the owner would have reset a closed connection. But a carrier passes nothing on for one, so no Reset came | Only a Challenge on the direct path does so | `detours::a_carriers_challenge_does_not_pass_for_a_sign_that_the_old_connection_lives` |
+| Seed 424 and five more: on a path of under 2 ms, the Join that follows a Redirect is dropped as too soon. The next one named the old route again, or came a round later | A connection keeps each endpoint's version, and a login gives that endpoint a second try | `strangers::a_join_that_follows_a_redirect_too_soon_costs_no_round_of_the_endpoints` |
+
+By reading, the first is still there for a relayed client whose relay is being carried, since it cannot tell. It then logs in after 4 s without a state.

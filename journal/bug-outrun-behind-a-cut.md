@@ -1,7 +1,7 @@
 # `outrun-behind-a-cut`: a stranger keeps the replies of a player who is cut off from its leader
 
 Partly mended. It takes a cut between a player and its leader, and a stranger who sees that player's packets and outruns them. The stranger reads and changes nothing.
-It now also takes a NAT behind which the player's address at the followers looks no more like its own than the stranger's does, or a cut from all of its replicas.
+It now also takes a NAT behind which the player's address at the followers looks no more like its own than the stranger's does.
 
 ## How it showed
 
@@ -37,11 +37,6 @@ All in the node's `outrunning` failed before, but for the one with replays of an
   `known_issues::a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_another_host` is expected to fail. [No search can end this](#why-trying-each-address-is-no-cure).
 - By reading: a player who has moved since its login forgets its address if the stranger hands states on at two or three addresses of its own first. Those look just like true moves, and a longer memory takes only more addresses.
   While a stranger hands on a state in every 120 ms, the client does not search. It has no pause then either, and searches once that ends.
-- Someone who copies the Joins of a player that can reach no replica, and hands the answers back, keeps it out, however late the copies are. The client uses the stranger's cookie, and that Welcome names no carrier.
-  `strangers::copies_of_its_joins_do_not_keep_out_a_player_who_can_reach_no_replica` is expected to fail.
-- A stranger who sees what a cut keeps from such a player can hand on a fresh route twice a second. That is a sign of life, so the login begins only after 4 s, and the pause is 4.6 s.
-  One who outruns a carrier's answers with copies, and forges the leader's address as their source, makes the login wait for that leader again: 2.9 s.
-  `strangers::fresh_routes_that_are_handed_on_do_not_hold_up_a_player_who_can_hear_no_replica` and `strangers::copies_of_a_carriers_answers_do_not_turn_a_login_back_to_the_leader` are expected to fail.
 - By reading: the client still judges a challenge by 24 bits of its tag. Behind a cut, its answers show a stranger which addresses match those, at some dozens of tries a second.
 - Clients of version 4 ask for nothing.
 
@@ -71,6 +66,17 @@ It found two ways to keep a player's replies **with no cut**, after one gap of 3
 | Behind a NAT that shows the followers another address, the stranger's invitation led the client to a follower, so no more originals reached the leader. The leader dropped its Probes as replays | The leader too answers a Probe from the very address that it asks for, and takes the replies back there. For 2 s the host alone then does not count | `no_nat_lets_a_stranger_keep_the_replies_without_a_cut` |
 
 A tag now takes 4 bytes more on the wire, and a session 16 more at its leader. While followers hear a session's Probes, the leader opens duplicates among its last 128 packets.
-The attack also found the second case under [what is left](#what-is-left).
+The attack also found the first case [below](#a-player-who-can-reach-no-replica).
 
-A second attack found the two delays there, by fresh routes and by forged sources. The way back to the leader held, with and without a NAT: under cuts that hop between the replicas, and with its challenges handed on across a cut, no pause reached 0.7 s.
+A second attack found the other two, by fresh routes and by forged sources. The way back to the leader held, with and without a NAT: under cuts that hop between the replicas, and with its challenges handed on across a cut, no pause reached 0.7 s.
+
+## A player who can reach no replica
+
+| A stranger could | Since | Test in the node's `strangers`, which failed before |
+| --- | --- | --- |
+| Keep it out with copies of its Joins, however late | The client used the stranger's cookie, and that Welcome named no carrier | `copies_of_its_joins_do_not_keep_out_a_player_who_can_reach_no_replica` |
+| Hold it up for 4.6 s, by handing on a fresh route twice a second | That is a sign of life, so the login began only after 4 s | `fresh_routes_that_are_handed_on_do_not_hold_up_a_player_who_can_hear_no_replica` |
+| Hold it up for 2.9 s, with copies of a carrier's answers in the leader's name | The login waited for that leader again | `copies_of_a_carriers_answers_do_not_turn_a_login_back_to_the_leader` |
+
+One change mends all three: a silent connection [looks for a carrier by itself](bug-no-replica-in-reach.md#one-lost-packet). It does so whatever routes come, and after a stranger's Welcome too. It tells whom it has asked by an answer's sealed echo, and not by its source.
+`no_late_copies_of_its_joins_keep_out_a_player_who_can_reach_no_replica` varies the copies' lag, the forged source and what is handed back.

@@ -30,6 +30,6 @@ The node's `old_answers::replays_of_its_first_join_keep_no_login_out` and `repla
 ## The attack
 
 In the node's test cluster, each Join was copied to all five servers, 10 or 30 ms late, from the stranger's address or the player's, and with up to three servers out of reach. The login took 1.1 s at most,
-unless it could reach no replica and the stranger [handed its own answers back](bug-outrun-behind-a-cut.md#what-is-left).
+unless it could reach no replica and the stranger [handed its own answers back](bug-outrun-behind-a-cut.md#a-player-who-can-reach-no-replica).
 
 A copy that comes first still takes the turn, and the original is then the repeat. So someone who outruns every Join keeps that login out, as before the fix. `SECURITY.md` lists outrunning a login as not defended.

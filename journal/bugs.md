@@ -143,7 +143,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`paused-client`](bug-paused-client.md) | Mended |
 | [`reused-address`](bug-reused-address.md) | Mended |
 | [`adopt-cut-off`](bug-adopt-cut-off.md) | Mended |
-| [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Partly mended |
+| [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Mended |
 | [`uncarried-minority`](bug-uncarried-minority.md) | Mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |

@@ -47,6 +47,14 @@ impl Addresses {
         *states = states.saturating_add(1);
     }
 
+    /// The login has been welcomed again, at `tag`. If no state has ever come to its first address,
+    /// that may have been a stranger's.
+    pub fn note_welcome(&mut self, tag: AddressTag) {
+        if let (at_login, LEAST_STATES) = &mut self.known[0] {
+            *at_login = tag;
+        }
+    }
+
     /// The address to ask for after so long a silence.
     pub fn wanted(&self, silence: Duration) -> AddressTag {
         let proven = self.known.iter().filter(|(_, states)| *states >= LEAST_STATES);

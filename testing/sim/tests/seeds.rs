@@ -67,6 +67,14 @@ fn players_who_cannot_reach_some_servers_play_on() {
 }
 
 #[test]
+fn players_who_cannot_reach_two_servers_play_on_when_a_third_crashes() {
+    let faults = Some(vec![Fault::CutPlayersFromTwo]);
+    let fixed = Fixed { faults, then_crash: true, ..Fixed::default() };
+    check(fixed.clone(), 0..20);
+    check(fixed, 424..425);
+}
+
+#[test]
 fn servers_short_of_time_keep_every_promise() {
     use Fault::*;
     let faults = Some(vec![Limp, Limp, Rush, Crash, Pause, Isolate, Drain]);

@@ -182,3 +182,17 @@ fn a_server_without_the_shard_carries_nothing_for_a_stranger_or_a_player_who_has
     play_without(&mut cluster, &[], (true, true));
     assert!(!carries(&mut cluster, false));
 }
+
+/// Its link loses a burst, and then all on the way up until its session has been closed. A follower
+/// carries nothing for a closed session, so no Reset comes.
+#[test]
+fn a_carriers_challenge_does_not_pass_for_a_sign_that_the_old_connection_lives() {
+    let mut cluster = warmed_up();
+    let (replicas, player) = (members(&cluster), cluster.players[0].address);
+    let cut = &replicas[..2];
+    for lost in [10, 11 * SECOND / 2] {
+        play_cut_off(&mut cluster, cut, (true, true));
+        longest_pause(&mut cluster, lost, |it| it.from_players.retain(|it| it.from != player));
+    }
+    assert_short(play_cut_off(&mut cluster, cut, (true, true)));
+}

@@ -2,11 +2,13 @@
 
 use std::net::SocketAddr;
 
+use surefoot_client::{Ending, Status};
 use surefoot_node::counters::Count;
-use surefoot_wire::join::Answer;
+use surefoot_wire::join::{Answer, Request};
 use surefoot_wire::{Key, Kind};
 
 use crate::carrying::{WAYS, assert_short, warmed_up};
+use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, ports};
 use crate::detours::servers;
 use crate::lasting_faults::{SECOND, members};
@@ -54,6 +56,18 @@ fn is(kind: Kind, datagram: &Datagram) -> bool {
 fn is_welcome(datagram: &Datagram, key: &Key) -> bool {
     is(Kind::JoinAnswer, datagram)
         && matches!(Answer::open(&mut datagram.bytes.clone(), key), Ok((_, Answer::Welcome { .. })))
+}
+
+/// Loses the Joins that repeat the connection's attempt, so that only a new login can help. The first
+/// Join of that names no shard.
+fn only_a_new_login() -> impl FnMut(&mut Vec<Datagram>) {
+    let mut has_begun = false;
+    move |sent| {
+        sent.retain(|it| {
+            has_begun |= is(Kind::Join, it) && Request::read(&it.bytes).unwrap().shard.is_none();
+            has_begun || !is(Kind::Join, it)
+        })
+    }
 }
 
 /// There is no cut. The player loses 300 ms of its replies once, and `copiers` outrun all its packets
@@ -163,7 +177,8 @@ fn a_new_token_does_not_send_a_login_back_to_endpoints_that_it_has_tried() {
         let mut cluster = servers::<4>();
         let replicas = members(&cluster);
         let cut = (&replicas[..], (true, true));
-        let before = play(&mut cluster, renewed_after, cut, |_, _| {});
+        let mut lose = only_a_new_login();
+        let before = play(&mut cluster, renewed_after, cut, |sent, _| lose(sent));
         let player = &mut cluster.players[0];
         player.client.set_token(cluster.now, player.token.clone());
         let pause = before + play(&mut cluster, SECOND, cut, |_, _| {});
@@ -185,7 +200,6 @@ fn a_player_who_can_reach_no_replica_has_its_own_inputs_confirmed_in_time() {
 
 /// The stranger need not be fast, since no original reaches a replica. Its Welcome names no carrier.
 #[test]
-#[should_panic(expected = "outrun-behind-a-cut")]
 fn copies_of_its_joins_do_not_keep_out_a_player_who_can_reach_no_replica() {
     let mut cluster = servers::<4>();
     let (replicas, victim) = (members(&cluster), cluster.players[0].address);
@@ -198,15 +212,16 @@ fn copies_of_its_joins_do_not_keep_out_a_player_who_can_reach_no_replica() {
         sent.extend(std::mem::replace(&mut copies, next));
         arrived.iter_mut().filter(|it| is(Kind::JoinAnswer, it)).for_each(|it| it.to = victim);
     });
-    assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
+    assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
 }
 
 #[test]
 fn one_lost_welcome_does_not_send_a_login_back_to_endpoints_that_it_has_tried() {
     let mut cluster = servers::<4>();
     let (replicas, key) = (members(&cluster), cluster.players[0].token.key);
-    let mut has_lost_one = false;
-    assert_short(play(&mut cluster, 4 * SECOND, (&replicas, (true, true)), |_, arrived| {
+    let (mut has_lost_one, mut lose) = (false, only_a_new_login());
+    assert_short(play(&mut cluster, 4 * SECOND, (&replicas, (true, true)), |sent, arrived| {
+        lose(sent);
         arrived.retain(|it| !is_welcome(it, &key) || std::mem::replace(&mut has_lost_one, true));
     }));
 }
@@ -219,7 +234,9 @@ fn a_login_does_not_wait_again_for_a_leader_that_its_connection_has_waited_for()
     let (cut, mut tries) = ((&replicas[..], (true, true)), 0);
     play(&mut cluster, 3 * SECOND, cut, |_, _| {});
     play(&mut cluster, 4 * SECOND, NO_CUT, |_, _| {});
+    let mut lose = only_a_new_login();
     assert_short(play(&mut cluster, 3 * SECOND, cut, |sent, _| {
+        lose(sent);
         let to = ports(replicas[0]).players;
         tries += sent.iter().filter(|it| is(Kind::Join, it) && it.to == to).count();
     }));
@@ -228,7 +245,6 @@ fn a_login_does_not_wait_again_for_a_leader_that_its_connection_has_waited_for()
 
 /// The Probes still reach the followers. The stranger hands on one of their routes in each 500 ms.
 #[test]
-#[should_panic(expected = "outrun-behind-a-cut")]
 fn fresh_routes_that_are_handed_on_do_not_hold_up_a_player_who_can_hear_no_replica() {
     let mut cluster = servers::<4>();
     let replicas = Vec::from_iter(members(&cluster).iter().map(|it| ports(*it).players));
@@ -241,12 +257,11 @@ fn fresh_routes_that_are_handed_on_do_not_hold_up_a_player_who_can_hear_no_repli
         arrived.retain(|it| !replicas.contains(&it.from));
         arrived.extend(copy);
     });
-    assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
+    assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
 }
 
 /// The copies outrun the answers, with the leader's address as their source.
 #[test]
-#[should_panic(expected = "outrun-behind-a-cut")]
 fn copies_of_a_carriers_answers_do_not_turn_a_login_back_to_the_leader() {
     let mut cluster = servers::<4>();
     let replicas = members(&cluster);
@@ -256,12 +271,11 @@ fn copies_of_a_carriers_answers_do_not_turn_a_login_back_to_the_leader() {
         let copies = Vec::from_iter(answers.map(|it| Datagram { from, ..it.clone() }));
         arrived.splice(..0, copies);
     });
-    assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
+    assert!(pause <= 2 * SECOND, "a pause of {pause} passes");
 }
 
 /// The packets to and from the only server within reach are lost in turn, one in each run.
 #[test]
-#[should_panic(expected = "no-replica-in-reach")]
 fn no_one_lost_packet_makes_a_player_who_can_reach_no_replica_wait_too_long() {
     for lost in 1..10 {
         let mut cluster = servers::<4>();
@@ -276,6 +290,150 @@ fn no_one_lost_packet_makes_a_player_who_can_reach_no_replica_wait_too_long() {
             arrived.retain(&mut passes);
             sent.retain(&mut passes);
         });
-        assert!(pause <= 2 * SECOND, "no-replica-in-reach: {pause} passes without packet {lost}");
+        assert!(pause <= 2 * SECOND, "{pause} passes without packet {lost}");
+    }
+}
+
+#[test]
+fn a_player_who_can_reach_no_replica_is_carried_without_a_login_each_time() {
+    for way in WAYS {
+        let mut cluster = servers::<4>();
+        let (replicas, logins) = (members(&cluster), cluster.count(Count::Logins));
+        for _ in 0..2 {
+            let pause = play(&mut cluster, 3 * SECOND, (&replicas, way), |_, _| {});
+            assert!(pause < SECOND, "a pause of {pause} passes with {way:?}");
+            // The carrier forgets the key meanwhile.
+            play(&mut cluster, 4 * SECOND, NO_CUT, |_, _| {});
+        }
+        assert_eq!(cluster.count(Count::Logins), logins);
+    }
+}
+
+#[test]
+fn a_client_that_was_replaced_while_cut_off_does_not_take_its_session_back() {
+    let mut cluster = servers::<4>();
+    let replicas = members(&cluster);
+    let mut second = Player::new(cluster.now, 0);
+    second.address.set_port(2);
+    (0..2).for_each(|_| second.log_in_again(cluster.now));
+    cluster.players.push(second);
+    let logins = cluster.count(Count::Logins);
+    play(&mut cluster, 4 * SECOND, (&replicas, (true, true)), |_, _| {});
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Ended(Ending::Replaced));
+    assert_eq!(cluster.count(Count::Logins), logins + 1);
+}
+
+/// A stranger who takes late copies of the player's Joins to the leader, and hands the answers back.
+#[derive(Clone, Copy, Debug)]
+struct Copier {
+    /// By how many passes.
+    lag: usize,
+    /// The server that it names as their source.
+    source: usize,
+    keeps_welcomes: bool,
+}
+
+impl Copier {
+    fn run(self, is_new: bool) -> u32 {
+        let mut cluster = servers::<4>();
+        let (replicas, victim) = (members(&cluster), cluster.players[0].address);
+        if is_new {
+            cluster.players[0].log_in_again(cluster.now);
+        }
+        let (from, to) = (([10, 6, 6, 6], 1).into(), ports(replicas[0]).players);
+        let (key, mut copies) = (cluster.players[0].token.key, vec![Vec::new(); self.lag]);
+        play(&mut cluster, 5 * SECOND, (&replicas, (true, true)), |sent, arrived| {
+            let joins = sent.iter().filter(|it| is(Kind::Join, it));
+            copies.push(joins.map(|it| Datagram { from, to, bytes: it.bytes.clone() }).collect());
+            sent.extend(copies.remove(0));
+            for it in arrived.iter_mut().filter(|it| it.to == from && is(Kind::JoinAnswer, it)) {
+                if !(self.keeps_welcomes && is_welcome(it, &key)) {
+                    (it.from, it.to) = (ports(self.source).players, victim);
+                }
+            }
+        })
+    }
+}
+
+#[test]
+fn no_late_copies_of_its_joins_keep_out_a_player_who_can_reach_no_replica() {
+    let mut failures = Vec::new();
+    for (lag, source) in [2, 3, 8, 20].into_iter().flat_map(|lag| (0..4).map(move |it| (lag, it))) {
+        for (keeps_welcomes, is_new) in [false, true].map(|it| [(it, false), (it, true)]).concat() {
+            let copier = Copier { lag, source, keeps_welcomes };
+            let pause = copier.run(is_new);
+            failures.extend((pause > 2 * SECOND).then(|| format!("{pause}: {copier:?}, {is_new}")));
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+/// Its token names three more endpoints that are out of reach, as other workers of those servers are.
+fn with_more_out_of_reach(nth: usize) -> (Cluster<4>, [usize; 3]) {
+    let mut cluster = servers::<4>();
+    let replicas = members(&cluster);
+    let carrier = ports((0..4).find(|it| !replicas.contains(it)).unwrap()).players;
+    let player = &mut cluster.players[0];
+    player.token.endpoints = (2..5).map(|it| ([10, 9, 9, 9], it).into()).collect();
+    player.token.endpoints.insert(nth, carrier);
+    player.client.set_token(cluster.now, player.token.clone());
+    (cluster, replicas)
+}
+
+#[test]
+fn the_one_endpoint_within_reach_is_found_before_a_login_although_a_join_is_lost() {
+    for nth in 0..4 {
+        let (mut cluster, replicas) = with_more_out_of_reach(nth);
+        let (carrier, mut has_lost_one) = (cluster.players[0].token.endpoints[nth], false);
+        let pause = play(&mut cluster, 3 * SECOND, (&replicas, (true, true)), |sent, _| {
+            sent.retain(|it| it.to != carrier || std::mem::replace(&mut has_lost_one, true));
+        });
+        assert!(pause < 3 * SECOND / 2, "a pause of {pause} passes with endpoint {nth}");
+    }
+}
+
+#[test]
+fn a_new_token_with_its_endpoints_in_another_order_does_not_send_a_login_round_again() {
+    let (mut cluster, replicas) = with_more_out_of_reach(3);
+    let (cut, mut lose) = ((&replicas[..], (true, true)), only_a_new_login());
+    let (endpoints, mut has_come) = (cluster.players[0].token.endpoints.clone(), false);
+    while !has_come {
+        play(&mut cluster, 1, cut, |sent, _| {
+            lose(sent);
+            has_come = sent.iter().any(|it| it.to == endpoints[2]);
+        });
+    }
+    let player = &mut cluster.players[0];
+    player.token.endpoints.reverse();
+    player.client.set_token(cluster.now, player.token.clone());
+    let pause = play(&mut cluster, 2 * SECOND, cut, |_, _| {});
+    assert!(pause < SECOND / 2, "a pause of {pause} passes");
+}
+
+/// The route changes during the cut. The path is so short that each Join which follows a Redirect at
+/// once comes within the 2 ms in which its session is not answered.
+#[test]
+fn a_join_that_follows_a_redirect_too_soon_costs_no_round_of_the_endpoints() {
+    for is_login in [false, true] {
+        let mut cluster = servers::<4>();
+        let (replicas, key) = (members(&cluster), cluster.players[0].token.key);
+        let logins = cluster.count(Count::Logins);
+        cluster.placement.0.0 += 1;
+        let (mut lose, mut is_redirected) = (only_a_new_login(), false);
+        let pause = play(&mut cluster, 4 * SECOND, (&replicas, (true, true)), |sent, arrived| {
+            let is_too_soon = is_redirected;
+            sent.retain(|it| !(is_too_soon && is(Kind::Join, it)));
+            is_redirected = arrived.iter().any(|it| {
+                matches!(
+                    Answer::open(&mut it.bytes.clone(), &key),
+                    Ok((_, Answer::Redirect { .. }))
+                )
+            });
+            if is_login {
+                lose(sent);
+            }
+        });
+        assert_short(pause);
+        assert_eq!(cluster.count(Count::Logins) > logins, is_login);
     }
 }
