@@ -196,3 +196,24 @@ fn a_carriers_challenge_does_not_pass_for_a_sign_that_the_old_connection_lives()
     }
     assert_short(play_cut_off(&mut cluster, cut, (true, true)));
 }
+
+/// As above, but the player cannot tell that its relay is being carried.
+#[test]
+fn a_challenge_by_way_of_a_relay_does_not_pass_for_a_sign_that_the_old_connection_lives() {
+    for lost in (510..600).step_by(10) {
+        let mut cluster = warmed_up();
+        let (leader, relay) = (cluster.leader(), add_relayed_player(&mut cluster));
+        let mut play = |passes, is_lost: bool| {
+            longest_pause(&mut cluster, passes, |it| {
+                let player = it.players[0].address;
+                it.from_players.retain(|it| !(is_lost && it.from == player));
+                relay_pass(it, &mut relay.borrow_mut(), leader, (true, true))
+            })
+        };
+        for lost in [10, lost] {
+            play(3 * SECOND, false);
+            play(lost, true);
+        }
+        assert_short(play(6 * SECOND, false));
+    }
+}
