@@ -21,13 +21,13 @@ const LIFE: Duration = Duration::from_millis(1_500);
 /// The rate limits on logins bound its size.
 #[derive(Default)]
 pub(crate) struct Redirected {
-    sessions: BTreeMap<SessionId, Tries>,
+    /// Each attempt counts by itself, or a stranger could start the count again with recorded Joins.
+    /// A Reset has no attempt: its login has yet to begin.
+    logins: BTreeMap<(SessionId, Option<u64>), Tries>,
     sweep_timer: Interval,
 }
 
 struct Tries {
-    /// `None` after a Reset, whose login has yet to begin.
-    attempt: Option<Attempt>,
     count: u8,
     at: Time,
 }
@@ -35,23 +35,22 @@ struct Tries {
 impl Redirected {
     /// The leader has told this client to log in here.
     pub fn note_reset(&mut self, now: Time, session: SessionId) {
-        self.note(session, Tries { attempt: None, count: REDIRECTS, at: now });
+        self.note((session, None), Tries { count: REDIRECTS, at: now });
     }
 
     /// Notes a Join, and returns whether another Redirect would be in vain.
     pub fn is_in_vain(&mut self, now: Time, session: SessionId, attempt: Attempt) -> bool {
-        let last = self.sessions.get(&session).filter(|it| now - it.at < LIFE);
-        let last = last.filter(|it| it.attempt.is_none_or(|it| it == attempt));
-        let count = last.map_or(0, |it| it.count);
-        let next = Tries { attempt: Some(attempt), count: REDIRECTS.min(count + 1), at: now };
-        self.note(session, next);
+        let login = (session, Some(attempt.0));
+        let known = [login, (session, None)].into_iter().filter_map(|it| self.logins.get(&it));
+        let count = known.filter(|it| now - it.at < LIFE).map(|it| it.count).max().unwrap_or(0);
+        self.note(login, Tries { count: REDIRECTS.min(count + 1), at: now });
         count == REDIRECTS
     }
 
-    fn note(&mut self, session: SessionId, tries: Tries) {
+    fn note(&mut self, login: (SessionId, Option<u64>), tries: Tries) {
         if self.sweep_timer.fire(tries.at, LIFE) {
-            self.sessions.retain(|_, it| tries.at - it.at < LIFE);
+            self.logins.retain(|_, it| tries.at - it.at < LIFE);
         }
-        self.sessions.insert(session, tries);
+        self.logins.insert(login, tries);
     }
 }

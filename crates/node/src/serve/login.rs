@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::counters::Count;
 use crate::outbox::{Outbox, PlayerAddress};
 
-const COOKIE_LIFE_NS: u64 = 5_000_000_000;
+pub(super) const COOKIE_LIFE: Duration = Duration::from_secs(5);
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(2);
 
 /// A request from someone who holds a genuine token and its key.
@@ -63,6 +63,7 @@ impl Login {
     /// The stamp of its cookie, if this worker made that lately, for this address.
     pub fn stamp<G: Game>(&self, cx: &Context<G>) -> Option<Stamp> {
         let cookie = self.cookie.filter(|cookie| *cookie == self.cookie_for(cx, cookie.stamp))?;
-        (cx.env.now.0.saturating_sub(cookie.stamp.at_ns) < COOKIE_LIFE_NS).then_some(cookie.stamp)
+        let age = Duration::from_nanos(cx.env.now.0.saturating_sub(cookie.stamp.at_ns));
+        (age < COOKIE_LIFE).then_some(cookie.stamp)
     }
 }

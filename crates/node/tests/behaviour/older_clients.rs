@@ -1,12 +1,17 @@
 //! Clients that know nothing of carrying, and cannot reach their leader.
 
+use std::time::Duration;
+
 use surefoot_node::counters::Count;
 use surefoot_wire::Kind;
+use surefoot_wire::join::Answer;
 
 use crate::carrying::{WAYS, assert_short, play_cut_off};
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, ports};
+use crate::detours::servers;
 use crate::lasting_faults::{SECOND, longest_pause, members};
+use crate::strangers::play;
 
 /// Ten players, of whom the first `count` are older.
 fn with_older(count: usize) -> Cluster {
@@ -72,24 +77,22 @@ fn an_older_client_that_is_carried_follows_later_routes_and_outlives_any_server(
     }
 }
 
-/// After its Challenge the leader answers nothing for 2 s, as if it waited for the store.
+/// After its Challenge the leader answers nothing for 2 s, since it waits for the store.
 #[test]
 fn an_older_client_whose_leader_is_only_slow_to_welcome_it_is_not_carried() {
-    let mut cluster = with_older(1);
-    let leader = ports(cluster.leader()).players;
-    cluster.players[0].token.endpoints = vec![leader, ports(members(&cluster)[1]).players];
-    cluster.players[0].log_in_again(cluster.now);
-    let (address, joins) = (cluster.players[0].address, std::cell::Cell::new(0));
-    longest_pause(&mut cluster, 2 * SECOND, |it| {
-        it.from_players.retain(|it| {
-            let is_direct = (it.from, it.to) == (address, leader);
-            let is_join = is_direct && Kind::of(&it.bytes) == Ok(Kind::Join);
-            joins.set(joins.get() + u32::from(is_join));
-            !is_join || joins.get() == 1
-        })
-    });
+    let mut cluster = with_older(0);
+    let mut player = Player::new(cluster.now, 10);
+    (player.is_older, player.is_uncarried) = (true, true);
+    player.token.endpoints = members(&cluster)[..2].iter().map(|it| ports(*it).players).collect();
+    player.log_in_again(cluster.now);
+    cluster.players.insert(0, player);
+    let logins = cluster.count(Count::Logins);
+    cluster.store.holds_answers = true;
+    cluster.run(200);
+    assert!(cluster.count(Count::Logins) == logins && cluster.count(Count::Carried) > 0);
+    cluster.store.holds_answers = false;
     cluster.run(50);
-    assert!(is_direct(&cluster));
+    assert!(cluster.count(Count::Logins) == logins + 1 && is_direct(&cluster));
 }
 
 #[test]
@@ -131,4 +134,114 @@ fn replays_of_a_join_that_does_not_ask_for_it_are_not_carried() {
     let join = Datagram { from: player.address, to: ports(members(&cluster)[1]).players, bytes };
     longest_pause(&mut cluster, SECOND, |it| it.from_players.push(join.clone()));
     assert!(cluster.to_strangers.len() > 50 && cluster.count(Count::Carried) == 0);
+}
+
+/// Its Challenge has come straight from the leader, and then the cut begins.
+#[test]
+fn a_cut_in_the_middle_of_its_login_does_not_keep_an_older_client_out() {
+    for way in WAYS {
+        let mut cluster = with_older(1);
+        let leader = [cluster.leader()];
+        cluster.players[0].log_in_again(cluster.now);
+        let (key, mut is_challenged) = (cluster.players[0].token.key, false);
+        while !is_challenged {
+            play(&mut cluster, 1, (&[], way), |_, arrived| {
+                let open = |it: &Datagram| Answer::open(&mut it.bytes.clone(), &key);
+                let mut answers = arrived.iter().flat_map(open);
+                is_challenged = answers.any(|(_, it)| matches!(it, Answer::Challenge { .. }));
+            });
+        }
+        assert_short(play(&mut cluster, 8 * SECOND, (&leader, way), |_, _| {}));
+    }
+}
+
+/// The stranger has recorded the Joins of an earlier login, and sends the followers one in 100 ms.
+#[test]
+fn joins_of_an_earlier_login_do_not_keep_an_older_client_from_being_carried() {
+    for is_new in [false, true] {
+        let mut cluster = with_older(1);
+        let [leader, followers @ ..] = members(&cluster);
+        let (mut earlier, mut joins) = (Player::new(cluster.now, 0), Vec::new());
+        for seconds in 0..60 {
+            earlier.play(cluster.now + Duration::from_secs(seconds), |_, it| joins.push(it));
+        }
+        if is_new {
+            cluster.players[0].log_in_again(cluster.now);
+        }
+        let (from, mut pass) = (([10, 6, 6, 6], 1).into(), 0);
+        assert_short(play(&mut cluster, 6 * SECOND, (&[leader], (true, true)), |sent, _| {
+            for to in followers.map(|it| ports(it).players).into_iter().filter(|_| pass % 10 == 0) {
+                sent.push(Datagram { from, to, bytes: joins[pass / 10].clone() });
+            }
+            pass += 1;
+        }));
+    }
+}
+
+/// Its carrier goes out of reach, and the leader or the other follower or both are left.
+#[test]
+fn an_older_client_leaves_a_carrier_that_it_can_reach_no_longer() {
+    for (way, also) in WAYS.into_iter().flat_map(|way| [0, 1, 2].map(|it| (way, it))) {
+        let mut cluster = with_older(1);
+        let set @ [leader, carrier, other] = members(&cluster);
+        assert_short(play(&mut cluster, 3 * SECOND, (&[leader, other], way), |_, _| {}));
+        let pause = play(&mut cluster, 6 * SECOND, (&[carrier, set[also]], way), |_, _| {});
+        assert!(pause <= 2 * SECOND, "{pause} passes with {way:?} and {also}");
+    }
+}
+
+/// The longest pause of an older client whose packets take so many more passes to arrive.
+fn pause_with_lag(lag: usize) -> u32 {
+    let pauses = WAYS.map(|way| {
+        let (mut cluster, mut late) = (with_older(1), vec![Vec::new(); lag]);
+        let mut delay = |sent: &mut Vec<Datagram>, _: &mut Vec<Datagram>| {
+            late.push(std::mem::take(sent));
+            *sent = late.remove(0);
+        };
+        let leader = [cluster.leader()];
+        play(&mut cluster, 3 * SECOND, (&[], way), &mut delay);
+        play(&mut cluster, 6 * SECOND, (&leader, way), &mut delay)
+    });
+    pauses.into_iter().max().unwrap()
+}
+
+#[test]
+fn an_older_client_with_a_round_trip_of_200_ms_is_carried_in_time() {
+    assert_short(pause_with_lag(18));
+}
+
+#[test]
+#[should_panic(expected = "older-client-waits")]
+fn an_older_client_with_a_round_trip_of_300_ms_is_carried_in_time() {
+    let pause = pause_with_lag(28);
+    assert!(pause < 3 * SECOND, "it is not carried at all");
+    assert!(pause <= 2 * SECOND, "older-client-waits: a pause of {pause} passes");
+}
+
+/// The server dies between the Reset and the Welcome, or near them.
+#[test]
+fn a_crash_while_an_older_client_looks_for_a_carrier_costs_it_one_more_pause_at_most() {
+    for (nth, after) in (0..3).flat_map(|nth| (70..90).step_by(2).map(move |it| (nth, it))) {
+        let mut cluster = with_older(1);
+        let members = members(&cluster);
+        let cut = (&members[..1], (true, true));
+        play(&mut cluster, after, cut, |_, _| {});
+        cluster.servers[members[nth]].worker = None;
+        let pause = play(&mut cluster, 4 * SECOND, cut, |_, _| {});
+        assert!(pause <= 2 * SECOND, "{pause} passes with {nth} and {after}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "older-client-waits")]
+fn an_older_client_that_can_reach_no_replica_is_carried_in_time() {
+    let mut cluster = servers::<4>();
+    let player = &mut cluster.players[0];
+    (player.is_older, player.is_uncarried) = (true, true);
+    player.log_in_again(cluster.now);
+    cluster.run(200);
+    let replicas = members(&cluster);
+    let pause = play(&mut cluster, 8 * SECOND, (&replicas, (true, true)), |_, _| {});
+    assert!(pause < 4 * SECOND, "it is not carried at all");
+    assert!(pause <= 2 * SECOND, "older-client-waits: a pause of {pause} passes");
 }

@@ -437,3 +437,41 @@ fn a_join_that_follows_a_redirect_too_soon_costs_no_round_of_the_endpoints() {
         assert_eq!(cluster.count(Count::Logins) > logins, is_login);
     }
 }
+
+/// The first player says goodbye, and a stranger sends `joins` again and again for 4 s.
+fn leave_and_replay<const N: usize>(cluster: &mut Cluster<N>, joins: &[Datagram]) {
+    assert!(!joins.is_empty());
+    let logins = cluster.count(Count::Logins);
+    cluster.players[0].client.leave();
+    for join in joins.iter().cycle().take(80) {
+        cluster.from_players.push(join.clone());
+        cluster.run(5);
+    }
+    assert_eq!(cluster.count(Count::Logins), logins);
+}
+
+/// The Joins that find a carrier make no login, so no login uses their cookies up.
+#[test]
+fn replays_of_the_joins_that_found_a_carrier_do_not_log_in_a_player_who_has_left() {
+    let (mut cluster, mut joins) = (servers::<4>(), Vec::new());
+    let (replicas, logins) = (members(&cluster), cluster.count(Count::Logins));
+    play(&mut cluster, SECOND, (&replicas, (true, true)), |sent, _| {
+        joins.extend(sent.iter().filter(|it| is(Kind::Join, it)).cloned())
+    });
+    assert_eq!(cluster.count(Count::Logins), logins);
+    leave_and_replay(&mut cluster, &joins);
+}
+
+/// On a long path a login gets several Challenges, and only the first of their cookies is used up.
+#[test]
+fn replays_of_a_slow_logins_later_joins_do_not_log_in_a_player_who_has_left() {
+    let (mut cluster, mut joins, mut late) = (warmed_up(), Vec::new(), vec![Vec::new(); 30]);
+    cluster.players[0].token.endpoints = vec![ports(cluster.leader()).players];
+    cluster.players[0].log_in_again(cluster.now);
+    play(&mut cluster, 3 * SECOND / 2, NO_CUT, |sent, _| {
+        joins.extend(sent.iter().filter(|it| is(Kind::Join, it)).cloned());
+        late.push(std::mem::take(sent));
+        *sent = late.remove(0);
+    });
+    leave_and_replay(&mut cluster, &joins);
+}

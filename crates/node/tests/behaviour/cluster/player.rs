@@ -6,7 +6,7 @@ use std::time::Duration;
 use surefoot_check::{Audit, Checker, ClientId, Profile, Sent};
 use surefoot_client::{Client, Event};
 use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_wire::join::{Answer, Request};
+use surefoot_wire::join::{Answer, Attempt, Request};
 use surefoot_wire::notice::{Notice, Route};
 use surefoot_wire::state::Form;
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Kind, OLDEST_PROTOCOL_VERSION, Token};
@@ -24,11 +24,13 @@ pub struct Player {
     /// Whether its Joins name the oldest version of the protocol.
     pub is_older: bool,
     /// Whether it knows nothing of carrying: it sends its Inputs only to the first endpoint of its
-    /// route, takes that for the leader,
-    /// takes challenges only from there, asks nobody to carry a Join, and heeds any Reset.
+    /// route, takes that for the leader, takes challenges only from there, asks nobody to carry a Join,
+    /// sends none for a connection that it has, and heeds any Reset.
     pub is_uncarried: bool,
     /// By the last Welcome, or a later route.
     route: Route,
+    /// Of the last Welcome.
+    attempt: Option<Attempt>,
     /// If set, it sends this for every tick.
     pub input: Option<[u8; 3]>,
     /// If set, what it is sent is kept here, and not heard.
@@ -72,6 +74,7 @@ impl Player {
             is_older: false,
             is_uncarried: false,
             route: Route::default(),
+            attempt: None,
             input: None,
             held: None,
             deaf_to: Vec::new(),
@@ -112,8 +115,12 @@ impl Player {
         let mut packet = Vec::new();
         while let Some(to) = self.client.poll_transmit(now, &mut packet) {
             let kind = Kind::of(&packet).unwrap();
-            if self.is_uncarried && kind == Kind::Input && Some(&to) != self.route.endpoints.first()
-            {
+            let takes_part = || match kind {
+                Kind::Input => Some(&to) != self.route.endpoints.first(),
+                Kind::Join => Some(Request::read(&packet).unwrap().echo.attempt) == self.attempt,
+                _ => false,
+            };
+            if self.is_uncarried && takes_part() {
                 packet.clear();
                 continue;
             }
@@ -142,7 +149,7 @@ impl Player {
             Some(Kind::JoinAnswer) => {
                 let (echo, mut answer) = Answer::open(&mut copy, &self.token.key).ok()?;
                 if let Answer::Welcome { route, .. } = &mut answer {
-                    self.route = route.clone();
+                    (self.route, self.attempt) = (route.clone(), Some(echo.attempt));
                     let first = route.endpoints[0];
                     route.endpoints.retain(|it| *it != first);
                     route.endpoints.insert(0, first);
