@@ -72,4 +72,14 @@ The simulator's `--then-crash` used to end a cut from two servers before the cra
 | Seed 9: on a link that loses bursts, a Challenge cancels a login, since the owner would have reset a closed connection. But a carrier passes nothing on for one, so no Reset came | Only a Challenge on the direct path does so | `detours::a_carriers_challenge_does_not_pass_for_a_sign_that_the_old_connection_lives` |
 | Seed 424 and five more: on a path of under 2 ms, the Join that follows a Redirect is dropped as too soon. The next one named the old route again, or came a round later | A connection keeps each endpoint's version, and a login gives that endpoint a second try | `strangers::a_join_that_follows_a_redirect_too_soon_costs_no_round_of_the_endpoints` |
 
-By reading, the first is still there for a relayed client whose relay is being carried, since it cannot tell. It then logs in after 4 s without a state.
+## The attack on finding a carrier
+
+| Hole | Mend | Test in the node, which failed before |
+| --- | --- | --- |
+| The first hole above was still there for a relayed client whose relay is being carried, since it cannot tell | Behind a relay, a Challenge cancels a login only within 4 s of the owner's last answer, when the session cannot have timed out | `detours::a_challenge_by_way_of_a_relay_does_not_pass_for_a_sign_that_the_old_connection_lives` |
+| No login uses up the cookie of a repeated Join. So for 5 s a stranger could replay one, and log in a player who had said goodbye, whose time then ran on. The spare cookies of a login on a long path always allowed the same | A leader remembers when it closed each connection, for as long as a cookie lives, and takes no cookie from before that | `strangers::replays_of_the_joins_that_found_a_carrier_do_not_log_in_a_player_who_has_left`, and `replays_of_a_slow_logins_later_joins_do_not_log_in_a_player_who_has_left` |
+
+That memory takes some 30 bytes for each connection closed lately. A login whose Challenge came before the last connection was closed takes one more round trip.
+
+By reading, a late repeated Join cannot replace a later login, since its cookie is older, and a client takes a carrier only from a Welcome with its own stamp.
+A crowd's repeated Joins count against the leader's limits on logins. What that costs a storm of logins at a leader that is silent for over 500 ms has not been measured.

@@ -33,4 +33,20 @@ In the case that first showed it, the longest pause is now 1.5 s. The check took
 - One whose first three Joins to the leader are merely lost is carried too.
 - A worker remembers for 1.5 s to 3 s each session that it has redirected. The rate limits on logins bound that.
 - A State's sender may now be a follower that the client has not asked. No byte of either protocol has changed.
-- One that reaches no replica is carried too, but only after three rounds of its endpoints, which take over 2 s.
+- One that reaches no replica, or has a long round trip, is carried too, but [takes over 2 s](bug-older-client-waits.md).
+
+## The attack
+
+Without the fix, five of the seven tests fail. The other two guard against carrying too much. The attack ran in the node's test cluster, and found three holes.
+
+| Hole | Mend | Test in `older_clients`, which failed before |
+| --- | --- | --- |
+| A cut that began just after the Challenge kept the client out until its cookie expired, after 5 s: each carried Join with a cookie for the direct path got a Redirect | Only while the leader is stalled, or waits for the store for that player | `a_cut_in_the_middle_of_its_login_does_not_keep_an_older_client_out` |
+| A stranger with recorded Joins of another login kept it out for good. Each began the count of Redirects again, and used up the Reset | Each attempt has its own count, and a Reset serves them all | `joins_of_an_earlier_login_do_not_keep_an_older_client_from_being_carried` |
+| After the cut had ended, the way up to its carrier failed. Its Probes reached the leader, whose replies still came, so it played by Probes alone for good | The leader takes such a Probe for a complaint, and sends no State | `an_older_client_leaves_a_carrier_that_it_can_reach_no_longer` |
+
+A leader now has one more flag for each session. A worker's memory of Redirects has an entry for each attempt, within the same rate limits.
+
+These held: a crash of the leader or either follower at ten moments around the Reset and the login, and a round trip of 200 ms.
+By reading, a carrier judges nothing, so there is no second owner. Carried Joins pass the leader's own limits on logins, and a Reset goes only to a Probe that has opened.
+A client that heeds only a Reset that names one of its packets, as the protocol used to say, logs in only after 4 s. Older clients behind relays or in browsers have not been tried.

@@ -115,7 +115,9 @@ fn a_client_that_knows_of_carriers_goes_back_from_one_that_it_has_not_asked_for(
     let (leader, logins) = ([cluster.leader()], cluster.count(Count::Logins));
     let address = cluster.players[0].address;
     cluster.players[0].log_in_again(cluster.now);
+    let began = cluster.now;
     while cluster.count(Count::Logins) == logins {
+        assert!(cluster.now - began <= Duration::from_secs(2), "it is not carried");
         cluster.from_players.retain(|it| (it.from, it.to) != (address, ports(leader[0]).players));
         cluster.run(1);
     }
