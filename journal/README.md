@@ -95,6 +95,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A sixteenth check](replaced-tests-sixteenth-check.md) | The check of the promises with protocol 5, the simulator's new faults, two moved seeds, and five tests that were expected to fail |
 | [A seventeenth check](replaced-tests-seventeenth-check.md) | The test of a full core, which measured too late, and the lab's aim at a peer |
 | [An eighteenth check](replaced-tests-eighteenth-check.md) | The tests that changed with carrying older clients, and with finding a carrier without a login |
+| [A nineteenth check](replaced-tests-nineteenth-check.md) | The checker's tests of salvaged copies, of which two had gone with nothing as strict in their place |
 
 | For studios | |
 | --- | --- |

@@ -1,6 +1,7 @@
 //! Where the first state of an era came from. It is taken on trust, but it accounts for a false
 //! receipt only if a replay gives it from an import that was asked for. And it must not be a known
-//! state that lacks a command which it is said to have.
+//! state that lacks a command which it is said to have. If it is of a copy that had a command where
+//! clients saw none, a replay must give it too.
 
 use std::ops::RangeInclusive;
 
@@ -123,6 +124,23 @@ impl<G: Playtest> Chain<G> {
             };
             after < era && self.firsts.iter().filter(|it| it.tick.era() == era).all(follows)
         })
+    }
+
+    /// Whether a copy that left the known history before `tick`, and then applied the commands in
+    /// `past`, gives the first state of an era up to `heir`.
+    pub fn was_salvaged(&self, game: &G, tick: Tick, past: &[Applied], heir: Era) -> bool {
+        let firsts = Vec::from_iter(self.firsts.iter().filter(|it| {
+            let (era, steps) = (it.tick.era(), it.tick.since(it.tick.era().first_tick()));
+            let is_imported = || self.imports_in(game, era).next().is_some();
+            tick.era() < era && era <= heir && (steps == it.fillers || steps > 0 && is_imported())
+        }));
+        let is_goal = |at: Tick, state: &G::State| {
+            at >= tick && firsts.iter().any(|it| self.fills_to(game, *state, it))
+        };
+        let (start, end) = (tick.era().first_tick(), tick + MOST_FILLERS_BEFORE_REST);
+        let agrees = |at: &Tick| self.commands_in(start..*at).iter().all(|it| past.contains(it));
+        let forks = (start.0..tick.0).rev().take(MOST_FILLERS_BEFORE_REST as usize).map(Tick);
+        forks.filter(agrees).any(|fork| self.goes_on(game, (fork, end), past, &is_goal))
     }
 
     /// Whether some of the inputs that were sent after `fork`, and then fillers, reach a goal by `end`.

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use surefoot_client::Event;
 use surefoot_game::{Era, Playtest, Time};
+use surefoot_node::commands::Receipt;
 
 use crate::commands::{false_receipt, shown_again};
 use crate::{Audit, Checker, ClientId};
@@ -40,6 +41,13 @@ impl<G: Playtest> Checker<G> {
         };
         if let Some((_, receipt)) = salvaged.find(is_false) {
             audit.judge(self.session(), self.chain.tick, false_receipt(*receipt));
+        }
+        let mut strayed = self.chain.commands.iter().flat_map(|it| it.strayed());
+        let is_false = |(at, heir, past): &(Receipt, Era, Vec<_>)| {
+            !self.chain.was_salvaged(&audit.game, at.tick, past, *heir)
+        };
+        if let Some((receipt, ..)) = strayed.find(is_false) {
+            audit.judge(self.session(), self.chain.tick, false_receipt(receipt));
         }
         if let Some(tick) = self.chain.find_repeat(&audit.game) {
             audit.judge(self.session(), tick, shown_again(tick));

@@ -1,10 +1,10 @@
 //! Only an import accounts for a false receipt, and only if a replay shows it.
 
 use surefoot_check::Promise;
-use surefoot_game::Era;
-use surefoot_node::commands::Receipt;
+use surefoot_game::{Era, Movement, Playtest};
+use surefoot_node::commands::{CommandLog, Lineage, Receipt};
 
-use crate::rig::{Rig, played};
+use crate::rig::{CHEATER, Rig, played};
 
 /// What the operator asked to have imported.
 #[derive(Clone, Copy, PartialEq)]
@@ -186,6 +186,65 @@ fn a_salvaged_copy_must_have_its_command_and_give_it_the_first_tick_of_the_new_e
             rig.checker.command_promised(&mut rig.audit, rig.now, 1, receipt);
         }
         passes_only_if(has_command && is_moved, rig, Promise::S10);
+    }
+}
+
+/// Era 1 gives command 1 its first tick, and says that the salvaged copy had it at `place`.
+fn list_as_moved(rig: &mut Rig, place: Receipt) {
+    let moved = Receipt { tick: Era(1).first_tick(), ..place };
+    rig.checker.command_promised(&mut rig.audit, rig.now, 1, moved);
+    let (applied, earlier) = (vec![(1, moved)], vec![(1, (place, Lineage::default()))]);
+    rig.read_back_with(Some(CommandLog { applied, earlier, ..CommandLog::default() }));
+}
+
+#[test]
+fn a_salvaged_copy_must_follow_from_the_inputs_and_the_command_that_it_lists() {
+    for (has_command, is_changed) in [(true, false), (false, false), (true, true)] {
+        let mut rig = played(10);
+        let (deposed, receipt) = (rig.owner.clone(), rig.issue(1));
+        let inputs = [(); 5].map(|()| {
+            let input = rig.send_next();
+            rig.step(input);
+            rig.answer();
+            input
+        });
+        rig.owner = deposed;
+        let without = rig.owner.state;
+        rig.apply_command(1);
+        if !has_command {
+            rig.owner.state = without;
+        }
+        inputs[..2].iter().for_each(|input| rig.step(*input));
+        rig.fill(7);
+        rig.owner.account.fillers = 0;
+        rig.owner.state.position[0] += i32::from(is_changed);
+        rig.enter_next_era();
+        list_as_moved(&mut rig, receipt);
+        passes_only_if(has_command && !is_changed, rig, Promise::S10);
+    }
+}
+
+#[test]
+fn a_salvaged_copy_may_have_either_payload_that_a_cheat_sent_but_no_other() {
+    for taken in 0..3 {
+        let mut rig = Rig::new(CHEATER);
+        rig.play(10);
+        let deposed = rig.owner.clone();
+        let [applied, rival, unsent] = [1, 2, 3]
+            .map(|seed| rig.game.play(&mut rig.game.bot(seed, Movement::Active), &rig.owner.state));
+        for _ in 0..5 {
+            rig.send(applied);
+            rig.send(rival);
+            rig.step(applied);
+            rig.answer();
+        }
+        rig.owner = deposed;
+        let receipt = rig.issue(1);
+        rig.apply_command(1);
+        (0..2).for_each(|_| rig.step([applied, rival, unsent][taken]));
+        rig.enter_next_era();
+        list_as_moved(&mut rig, receipt);
+        passes_only_if(taken < 2, rig, Promise::S10);
     }
 }
 

@@ -55,8 +55,7 @@ impl<G: Playtest> VirtualUser<G> {
 
     pub fn commands_listed(&mut self, list: &CommandList, stage: &mut Stage<G>) {
         if let Some(session) = self.sessions.iter_mut().find(|it| it.id == list.session) {
-            let ticks = (list.log.forgotten_until(), list.tick);
-            session.checker.commands_listed(&mut stage.audit, ticks, &list.log.applied);
+            session.checker.log_listed(&mut stage.audit, list.tick, &list.log);
         }
     }
 
