@@ -30,7 +30,15 @@ When a carried or salvaged key leaves the list, its true receipt is kept, and a 
 In `crates/node/tests/behaviour/salvage.rs`, `a_deposed_leaders_command_is_given_no_tick_that_was_shown_without_it` and `nor_is_one_that_a_deposed_leader_had_pending`. The model of commands moves receipts too.
 
 The checker's excuse is gone, and it holds each later era's list against the history as well. It fails a moved receipt if the era applies the command again, or began with a known state that lacks it.
-It no longer rebuilds the salvaged copy, since the receipt does not say where the command was. It catches the planted bug `salvaged-command-keeps-its-tick`.
+A read says where the salvaged copy had the command, and if clients saw that tick without it, the checker [rebuilds the copy](replaced-tests-nineteenth-check.md). It catches the planted bug `salvaged-command-keeps-its-tick`.
+
+## The attack
+
+**A restore brought a deposed leader's receipt back.** A command was pending on the salvaged copy. The backup was of the successor's history, which had applied it and forgotten its key.
+The restore recognised it, and did not apply it twice, but a repeat then got the deposed leader's tick 47, where the confirmed history had it at 164.
+Such a command now keeps the receipt that it had just before the import, whose tick is the import's own. The test is `a_restore_does_not_bring_back_the_receipt_of_a_command_that_a_deposed_leader_had_pending`.
+
+**What held.** Through [each blow to the lifts](bug-salvaged-rows.md#the-attack), the first receipt's outcome was `applied`, and the state had the command once, at a tick of a new era.
 
 ## Cost
 

@@ -17,13 +17,14 @@ By [rule 8](shared-store.md), a new era moved no resident into it. Each was writ
 ## Fix
 
 **The leader compares, and not the store** (`serve/stale.rs`). An era's first write is empty, and shuts out every earlier writer. The leader then reads each stale resident's row.
-If its own state supersedes that, it logs `Entry::Lift`, and the player is a resident like any other. Otherwise it evicts the player unwritten. A login or a request for a stale player waits for that same read.
+If its own state supersedes that, it writes the player at the era's first tick. Otherwise it evicts the player unwritten.
+A login or a request for a stale player waits for such a read. The leader then logs `Entry::Lift`, and the player is a resident like any other.
 
 Each step is one entry of the log, so a successor, or the leader of a further era, goes on with whoever is still stale. A read that fails is made again. While any shard finds the store to be an old copy, nothing is decided.
 A player whose steps do not replay stays stale until an operator acts, as before.
 
 **`save-disks` reads each row first too,** and writes the player at the start of the store's era. Such a row keeps its term, and notes the version that it had on the disk, so that a later run with a better disk still replaces it.
-That run gives the era's first tick a second state in the table, but only before any server has served.
+That run takes the next tick.
 
 ## Tests
 
@@ -31,6 +32,22 @@ In `crates/node/tests/behaviour/salvage.rs`, `a_deposed_leaders_unconfirmed_step
 
 The simulator never looked at rows. It now fails a write with a row of an ended era, and catches the planted bug `store-08-written-in-its-old-era`.
 `store-03-no-row-version` is now planted in the comparison that the leader and the store share, since either would cover for the other.
+
+## The attack
+
+Three faults were found. Each is mended, and has a test in `salvage.rs` that failed before.
+
+- **A salvaged player could replace a later row.** The first fix lifted every resident that beat its row, in memory and at once. If the store then proved to be an old copy, writes stopped, and the lifted players stayed in memory.
+  Once the latest copy was put back, their new era outranked its rows: a confirmed command and 650 ticks were overwritten. Before the fix, those rows had won.
+  Now only the row is lifted, and the session stays stale until it is evicted. One that somebody has asked for is still lifted in memory, and is then kept like any player in memory.
+- **An incident listed its inputs under ticks of the ended era,** which a deposed leader's successor had used for other steps. They are now numbered from the era's first tick, which a read shows.
+  If the store's state wins, they led from a state that is gone, and are dropped. The player stays in quarantine.
+  A player whose steps do not replay has not left its era, and no state of it is shown, so its inputs keep the ticks that they were sent for.
+- **A second `save-disks` gave the era's first tick a second state.** The better state now takes the next tick, as an import does, and so do the commands that had moved to the first.
+
+**What held,** before and after: a failover, a second loss, an orderly stop, a store that holds its answers back, one that goes back and is merged again, and a login. Each came at each of twelve passes after the era's first write,
+with 43 stale players, among them deleted ones and ones with a command pending. Nothing was lost or applied twice, and no row kept an old tick.
+Tens of thousands of stale residents were not tried, nor were disks of older builds.
 
 ## Cost
 

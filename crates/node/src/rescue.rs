@@ -100,7 +100,7 @@ impl<G: Game> Rescue<G> {
 /// A rescued `row` of `cluster`, moved to the start of `era`, or `None` unless it supersedes the
 /// `held` one. Under its own tick, clients may have been shown another state.
 ///
-/// It remembers its version and keeps its term, so that a better disk can still replace it.
+/// It remembers its version and keeps its term, so that a better disk can still replace it, a tick later.
 pub fn lift<G: Game>(
     row: &Row,
     held: Option<&Row>,
@@ -115,8 +115,14 @@ pub fn lift<G: Game>(
         if !row.supersedes(&Row { tick, revision, ..held.clone() }) {
             return Ok(None);
         }
-        if held.tick == session.tick {
-            session.revision = session.revision.max(held.revision.saturating_add(1));
+        // The table has shown that tick already, and perhaps without the commands that moved to it.
+        if held.tick.era() == era {
+            let (first, tick) = (session.tick, held.tick + 1);
+            session.tick = tick;
+            session.change_commands(|log| {
+                let moved = log.applied.iter_mut().filter(|(_, it)| it.tick == first);
+                moved.for_each(|(_, receipt)| receipt.tick = tick);
+            });
         }
     }
     let mut lifted = session.to_row(cluster, row.term, row.position);

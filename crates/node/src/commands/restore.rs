@@ -47,6 +47,9 @@ impl CommandLog {
         if log.lineage != ours.lineage {
             log.earlier.extend(ours.pending_receipts(tick).map(in_this_history));
         }
+        // A repeat gets the latest receipt, and this one's last may be a deposed leader's.
+        let found = ours.pending_receipts(tick).filter(|(key, _)| recognised.contains(key));
+        log.earlier.extend(found.map(in_this_history));
         let unlisted =
             ours.applied.iter().copied().filter(|(it, _)| lacks(it) || recognised.contains(it));
         log.earlier.extend(ours.earlier.iter().copied().chain(unlisted.map(in_this_history)));

@@ -48,7 +48,15 @@ pub(super) enum Found<'a, G: Game> {
 impl Reads {
     /// Whether this player has yet to be asked for, and may be.
     pub fn needs_fetch(&self, id: SessionId) -> bool {
-        self.awaited.len() < MAX_READS && !self.fetching.contains_key(&id)
+        self.awaited.len() < MAX_READS && !self.is_fetching(id)
+    }
+
+    pub fn is_fetching(&self, id: SessionId) -> bool {
+        self.fetching.contains_key(&id)
+    }
+
+    pub fn awaits_fetch_of(&self, id: SessionId) -> bool {
+        self.fetching.get(&id).is_some_and(|operations| !operations.is_empty())
     }
 
     pub fn fetches(&self) -> usize {

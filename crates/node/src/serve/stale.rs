@@ -3,11 +3,18 @@
 //! The store may have a later state than a salvaged replica, so a stale session cannot just move.
 //! Nor can it be written as it is: its last steps may be a deposed leader's, at ticks for which
 //! clients were shown other states. So its row is read first, and the later of the two goes on.
+//!
+//! Unless somebody waits for it, only its row is lifted, and it stays stale until it is evicted. The
+//! store may prove to be an old copy, and a lifted session would outrank its row in the latest one.
 
 use surefoot_game::{Game, SessionId};
+use surefoot_wire::Slot;
+use surefoot_wire::codec::Reader;
 
+use super::quarantine;
 use super::serving::Serving;
 use crate::state::entry::Entry;
+use crate::state::session::Session;
 use crate::store::Row;
 
 /// Every shard may ask at once, and the logins that follow a loss must not queue behind them all.
@@ -19,7 +26,10 @@ pub(super) fn fetch_rows<G: Game>(serving: &mut Serving<G>) {
         return;
     }
     let (sessions, reads) = (&serving.replica.sessions, &serving.players.reads);
-    let stale = sessions.sessions().filter(|it| sessions.awaits_its_row(it)).map(|it| it.id);
+    let locals = serving.players.locals.iter().enumerate();
+    let unsettled = locals.filter(|(_, local)| !local.outranks_its_row);
+    let unsettled = unsettled.filter_map(|(slot, _)| sessions.get(Slot(slot as u16)));
+    let stale = unsettled.filter(|it| sessions.awaits_its_row(it)).map(|it| it.id);
     // One goes in any case, so that a stream of logins starves nobody.
     let room = MAX_FETCHES.saturating_sub(reads.fetches()).max(1);
     for id in Vec::from_iter(stale.filter(|id| reads.needs_fetch(*id)).take(room)) {
@@ -29,8 +39,8 @@ pub(super) fn fetch_rows<G: Game>(serving: &mut Serving<G>) {
 
 /// Takes the store's row of a player. Returns false if the player is stale, and has to stay so.
 ///
-/// The era's first write has shut out all earlier writers, and nobody writes a stale session, so
-/// the row cannot change meanwhile. That write's serial is in the log, as an eviction needs.
+/// The era's first write has shut out all earlier writers, so the row can change meanwhile only to
+/// this very session, lifted. The serial of that first write is in the log, as an eviction needs.
 pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Option<&Row>) -> bool {
     let sessions = &serving.replica.sessions;
     let Some(slot) = sessions.find(id).filter(|it| sessions.is_stale(serving.session(*it))) else {
@@ -42,14 +52,21 @@ pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Opt
     let session = serving.session(slot);
     let ours =
         session.to_row(&serving.cx.env.cluster, sessions.last_term_of(session.tick.era()), None);
-    if held.is_none_or(|held| ours.supersedes(held)) {
+    // The log may lack the write that brought this row, so no eviction can rely on it.
+    let is_ours = |held: &Row| held.version() == (sessions.era.first_tick(), session.revision);
+    if let Some(held) = held.filter(|held| !ours.supersedes(held) && !is_ours(held)) {
+        if (held.tick, &held.state) != (ours.tick, &ours.state) {
+            quarantine::forget_inputs(serving, id);
+        }
+        serving.replica.record(&Entry::Evict(slot));
+    } else if serving.players.reads.awaits_fetch_of(id) {
         // A follower may have steps to replay yet, which it could not do across the jump.
         serving.replica.record_state(slot, &{ session.state });
         serving.replica.record(&Entry::Lift(slot));
         serving.reset_local(slot);
         serving.local(slot).is_known_to_store = held.is_some_and(|it| it.state.is_some());
     } else {
-        serving.replica.record(&Entry::Evict(slot));
+        serving.local(slot).outranks_its_row = true;
     }
     fetch_rows(serving);
     // This one still counts, so it was the last.
@@ -57,6 +74,18 @@ pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Opt
         serving.hurry_write();
     }
     true
+}
+
+/// A copy of a stale session, at the start of the present era.
+pub(super) fn lifted<G: Game>(serving: &Serving<G>, slot: Slot) -> Option<Session<G>> {
+    let (session, sessions) = (serving.session(slot), &serving.replica.sessions);
+    sessions.is_stale(session).then(|| {
+        let mut bytes = Vec::new();
+        session.write(&mut bytes);
+        let mut copy = Session::read(&mut Reader::new(&bytes)).expect("it was just written");
+        copy.lift(sessions.era);
+        copy
+    })
 }
 
 /// While a shard says that the store is an old copy, its rows decide nothing.

@@ -1,18 +1,19 @@
 //! What a deposed leader never committed is shown and stored only in the new era.
 
 use surefoot_game::{Era, SessionId, Tick};
-use surefoot_node::MemoryDisk;
 use surefoot_node::admin::{Request, Response};
-use surefoot_node::commands::{Lineage, Outcome, Receipt};
+use surefoot_node::commands::{CommandLog, Lineage, Outcome, Receipt};
+use surefoot_node::incident::Incident;
 use surefoot_node::rescue::{Rescue, lift};
 use surefoot_node::store::{Op, Row};
+use surefoot_node::{MemoryDisk, MemoryStore};
 
 use crate::cluster::player::Player;
-use crate::cluster::toy::Toy;
+use crate::cluster::toy::{PANICS, Toy};
 use crate::cluster::{Cluster, SERVERS, record};
 use crate::damage::answer;
 use crate::restores::{later_backup, outcome, read, restore, send};
-use crate::store::{OFFLINE, salvage};
+use crate::store::{OFFLINE, assign, begin_era, salvage};
 
 /// The leader steps inputs that no follower hears of. Its successor confirms others for those ticks.
 #[test]
@@ -40,8 +41,19 @@ fn a_deposed_leaders_unconfirmed_steps_reach_the_store_under_no_tick_of_the_old_
 /// A leader takes command 1, steps on for `passes`, and dies unheard. Its successor confirms that
 /// command for a later tick. Returns the first one's disk alone, and the receipt.
 fn depose(cluster: &mut Cluster, passes: u32) -> ([MemoryDisk; SERVERS], (u128, Receipt, Lineage)) {
+    log_in(cluster);
+    depose_playing(cluster, passes)
+}
+
+fn log_in(cluster: &mut Cluster) {
     cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
     cluster.run(50);
+}
+
+fn depose_playing(
+    cluster: &mut Cluster,
+    passes: u32,
+) -> ([MemoryDisk; SERVERS], (u128, Receipt, Lineage)) {
     let (leader, mut player) = (cluster.leader(), None);
     for pass in 0..20 {
         if pass == 3 + passes {
@@ -172,8 +184,183 @@ fn a_rescued_row_is_in_the_new_era_and_only_a_better_disk_replaces_it() {
     let lifted = |row, held: &Row| lift::<Toy>(row, Some(held), &record(), Era(1)).unwrap();
     let first = lifted(&deposed, &row(&mut cluster)).unwrap();
     let second = lifted(&best, &first).unwrap();
-    assert!([&first, &second].map(|it| it.tick) == [Era(1).first_tick(); 2]);
+    assert_eq!([first.tick, second.tick], [0, 1].map(|it| Era(1).first_tick() + it));
     assert!(second.supersedes(&first) && second.state == best.state);
     assert_eq!([lifted(&deposed, &second), lifted(&best, &second)], [None, None]);
     assert_eq!(lifted(&deposed, &Row { tick: Tick(1), ..best.clone() }), None, "its term is lower");
+
+    // The first row is not known to show the second's command.
+    assign(&mut cluster, Era(1));
+    *cluster.store.contents.rows().find(|it| it.session == OFFLINE).unwrap() = second.clone();
+    salvage(&mut cluster, Default::default());
+    assert_eq!(send(&mut cluster, 1).1, Receipt { tick: second.tick, number: 1 });
+}
+
+fn leaders_disk_alone(cluster: &Cluster) -> [MemoryDisk; SERVERS] {
+    let mut disks: [MemoryDisk; SERVERS] = Default::default();
+    disks[cluster.leader()] = cluster.servers[cluster.leader()].disk.clone();
+    disks
+}
+
+/// A step panics on a leader that nobody hears. On its successor, the player plays on.
+fn incident_after_a_salvage(is_stored_later: bool) -> (Incident, Tick) {
+    let mut cluster = Cluster::playing();
+    log_in(&mut cluster);
+    let leader = cluster.leader();
+    for pass in 0..20 {
+        cluster.servers[leader].quirk = Some(&PANICS).filter(|_| pass == 5);
+        cluster.run(1);
+        cluster.to_peers.clear();
+    }
+    let disks = leaders_disk_alone(&cluster);
+    cluster.servers[leader].worker = None;
+    cluster.run(100);
+    cluster.players.clear();
+    (0..4).filter(|_| is_stored_later).for_each(|_| cluster.run(250));
+    salvage(&mut cluster, disks);
+    let request = Request::Quarantined { shard: record().shard_of(OFFLINE) };
+    let Response::Incidents(all) = answer(&mut cluster, request) else { panic!() };
+    let incident = all.into_iter().find(|it| it.session == OFFLINE).unwrap();
+    (incident, read(&mut cluster, OFFLINE).unwrap().tick)
+}
+
+#[test]
+fn a_deposed_leaders_incident_lists_its_inputs_from_the_tick_that_a_read_shows() {
+    let (incident, tick) = incident_after_a_salvage(false);
+    assert_eq!(Vec::from_iter(incident.inputs.iter().map(|it| it.0)), [tick + 1]);
+}
+
+#[test]
+fn it_lists_none_if_the_store_had_a_later_state_than_the_one_that_they_followed() {
+    assert_eq!(incident_after_a_salvage(true).0.inputs, []);
+}
+
+/// The loss is accepted on an old copy of the store, which this shard cannot tell from the latest:
+/// the coordinator was away for the last writes.
+#[test]
+fn a_salvaged_player_that_nobody_asked_for_does_not_replace_its_row_in_a_later_copy_of_the_store() {
+    let mut cluster = Cluster::playing();
+    let (disks, _) = depose(&mut cluster, 10);
+    let old_copy = cluster.store.contents.clone();
+    cluster.coordinator_is_down = true;
+    let confirmed = send(&mut cluster, 2);
+    (0..4).for_each(|_| cluster.run(250));
+    (0..SERVERS).for_each(|server| cluster.servers[server].worker = None);
+    cluster.coordinator_is_down = false;
+    let (latest, kept) =
+        (std::mem::replace(&mut cluster.store.contents, old_copy), row(&mut cluster));
+    cluster.store.is_away_for = [true; _];
+    salvage(&mut cluster, disks);
+    cluster.store.is_away_for = [false; _];
+    cluster.run_until(|it| it.store.contents.describe().unwrap().serials[0].era == Era(1));
+    // So it would be once another shard had noticed.
+    cluster.store.takes_no_writes = true;
+    cluster.run(100);
+    assert_eq!(row(&mut cluster), kept);
+
+    (cluster.store.contents, cluster.store.takes_no_writes) = (latest, false);
+    let later = row(&mut cluster);
+    let era = begin_era(&mut cluster);
+    assign(&mut cluster, era);
+    (0..3).for_each(|_| cluster.run(250));
+    assert_eq!(row(&mut cluster), later);
+    assert_ne!(outcome(&mut cluster, confirmed), Outcome::Lost);
+}
+
+/// What is done to a shard, some passes after the store has come back to it.
+#[derive(Clone, Copy, Debug)]
+enum Blow {
+    Failover,
+    SecondLoss,
+    OrderlyStop,
+    SlowStore,
+    StoreGoesBack,
+    Login,
+}
+
+/// Beside the deposed leader's player, forty have a command pending, and every fifth is deleted.
+#[test]
+fn no_blow_at_any_pass_of_the_lifts_loses_or_repeats_anything() {
+    use Blow::*;
+    let blows = [Failover, SecondLoss, OrderlyStop, SlowStore, StoreGoesBack, Login];
+    for (blow, passes) in blows.into_iter().flat_map(|it| (0..12).map(move |at| (it, at))) {
+        let (mut cluster, crowd) = (Cluster::playing(), (100..140).map(SessionId));
+        log_in(&mut cluster);
+        cluster.store.takes_no_writes = true;
+        for session in crowd.clone() {
+            answer(&mut cluster, Request::Command { session, key: 1, bytes: [0; _] });
+            if session.0.is_multiple_of(5) {
+                answer(&mut cluster, Request::Delete { session, key: 2 });
+            }
+        }
+        let (disks, confirmed) = depose_playing(&mut cluster, 10);
+        cluster.store.is_away_for = [true; _];
+        salvage(&mut cluster, disks);
+        (cluster.store.is_away_for, cluster.store.takes_no_writes) = ([false; _], false);
+        cluster.run_until(|it| it.store.contents.describe().unwrap().serials[0].era == Era(1));
+        let dump = cluster.store.contents.clone();
+        cluster.run(passes);
+        strike(&mut cluster, blow, dump);
+        (0..3).for_each(|_| cluster.run(250));
+
+        let why = format!("{blow:?} after {passes}");
+        assert_eq!(outcome(&mut cluster, confirmed), Outcome::Applied, "{why}");
+        let CommandLog { applied, pending, .. } =
+            read(&mut cluster, OFFLINE).unwrap().commands.unwrap();
+        assert!(applied.len() == 1 && pending.is_empty(), "{why}");
+        assert!(applied[0].1.tick.era() > Era(0), "{why}");
+        for session in crowd {
+            let pending = read(&mut cluster, session).map(|it| it.commands.unwrap().pending.len());
+            assert_eq!(pending, Some(1).filter(|_| !session.0.is_multiple_of(5)), "{why}");
+        }
+        assert!(cluster.store.contents.rows().all(|it| it.tick.era() > Era(0)), "{why}");
+    }
+}
+
+fn strike(cluster: &mut Cluster, blow: Blow, dump: MemoryStore) {
+    match blow {
+        Blow::Failover => cluster.servers[cluster.leader()].worker = None,
+        Blow::SecondLoss => salvage(cluster, leaders_disk_alone(cluster)),
+        Blow::OrderlyStop => {
+            cluster.servers.iter_mut().flat_map(|it| &mut it.worker).for_each(|it| it.close());
+            cluster.run(60);
+            assert_eq!(cluster.store.contents.rows().count(), 43);
+            salvage(cluster, Default::default());
+        }
+        Blow::SlowStore => {
+            cluster.store.holds_answers = true;
+            cluster.run(30);
+            cluster.ask(Request::Read { session: OFFLINE });
+            cluster.run(30);
+            cluster.store.holds_answers = false;
+        }
+        // It must be noticed if anybody has left memory for it. The latest copy is then put back.
+        Blow::StoreGoesBack => {
+            let latest = std::mem::replace(&mut cluster.store.contents, dump);
+            cluster.servers[cluster.leader()].worker = None;
+            cluster.run(250);
+            cluster.store.contents.merge(&latest);
+        }
+        Blow::Login => {
+            log_in(cluster);
+            assert!(cluster.players.pop().unwrap().client.round_trip().is_some());
+        }
+    }
+}
+
+/// The successor's history had applied the command and forgotten its key, and a backup brings it back.
+#[test]
+fn a_restore_does_not_bring_back_the_receipt_of_a_command_that_a_deposed_leader_had_pending() {
+    let mut cluster = Cluster::playing();
+    let (disks, confirmed) = depose(&mut cluster, 0);
+    let dump = cluster.store.contents.clone();
+    let backup = later_backup(&mut cluster);
+    cluster.store.contents = dump;
+    assign(&mut cluster, Era(1));
+    salvage(&mut cluster, disks);
+    assert_eq!(read(&mut cluster, OFFLINE).unwrap().commands.unwrap().pending.len(), 1);
+    assert_eq!(restore(&mut cluster, &backup), []);
+    let (_, repeated, _) = send(&mut cluster, 1);
+    assert!(repeated == confirmed.1 || repeated.tick.era() > Era(0), "{repeated:?}, {confirmed:?}");
+    assert_eq!(read(&mut cluster, OFFLINE).unwrap().commands.unwrap().pending, []);
 }
