@@ -38,7 +38,7 @@ The simulator never looked at rows. It now fails a write with a row of an ended 
 Three faults were found. Each is mended, and has a test in `salvage.rs` that failed before.
 
 - **A salvaged player could replace a later row.** The first fix lifted every resident that beat its row, in memory and at once. If the store then proved to be an old copy, writes stopped, and the lifted players stayed in memory.
-  Once the latest copy was put back, their new era outranked its rows: a confirmed command and 650 ticks were overwritten. Before the fix, those rows had won.
+  Once the latest copy was put back, their new era outranked its rows: a confirmed command and some 600 ticks were overwritten. That needs a copy whose age this shard cannot tell, as when the coordinator was away for its last writes.
   Now only the row is lifted, and the session stays stale until it is evicted. One that somebody has asked for is still lifted in memory, and is then kept like any player in memory.
 - **An incident listed its inputs under ticks of the ended era,** which a deposed leader's successor had used for other steps. They are now numbered from the era's first tick, which a read shows.
   If the store's state wins, they led from a state that is gone, and are dropped. The player stays in quarantine.
@@ -47,9 +47,10 @@ Three faults were found. Each is mended, and has a test in `salvage.rs` that fai
 
 **What held,** before and after: a failover, a second loss, an orderly stop, a store that holds its answers back, one that goes back and is merged again, and a login. Each came at each of twelve passes after the era's first write,
 with 43 stale players, among them deleted ones and ones with a command pending. Nothing was lost or applied twice, and no row kept an old tick.
+With real processes, the promise check held in `just-left`, `restore`, `adopt-unsaved` with each store, and `wipe` with 3,000 more players. So did 2,700 seeds of the simulator.
 Tens of thousands of stale residents were not tried, nor were disks of older builds.
 
 ## Cost
 
-One more read of the store for each resident at each new era, sixteen at a time for each shard, and one for each player in `save-disks`. An orderly stop just after a loss waits for those.
+One more read of the store for each resident at each new era, sixteen at a time for each shard, and one for each player in `save-disks`. An orderly stop just after a loss waits for those, and an export for the writes that follow. A player who is asked for between its read and its write is read again.
 The log has a new entry, so the protocol between servers is version 15. An older build cannot read a row that `save-disks` has written, until its player is written again.
