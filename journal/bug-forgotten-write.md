@@ -13,7 +13,7 @@ Only a shard's replicas held the serial of its last write. They also logged it o
 
 ## Fix
 
-A leader logs every confirmed write of players. Once a second, each server records its shards' last writes under `written/ID` in the coordinator, if there is a new one. Every request to the store names the later of the replica's serial and the coordinator's.
+A leader logs every confirmed write of players. Once a second, each server records its shards' last writes in the coordinator, if there is a new one. Every request to the store names the later of the replica's serial and the coordinator's.
 So a salvaged shard finds an old copy `behind`, and `merge-store` or `accept-store-loss` goes on from there.
 
 The serials are not in the placements, whose every change is a compare-and-set that a takeover could lose. They come from the leaders and not from the store, which may show a commit that it never confirmed.

@@ -4,6 +4,7 @@ mod contract;
 mod embedded;
 mod etcd;
 mod etcd_cluster;
+mod growth;
 
 use std::time::{Duration, Instant};
 
