@@ -3,7 +3,7 @@
 use surefoot_game::SessionId;
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::map::Version;
-use surefoot_node::settings::Settings;
+use surefoot_node::settings::{Saved, Settings};
 use surefoot_node::status::StoreHealth;
 
 use crate::cluster::player::Player;
@@ -109,4 +109,49 @@ fn a_server_that_missed_the_news_of_a_write_is_told_again() {
         cluster.run(50);
     };
     assert_noticed(unheard, the_replicas);
+}
+
+/// A login waits for the write that is under way, and then for its own.
+#[test]
+fn a_slow_coordinator_keeps_no_newcomer_waiting_for_two_seconds() {
+    for delay in [20, 35, 50, 70, 90, 120] {
+        let mut cluster = Five::new(Settings::default());
+        command_until_offline(&mut cluster, 1);
+        cluster.players.clear();
+        cluster.proposes_in_vain = [true; _];
+        let (mut came, mut under_way) = (Vec::new(), Vec::new());
+        for pass in 0..8 * SECOND {
+            if pass % delay == 0 {
+                cluster.last_writes.extend(under_way);
+                under_way =
+                    cluster.servers[cluster.leader()].worker.as_ref().unwrap().last_writes();
+            }
+            if pass % 13 == 0 && pass < 6 * SECOND {
+                cluster.players.push(Player::new(cluster.now, 100 + came.len() as u8));
+                came.push(pass);
+            }
+            cluster.run(1);
+            let is_late = |it: &usize| pass - came[*it] >= 2 * SECOND;
+            let waits = (0..came.len()).filter(is_late).find(|it| cluster.confirmed(*it).is_none());
+            assert_eq!(waits, None, "with records that take {delay} passes");
+        }
+    }
+}
+
+/// The restart makes every server forget what it was told.
+#[test]
+fn the_replicas_alone_notice_the_loss_of_a_write_that_was_never_recorded() {
+    let mut cluster = Five::new(Settings { saved: Saved::Disk, ..Settings::default() });
+    command_until_offline(&mut cluster, 1);
+    cluster.run(250);
+    let dump = cluster.store.contents.clone();
+    cluster.proposes_in_vain = [true; _];
+    command_until_offline(&mut cluster, 2);
+    cluster.run(100);
+    (cluster.store.contents, cluster.proposes_in_vain) = (dump, [false; _]);
+    (0..5).for_each(|server| cluster.start(server));
+    cluster.to_peers.clear();
+    (0..2).for_each(|_| cluster.run(250));
+    let leader = cluster.servers[cluster.leader()].worker.as_ref().unwrap();
+    assert_eq!(leader.load().store, StoreHealth::Behind, "the old copy is believed");
 }
