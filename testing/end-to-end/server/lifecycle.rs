@@ -347,6 +347,9 @@ fn a_leader_that_has_been_restarted_needs_nobody_to_vouch() {
     let mut rig = Rig::started(5);
     let (frozen @ [leader, _], other) = freeze_a_leader_and_a_follower(&rig);
     frozen.into_iter().for_each(|server| rig.kill(server));
+    // A firewall could refuse connections in a paused machine's name.
+    let refusal = accept_loss_through(&rig, other, &[]).unwrap_err();
+    assert!(refusal.contains("may be paused"), "{refusal}");
     fs::remove_dir_all(&rig.configs[leader].data).unwrap();
     // The follower has led other shards, so it must be known to have ended too.
     frozen.into_iter().for_each(|server| rig.start(server));

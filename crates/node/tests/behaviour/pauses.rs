@@ -133,3 +133,33 @@ fn requests_and_logins_need_only_the_coordinator_or_only_most_members() {
         assert!(cluster.confirmed(0).is_some());
     }
 }
+
+/// The other follower is deaf to the leader, and asks for pre-votes all the while. Only its
+/// proposals land, since the leader would rightly replace it or hand the shard over.
+#[test]
+fn a_follower_that_wakes_helps_nobody_to_depose_a_leader_that_runs() {
+    for (asleep, awake) in [(8, 1), (50, 10), (85, 3), (85, 30), (150, 7), (300, 50)] {
+        let mut cluster = Cluster::<5>::new(Settings::default());
+        cluster.run(200);
+        let ([leader, rival, voter], before) = (members(&cluster), cluster.placement.clone());
+        cluster.proposes_in_vain = std::array::from_fn(|it| it != rival);
+        let (mut sleeper, mut queue) = (None, Vec::new());
+        for pass in 0..10 * SECOND {
+            let at = pass % (asleep + awake);
+            if at == 0 || at == asleep {
+                std::mem::swap(&mut sleeper, &mut cluster.servers[voter].worker);
+            }
+            let is_from_leader = |it: &Datagram| it.from == ports(leader).players;
+            cluster.to_peers.retain(|it| !is_from_leader(it) || it.to != ports(rival).peers);
+            // The voter's socket keeps nothing of the leader's, and all of the rival's.
+            if sleeper.is_some() {
+                let to_voter = cluster.to_peers.extract_if(.., |it| it.to == ports(voter).peers);
+                queue.extend(to_voter.filter(|it| !is_from_leader(it)));
+            } else {
+                cluster.to_peers.splice(..0, queue.drain(..));
+            }
+            cluster.run(1);
+        }
+        assert_eq!(cluster.placement, before, "asleep for {asleep} passes, awake for {awake}");
+    }
+}
