@@ -21,3 +21,11 @@ The simulator's `a_crash_ten_seconds_after_any_lasting_fault_is_a_single_crash` 
 ## Cost
 
 None was found.
+
+## The attack
+
+Nothing broke. **The model covers it,** since it has no pre-votes: any server may claim at any moment (`Step::Claim`), and so every rule for granting one only picks among its runs. Its tests pass.
+The recovery quorum is as it was. Granted pre-votes decide only whether to claim, and the candidate then starts from an empty quorum, which only answers to its own fence fill.
+
+The node's `pauses::a_follower_that_wakes_helps_nobody_to_depose_a_leader_that_runs` has one follower deaf to the leader, and the other asleep for up to 3 s at a time, in which it loses all that the leader sends. No claim is made.
+It fails if pre-votes are granted freely. It does not fail without the quarter of the patience, so no test shows the need for that.

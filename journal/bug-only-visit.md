@@ -51,3 +51,9 @@ Nothing broke. In [the random histories of `just-left`](bug-just-left.md#the-att
 
 With real processes, 300 new players joined 300 others within a second. The slowest login took 44 ms, and 375 ms if the busiest server was killed in the middle. If the store froze for 3 s, all were in within 64 ms of its return.
 The same storm on PostgreSQL kept T5 too. No storm was run beyond the cluster's room, nor while a standby was lost, when new players wait for about 5 s.
+
+### The attack on the list
+
+Nothing broke, by a reading for a loss that is told falsely. A login raises the row's version, so no sound store gives a listed player back as new, and a deletion takes it off the list through the log.
+One case is left, and was not run: a salvaged replica that lacks a deletion still lists the player, who is then told of that shard's loss although it starts anew.
+[A slow etcd kept first logins waiting](bug-unrecorded-write.md#the-attack-on-the-fix), which is mended.

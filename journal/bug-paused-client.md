@@ -40,3 +40,8 @@ They replace the node's `pauses::a_client_that_was_paused_with_the_servers_is_co
 ## Cost
 
 A script that accepts a loss while a leader is still down, or after its machine has rebooted, needs the flag. The lab and the check of the promises give it, since they stop no clocks. As with [`adopt-cut-off`](bug-adopt-cut-off.md), the safety then rests on the operator's word.
+
+## The attack
+
+Nothing broke. The three tests pass with real processes, and one now also shows that a leader which was killed is refused until it restarts. Each refusal names its flag, and `--absent-are-stopped` lifts both, so no guide that gives only that one has gone stale.
+The guide had stopped saying that a client which was paused with its leader is told of the loss, and says so again. No real virtual machine was paused.

@@ -138,3 +138,8 @@ Imports, relays and a rotation of secrets were not tried with real processes.
 | 4 | The lost states were committed, but had reached no client |
 | 2 | The client was waiting, but was cut off from every replica |
 | 2 | The client had been kicked just before the crash. In one, a confirmed command was lost too, since the store went back with the disks |
+
+### The attack on reads that wait
+
+Any steady reader of the API made the floors [fill etcd](bug-unrecorded-write.md#the-attack-on-the-fix), which is mended. Six readers then had their answers in 47 ms at the median.
+`a_read_that_waits_for_the_floor_does_not_outlast_its_era` fails without its fix. Records of floors in the older form still count. Old disks and late proofs were only read again, and not tried with real processes.

@@ -15,14 +15,14 @@ The same happened with the coordinator up, since it was told only once a second,
 A write that the store has confirmed waits until the coordinator has its serial (`eviction::finish_write`). Only then are its players called offline, evicted, or welcomed for the first time.
 A write whose serial is lost before that is one that the cluster never relied on, as if the crash had come a moment sooner. One record serves all of a server's workers and shards.
 
-If the coordinator is away, or has taken over 1 s, the leader sends the serial to every other server and goes on. It repeats that four times a second until the coordinator has caught up.
+If the coordinator is away, or has taken over 0.4 s, the leader sends the serial to every other server and goes on. It repeats that four times a second until the coordinator has caught up.
 A server that has heard it asks the store for it if it comes to lead the shard, and has it recorded once the shard's leader is down.
 
 ## Cost
 
 - Peer protocol 15.
-- A first login, and a read that waits for a write, take one write to the coordinator longer. As an outage of it begins, one write of each shard waits for up to 1 s.
-- While players come and go, a server writes to the coordinator more than once a second. Its records are 10 ms apart for each member, and 200 ms at most: so 100 a second in all up to 20 servers, and 5 a second for each server beyond. A write may wait for as long.
+- A first login, and a read that waits for a write, take one write to the coordinator longer. As an outage of it begins, one write of each shard waits for up to 0.4 s.
+- While players come and go, a server writes to the coordinator more than once a second. Its records are 10 ms apart for each member, or more if they are large, and 200 ms at most: so up to 100 a second in all up to 20 servers, and 5 a second for each server beyond. A write may wait for as long.
 - In an outage, a worker with such writes sends each other server 4 to 20 datagrams a second.
 
 ## What is left
@@ -60,3 +60,27 @@ A second reader checked the proof. The two histories do leave the same bytes, so
 To refuse both would touch no offline player, though: it is a pause, and a false alarm after every such crash. It would tell an operator no more than `accept-store-loss` does now, which says that it cannot speak for the last writes before a loss of replicas.
 
 That reader also saw that the bug was wider than the proof, which led to [the fix](#fix).
+
+### The attack on the fix
+
+It had caused two bugs, and both are mended. The figures are from three servers, 256 shards and a real etcd, with one run of each on a busy machine.
+
+**The records filled etcd.** Each one listed all of its server's shards, in 3.5 KB, and etcd keeps every version for up to two hours. With 400 players who came and went, its file grew by 472 KB a second, and by 353 KB with six readers of the API and `saved = "disk"`.
+That reaches etcd's limit of 2 GB in under two hours. Now a server writes to 16 keys in turn, in a shorter form, so a record holds little but news. One that answers wait for has only their floors, and a large one is followed by a longer gap.
+The same runs gave 31 and 19 KB a second. The coordinator's `growth::records_that_are_waited_for_do_not_fill_etcd` holds the worst case of 256 shards to 0.5 GB for each kind. The old form has no gap to give that test, so only the runs above showed the failure.
+
+The keys are `writes/ID/N` and `floors/ID/N`, and the old ones are still read. When all shards have news at once, a first login or an answer may wait 200 ms for its record. That gap is the longest, so with more than 256 shards, or with over 50 servers, the history still grows: [the guide](../docs/etcd.md) says to shorten the retention.
+
+**A slow etcd broke T5.** A first login waits for two writes, and each waited for up to 1 s. With 460 ms on the way to etcd, 98.5% of 400 first logins were in within 2 s, and the slowest took 2.6 s. With 750 ms it took 3.0 s.
+A write now waits 0.4 s, after which the slowest took 0.94 s, at five delays from 100 to 750 ms. The cost is that an etcd which is slower than that counts as away. The node's `unrecorded::a_slow_coordinator_keeps_no_newcomer_waiting_for_two_seconds` failed first.
+
+The rest held, with `saved = "disk"`, and the store was never called `behind`:
+
+| Tried | Found |
+| --- | --- |
+| An orderly stop with etcd frozen, while players came and went | Every server exited with 0, after 3.5 s |
+| A server killed while etcd was frozen, and started after it | No violation, and all 1,302 logins within 1.5 s |
+| A start on the disks, store and etcd of a build from before the fix | No violation, and no new era |
+| etcd with its alarm `NOSPACE` | Logins, kicks and an orderly stop went on. etcd 3.4 still took our nested transactions, so there the history would have gone on to fill its disk |
+
+More than five servers, and hours of uptime, were not tried.
