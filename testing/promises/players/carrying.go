@@ -1,6 +1,7 @@
 package main
 
 // "By way of a follower", in docs/protocol.md. It is optional, so only the style `carried` takes part.
+// The others are carried by a login, as "Without taking part" says.
 
 import (
 	"math/rand/v2"
@@ -15,6 +16,52 @@ type Carrying struct {
 	carriers, redirect                   []Addr // All that it has asked to carry, and the best Redirect's route.
 	redirectVersion                      uint32
 	redirected, adopted, switched, tried float64
+	unasked                              Unasked
+	joined                               []Addr // All that were sent a Join with a cookie, but for the Welcome's first.
+}
+
+// Unasked is what a Welcome says that names its carrier twice.
+type Unasked struct {
+	carrier, owner Addr
+	version, epoch uint32
+	lastEpoch      uint32 // The highest that came from the carrier under that route.
+}
+
+func (c *Client) noteCarrier(welcome packet) {
+	c.joined = slices.DeleteFunc(c.joined, func(it Addr) bool { return it == c.route[0] })
+	isNamedTwice := slices.Contains(c.route[1:], c.route[0])
+	if isNamedTwice {
+		epoch := le.Uint32(c.stamp)
+		c.unasked = Unasked{c.route[0], c.route[1], c.version, epoch, epoch}
+		note(Event{Kind: "held", Text: "unasked"})
+	}
+	if c.style != "carried" {
+		return
+	}
+	if isNamedTwice {
+		c.route = c.route[1:]
+	}
+	if (c.redirect != nil || isNamedTwice) && welcome.peer != c.route[0] {
+		c.carryBy(welcome.peer, welcome.at)
+	}
+}
+
+// ownerOf says whose State has come from `sender`. A carried State does not name its owner, but a Welcome does for its own epoch.
+func (c *Client) ownerOf(sender Addr, epoch uint32) (owner Addr, isKnown bool) {
+	if it := &c.unasked; sender == it.carrier {
+		if epoch == it.epoch {
+			return it.owner, true
+		}
+		if c.version == it.version {
+			it.lastEpoch = max(it.lastEpoch, epoch)
+		}
+		if epoch <= it.lastEpoch {
+			return sender, false
+		}
+	}
+	// Two Joins of one login may take two paths, and the Welcome that named the carrier be lost.
+	mayHaveCarried := slices.Contains(c.joined, sender) && epoch == le.Uint32(c.stamp) && sender != c.unasked.owner
+	return sender, !mayHaveCarried && !slices.Contains(c.carriers, sender)
 }
 
 // bind keeps the clients that take no part below the system's own range of ports, so that `cut_some` can spare them.
