@@ -16,52 +16,33 @@ type Carrying struct {
 	carriers, redirect                   []Addr // All that it has asked to carry, and the best Redirect's route.
 	redirectVersion                      uint32
 	redirected, adopted, switched, tried float64
-	unasked                              Unasked
-	joined                               []Addr // All that were sent a Join with a cookie, but for the Welcome's first.
-}
-
-// Unasked is what a Welcome says that names its carrier twice.
-type Unasked struct {
-	carrier, owner Addr
-	version, epoch uint32
-	lastEpoch      uint32 // The highest that came from the carrier under that route.
+	unasked, owner                       Addr   // The carrier that the Welcome named twice, and its true leader.
+	joined                               []Addr // All that were sent a Join with a cookie. Any may carry it, in a Welcome that is lost.
 }
 
 func (c *Client) noteCarrier(welcome packet) {
-	c.joined = slices.DeleteFunc(c.joined, func(it Addr) bool { return it == c.route[0] })
-	isNamedTwice := slices.Contains(c.route[1:], c.route[0])
-	if isNamedTwice {
-		epoch := le.Uint32(c.stamp)
-		c.unasked = Unasked{c.route[0], c.route[1], c.version, epoch, epoch}
+	if c.owner = c.route[0]; slices.Contains(c.route[1:], c.route[0]) {
+		c.unasked, c.owner = c.route[0], c.route[1]
 		note(Event{Kind: "held", Text: "unasked"})
 	}
 	if c.style != "carried" {
 		return
 	}
-	if isNamedTwice {
+	if c.unasked.IsValid() {
 		c.route = c.route[1:]
 	}
-	if (c.redirect != nil || isNamedTwice) && welcome.peer != c.route[0] {
+	if (c.redirect != nil || c.unasked.IsValid()) && welcome.peer != c.owner {
 		c.carryBy(welcome.peer, welcome.at)
 	}
 }
 
 // ownerOf says whose State has come from `sender`. A carried State does not name its owner, but a Welcome does for its own epoch.
 func (c *Client) ownerOf(sender Addr, epoch uint32) (owner Addr, isKnown bool) {
-	if it := &c.unasked; sender == it.carrier {
-		if epoch == it.epoch {
-			return it.owner, true
-		}
-		if c.version == it.version {
-			it.lastEpoch = max(it.lastEpoch, epoch)
-		}
-		if epoch <= it.lastEpoch {
-			return sender, false
-		}
+	if sender == c.unasked && epoch == le.Uint32(c.stamp) {
+		return c.owner, true
 	}
-	// Two Joins of one login may take two paths, and the Welcome that named the carrier be lost.
-	mayHaveCarried := slices.Contains(c.joined, sender) && epoch == le.Uint32(c.stamp) && sender != c.unasked.owner
-	return sender, !mayHaveCarried && !slices.Contains(c.carriers, sender)
+	mayCarry := sender == c.unasked || sender != c.owner && slices.Contains(c.joined, sender)
+	return sender, !mayCarry && !slices.Contains(c.carriers, sender)
 }
 
 // bind keeps the clients that take no part below the system's own range of ports, so that `cut_some` can spare them.
