@@ -96,6 +96,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A seventeenth check](replaced-tests-seventeenth-check.md) | The test of a full core, which measured too late, and the lab's aim at a peer |
 | [An eighteenth check](replaced-tests-eighteenth-check.md) | The tests that changed with carrying older clients, and with finding a carrier without a login |
 | [A nineteenth check](replaced-tests-nineteenth-check.md) | The checker's tests of salvaged copies, of which two had gone with nothing as strict in their place |
+| [A twentieth check](replaced-tests-twentieth-check.md) | When the lab takes a poisoned server's fault to begin |
 | [A twenty-first check](replaced-tests-twenty-first-check.md) | The tests that changed with recorded writes and paused leaders, and three lines that had come to promise less |
 
 | For studios | |
