@@ -77,15 +77,21 @@ fn an_older_client_that_is_carried_follows_later_routes_and_outlives_any_server(
     }
 }
 
-/// After its Challenge the leader answers nothing for 2 s, since it waits for the store.
-#[test]
-fn an_older_client_whose_leader_is_only_slow_to_welcome_it_is_not_carried() {
+/// The first player is about to log in for the first time.
+fn with_an_older_newcomer() -> Cluster {
     let mut cluster = with_older(0);
     let mut player = Player::new(cluster.now, 10);
     (player.is_older, player.is_uncarried) = (true, true);
     player.token.endpoints = members(&cluster)[..2].iter().map(|it| ports(*it).players).collect();
     player.log_in_again(cluster.now);
     cluster.players.insert(0, player);
+    cluster
+}
+
+/// After its Challenge the leader answers nothing for 2 s, since it waits for the store.
+#[test]
+fn an_older_client_whose_leader_is_only_slow_to_welcome_it_is_not_carried() {
+    let mut cluster = with_an_older_newcomer();
     let logins = cluster.count(Count::Logins);
     cluster.store.holds_answers = true;
     cluster.run(200);
@@ -93,6 +99,21 @@ fn an_older_client_whose_leader_is_only_slow_to_welcome_it_is_not_carried() {
     cluster.store.holds_answers = false;
     cluster.run(50);
     assert!(cluster.count(Count::Logins) == logins + 1 && is_direct(&cluster));
+}
+
+/// Its direct Joins are not kept waiting but dropped, so a carried one may be the first to succeed.
+#[test]
+fn an_older_client_that_logs_in_while_the_store_fails_is_not_carried() {
+    for (passes, reads) in (100..250).step_by(5).flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = with_an_older_newcomer();
+        let logins = cluster.count(Count::Logins);
+        (cluster.store.is_away_for, cluster.store.takes_no_writes) = ([!reads; _], true);
+        cluster.run(passes);
+        (cluster.store.is_away_for, cluster.store.takes_no_writes) = ([false; _], false);
+        cluster.run(200);
+        assert_eq!(cluster.count(Count::Logins), logins + 1);
+        assert!(is_direct(&cluster), "after {passes} passes, with reads: {reads}");
+    }
 }
 
 #[test]
