@@ -98,6 +98,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A nineteenth check](replaced-tests-nineteenth-check.md) | The checker's tests of salvaged copies, of which two had gone with nothing as strict in their place |
 | [A twentieth check](replaced-tests-twentieth-check.md) | When the lab takes a poisoned server's fault to begin |
 | [A twenty-first check](replaced-tests-twenty-first-check.md) | The tests that changed with recorded writes and paused leaders, and three lines that had come to promise less |
+| [A twenty-second check](replaced-tests-twenty-second-check.md) | The tests of lossy links and of a full core, and one of a slow leader that no longer tested its rule |
 
 | For studios | |
 | --- | --- |

@@ -1,6 +1,6 @@
 # `all-links-cut`: loss of nine datagrams in ten on every link stops all play
 
-Mended. It cost only service, and play resumed within a second of the fault's end.
+Partly mended: [many players, or still heavier loss](#what-is-left), pause for too long. It cost only service, and play resumed within a second of the fault's end.
 
 ## How it showed
 
@@ -35,6 +35,29 @@ That first test passed by luck. Of 200 seeds, 8 paused for over 2 s, all at the 
 
 A link that has brought no echo for 75 ms now sends its small datagrams eight times, unasked, within the usual budget. And a link that a worker has just given up still counts among its lossy ones.
 The longest pause of 1,200 seeds is now 1.3 s. `the_onset_of_such_loss_pauses_nobody_for_long_either` has seeds that failed without each change.
+
+A second attack ran in the node's test cluster, with 24 seeds for each kind of loss. These held:
+
+| Case | Result |
+| --- | --- |
+| One replica of six servers loses 80% to 100%, in, out or both | A pause of at most 1.1 s. It was out of the shard after 10 s in every run, and a crash of the leader then cost the usual 0.38 s |
+| The leader crashes while every link loses up to 88% | At most 1.1 s |
+| A replica is frozen for 0.1 to 5 s, and wakes to all, some or none of what it was sent | It is sent up to 170 more datagrams in all, and no copies after 4 s. Nobody steps aside, and the level rises to 1, as it did before |
+
+With real servers, the schedule `all-links-lossy` held with seed 14300. Its longest pause was 0.43 s.
+
+## What is left
+
+| Loss | Longest pause |
+| --- | --- |
+| 80% on every link, 250 players | 0.5 s |
+| 88%, 250 players | 1.8 to 4.1 s in six seeds, and over 13 s with the earlier rules |
+| 92%, two players | 2.1 s, and 2.5 s with a crash |
+| 95%, two players | Up to all of the 10 s |
+| Two replicas of six servers lose 88% | 2.3 s, and 2.7 s with the earlier rules |
+| Those two lose 92% to 98% both ways | From 4.6 s to the end of the run, as before or better |
+
+Eight copies leave two datagrams in three lost at 95%. No further fix has been built. `many_players_do_not_pause_for_long_while_every_link_loses_nine_packets_in_ten` is expected to fail.
 
 ## Cost
 

@@ -19,6 +19,12 @@ It looks again until the old leader is either given up or has gossiped since.
 
 The server's `a_leader_that_gossip_is_slow_to_give_up_is_not_taken_for_one_that_handed_over` checks that rule. The failure itself has not been reproduced.
 
+## The attack
+
+Five real servers on two busy cores listed no failover after a drain, a stop by SIGTERM, or the balancing that followed each return. After a kill and after a freeze of 4 s, each of the four others listed one, with its five shards.
+
+By reading, the second look ends, since a worker that stays fit gossips, and one that does not is given up. A leader that is well again after 1.3 s still passes for one that handed over.
+
 ## Cost
 
 None.

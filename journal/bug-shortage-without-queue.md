@@ -1,6 +1,6 @@
 # `shortage-without-queue`: servers behind a policer do not slow down, and shards move in vain
 
-Partly mended. It cost service and unconfirmed inputs, and [with large inputs](#what-is-left) it still can. No run had a wrong state.
+Partly mended. It cost service and unconfirmed inputs, and still can [with large inputs](#what-is-left), or [with large states or a limit that drops by chance](#the-attack). No run had a wrong state.
 
 ## How it showed
 
@@ -64,4 +64,33 @@ Before followers were skipped behind a policer, 16 of 120 did. The level falls t
 
 The test that is expected to fail is `no_large_input_is_dropped_behind_a_policer`, in `games/heavy/bin/tests/known_issues.rs`.
 
-The proof needs copies, which only a calm worker sends. A policer that drops by chance, or refills by a datagram within a row, may look like noise. Neither was tried.
+The proof needs copies, which only a calm worker sends. A policer that refills by a datagram within a row may look like noise. That was not tried.
+
+## The attack
+
+**Large states.** The check of the promises has states of 1,216 bytes, and most of its clients ignore a request to slow down. Its schedule `policer` allows each of four real servers 75% of its bytes for 20 s.
+
+| Limit | Longest pause |
+| --- | --- |
+| A policer on what is sent, seed 14100 | 9.9 s. A second run held, with 1.7 s |
+| A policer on what is received, seed 14101 | 7.1 s |
+| A policer on what is sent, with two workers a server and 600 more clients that do slow down, seed 14102 | 4.6 s |
+| A queue of 5 ms on what is received, seed 14101 | 11.8 s, and 9.5 s before the fix |
+| The same with 100 ms | 21.0 s, and 17.6 s before the fix |
+
+All but that second run dropped inputs. The project's own client paused too. The policers ran on busy cores, and the queues on idle ones. No state was wrong.
+So a queue is no cure there. But the queues also carried etcd's and the store's traffic, which the 75% did not count, so they gave somewhat less than T6 names. None of these runs has been traced.
+
+**A limit that drops by chance,** as random early drop does, passes for noise. Nobody slows down, and each loss brings more copies. In the node's test cluster, four servers had 75% to 95% of what the leader needs for its peers, for 20 s, with 40 to 250 players.
+
+| Rules, 12 runs each | Offered, against the need | Longest pause of a run |
+| --- | --- | --- |
+| Today's | 6 to 12 times | 1.9 to 19.5 s |
+| Copies only when asked for and within their budget, and every hopeless link cut, as before | 3 to 6 times | 1.4 to 5.9 s |
+| Today's, but a hopeless link keeps to the budget | 6 to 9 times | 1.6 to 18.8 s |
+
+So the mends of [`two-lossy-servers`](bug-two-lossy-servers.md) and [`all-links-cut`](bug-all-links-cut.md) made this case worse. They stay, since it broke T6 without them too, and 88% of noise then stopped 250 players for as long as it lasted. The last row was undone.
+Play resumed within 0.3 s of the limit's end. `lossy_links::a_limit_that_drops_its_excess_by_chance_pauses_nobody_for_long` is expected to fail.
+
+**What held,** in the same cluster with 40 and 200 players: a policer on what servers send their peers, and a queue of about 30 ms there. The longest pause was 0.6 s at 75%, and 1.4 s at 50%.
+Workers that ran for only a tenth to a quarter of the time, and whose sockets overflowed, paused nobody for over 1.5 s. One that alone overflows may say that it loses packets, as it did before.

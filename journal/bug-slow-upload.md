@@ -30,6 +30,8 @@ The leader was silent for so long that its shards failed over, which began the u
 That is mended: requests, and the store's answers, may each take 10 ms of a pass, and the rest follow in the next without a sleep. The test then passed three times of three, side by side as before.
 It shows this fault only where those players take long enough, so a much faster machine may pass without the mend. The cost is one reading of the clock for each request or answer.
 
+Another reader found no fault in that mend, by a reading alone. Each queue yields at least one item a pass, what is left stays queued, and such a pass does not count as a backlog of players, so nobody is slowed down for it.
+
 The rest held, by a reading. Only a caller with the admin token gets the longer time, and the limit on a body bounds it. An early answer from one server does not shorten it for another.
 An import that lands late is judged when it lands, so it changes no player who has logged in since or has been restored already. `AdminClient` waits longer than the server, since its JSON is the larger form.
 A bulk of commands or reads gets the time for its bytes too, which is under 2 s. If a shard changes hands during the upload, all of it is sent again within the same time, so near 1 Mbit/s that request gets a 503 and must be repeated.

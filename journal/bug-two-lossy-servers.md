@@ -51,4 +51,7 @@ The cost is up to eight times the bytes on such a link, and the time to seal the
 ## The attack
 
 With five servers and 80% to 100% lost on every link but the leader's, nobody paused. With that loss on every link, play resumed within a second of its end, and a crash 3 s later cost the usual 0.4 s.
-But from 88% on, [all links were taken for cut](bug-all-links-cut.md), which is mended too.
+But from 88% on, [all links were taken for cut](bug-all-links-cut.md), which is partly mended.
+
+A second attack gave two replicas of six servers a loss of 70%, in, out or both, with 24 seeds each. Nobody paused for over 0.4 s, though neither server stepped aside.
+But copies without a budget [feed a limit that drops by chance](bug-shortage-without-queue.md#the-attack), which is open.

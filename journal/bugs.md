@@ -128,7 +128,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Mended |
 | [`false-witnesses`](bug-false-witnesses.md) | Partly mended |
 | [`light-loss`](bug-light-loss.md) | Mended |
-| [`all-links-cut`](bug-all-links-cut.md) | Mended |
+| [`all-links-cut`](bug-all-links-cut.md) | Partly mended |
 | [`shortage-without-queue`](bug-shortage-without-queue.md) | Partly mended |
 | [`crash-in-a-shortage`](bug-crash-in-a-shortage.md) | Open |
 

@@ -384,3 +384,50 @@ fn a_candidate_does_not_wait_for_a_snapshot_to_cross_a_lossy_link() {
         assert!(pause < 70, "a pause of {pause} passes with seed {seed} and spare {spare}");
     }
 }
+
+fn four_servers_with(players: u8) -> Cluster<4> {
+    let mut cluster = Cluster::<4>::new(Settings::default());
+    cluster.players.extend((2..players).map(|number| Player::new(cluster.now, number)));
+    cluster.run(250);
+    cluster
+}
+
+/// Each server may send its peers three quarters of what the leader needs. What is over that is
+/// dropped by chance, so the last copy of a row fares no worse than the first.
+#[test]
+#[should_panic(expected = "shortage-without-queue")]
+fn a_limit_that_drops_its_excess_by_chance_pauses_nobody_for_long() {
+    let mut cluster = four_servers_with(200);
+    let is_from = |server, it: &Datagram| it.from.ip() == ports(server).peers.ip();
+    let sent = |cluster: &Cluster<4>, server| -> i64 {
+        let own = cluster.to_peers.iter().filter(|it| is_from(server, it));
+        own.map(|it| it.bytes.len() as i64).sum()
+    };
+    let mut needed = 0;
+    for _ in 0..SECOND {
+        cluster.run(1);
+        needed += sent(&cluster, cluster.leader());
+    }
+    let allowed = needed * 3 / 4 / i64::from(SECOND);
+    let (rng, means) = (RefCell::new(Rng::new(0)), RefCell::new([0; 4]));
+    let pause = longest_pause(&mut cluster, 20 * SECOND, |cluster| {
+        for (server, mean) in means.borrow_mut().iter_mut().enumerate() {
+            *mean = (9 * *mean + sent(cluster, server)) / 10;
+            let passes = || rng.borrow_mut().between(0, *mean) < allowed;
+            cluster.to_peers.retain(|it| !is_from(server, it) || passes());
+        }
+    });
+    assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < SECOND, "play does not resume");
+    assert!(pause <= 2 * SECOND, "shortage-without-queue: a pause of {pause} passes");
+}
+
+#[test]
+#[should_panic(expected = "all-links-cut")]
+fn many_players_do_not_pause_for_long_while_every_link_loses_nine_packets_in_ten() {
+    for seed in 0..6 {
+        let mut cluster = four_servers_with(250);
+        let pause = longest_pause(&mut cluster, 15 * SECOND, lose(seed, 88, |_, _| true));
+        assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < SECOND, "play does not resume");
+        assert!(pause <= 2 * SECOND, "all-links-cut: a pause of {pause} passes with seed {seed}");
+    }
+}
