@@ -1,7 +1,7 @@
 //! Random orders of play, backups, restores, losses, deletions and new clusters, held against a
 //! player whose state is the list of the commands that it has taken.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use surefoot_game::fixed::mix;
 use surefoot_game::{Era, Tick};
@@ -29,6 +29,8 @@ struct World {
     copies: Vec<Player>,
     /// The backend's record.
     receipts: BTreeMap<u128, Vec<(Receipt, Lineage)>>,
+    /// The commands that a state has shown, at the ticks that a receipt may name.
+    shown: BTreeSet<(Tick, u128)>,
     next_key: u128,
     /// How many commands come at once, now and then.
     burst: usize,
@@ -102,6 +104,7 @@ impl World {
         let Player { tick, log, state } = &mut self.player;
         if !log.pending.is_empty() {
             state.extend(log.pending.iter().map(|(key, _)| *key));
+            self.shown.extend(log.pending.iter().map(|(key, _)| (*tick + 1, *key)));
             log.note_applied(*tick + 1);
         }
         *tick = *tick + steps;
@@ -120,6 +123,11 @@ impl World {
         self.player.log.leave_era(self.player.tick);
         self.player.log.move_salvaged(self.player.tick, self.last_era);
         self.player.tick = self.last_era.first_tick();
+        self.show();
+    }
+
+    fn show(&mut self) {
+        self.shown.extend(self.player.state.iter().map(|key| (self.player.tick, *key)));
     }
 
     fn any_copy(&mut self) -> Player {
@@ -155,6 +163,7 @@ impl World {
         (*log, *state, *tick) = (log.restored(*tick, &backup.log), backup.state, *tick + 1);
         let again = log.restored(*tick, &backup.log);
         assert!(again.pending == log.pending && again.lost == log.lost, "a repeat changes nothing");
+        self.show();
     }
 
     fn outcomes(&self) -> Vec<(u128, Outcome)> {
@@ -185,6 +194,12 @@ impl World {
                 (_, times) => {
                     return Err(format!("{key} is {outcome:?}; taken, waiting: {times:?}"));
                 }
+            }
+        }
+        for &(key, _) in log.earlier.iter().rev().take(REMEMBERED_COMMANDS) {
+            let Some((receipt, _)) = log.receipt(key, self.player.tick) else { continue };
+            if times.get(&key) == Some(&(1, 0)) && !self.shown.contains(&(receipt.tick, key)) {
+                return Err(format!("{key} would be given {receipt:?}, which never showed it"));
             }
         }
         let mut bytes = Vec::new();

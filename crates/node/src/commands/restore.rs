@@ -53,6 +53,7 @@ impl CommandLog {
         let unlisted =
             ours.applied.iter().copied().filter(|(it, _)| lacks(it) || recognised.contains(it));
         log.earlier.extend(ours.earlier.iter().copied().chain(unlisted.map(in_this_history)));
+        log.earlier.extend(ours.truer_receipts(tick, backup, &outcomes).into_iter().map(in_this_history));
         log.lost.extend(ours.lost.iter().chain(&ours.applied));
         // A command that was sent again after a loss may be one of the backup's that nobody can name.
         // Only the backend knows its first receipt, so it is listed as lost, and not applied twice.
@@ -96,6 +97,36 @@ impl CommandLog {
         log.trim(tick.era());
         log.dispute_what_is_gone_of(backup, tick.era());
         log
+    }
+
+    /// A repeat gets the latest receipt that is kept, and ours may be of a step that never had the
+    /// command. If the backup reflects it from before, it needs a later one: ours if we have applied
+    /// it, and otherwise the import's tick.
+    fn truer_receipts(
+        &self,
+        tick: Tick,
+        backup: &CommandLog,
+        outcomes: &Outcomes,
+    ) -> Vec<(u128, Receipt)> {
+        let is_placed = |(key, (receipt, lineage)): &&(u128, (Receipt, Lineage))| {
+            outcomes.by_place(*key, *receipt, Some(*lineage)) == Outcome::Applied
+        };
+        let is_named = |(key, _): &&(u128, _)| outcomes.by_name(*key) == Some(Outcome::Applied);
+        let unlisted =
+            self.earlier.iter().filter(is_placed).chain(backup.earlier.iter().filter(is_named));
+        let mut theirs = latest_by_key(unlisted);
+        theirs.extend(backup.applied.iter().copied());
+
+        let applied = BTreeMap::from_iter(self.applied.iter().copied());
+        let lost = self.lost.iter().map(|(key, _)| key);
+        let absent = BTreeSet::from_iter(lost.chain(self.pending.iter().map(|(key, _)| key)));
+        let truer = |(key, latest): (u128, Receipt)| {
+            let Receipt { number, .. } = *theirs.get(&key).filter(|it| it.tick < latest.tick)?;
+            let imported = absent.contains(&key).then_some(Receipt { tick: tick + 1, number });
+            let own = applied.get(&key).copied().filter(|it| it.tick > latest.tick);
+            Some((key, imported.or(own)?))
+        };
+        latest_by_key(self.earlier.iter()).into_iter().filter_map(truer).collect()
     }
 
     /// The keys of our commands that another log reflects by their places, the numbers of those
@@ -219,4 +250,12 @@ impl CommandLog {
         let named = numbers.iter().filter(|number| **number > shared).count() as u64;
         backup.forgotten.last().is_none_or(|last| last.number.saturating_sub(shared) <= named)
     }
+}
+
+fn latest_by_key<'a>(
+    earlier: impl Iterator<Item = &'a (u128, (Receipt, Lineage))>,
+) -> BTreeMap<u128, Receipt> {
+    let mut receipts = Vec::from_iter(earlier.map(|&(key, (receipt, _))| (key, receipt)));
+    receipts.sort_by_key(|(_, receipt)| receipt.tick);
+    receipts.into_iter().collect()
 }

@@ -188,3 +188,28 @@ fn a_command_that_was_sent_again_to_an_earlier_place_of_a_disputed_era_is_not_ca
     let restored = ours.restored(Era(1).first_tick(), &backup);
     assert_eq!(restored.outcomes().by_one_of_all(1, place, None), Outcome::Unknown);
 }
+
+#[test]
+fn a_dropped_command_that_was_sent_again_keeps_the_receipt_at_which_it_was_applied() {
+    for (is_carried, era) in [(false, Era(1)), (true, Era(1)), (false, Era(2)), (true, Era(2))] {
+        let mut log = log([], &[1]);
+        is_carried.then(|| log.leave_era(Tick(10)));
+        let dropped_at = Era(1).first_tick();
+        log.drop_pending(dropped_at);
+        log.push(2, [0; _], Era(1));
+        log.note_applied(dropped_at + 1);
+
+        let tick = era.first_tick() + 50;
+        log.push(1, [0; _], era);
+        log.note_applied(tick);
+        let applied = Some((Receipt { tick, number: 2 }, log.lineage));
+        (100..200).for_each(|key| log.push(key, [0; _], era));
+        let now = tick + RECENT_TICKS + 1;
+        log.note_applied(now);
+        assert!(!knows(&log, 1));
+        assert_eq!(log.receipt(1, now), applied);
+        log.leave_era(now);
+        assert_eq!(log.receipt(1, now), applied);
+        assert_eq!(restore(&log, &log).receipt(1, now), applied);
+    }
+}
