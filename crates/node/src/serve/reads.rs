@@ -40,6 +40,7 @@ pub(super) enum Read {
 /// Where a player was found.
 pub(super) enum Found<'a, G: Game> {
     InMemory(Slot),
+    /// Or a lifted copy of a stale session, which is likewise brought in only to be changed.
     Evicted(&'a Session<G>),
     /// It has never played. This is how it would start.
     New(&'a Session<G>),
@@ -53,10 +54,6 @@ impl Reads {
 
     pub fn is_fetching(&self, id: SessionId) -> bool {
         self.fetching.contains_key(&id)
-    }
-
-    pub fn awaits_fetch_of(&self, id: SessionId) -> bool {
-        self.fetching.get(&id).is_some_and(|operations| !operations.is_empty())
     }
 
     pub fn fetches(&self) -> usize {

@@ -4,7 +4,7 @@
 //! Nor can it be written as it is: its last steps may be a deposed leader's, at ticks for which
 //! clients were shown other states. So its row is read first, and the later of the two goes on.
 //!
-//! Unless somebody waits for it, only its row is lifted, and it stays stale until it is evicted. The
+//! Until something changes it, only its row is lifted, and it stays stale until it is evicted. The
 //! store may prove to be an old copy, and a lifted session would outrank its row in the latest one.
 
 use surefoot_game::{Game, SessionId};
@@ -59,14 +59,9 @@ pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Opt
             quarantine::forget_inputs(serving, id);
         }
         serving.replica.record(&Entry::Evict(slot));
-    } else if serving.players.reads.awaits_fetch_of(id) {
-        // A follower may have steps to replay yet, which it could not do across the jump.
-        serving.replica.record_state(slot, &{ session.state });
-        serving.replica.record(&Entry::Lift(slot));
-        serving.reset_local(slot);
-        serving.local(slot).is_known_to_store = held.is_some_and(|it| it.state.is_some());
     } else {
         serving.local(slot).outranks_its_row = true;
+        serving.local(slot).is_known_to_store = held.is_some_and(|it| it.state.is_some());
     }
     fetch_rows(serving);
     // This one still counts, so it was the last.
@@ -74,6 +69,18 @@ pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Opt
         serving.hurry_write();
     }
     true
+}
+
+/// Hastens a stale player on its way to the store. Returns false if it is not one.
+pub(super) fn hurry<G: Game>(serving: &mut Serving<G>, id: SessionId) -> bool {
+    let sessions = &serving.replica.sessions;
+    let stale = sessions.find(id).filter(|it| sessions.awaits_its_row(serving.session(*it)));
+    match stale {
+        Some(slot) if serving.local(slot).outranks_its_row => serving.hurry_write(),
+        Some(_) => serving.begin_fetch(id),
+        None => {}
+    }
+    stale.is_some()
 }
 
 /// A copy of a stale session, at the start of the present era.

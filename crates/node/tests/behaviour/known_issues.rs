@@ -10,6 +10,7 @@ use crate::lasting_faults::SECOND;
 use crate::losses::accept_loss;
 use crate::offline::{after_a_disaster_in_an_outage, read};
 use crate::outrunning::PLAIN;
+use crate::salvage::keeps_its_later_row;
 use crate::store::{assign, begin_era, command, commands, salvage};
 use crate::witnesses::{
     add_older_clients, resumes_despite_two_cheats, two_older_clients_stall_old_disks_beside,
@@ -107,6 +108,14 @@ fn a_lost_write_is_noticed_though_neither_a_replica_nor_the_coordinator_remember
     cluster.run_until(|it| !it.placement.1.loss_accepted);
     cluster.run(100);
     assert_ne!(commands(&mut cluster), Some(1), "unrecorded-write: the old copy is believed");
+}
+
+/// Each of two histories then has a confirmed command that the other lacks.
+#[test]
+#[should_panic(expected = "unrecorded-write")]
+fn a_player_who_goes_on_from_an_unnoticed_old_copy_loses_nothing_when_the_latest_is_put_back() {
+    let is_kept = keeps_its_later_row(|cluster| command(cluster, 3));
+    assert!(is_kept, "unrecorded-write: its row in the latest copy is replaced");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::cluster::player::Player;
 use crate::cluster::toy::{PANICS, Toy};
 use crate::cluster::{Cluster, SERVERS, record};
 use crate::damage::answer;
+use crate::losses::import;
 use crate::restores::{later_backup, outcome, read, restore, send};
 use crate::store::{OFFLINE, assign, begin_era, salvage};
 
@@ -239,6 +240,25 @@ fn it_lists_none_if_the_store_had_a_later_state_than_the_one_that_they_followed(
 /// the coordinator was away for the last writes.
 #[test]
 fn a_salvaged_player_that_nobody_asked_for_does_not_replace_its_row_in_a_later_copy_of_the_store() {
+    assert!(keeps_its_later_row(|_| {}));
+}
+
+#[test]
+fn nor_does_one_that_was_only_looked_at_or_whose_request_was_refused() {
+    let session = OFFLINE;
+    for request in [
+        Request::Read { session },
+        Request::Commands { session },
+        Request::Receipt { session, key: 1 },
+        Request::GiveUpSteps { session },
+        import(session, Vec::new()),
+    ] {
+        assert!(keeps_its_later_row(|it| it.ask(request.clone())), "{request:?}");
+    }
+}
+
+/// Whether the player is as the latest copy has it, once that is back. `meanwhile` has the old one.
+pub fn keeps_its_later_row(meanwhile: impl FnOnce(&mut Cluster)) -> bool {
     let mut cluster = Cluster::playing();
     let (disks, _) = depose(&mut cluster, 10);
     let old_copy = cluster.store.contents.clone();
@@ -256,6 +276,8 @@ fn a_salvaged_player_that_nobody_asked_for_does_not_replace_its_row_in_a_later_c
     // So it would be once another shard had noticed.
     cluster.store.takes_no_writes = true;
     cluster.run(100);
+    meanwhile(&mut cluster);
+    cluster.run(100);
     assert_eq!(row(&mut cluster), kept);
 
     (cluster.store.contents, cluster.store.takes_no_writes) = (latest, false);
@@ -263,8 +285,7 @@ fn a_salvaged_player_that_nobody_asked_for_does_not_replace_its_row_in_a_later_c
     let era = begin_era(&mut cluster);
     assign(&mut cluster, era);
     (0..3).for_each(|_| cluster.run(250));
-    assert_eq!(row(&mut cluster), later);
-    assert_ne!(outcome(&mut cluster, confirmed), Outcome::Lost);
+    row(&mut cluster) == later && outcome(&mut cluster, confirmed) != Outcome::Lost
 }
 
 /// What is done to a shard, some passes after the store has come back to it.
