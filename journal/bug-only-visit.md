@@ -56,4 +56,5 @@ The same storm on PostgreSQL kept T5 too. No storm was run beyond the cluster's 
 
 Nothing broke, by a reading for a loss that is told falsely. A login raises the row's version, so no sound store gives a listed player back as new, and a deletion takes it off the list through the log.
 One case is left, and was not run: a salvaged replica that lacks a deletion still lists the player, who is then told of that shard's loss although it starts anew.
+That is no false answer. It takes an accepted loss in that shard since the player's last visit, and `ProgressLost` says just that, and that the state may not follow from that visit. [Players who lost nothing are told too](bug-offline-not-told.md#cost).
 [A slow etcd kept first logins waiting](bug-unrecorded-write.md#the-attack-on-the-fix), which is mended.

@@ -18,7 +18,7 @@ By [rule 8](shared-store.md), a new era moved no resident into it. Each was writ
 
 **The leader compares, and not the store** (`serve/stale.rs`). An era's first write is empty, and shuts out every earlier writer. The leader then reads each stale resident's row.
 If its own state supersedes that, it writes the player at the era's first tick. Otherwise it evicts the player unwritten.
-A login or a request for a stale player waits for such a read. The leader then logs `Entry::Lift`, and the player is a resident like any other.
+A login or a request for a stale player waits for such a read. If it goes on to change the player, the leader logs `Entry::Lift`, and the player is a resident like any other.
 
 Each step is one entry of the log, so a successor, or the leader of a further era, goes on with whoever is still stale. A read that fails is made again. While any shard finds the store to be an old copy, nothing is decided.
 A player whose steps do not replay stays stale until an operator acts, as before.
@@ -35,11 +35,14 @@ The simulator never looked at rows. It now fails a write with a row of an ended 
 
 ## The attack
 
-Three faults were found. Each is mended, and has a test in `salvage.rs` that failed before.
+Four faults were found. Each is mended, and has a test in `salvage.rs` that failed before.
 
 - **A salvaged player could replace a later row.** The first fix lifted every resident that beat its row, in memory and at once. If the store then proved to be an old copy, writes stopped, and the lifted players stayed in memory.
   Once the latest copy was put back, their new era outranked its rows: a confirmed command and some 600 ticks were overwritten. That needs a copy whose age this shard cannot tell, as when the coordinator was away for its last writes.
-  Now only the row is lifted, and the session stays stale until it is evicted. One that somebody has asked for is still lifted in memory, and is then kept like any player in memory.
+  Now only the row is lifted, and the session stays stale until it is evicted.
+- **So could one that was only looked at.** A read, a question about commands, or a login or an import that was then refused lifted the player in memory, with the same result. At `6fd1aed` they had not, so this was worse than before.
+  They now see a lifted copy, as they do of an offline player, and the session moves only where an offline one would be brought into memory. A read of the player is `Busy` until its row is written, and the server repeats it.
+  One who logs in or is sent a command does go on from the old copy, as at `6fd1aed`, salvaged or not. That is [what is left of `unrecorded-write`](bug-unrecorded-write.md#what-is-left).
 - **An incident listed its inputs under ticks of the ended era,** which a deposed leader's successor had used for other steps. They are now numbered from the era's first tick, which a read shows.
   If the store's state wins, they led from a state that is gone, and are dropped. The player stays in quarantine.
   A player whose steps do not replay has not left its era, and no state of it is shown, so its inputs keep the ticks that they were sent for.
@@ -52,5 +55,5 @@ Tens of thousands of stale residents were not tried, nor were disks of older bui
 
 ## Cost
 
-One more read of the store for each resident at each new era, sixteen at a time for each shard, and one for each player in `save-disks`. An orderly stop just after a loss waits for those, and an export for the writes that follow. A player who is asked for between its read and its write is read again.
+One more read of the store for each resident at each new era, sixteen at a time for each shard, and one for each player in `save-disks`. An orderly stop just after a loss waits for those, and an export or a read of such a player for the writes that follow. A player who is asked for between its read and its write is read again.
 The log has a new entry, so the protocol between servers is version 15. An older build cannot read a row that `save-disks` has written, until its player is written again.

@@ -44,6 +44,10 @@ The new servers therefore do the same in both. If they serve D, the first histor
 [`accept-loss` resumes the shard](../docs/operations.md#stalls): a sound store, which has lost nothing, is refused until an operator gives up writes that never existed.
 A note in the coordinator that a shard *may* write does not help. It has to be there before the cut, so it is there in both histories, and refuses every store after every such crash.
 
+**The latest copy comes too late for a player who has gone on from the old one,** by a login, a command, a kick or the like. It is then in the new era, and replaces its row if the latest copy is put back while it is in memory.
+Until then the servers cannot act otherwise than on a sound store, as above. Afterwards there are two histories, each with confirmed progress that the other lacks, and no rule joins two states of a game. So one is lost, whichever is kept.
+We keep the one that was shown last, and the other's commands are `lost`. A repeated command counts as going on, too.
+
 Only a party outside the cluster can know. A backend's receipts do, and [it can ask about them](../docs/api.md#commands).
 
 ## Tests
@@ -51,6 +55,7 @@ Only a party outside the cluster can know. A backend's receipts do, and [it can 
 The node's `unrecorded` has five, each of which failed first: for a read and a first login with the coordinator up, and for other servers with it away, with it silent, and after their own restart.
 
 The node's `known_issues::a_lost_write_is_noticed_though_neither_a_replica_nor_the_coordinator_remembers_it` is expected to fail.
+So is `a_player_who_goes_on_from_an_unnoticed_old_copy_loses_nothing_when_the_latest_is_put_back`.
 `offline::a_write_that_nobody_remembers_leaves_no_trace_but_its_loss_is_told` runs both histories, and finds the store and the coordinator equal, the command `lost` and the player told.
 
 ## The attack

@@ -121,6 +121,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`reused-id`](bug-reused-id.md) | Mended |
 | [`salvaged-rows`](bug-salvaged-rows.md) | Mended |
 | [`salvaged-receipts`](bug-salvaged-receipts.md) | Mended |
+| [`dropped-receipt`](bug-dropped-receipt.md) | Mended |
 | [`slow-carried-login`](bug-slow-carried-login.md) | Mended |
 | [`two-old-histories`](bug-two-old-histories.md) | Mended |
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |
