@@ -112,6 +112,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`mingw-fma`](bug-mingw-fma.md) | Open |
 | [`slow-upload`](bug-slow-upload.md) | Mended |
 | [`unheard-replica`](bug-unheard-replica.md) | Open |
+| [`hang-counted-late`](bug-hang-counted-late.md) | Mended |
 | [`kick-misses-its-own-millisecond`](bug-kick-misses-its-own-millisecond.md) | Mended |
 | [`kill-without-victims`](bug-kill-without-victims.md) | Mended |
 | [`latest-receipt`](bug-latest-receipt.md) | Mended |
