@@ -1,6 +1,6 @@
 # `kill-without-victims`: a test of the lab failed by chance on a busy machine
 
-Mended. It was a fault of the lab's aim, and cost no player anything.
+Mended. It was a fault of the lab's aim and of its suite, and cost no player anything.
 
 ## How it showed
 
@@ -14,6 +14,9 @@ The target `peer:ID` went by who had shared shards at the earlier fault. Beside 
 
 Among the servers that shared any shard, one with players comes first. The tests' scenarios and assertions are as they were.
 
+That was not enough. In the next full run, `a_rolling_restart_of_every_server_drops_no_input` stopped a server that had no players, and it has no choice of target. The suite's other clusters took 73% of the cores, and a fifth of the inputs left the generator late.
+So the suite now runs one cluster for every four cores, and not for every two, and takes about twice as long.
+
 ## Test
 
-The lab's `a_kill_of_a_peer_passes_over_one_that_has_no_players_any_more` starves the closest peer first. It failed without the fix.
+The lab's `a_kill_of_a_peer_passes_over_one_that_has_no_players_any_more` starves the closest peer first. It failed without the fix. No test shows the starving, which comes by chance.

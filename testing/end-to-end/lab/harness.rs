@@ -7,7 +7,9 @@ use std::sync::{Condvar, Mutex};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const CORES_PER_CLUSTER: usize = 2;
+/// A cluster takes about a core and a half, in bursts. With less room than this, a server is now and
+/// then starved by the other tests, and has given its players away before the fault that is meant for them.
+const CORES_PER_CLUSTER: usize = 4;
 /// Everyone has joined a second before the first fault, which tests put at 2 s or later.
 const PREAMBLE: &str = "measure_from_s = 1\ndefaults = { join_s = [0, 1] }\n";
 
