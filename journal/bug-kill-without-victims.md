@@ -20,3 +20,8 @@ So the suite now runs one cluster for every four cores, and not for every two, a
 ## Test
 
 The lab's `a_kill_of_a_peer_passes_over_one_that_has_no_players_any_more` starves the closest peer first. It failed without the fix. No test shows the starving, which comes by chance.
+
+## A second reading
+
+Another reader found the harness wrong, and no fault of the system behind the failure. Balance remembers lost time for 30 s, and sheds populated shards first, so a server that was starved can stay empty. That is inferred, since the run's log has no loads.
+No limit, schedule, workload, seed or assertion has changed. With less contention the pauses are easier to keep within their limits, but starving on purpose is still tested. Load from outside can still cause the failure.
