@@ -89,3 +89,5 @@ The rest held, with `saved = "disk"`, and the store was never called `behind`:
 | etcd with its alarm `NOSPACE` | Logins, kicks and an orderly stop went on. etcd 3.4 still took our nested transactions, so there the history would have gone on to fill its disk |
 
 More than five servers, and hours of uptime, were not tried.
+
+The generator's tests have a stand-in for the coordinator that recorded no write, so each first login there waited 0.4 s, and `a_flood_sends_at_its_rate` failed. It now records them, and the test is as it was.
