@@ -28,8 +28,8 @@ pub(crate) struct Rejoin {
     attempt: Attempt,
     stamp: Stamp,
     started: Time,
-    /// Whether some endpoint has reached the leader.
-    is_challenged: bool,
+    /// The last endpoint that has reached the leader.
+    pub challenger: Option<SocketAddr>,
     turn: usize,
     turn_at: Time,
     due: VecDeque<Ask>,
@@ -53,7 +53,7 @@ impl Rejoin {
             attempt,
             stamp,
             started: now,
-            is_challenged: false,
+            challenger: None,
             turn,
             turn_at: now,
             due: VecDeque::new(),
@@ -79,7 +79,7 @@ impl Rejoin {
             let count = others.clone().count();
             let wait = match () {
                 _ if now - self.started >= PATIENCE => SLOW_RETRY,
-                _ if self.is_challenged => RETRY,
+                _ if self.challenger.is_some() => RETRY,
                 _ => RETRY / count.clamp(1, SIDE_BY_SIDE) as u32,
             };
             (self.turn, self.turn_at) = (self.turn + 1, now + wait + jitter(wait, entropy));
@@ -109,7 +109,7 @@ impl Rejoin {
                 Ask { route: route.version as u8, ..*ask }
             }
             Answer::Challenge { cookie, .. } => {
-                self.is_challenged = true;
+                self.challenger = Some(ask.endpoint);
                 Ask { cookie: Some(cookie), ..*ask }
             }
             Answer::Welcome { stamp, route, address, .. }

@@ -12,6 +12,7 @@ use crate::carrying::{WAYS, assert_short, play_cut_off, warmed_up};
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, SERVERS, ports, relay_keys};
 use crate::lasting_faults::{SECOND, longest_pause, members};
+use crate::strangers::{begins_login, is_welcome, play};
 
 /// Puts a new player first, and returns its relay.
 fn add_relayed_player(cluster: &mut Cluster) -> std::cell::RefCell<Relay<()>> {
@@ -215,5 +216,26 @@ fn a_challenge_by_way_of_a_relay_does_not_pass_for_a_sign_that_the_old_connectio
             play(lost, true);
         }
         assert_short(play(6 * SECOND, false));
+    }
+}
+
+/// With several workers on a server, a token need name none of the replicas' endpoints. Here it names
+/// four others, and only one of the seven is within reach. The Welcomes to its repeated Joins come
+/// too late, so a new login begins.
+#[test]
+fn a_login_begins_with_the_server_that_was_about_to_carry_its_connection() {
+    for (way, nth) in WAYS.into_iter().flat_map(|way| [0, 1, 2, 3].map(|it| (way, it))) {
+        let mut cluster = servers::<7>();
+        let others = Vec::from_iter((0..7).filter(|it| !members(&cluster).contains(it)));
+        let cut = Vec::from_iter((0..7).filter(|it| *it != others[nth]));
+        let player = &mut cluster.players[0];
+        player.token.endpoints = others.iter().map(|it| ports(*it).players).collect();
+        player.client.set_token(cluster.now, player.token.clone());
+        let (key, mut has_begun) = (player.token.key, false);
+        let pause = play(&mut cluster, 4 * SECOND, (&cut, way), |sent, arrived| {
+            has_begun |= sent.iter().any(begins_login);
+            arrived.retain(|it| has_begun || !is_welcome(it, &key));
+        });
+        assert!(has_begun && pause <= 2 * SECOND, "{pause} passes with {way:?} and {nth}");
     }
 }

@@ -53,18 +53,22 @@ fn is(kind: Kind, datagram: &Datagram) -> bool {
     Kind::of(&datagram.bytes) == Ok(kind)
 }
 
-fn is_welcome(datagram: &Datagram, key: &Key) -> bool {
+pub fn is_welcome(datagram: &Datagram, key: &Key) -> bool {
     is(Kind::JoinAnswer, datagram)
         && matches!(Answer::open(&mut datagram.bytes.clone(), key), Ok((_, Answer::Welcome { .. })))
 }
 
-/// Loses the Joins that repeat the connection's attempt, so that only a new login can help. The first
-/// Join of that names no shard.
+/// The first Join of a new login names no shard.
+pub fn begins_login(datagram: &Datagram) -> bool {
+    is(Kind::Join, datagram) && Request::read(&datagram.bytes).unwrap().shard.is_none()
+}
+
+/// Loses the Joins that repeat the connection's attempt, so that only a new login can help.
 fn only_a_new_login() -> impl FnMut(&mut Vec<Datagram>) {
     let mut has_begun = false;
     move |sent| {
         sent.retain(|it| {
-            has_begun |= is(Kind::Join, it) && Request::read(&it.bytes).unwrap().shard.is_none();
+            has_begun |= begins_login(it);
             has_begun || !is(Kind::Join, it)
         })
     }
