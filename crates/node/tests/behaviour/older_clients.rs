@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use surefoot_node::counters::Count;
-use surefoot_wire::Kind;
-use surefoot_wire::join::Answer;
+use surefoot_wire::join::{Answer, Attempt, Body, Echo, Request};
+use surefoot_wire::{Entropy, Kind};
 
 use crate::carrying::{WAYS, assert_short, play_cut_off};
 use crate::cluster::player::Player;
+use crate::cluster::toy::TOY;
 use crate::cluster::{Cluster, Datagram, ports};
 use crate::detours::servers;
 use crate::lasting_faults::{SECOND, longest_pause, members};
@@ -267,4 +268,42 @@ fn an_older_client_that_can_reach_no_replica_is_carried_in_time() {
     let pause = play(&mut cluster, 8 * SECOND, (&replicas, (true, true)), |_, _| {});
     assert!(pause < 4 * SECOND, "it is not carried at all");
     assert!(pause <= 2 * SECOND, "older-client-waits: a pause of {pause} passes");
+}
+
+/// This client follows the protocol's page, and keeps nothing of a Redirect but its first endpoint. It
+/// tries its five endpoints in turn, one in 150 ms, and only the leader is out of reach.
+#[test]
+#[should_panic(expected = "older-client-waits")]
+fn a_login_that_tries_each_endpoint_in_turn_is_carried_in_time() {
+    let mut cluster = servers::<5>();
+    let (player, leader) = (Player::new(cluster.now, 10), ports(cluster.leader()).players);
+    let (key, mut entropy, mut cookie) = (player.token.key, Entropy::new([1; 32]), None);
+    let welcomed_after = (0..4 * SECOND).find(|pass| {
+        let mut to = (pass % 15 == 0).then(|| ports(*pass as usize / 15 % 5).players);
+        for mut it in cluster.to_strangers.drain(..) {
+            match Answer::open(&mut it.bytes, &key).map(|(_, answer)| answer) {
+                Ok(Answer::Redirect { route, .. }) => to = Some(route.endpoints[0]),
+                Ok(Answer::Challenge { cookie: new, .. }) => {
+                    (to, cookie) = (Some(it.from), Some(new))
+                }
+                Ok(Answer::Welcome { .. }) => return true,
+                _ => {}
+            }
+        }
+        if let Some(to) = to.filter(|to| *to != leader) {
+            let (echo, mut bytes) = (Echo { attempt: Attempt(1), sent_ms: 0 }, Vec::new());
+            let body = Body { cookie, resumes: None, unanswered_route: None };
+            Request::new(echo, TOY.identity(), None, player.token.sealed).write(
+                body,
+                &key,
+                &mut entropy,
+                &mut bytes,
+            );
+            cluster.from_players.push(Datagram { from: player.address, to, bytes });
+        }
+        cluster.run(1);
+        false
+    });
+    let passes = welcomed_after.expect("it is not carried at all");
+    assert!(passes <= 2 * SECOND, "older-client-waits: a login of {passes} passes");
 }
