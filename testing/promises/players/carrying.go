@@ -16,14 +16,22 @@ type Carrying struct {
 	carriers, redirect                   []Addr // All that it has asked to carry, and the best Redirect's route.
 	redirectVersion                      uint32
 	redirected, adopted, switched, tried float64
-	unasked, owner                       Addr   // The carrier that the Welcome named twice, and its true leader.
-	joined                               []Addr // All that were sent a Join with a cookie. Any may carry it, in a Welcome that is lost.
+	unasked, owner                       Addr              // The carrier that the Welcome named twice, and its true leader.
+	challengers                          map[string]Addr   // Whence each cookie came.
+	joined                               map[string][]Addr // Where each was sent.
+	unnamed                              []Addr            // Any of these may have been its carrier, in a Welcome that was lost.
 }
 
 func (c *Client) noteCarrier(welcome packet) {
 	if c.owner = c.route[0]; slices.Contains(c.route[1:], c.route[0]) {
 		c.unasked, c.owner = c.route[0], c.route[1]
 		note(Event{Kind: "held", Text: "unasked"})
+	}
+	// The Welcome's stamp is that of the cookie that made the connection. Nobody carries one of the owner's own unasked.
+	for cookie, endpoints := range c.joined {
+		if cookie[:12] == string(c.stamp) && c.challengers[cookie] != c.owner {
+			c.unnamed = append(c.unnamed, endpoints...)
+		}
 	}
 	if c.style != "carried" {
 		return
@@ -41,7 +49,7 @@ func (c *Client) ownerOf(sender Addr, epoch uint32) (owner Addr, isKnown bool) {
 	if sender == c.unasked && epoch == le.Uint32(c.stamp) {
 		return c.owner, true
 	}
-	mayCarry := sender == c.unasked || sender != c.owner && slices.Contains(c.joined, sender)
+	mayCarry := sender == c.unasked || sender != c.owner && slices.Contains(c.unnamed, sender)
 	return sender, !mayCarry && !slices.Contains(c.carriers, sender)
 }
 
