@@ -99,6 +99,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twentieth check](replaced-tests-twentieth-check.md) | When the lab takes a poisoned server's fault to begin |
 | [A twenty-first check](replaced-tests-twenty-first-check.md) | The tests that changed with recorded writes and paused leaders, and three lines that had come to promise less |
 | [A twenty-second check](replaced-tests-twenty-second-check.md) | The tests of lossy links and of a full core, and one of a slow leader that no longer tested its rule |
+| [A twenty-third check](replaced-tests-twenty-third-check.md) | Two changes to the judge of the promises, of which one excused too much, and the tests that changed with the attacks on salvaged rows and recorded writes |
 
 | For studios | |
 | --- | --- |

@@ -83,3 +83,10 @@ That memory takes some 30 bytes for each connection closed lately. A login whose
 
 By reading, a late repeated Join cannot replace a later login, since its cookie is older, and a client takes a carrier only from a Welcome with its own stamp.
 A crowd's repeated Joins count against the leader's limits on logins. What that costs a storm of logins at a leader that is silent for over 500 ms has not been measured.
+
+## A Welcome that comes too late
+
+In seed 14107 of that schedule, [the project's client paused for 2.075 s](../reports/promises-fifth.md). The record has no packets, but its times fit this: the repeated Joins had found no carrier after a second, on busy cores, and the login that then began took 1.1 s.
+With two workers on a server it may have seven endpoints, and it forgot which of them had just brought a Challenge. It now begins with that one, which costs nothing. Clients must be rebuilt to get it.
+
+The node's `detours::a_login_begins_with_the_server_that_was_about_to_carry_its_connection` failed before, with 2.02 s, and now pauses for 1.25 s at most.
