@@ -90,3 +90,6 @@ In seed 14107 of that schedule, [the project's client paused for 2.075 s](../rep
 With two workers on a server it may have seven endpoints, and it forgot which of them had just brought a Challenge. It now begins with that one, which costs nothing. Clients must be rebuilt to get it.
 
 The node's `detours::a_login_begins_with_the_server_that_was_about_to_carry_its_connection` failed before, with 2.02 s, and now pauses for 1.25 s at most.
+
+That seed then held on calm cores, with 1.6 s. On overloaded ones it had failed again, with 2.1 and 3.8 s, but only for the check's own clients.
+By reading, the longer was a new route: that client then refuses the challenges of a carrier that is no follower, and waits 4 s. The project's client answers them, which the protocol's page now says. The check's client does not yet follow that.
