@@ -1,19 +1,27 @@
 # `mingw-fma`
 
-Open. Rules in C that are built with MinGW, into a library without Surefoot's, get other results from `fma` than on Linux.
+Mended. Rules in C that were built with MinGW, into a library without Surefoot's, got other results from `fma` than on Linux.
 
 ## How it showed
 
 It is what [`mul-add-differs-on-windows`](bug-mul-add-differs-on-windows.md) left. Under Wine, two of six random cases differed in their last bit. Such a game's Windows clients would be refused or corrected.
+The new test showed that a call of `sqrt` differs too, wherever the compiler does not put an instruction in its place.
 
 ## Cause
 
-MinGW's `fma` rounds more than once. Surefoot's own replaces it only in a program or library that links Surefoot.
+MinGW's `fma`, `fmaf` and `sqrt` round more than once. Surefoot's own replaced the first two, and only in a program or library that links Surefoot.
+
+## Fix
+
+All rules in C include `surefoot.h`, which now defines the three symbols for MinGW on x86-64 (`sdk/c/src/mingw.h`). So they serve the whole program or library, a physics library in it too.
+Each is in a section of which the linker keeps one copy. Those of `surefoot-game` are now in such sections too, or they would clash. Weak symbols were tried first, and the linker took MinGW's all the same.
 
 ## Tests
 
-`cargo xtask test-sdk` runs `sdk/tests/fma.c` on Linux and under Wine, and expects the second to be wrong.
+`cargo xtask test-sdk` runs `sdk/tests/math.c`, which does not include the header, on Linux and under Wine. It compares a million results of each of 14 functions, with ties, subnormal numbers and overflows.
+Without the header, those three differ. It replaces the test of one case, which gives the right result now. By hand, clang with lld gave Linux's results too, with a file in C++ among the others.
 
-## What is left
+## Cost
 
-The mistake is MinGW's, and nothing was built. A definition in `surefoot.h` would reach only the files that include it, and not a physics library, say. [The guide](../docs/floats.md) says not to call it.
+If GCC compiles every file that includes the header with `-flto`, a program that calls one of the three no longer links, and the linker reports a multiple definition. One such file with `-fno-lto` mends that.
+A DLL that exports everything now exports the three too. They do not set `errno`. A DLL in which no file includes the header is not reached, and [the guide](../docs/floats.md) says so.

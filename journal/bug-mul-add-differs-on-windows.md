@@ -24,7 +24,7 @@ One more dependency, and one more file that may use `unsafe`, both for that targ
 
 ## What is left
 
-Rules in C that are built with MinGW into a library of their own, without Surefoot's, still get MinGW's `fma`: [`mingw-fma`](bug-mingw-fma.md).
+Rules in C that are built with MinGW into a library of their own, without Surefoot's, still got MinGW's `fma`. That has been mended since: [`mingw-fma`](bug-mingw-fma.md).
 
 ## The attack
 

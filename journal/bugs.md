@@ -109,7 +109,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`failover-unlisted`](bug-failover-unlisted.md) | Mended |
 | [`full-core`](bug-full-core.md) | Partly mended |
 | [`looping-commands`](bug-looping-commands.md) | Open |
-| [`mingw-fma`](bug-mingw-fma.md) | Open |
+| [`mingw-fma`](bug-mingw-fma.md) | Mended |
 | [`slow-upload`](bug-slow-upload.md) | Mended |
 | [`unheard-replica`](bug-unheard-replica.md) | Open |
 | [`hang-counted-late`](bug-hang-counted-late.md) | Mended |

@@ -58,17 +58,21 @@ const BUILDS: [(&str, &str); 5] = [
 
 /// Each game's test holds the hash of its states to a constant, which was taken on x86-64 Linux.
 const CROSS_BUILD: &str = "export CARGO_TARGET_DIR=$SDK/$TARGET
-    cargo build --release --target $TARGET --package puck-c
+    cargo build --release --target $TARGET --package puck-c --package surefoot-c
     cargo test --release --target $TARGET --package skyreach --test determinism
     cd games/walker
     cargo test --release --target $TARGET --test determinism known_hash";
 
-/// Expected to fail: it passes only while MinGW's result is wrong and Linux's is right.
-const MINGW_FMA: &str = "cc sdk/tests/fma.c -lm -o $SDK/fma
-    $SDK/fma | grep right
-    x86_64-w64-mingw32-gcc sdk/tests/fma.c -o $SDK/fma.exe
-    wine $SDK/fma.exe | grep wrong
-    echo 'known issue mingw-fma: it still rounds more than once'";
+/// Two files include the header, and the one that calls `<math.h>` does not. The last program first
+/// takes `fma` and `fmaf` from the static library, with which the header's must not clash.
+const MINGW_MATH: &str = r#"cc sdk/tests/math.c -lm -o $SDK/math
+    $SDK/math > $SDK/math.txt
+    library=$SDK/x86_64-pc-windows-gnu/x86_64-pc-windows-gnu/release/libsurefoot_c.a
+    for first in -O0 -O2 "-u fma -u fmaf $library -lntdll -lws2_32 -luserenv -ldbghelp -lbcrypt"; do
+        x86_64-w64-mingw32-gcc $first -Isdk/c/include sdk/tests/math.c sdk/examples/rover.c \
+            -x c sdk/c/include/surefoot.h -o $SDK/math.exe
+        wine $SDK/math.exe | diff --strip-trailing-cr $SDK/math.txt -
+    done"#;
 
 /// Files in `sdk/tests`.
 const TESTS: [&str; 4] = ["new-game", "physics", "clients", "image"];
@@ -97,7 +101,7 @@ pub fn test(shell: &Shell) -> Result<()> {
     let cross = cross
         .map(|(name, target)| (name, command(shell, &format!("TARGET={target}\n{CROSS_BUILD}"))));
     steps.run_together(builds.into_iter().chain(cross))?;
-    steps.run("fma in C", command(shell, MINGW_FMA))?;
+    steps.run("floating point in C", command(shell, MINGW_MATH))?;
     for name in TESTS {
         let line = format!("node --test sdk/tests/{name}.test.js");
         steps.run(&format!("sdk/tests/{name}"), command(shell, &line))?;
