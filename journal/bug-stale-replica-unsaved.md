@@ -20,7 +20,7 @@ If only the old leader stopped, the heir saved nobody first. The exit code of 4 
 A leader whose time has stopped reports to everyone to whom it sends its log, named or not. An heir that has not been named is deserted when any of the quorums that it commits with is about to stop.
 
 What a replica needs to hear before it calls its players stored is unchanged: that the leader of its promised epoch has nobody left to write, with a log no shorter than its own.
-So a server that hears from no leader still exits with 4. That includes one with a spare replica of an epoch that has ended unknown to it: [`unheard-replica`](bug-unheard-replica.md).
+So a server that heard from no leader still exited with 4, as with a spare replica of an epoch that had ended unknown to it. That has been mended since: [`unheard-replica`](bug-unheard-replica.md).
 
 ## Tests
 

@@ -1,19 +1,31 @@
 # `unheard-replica`
 
-Open. A server that hears from no leader exits with 4 at an orderly stop, although the store has all of its players. It is a false alarm, and nothing is lost.
+Mended. A server that heard from no leader exited with 4 at an orderly stop, although the store had all of its players. It was a false alarm, and nothing was lost.
 
 ## How it showed
 
-It is what [`stale-replica-unsaved`](bug-stale-replica-unsaved.md) left. A follower is cut off from its peers and from the coordinator. The others go on without it, save everybody and stop. It still counts every player of its old replica.
+It is what [`stale-replica-unsaved`](bug-stale-replica-unsaved.md) left. A follower is cut off from its peers and from the coordinator. The others go on without it, save everybody and stop. It still counted every player of its old replica.
 
 ## Cause
 
-A replica calls its players stored only on its leader's word. Without that, its disk may be the last copy.
+A replica called its players stored only on its leader's word. Without that, its disk may be the last copy.
+
+## Fix
+
+A closed worker that has had no such word for 500 ms reads its players from the store (`crates/node/src/replica/store_search.rs`). So does a leader that can commit nothing, since it may have been deposed.
+The store has only committed states, and within an era a player's versions only rise, through deletions and restores too. So a player counts as stored if its row is of the same era, and has no lower a version than the replica has now.
+
+Every doubt still gives 4:
+
+- A row of a later era may go on from an accepted loss, of which this disk has the only copy.
+- A lower version may lack confirmed moves. A deposed leader cannot tell that its last steps were never committed.
+- The store must have the shard's last known write, and no worker may lately have said that it is an old copy.
 
 ## Tests
 
-The node's `stopping::a_replica_that_hears_no_leader_leaves_nobody_behind_whom_the_store_has` is expected to fail.
+In the node's `stopping`, `a_replica_that_hears_no_leader_leaves_nobody_behind_whom_the_store_has` and `a_leader_that_was_deposed_unknown_to_it_leaves_nobody_behind_whom_the_store_has`.
+Three more guard against a false 0: with a row that is older or of another era, a store that is away or lacks a write, and an earlier save of a dead leader's players.
 
-## What is left
+## Cost
 
-All of it, and nothing was built. The replica would have to read each of its players from the store, and compare versions across eras, deletions and restores. A mistake there would exit with 0 from the last copy, which is worse.
+No change to a format or a protocol. Such a worker makes one read for each player, 16 at a time for each shard. It stops at one who is not there, and asks for that one twice a second, so `unsaved` in its log may be too high.

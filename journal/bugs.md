@@ -111,7 +111,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`looping-commands`](bug-looping-commands.md) | Open |
 | [`mingw-fma`](bug-mingw-fma.md) | Mended |
 | [`slow-upload`](bug-slow-upload.md) | Mended |
-| [`unheard-replica`](bug-unheard-replica.md) | Open |
+| [`unheard-replica`](bug-unheard-replica.md) | Mended |
 | [`hang-counted-late`](bug-hang-counted-late.md) | Mended |
 | [`kick-misses-its-own-millisecond`](bug-kick-misses-its-own-millisecond.md) | Mended |
 | [`kill-without-victims`](bug-kill-without-victims.md) | Mended |

@@ -12,10 +12,12 @@ use surefoot_game::{Game, Time};
 use super::acting::Acting;
 use super::core::ShardCore;
 use super::local::Replica;
+use super::store_search::StoreSearch;
 use crate::context::Context;
 use crate::interval::Interval;
 use crate::link::message::Message;
 use crate::map::Peer;
+use crate::outbox::Outbox;
 use crate::state::log::{LogOffset, Position};
 
 const SAY_EVERY: Duration = Duration::from_millis(40);
@@ -32,6 +34,7 @@ pub(crate) struct Closing {
     /// The [`fingerprint`] of our replica when the store was last known to have all of it. A log's
     /// position would not do, since an attempt to take over moves that and changes no player.
     stored: Option<u64>,
+    pub search: StoreSearch,
 }
 
 impl Closing {
@@ -43,6 +46,20 @@ impl Closing {
             if let Some(leader) = core.receiver.as_ref().map(|it| it.from).or(named) {
                 core.say(cx, leader, Message::Closing);
             }
+        }
+    }
+
+    /// `is_stuck` says whether this worker can commit nothing, if it leads. It may have been deposed.
+    pub fn ask_store<G: Game>(
+        &mut self,
+        (core, cx): (&mut ShardCore<G>, &mut Context<G>),
+        is_stuck: Option<bool>,
+        out: &mut Outbox,
+    ) {
+        if cx.vitals.is_closed {
+            let is_needed = is_stuck.unwrap_or(self.needed_for(cx.env.now).is_none())
+                && core.replica.as_mut().is_some_and(|it| !self.is_stored(it, cx));
+            self.search.advance((core, cx), is_needed, out);
         }
     }
 

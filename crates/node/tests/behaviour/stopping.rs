@@ -1,10 +1,13 @@
 //! Whom a worker leaves behind when it stops, and how a disk's players reach the store after all.
 
 use surefoot_game::fixed::Rng;
-use surefoot_game::{SessionId, Tick};
+use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::rescue::Rescue;
 use surefoot_node::settings::{Saved, Settings};
+use surefoot_node::store::{Row, Serial};
+use surefoot_wire::ShardId;
 
+use crate::cluster::player::Player;
 use crate::cluster::toy::Toy;
 use crate::cluster::{Cluster, SERVERS, ports, record};
 use crate::handovers::begin_handover;
@@ -214,7 +217,6 @@ fn a_followers_disk_gives_the_last_state_of_a_quarantined_player() {
 }
 
 #[test]
-#[should_panic(expected = "unheard-replica")]
 fn a_replica_that_hears_no_leader_leaves_nobody_behind_whom_the_store_has() {
     let mut cluster = Cluster::playing();
     let [leader, other, spare] = members(&cluster);
@@ -232,4 +234,85 @@ fn a_replica_that_hears_no_leader_leaves_nobody_behind_whom_the_store_has() {
     assert_eq!([leader, other].map(|it| left_behind(&mut cluster, it)), [0, 0]);
     assert_eq!(stored_ticks(&mut cluster).len(), 2);
     assert_eq!(left_behind(&mut cluster, spare), 0, "unheard-replica");
+}
+
+/// For 3 s, `server` hears neither its peers nor the coordinator.
+fn run_without(cluster: &mut Cluster, server: usize) {
+    cluster.lacks_coordinator[server] = true;
+    for _ in 0..3 * SECOND {
+        cluster.to_peers.retain(|it| it.to != ports(server).peers);
+        cluster.to_peers.retain(|it| it.from != ports(server).players);
+        cluster.run(1);
+    }
+}
+
+/// A crowd has played on without one member of the replica set, and the other two have saved it.
+fn saved_without(nth: usize) -> (Cluster, usize) {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..50).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    let unheard = members(&cluster)[nth];
+    run_without(&mut cluster, unheard);
+    (0..SERVERS).filter(|it| *it != unheard).for_each(|it| close(&mut cluster, it));
+    run_without(&mut cluster, unheard);
+    (cluster, unheard)
+}
+
+#[test]
+fn a_leader_that_was_deposed_unknown_to_it_leaves_nobody_behind_whom_the_store_has() {
+    let (mut cluster, deposed) = saved_without(0);
+    close(&mut cluster, deposed);
+    run_without(&mut cluster, deposed);
+    assert_eq!(left_behind(&mut cluster, deposed), 0);
+}
+
+#[test]
+fn a_replica_that_hears_no_leader_counts_a_player_whose_row_is_older_or_of_another_era() {
+    let spoilers: [fn(&mut Row); 2] =
+        [|row| row.tick = Tick(1), |row| row.tick = Era(1).first_tick()];
+    for (nth, spoil) in [0, 2].into_iter().flat_map(|nth| spoilers.map(|it| (nth, it))) {
+        let (mut cluster, unheard) = saved_without(nth);
+        let row = cluster.store.contents.rows().last().unwrap();
+        let sound = row.clone();
+        spoil(row);
+        close(&mut cluster, unheard);
+        run_without(&mut cluster, unheard);
+        assert!(left_behind(&mut cluster, unheard) > 0);
+        *cluster.store.contents.rows().last().unwrap() = sound;
+        run_without(&mut cluster, unheard);
+        assert_eq!(left_behind(&mut cluster, unheard), 0);
+    }
+}
+
+#[test]
+fn a_replica_that_hears_no_leader_counts_everybody_while_the_store_is_away_or_lacks_a_write() {
+    for is_away in [true, false] {
+        let (mut cluster, unheard) = saved_without(2);
+        let last = cluster.store.contents.describe().unwrap().serials[0];
+        let worker = cluster.servers[unheard].worker.as_mut().unwrap();
+        match is_away {
+            true => cluster.store.is_away_for[unheard] = true,
+            false => {
+                worker.handle_last_writes(&[(ShardId(0), Serial { number: u64::MAX, ..last })])
+            }
+        }
+        close(&mut cluster, unheard);
+        run_without(&mut cluster, unheard);
+        assert_eq!(left_behind(&mut cluster, unheard), 50);
+    }
+}
+
+/// The store has an earlier state of each, and the followers have the only copies of the last.
+#[test]
+fn the_followers_of_a_dead_leader_do_not_take_an_earlier_save_for_their_own_copy() {
+    let settings = Settings { store_online_every_ms: 1_000, ..Settings::default() };
+    let mut cluster = Cluster::playing_with(settings);
+    cluster.run(200);
+    (cluster.store.takes_no_writes, cluster.coordinator_is_down) = (true, true);
+    cluster.run(5);
+    let [leader, followers @ ..] = members(&cluster);
+    cluster.servers[leader].worker = None;
+    followers.into_iter().for_each(|it| close(&mut cluster, it));
+    cluster.run(250);
+    assert_eq!(followers.map(|it| left_behind(&mut cluster, it)), [2, 2]);
 }
