@@ -41,7 +41,7 @@ A crash there gives 400, a loop gives 503 after a second, and nobody is quaranti
 A third reader attacked those processes on real servers. They inherit no socket, and none outlived a killed server by more than its second.
 
 **One player's looping commands held up everybody's.** Behind 16 of them, another player's waited 7.8 s. A player's commands are now read one at a time, which leaves the other process free:
-`one_players_commands_that_hang_the_parser_do_not_hold_up_anothers`. Several players whose commands loop still delay the others, by half a second each: [`looping-commands`](bug-looping-commands.md).
+`one_players_commands_that_hang_the_parser_do_not_hold_up_anothers`. Several players whose commands loop still delayed the others, by half a second each. That has been mended since: [`looping-commands`](bug-looping-commands.md).
 
 **A sound command got 400 if its process was stopped from outside,** as systemd does to all of a server's at a restart. A backend takes that for final, even of a repeat whose first copy was applied.
 That now gives 503, as does a process that ends before it reaches the game's code: `only_the_games_own_code_gets_a_command_refused`.

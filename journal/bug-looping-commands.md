@@ -1,6 +1,6 @@
 # `looping-commands`
 
-Open. While JSON commands are read in processes of their own, each player whose command loops delays everybody else's by half a second.
+Mended. While JSON commands were read in processes of their own, each player whose command looped delayed everybody else's by half a second.
 
 ## How it showed
 
@@ -8,12 +8,18 @@ It is what [`json-view`](bug-json-view.md#the-attack) left. Behind the looping c
 
 ## Cause
 
-A server runs two such processes at once, and a loop holds one for a second. Nothing tells a command that loops from a sound one before it has run.
+A server ran two such processes at once, and a loop held one for a second. Nothing tells a command that loops from a sound one before it has run.
+
+## Fix
+
+Each command first gets a try of 20 ms. One that outlasts that waits in a second queue, for a try of a second. The first try counts only the time in which the process computes or sleeps, so that a busy machine does not put sound commands behind the loops.
+A player's commands are still read one at a time, so it gets no other first try while one of its commands waits in the second queue.
 
 ## Tests
 
-`several_players_commands_that_hang_the_parser_do_not_hold_up_anothers`, in `testing/end-to-end/server/brittle_game.rs`, is expected to fail.
+`several_players_commands_that_hang_the_parser_do_not_hold_up_anothers`, in `testing/end-to-end/server/brittle_game.rs`.
 
-## What is left
+## Cost
 
-All of it, and nothing was built. More processes would take the workers' cores. A short first try, with a second queue for those that outlast it, would shorten the delay, which would still grow with the number of players.
+Up to four such processes run at once, where two did. A looping command still takes its turn among the first tries, for 20 ms more than a sound one.
+A sound command that needs over 20 ms, which is ten times what counts as slow, is read twice, and waits among those that loop.

@@ -108,7 +108,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`deposed-receipt`](bug-deposed-receipt.md) | Mended |
 | [`failover-unlisted`](bug-failover-unlisted.md) | Mended |
 | [`full-core`](bug-full-core.md) | Partly mended |
-| [`looping-commands`](bug-looping-commands.md) | Open |
+| [`looping-commands`](bug-looping-commands.md) | Mended |
 | [`mingw-fma`](bug-mingw-fma.md) | Mended |
 | [`slow-upload`](bug-slow-upload.md) | Mended |
 | [`unheard-replica`](bug-unheard-replica.md) | Mended |

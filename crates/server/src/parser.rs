@@ -7,11 +7,12 @@ use std::io::{self, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Output, Stdio};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value;
 use surefoot_game::SessionId;
 use tokio::sync::Semaphore;
@@ -21,6 +22,10 @@ use crate::rules::{Served, parse_command};
 /// The hidden subcommand that runs [`answer`].
 pub const SUBCOMMAND: &str = "parse-command";
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A first try may compute or sleep for this long. Waiting for a core does not count, or a busy
+/// machine would put sound commands behind those that loop.
+const FIRST_TRY: Duration = Duration::from_millis(20);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// The exit code of a process that has run out of patience, as `timeout` has it.
 const TIMED_OUT: i32 = 124;
 /// What the other process prints just before it runs the game's code.
@@ -28,8 +33,10 @@ const BEGUN: &str = "reading the command";
 /// A supervisor sends these to all of a server's processes, and the kernel to any if memory is short.
 const SIGNALS_FROM_OUTSIDE: [Signal; 4] = [Signal::TERM, Signal::INT, Signal::HUP, Signal::KILL];
 
+/// Nothing tells a loop from a sound command before it has run, so each gets a brief try first.
+static FIRST_TRIES: Semaphore = Semaphore::const_new(2);
 /// Bounds the cores that commands which loop can take.
-static PROCESSES: Semaphore = Semaphore::const_new(2);
+static SECOND_TRIES: Semaphore = Semaphore::const_new(2);
 /// A player's commands are read one at a time, so that its loops leave a process for the others.
 static TURNS: Mutex<BTreeMap<SessionId, Weak<Semaphore>>> = Mutex::new(BTreeMap::new());
 
@@ -38,13 +45,20 @@ pub type Verdict = Result<Vec<u8>, String>;
 
 /// An error says nothing about the command, since the machine may only be starved.
 pub async fn parse_apart(session: SessionId, json: Value) -> Result<Verdict> {
-    let turn = turn_of(session).acquire_owned().await?;
-    let permit = PROCESSES.acquire().await?;
-    let ask = move || {
-        let _held = (turn, permit);
-        ask(&pack(json))
+    let held = Arc::new((turn_of(session).acquire_owned().await?, pack(json)));
+    let try_in = async |queue: &'static Semaphore, is_brief| {
+        let (held, permit) = (held.clone(), queue.acquire().await?);
+        let ask = move || {
+            let _permit = permit;
+            ask(&held.1, is_brief)
+        };
+        tokio::task::spawn_blocking(ask).await?
     };
-    tokio::task::spawn_blocking(ask).await?
+    let mut output = try_in(&FIRST_TRIES, true).await?;
+    if output.status.code() == Some(TIMED_OUT) {
+        output = try_in(&SECOND_TRIES, false).await?;
+    }
+    verdict_in(&output)
 }
 
 fn turn_of(session: SessionId) -> Arc<Semaphore> {
@@ -56,15 +70,16 @@ fn turn_of(session: SessionId) -> Arc<Semaphore> {
     turn
 }
 
-fn ask(json: &Value) -> Result<Verdict> {
+fn ask(json: &Value, is_brief: bool) -> Result<Output> {
     // This is the running build, even if an upgrade has replaced its file.
     let mut command = Command::new("/proc/self/exe");
-    command.arg(SUBCOMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.arg(SUBCOMMAND).args(is_brief.then_some("--briefly"));
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut child = command.spawn().context("cannot start a process to read the command")?;
     let sent = child.stdin.take().map(|mut it| it.write_all(json.to_string().as_bytes()));
     let output = child.wait_with_output()?;
     sent.transpose()?;
-    verdict_in(&output)
+    Ok(output)
 }
 
 /// A refusal is final to a backend, so it is given only if the game's own code has ended the process.
@@ -81,17 +96,34 @@ fn verdict_in(Output { status, stdout, .. }: &Output) -> Result<Verdict> {
 }
 
 /// The whole of the other process. It keeps its own time, so that it cannot outlive a server for long.
-pub fn answer<G: Served>() -> Result<()> {
-    std::thread::Builder::new().spawn(|| {
-        std::thread::sleep(PATIENCE);
+pub fn answer<G: Served>(is_brief: bool) -> Result<()> {
+    let json = serde_json::from_str(&io::read_to_string(io::stdin())?)?;
+    std::thread::Builder::new().spawn(move || {
+        if is_brief {
+            wait_out_first_try()
+        } else {
+            std::thread::sleep(PATIENCE)
+        }
         std::process::exit(TIMED_OUT);
     })?;
-    let json = serde_json::from_str(&io::read_to_string(io::stdin())?)?;
     writeln!(io::stdout(), "{BEGUN}")?;
     let verdict: Verdict = parse_command::<G>(unpack(json)).map_err(|error| error.to_string());
     // On a line of its own, since the game may have printed something.
     write!(io::stdout(), "\n{}", serde_json::to_string(&verdict)?)?;
     Ok(io::stdout().flush()?)
+}
+
+fn wait_out_first_try() {
+    let computed =
+        || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    // This is the state of the main thread, which runs the game's code.
+    let is_asleep =
+        || std::fs::read_to_string("/proc/self/stat").is_ok_and(|it| it.contains(") S "));
+    let (began, before, mut slept) = (Instant::now(), computed(), Duration::ZERO);
+    while computed() + slept < before + FIRST_TRY && began.elapsed() < PATIENCE {
+        std::thread::sleep(LOOK_EVERY);
+        slept += LOOK_EVERY * u32::from(is_asleep());
+    }
 }
 
 /// Sends each fraction by its bits, since reading its digits again may change the last one.

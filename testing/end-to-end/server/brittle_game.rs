@@ -388,7 +388,6 @@ fn one_players_commands_that_hang_the_parser_do_not_hold_up_anothers() {
 }
 
 #[test]
-#[should_panic(expected = "looping-commands")]
 fn several_players_commands_that_hang_the_parser_do_not_hold_up_anothers() {
     const LOOPS: usize = 12;
     let mut rig = brittle(4);

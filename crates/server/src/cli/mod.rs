@@ -153,7 +153,11 @@ enum Command {
     },
     /// Read the JSON of one command, for a server that dare not.
     #[command(name = parser::SUBCOMMAND, hide = true)]
-    Parse,
+    Parse {
+        /// Give up after a few milliseconds
+        #[arg(long)]
+        briefly: bool,
+    },
 }
 
 #[derive(Args)]
@@ -224,7 +228,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::Relay(relay) => relay.run(),
         Command::View(view) => view.run::<G>(),
         Command::Store(store) => store.run(),
-        Command::Parse => parser::answer::<G>(),
+        Command::Parse { briefly } => parser::answer::<G>(briefly),
         Command::Status { json, remote } => {
             let (status, is_served) = remote::settled_status(&remote.client()?)?;
             say(&match json {
