@@ -46,7 +46,7 @@ Without the fix, five of the seven tests fail. The other two guard against carry
 | After the cut had ended, the way up to its carrier failed. Its Probes reached the leader, whose replies still came, so it played by Probes alone for good | The leader takes such a Probe for a complaint, and sends no State | `an_older_client_leaves_a_carrier_that_it_can_reach_no_longer` |
 
 The first of those mends made a new hole. If the store failed for a second or more during a first login, a carried Join was often the first to succeed, and the client kept a carrier that it did not need.
-The Redirect is now also given for 2 s after a request to the store has failed: `an_older_client_that_logs_in_while_the_store_fails_is_not_carried`. A cut in mid-login during such a failure can again keep that client out until its cookie expires.
+The Redirect is now also given for 2 s after a request to the store has failed: `an_older_client_that_logs_in_while_the_store_fails_is_not_carried`. A cut in mid-login during such a failure could again keep that client out until its cookie expired, which [has been mended](bug-older-client-waits.md#fix).
 
 A leader now has one more flag for each session. A worker's memory of Redirects has an entry for each attempt, within the same rate limits.
 

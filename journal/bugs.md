@@ -147,7 +147,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`adopt-cut-off`](bug-adopt-cut-off.md) | Mended |
 | [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Mended |
 | [`uncarried-minority`](bug-uncarried-minority.md) | Mended |
-| [`older-client-waits`](bug-older-client-waits.md) | Open |
+| [`older-client-waits`](bug-older-client-waits.md) | Partly mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |
 | [`two-lossy-servers`](bug-two-lossy-servers.md) | Mended |

@@ -33,6 +33,8 @@ const WATCH_AFTER_RETURN: Duration = Duration::from_secs(2);
 const DETOUR_AFTER: Duration = Duration::from_millis(40);
 /// A client that takes invitations has answered one by now, even on a long path.
 const RESET_AFTER: Duration = Duration::from_millis(600);
+/// A client of the oldest protocol takes none, and needs four more round trips after this.
+const RESET_OLDER_AFTER: Duration = Duration::from_millis(300);
 /// A carrier that is no follower is told this often that its guest is still there.
 pub const VOUCH_EVERY: Duration = Duration::from_millis(500);
 /// An original trails its copy by fewer packets than this. Any older duplicate is a replay.
@@ -58,7 +60,8 @@ pub fn handle_complaint<G: Game>(
     let lasted = serving.local(slot).note_complaint(now);
     let Some(detour) = detour.filter(|_| lasted >= DETOUR_AFTER) else { return };
     invite(serving, slot, detour, &connection.key);
-    if lasted >= RESET_AFTER && !serving.is_stalled() {
+    let patience = if serving.local(slot).is_older { RESET_OLDER_AFTER } else { RESET_AFTER };
+    if lasted >= patience && !serving.is_stalled() {
         let reset = Reset::unasked(serving.shard, slot);
         serving.out.to_players.push(detour, |out| reset.write(out));
     }

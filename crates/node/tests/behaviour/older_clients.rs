@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use surefoot_game::fixed::Rng;
 use surefoot_node::counters::Count;
 use surefoot_wire::join::{Answer, Attempt, Body, Echo, Request};
 use surefoot_wire::{Entropy, Kind};
@@ -235,9 +236,16 @@ fn an_older_client_with_a_round_trip_of_200_ms_is_carried_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "older-client-waits")]
 fn an_older_client_with_a_round_trip_of_300_ms_is_carried_in_time() {
     let pause = pause_with_lag(28);
+    assert!(pause < 3 * SECOND, "it is not carried at all");
+    assert!(pause <= 2 * SECOND, "older-client-waits: a pause of {pause} passes");
+}
+
+#[test]
+#[should_panic(expected = "older-client-waits")]
+fn an_older_client_with_a_round_trip_of_400_ms_is_carried_in_time() {
+    let pause = pause_with_lag(38);
     assert!(pause < 3 * SECOND, "it is not carried at all");
     assert!(pause <= 2 * SECOND, "older-client-waits: a pause of {pause} passes");
 }
@@ -271,15 +279,13 @@ fn an_older_client_that_can_reach_no_replica_is_carried_in_time() {
 }
 
 /// This client follows the protocol's page, and keeps nothing of a Redirect but its first endpoint. It
-/// tries its five endpoints in turn, one in 150 ms, and only the leader is out of reach.
-#[test]
-#[should_panic(expected = "older-client-waits")]
-fn a_login_that_tries_each_endpoint_in_turn_is_carried_in_time() {
+/// tries one of its five endpoints in 150 ms, and only the leader is out of reach.
+fn passes_to_log_in(mut pick: impl FnMut(usize) -> usize) -> u32 {
     let mut cluster = servers::<5>();
     let (player, leader) = (Player::new(cluster.now, 10), ports(cluster.leader()).players);
     let (key, mut entropy, mut cookie) = (player.token.key, Entropy::new([1; 32]), None);
     let welcomed_after = (0..4 * SECOND).find(|pass| {
-        let mut to = (pass % 15 == 0).then(|| ports(*pass as usize / 15 % 5).players);
+        let mut to = (pass % 15 == 0).then(|| ports(pick(*pass as usize / 15)).players);
         for mut it in cluster.to_strangers.drain(..) {
             match Answer::open(&mut it.bytes, &key).map(|(_, answer)| answer) {
                 Ok(Answer::Redirect { route, .. }) => to = Some(route.endpoints[0]),
@@ -304,6 +310,40 @@ fn a_login_that_tries_each_endpoint_in_turn_is_carried_in_time() {
         cluster.run(1);
         false
     });
-    let passes = welcomed_after.expect("it is not carried at all");
+    welcomed_after.expect("it is not carried at all")
+}
+
+#[test]
+fn a_login_that_tries_each_endpoint_in_turn_is_carried_in_time() {
+    let passes = passes_to_log_in(|nth| nth % 5);
     assert!(passes <= 2 * SECOND, "older-client-waits: a login of {passes} passes");
+}
+
+#[test]
+fn logins_that_try_endpoints_at_random_are_carried_in_time() {
+    let logins =
+        (0..200).map(Rng::new).map(|mut rng| passes_to_log_in(|_| rng.between(0, 4) as usize));
+    let late = logins.filter(|passes| *passes > 2 * SECOND).count();
+    assert!(late <= 2, "{late} of 200 were late");
+}
+
+/// Its player is in memory, so it needs no store.
+#[test]
+fn a_cut_in_the_middle_of_its_login_does_not_keep_an_older_client_out_while_the_store_fails() {
+    for way in WAYS {
+        let mut cluster = with_older(1);
+        cluster.store.is_away_for = [true; _];
+        cluster.run(100);
+        let leader = [cluster.leader()];
+        cluster.players[0].log_in_again(cluster.now);
+        let (key, mut is_challenged) = (cluster.players[0].token.key, false);
+        while !is_challenged {
+            play(&mut cluster, 1, (&[], way), |_, arrived| {
+                let open = |it: &Datagram| Answer::open(&mut it.bytes.clone(), &key);
+                let mut answers = arrived.iter().flat_map(open);
+                is_challenged = answers.any(|(_, it)| matches!(it, Answer::Challenge { .. }));
+            });
+        }
+        assert_short(play(&mut cluster, 8 * SECOND, (&leader, way), |_, _| {}));
+    }
 }
