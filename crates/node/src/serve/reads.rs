@@ -65,6 +65,12 @@ impl Reads {
         self.fetching.insert(id, Vec::new());
     }
 
+    /// What waits for this player takes the answer to `read`, and the earlier one's is ignored.
+    pub fn replace_fetch(&mut self, id: SessionId, read: Serial) {
+        self.awaited.retain(|_, it| !matches!(it, Read::Fetch(other) if *other == id));
+        self.awaited.insert(read, Read::Fetch(id));
+    }
+
     /// Has `operation` wait for the player to be read. Returns false if too much is waiting already.
     pub fn wait(&mut self, id: SessionId, operation: PendingOperation) -> bool {
         let waiting = self.fetching.get_mut(&id).filter(|it| it.len() < MAX_OPERATIONS);

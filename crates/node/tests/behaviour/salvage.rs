@@ -1,7 +1,8 @@
 //! What a deposed leader never committed is shown and stored only in the new era.
 
+use surefoot_client::{Ending, Status};
 use surefoot_game::{Era, SessionId, Tick};
-use surefoot_node::admin::{Request, Response};
+use surefoot_node::admin::{self, Request, Response};
 use surefoot_node::commands::{CommandLog, Lineage, Outcome, Receipt};
 use surefoot_node::incident::Incident;
 use surefoot_node::rescue::{Rescue, lift};
@@ -12,7 +13,9 @@ use crate::cluster::player::Player;
 use crate::cluster::toy::{PANICS, Toy};
 use crate::cluster::{Cluster, SERVERS, record};
 use crate::damage::answer;
+use crate::lasting_faults::SECOND;
 use crate::losses::import;
+use crate::quarantine::report;
 use crate::restores::{later_backup, outcome, read, restore, send};
 use crate::store::{OFFLINE, assign, begin_era, salvage};
 
@@ -257,6 +260,16 @@ fn nor_does_one_that_was_only_looked_at_or_whose_request_was_refused() {
     }
 }
 
+#[test]
+fn nor_does_one_whose_login_was_refused_for_a_quarantine() {
+    assert!(keeps_its_later_row(|cluster| {
+        report(cluster, 1, OFFLINE.0);
+        log_in(cluster);
+        let status = cluster.players.pop().unwrap().client.status(cluster.now);
+        assert_eq!(status, Status::Ended(Ending::Quarantined));
+    }));
+}
+
 /// Whether the player is as the latest copy has it, once that is back. `meanwhile` has the old one.
 pub fn keeps_its_later_row(meanwhile: impl FnOnce(&mut Cluster)) -> bool {
     let mut cluster = Cluster::playing();
@@ -286,6 +299,52 @@ pub fn keeps_its_later_row(meanwhile: impl FnOnce(&mut Cluster)) -> bool {
     assign(&mut cluster, era);
     (0..3).for_each(|_| cluster.run(250));
     row(&mut cluster) == later && outcome(&mut cluster, confirmed) != Outcome::Lost
+}
+
+/// Each question has the player's row read, so that a read is under way whenever a write ends.
+#[test]
+fn questions_about_a_salvaged_players_commands_keep_nobody_from_reading_or_exporting_it() {
+    let mut cluster = Cluster::playing();
+    let (disks, _) = depose(&mut cluster, 10);
+    cluster.store.is_away_for = [true; _];
+    salvage(&mut cluster, disks);
+    cluster.store.is_away_for = [false; _];
+    for _ in 0..2 * SECOND {
+        cluster.ask(Request::Commands { session: OFFLINE });
+        cluster.run(1);
+    }
+    cluster.responses.clear();
+    cluster.ask(Request::Read { session: OFFLINE });
+    cluster.ask(Request::Export { shard: record().shard_of(OFFLINE), after: None });
+    cluster.run(10);
+    let shows_it = |response: &&Response| {
+        let is_lifted =
+            |it: &admin::Player| (it.session, it.tick) == (OFFLINE, Era(1).first_tick());
+        matches!(response, Response::Players(found) if found.iter().any(is_lifted))
+    };
+    assert_eq!(cluster.responses.iter().filter(shows_it).count(), 2, "{:?}", cluster.responses);
+}
+
+/// The store answers a read before it takes the write, and that answer comes after the write's.
+#[test]
+fn a_read_from_before_a_salvaged_players_write_does_not_bring_back_its_old_row() {
+    for passes in 0..12 {
+        let mut cluster = Cluster::playing();
+        let (disks, confirmed) = depose(&mut cluster, 10);
+        cluster.store.is_away_for = [true; _];
+        salvage(&mut cluster, disks);
+        cluster.store.is_away_for = [false; _];
+        cluster.run_until(|it| it.store.contents.describe().unwrap().serials[0].era == Era(1));
+        cluster.run(passes);
+        cluster.store.holds_fetches = true;
+        cluster.ask(Request::Command { session: OFFLINE, key: 2, bytes: [0; _] });
+        cluster.run(50);
+        cluster.store.holds_fetches = false;
+        cluster.run(250);
+        assert_eq!(outcome(&mut cluster, confirmed), Outcome::Applied, "after {passes}");
+        let pending = read(&mut cluster, OFFLINE).unwrap().commands.unwrap().pending;
+        assert_eq!(pending.len(), 1, "after {passes}");
+    }
 }
 
 /// What is done to a shard, some passes after the store has come back to it.

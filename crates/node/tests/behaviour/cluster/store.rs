@@ -20,7 +20,10 @@ pub struct Store {
     pub late_requests: Vec<Request>,
     /// Requests are carried out, but their answers wait until this is false again.
     pub holds_answers: bool,
+    /// The same, only for reads of one player.
+    pub holds_fetches: bool,
     answers: BTreeMap<usize, Vec<Answer>>,
+    fetched: BTreeMap<usize, Vec<Answer>>,
 }
 
 impl Store {
@@ -33,6 +36,7 @@ impl Store {
         for request in requests {
             let Request { shard, serial, .. } = request;
             let is_write = matches!(request.op, Op::Write(_));
+            let is_held = self.holds_fetches && matches!(request.op, Op::Fetch(_));
             let outcome = if self.is_away_for.get(server) == Some(&true)
                 || (is_write && self.takes_no_writes)
             {
@@ -44,7 +48,12 @@ impl Store {
             let bytes: usize = outcome.iter().flatten().map(Row::bytes).sum();
             let is_late = self.bytes_in_time.is_some_and(|most| bytes > most);
             let outcome = if is_late { Err(Failure::Unavailable) } else { outcome };
-            self.answers.entry(server).or_default().push(Answer { shard, serial, outcome });
+            let answers = if is_held { &mut self.fetched } else { &mut self.answers };
+            answers.entry(server).or_default().push(Answer { shard, serial, outcome });
+        }
+        if !self.holds_fetches {
+            let late = self.fetched.remove(&server).unwrap_or_default();
+            self.answers.entry(server).or_default().extend(late);
         }
         if self.holds_answers {
             Vec::new()
