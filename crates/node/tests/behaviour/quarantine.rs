@@ -9,7 +9,7 @@ use surefoot_node::outbox::Outbox;
 use crate::cluster::Cluster;
 use crate::cluster::toy::FOOTPRINTS;
 
-pub fn report(cluster: &mut Cluster, number: u32, player: u64) {
+pub fn report<const N: usize>(cluster: &mut Cluster<N>, number: u32, player: u64) {
     let incident = Incident {
         session: SessionId(player),
         cause: Cause::Loop,

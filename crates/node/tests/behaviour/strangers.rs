@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 
 use surefoot_client::{Ending, Status};
+use surefoot_game::SessionId;
+use surefoot_node::admin;
 use surefoot_node::counters::Count;
 use surefoot_wire::join::{Answer, Request};
 use surefoot_wire::{Key, Kind};
@@ -12,6 +14,7 @@ use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, ports};
 use crate::detours::servers;
 use crate::lasting_faults::{SECOND, members};
+use crate::quarantine::report;
 
 /// In each pass, `meddle` may change what the first player has sent, and all that comes back to any
 /// address. The cut then applies to the player's own. Returns its longest pause.
@@ -463,6 +466,19 @@ fn replays_of_the_joins_that_found_a_carrier_do_not_log_in_a_player_who_has_left
         joins.extend(sent.iter().filter(|it| is(Kind::Join, it)).cloned())
     });
     assert_eq!(cluster.count(Count::Logins), logins);
+    leave_and_replay(&mut cluster, &joins);
+}
+
+#[test]
+fn nor_do_they_log_in_one_whose_quarantine_has_ended() {
+    let (mut cluster, mut joins) = (servers::<4>(), Vec::new());
+    let replicas = members(&cluster);
+    play(&mut cluster, SECOND, (&replicas, (true, true)), |sent, _| {
+        joins.extend(sent.iter().filter(|it| is(Kind::Join, it)).cloned())
+    });
+    report(&mut cluster, 1, 0);
+    cluster.run(10);
+    cluster.ask(admin::Request::Release { session: SessionId(0), drop_commands: false });
     leave_and_replay(&mut cluster, &joins);
 }
 
