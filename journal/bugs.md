@@ -146,6 +146,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`reused-address`](bug-reused-address.md) | Mended |
 | [`adopt-cut-off`](bug-adopt-cut-off.md) | Mended |
 | [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Mended |
+| [`unnamed-server`](bug-unnamed-server.md) | Open |
 | [`uncarried-minority`](bug-uncarried-minority.md) | Mended |
 | [`older-client-waits`](bug-older-client-waits.md) | Partly mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
@@ -154,5 +155,6 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`etcd-given-up`](bug-etcd-given-up.md) | Mended |
 | [`api-misses-handover`](bug-api-misses-handover.md) | Mended |
 | [`long-read`](bug-long-read.md) | Mended |
+| [`large-snapshot`](bug-large-snapshot.md) | Open |
 | [`stale-replica-unsaved`](bug-stale-replica-unsaved.md) | Mended |
 | [`limping-voter`](bug-limping-voter.md) | Mended |

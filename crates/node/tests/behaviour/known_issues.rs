@@ -1,17 +1,24 @@
 //! Bugs that are still open, by their names in the README. Each test asserts the right behaviour and
 //! is expected to fail with its own message. Once it passes, move it to its subject's file.
 
-use surefoot_game::SessionId;
-use surefoot_node::MemoryStore;
+use std::time::{Duration, Instant};
 
-use crate::cluster::{Cluster, SERVERS, record};
+use surefoot_game::{SessionId, Tick};
+use surefoot_node::MemoryStore;
+use surefoot_node::admin::Request;
+use surefoot_node::commands::{CommandLog, MAX_PENDING_COMMANDS};
+
+use crate::cluster::{Cluster, SERVERS, ports, record};
+use crate::damage::answer;
+use crate::detours::servers;
 use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
-use crate::lasting_faults::SECOND;
+use crate::lasting_faults::{SECOND, members};
 use crate::losses::accept_loss;
 use crate::offline::{after_a_disaster_in_an_outage, read};
 use crate::outrunning::PLAIN;
 use crate::salvage::keeps_its_later_row;
 use crate::store::{assign, begin_era, command, commands, salvage};
+use crate::strangers::play;
 use crate::witnesses::{
     add_older_clients, resumes_despite_two_cheats, two_older_clients_stall_old_disks_beside,
 };
@@ -125,4 +132,44 @@ fn a_stranger_cannot_keep_the_replies_of_a_player_whom_the_followers_see_at_anot
     cluster.run(200);
     let (pause, _) = PLAIN.behind_nat(([10, 7, 7, 7], 1).into()).run(&mut cluster);
     assert!(pause <= 2 * SECOND, "outrun-behind-a-cut: a pause of {pause} passes");
+}
+
+/// The API's tokens name four servers.
+#[test]
+#[should_panic(expected = "unnamed-server")]
+fn a_player_who_can_reach_only_a_server_that_its_token_does_not_name_plays_on() {
+    let mut cluster = servers::<5>();
+    let within_reach = (0..5).find(|it| !members(&cluster).contains(it));
+    let cut = Vec::from_iter((0..5).filter(|it| Some(*it) != within_reach));
+    let player = &mut cluster.players[0];
+    player.token.endpoints = cut.iter().map(|it| ports(*it).players).collect();
+    player.client.set_token(cluster.now, player.token.clone());
+    let pause = play(&mut cluster, 4 * SECOND, (&cut, (true, true)), |_, _| {});
+    assert!(pause <= 2 * SECOND, "unnamed-server: a pause of {pause} passes");
+}
+
+/// This is real time, of which the pass takes many times too much. A busy machine only adds to that.
+#[test]
+#[should_panic(expected = "large-snapshot")]
+fn a_snapshot_of_two_hundred_large_players_makes_no_neighbour_late() {
+    let mut cluster = Cluster::playing();
+    begin_era(&mut cluster);
+    cluster.run(100);
+    cluster.store.takes_no_writes = true;
+    let pending = (0..MAX_PENDING_COMMANDS).map(|key| (key as u128, [1; _])).collect();
+    let log = CommandLog { pending, ..CommandLog::default() };
+    for session in (10..210).map(SessionId) {
+        let (tick, state, commands) = (Tick(0), vec![9; 70], log.clone().into());
+        answer(&mut cluster, Request::Import { session, tick, state, commands, after: None });
+    }
+    cluster.run(250);
+    let follower = (cluster.leader() + 1) % SERVERS;
+    cluster.servers[follower].disk = Default::default();
+    cluster.start(follower);
+    for _ in 0..2 * SECOND {
+        let began = Instant::now();
+        cluster.run(1);
+        let took = began.elapsed();
+        assert!(took <= Duration::from_millis(20), "large-snapshot: a pass took {took:?}");
+    }
 }
