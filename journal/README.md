@@ -100,6 +100,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twenty-first check](replaced-tests-twenty-first-check.md) | The tests that changed with recorded writes and paused leaders, and three lines that had come to promise less |
 | [A twenty-second check](replaced-tests-twenty-second-check.md) | The tests of lossy links and of a full core, and one of a slow leader that no longer tested its rule |
 | [A twenty-third check](replaced-tests-twenty-third-check.md) | Two changes to the judge of the promises, of which one excused too much, and the tests that changed with the attacks on salvaged rows and recorded writes |
+| [A twenty-fourth check](replaced-tests-twenty-fourth-check.md) | The narrowed judge of O1, the model of commands, the test of a salvaged player's later row, and the generator's coordinator |
 
 | For studios | |
 | --- | --- |

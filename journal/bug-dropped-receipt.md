@@ -24,6 +24,12 @@ If a restore's backup reflects a command from before our latest receipt for it, 
 `commands::tests::a_dropped_command_that_was_sent_again_keeps_the_receipt_at_which_it_was_applied` failed first, and covers the same era and a later one, for a carried command too.
 The model now demands that a repeat's tick has shown the command. Five of its tests failed without the fix, and four without its second half.
 
+## The attack
+
+Nothing broke. For one trial, the model's backend also repeated commands that were applied, and kept the receipts that those got. Its check of ticks took in 1,000 earlier receipts in place of 64.
+No answer was false in 5,120 runs, half of them with only the latest receipt. One seed of the model's own tests then got `unknown`, once 4,096 commands had been carried, as [the guide allows](../docs/api.md#commands).
+Dropped commands were not tried with real processes.
+
 ## Cost
 
 One more receipt, about 15 bytes, in the row for each command that was sent again. No format changes.

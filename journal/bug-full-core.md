@@ -58,6 +58,8 @@ The cost is that an honest player with two long steps in a second takes turns fo
 The rest held, by a reading. At most 256 packets are kept, and none beyond the first pass that begins 20 ms later. Carried packets take turns too. One that is kept across a handover or a drain meets what a late one would.
 A flood of forged packets that name a costly player ends the turns early, which is no worse than having none.
 
+A third reader found no fault in those two mends, by a reading alone. A kept packet always has a slot, so a Join, which has none, releases nothing out of turn.
+
 ## What is left
 
 A turn is a whole packet. A worker would have to keep opened inputs too, across goodbyes, new logins and stalls, and answer later packets as if those had been stepped. That has not been built.

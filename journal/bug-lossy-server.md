@@ -41,8 +41,8 @@ A second reader found that this cut every link if all were that bad: [`all-links
 
 Each of those four rules has a test that fails without it: one in `loss.rs`, and the last three of `lossy_links.rs`.
 
-Seed 2579 of `--faults lossy --story within` trips the simulator's limit on flapping, but not for the loss. A lone player falls silent and complains every 2 s, from before the fault, and moves its shard each time.
-[The damping](../docs/overload.md#a-worker-that-fails-alone) allows the first few such moves on purpose, and the referee counts them all against one fault.
+Seed 2579 of `--faults lossy --story within` tripped the simulator's limit on flapping, but not for the loss. A cheat's shard moved whenever its one neighbour fell silent, every 2 s from before the fault.
+[The damping](../docs/overload.md#a-worker-that-fails-alone) allows the first few such moves on purpose, and the referee counted them all against one fault. [It now follows the damping](flap-damping.md#the-referee).
 
 ## Cost
 

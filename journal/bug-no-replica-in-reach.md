@@ -84,6 +84,9 @@ That memory takes some 30 bytes for each connection closed lately. A login whose
 By reading, a late repeated Join cannot replace a later login, since its cookie is older, and a client takes a carrier only from a Welcome with its own stamp.
 A crowd's repeated Joins count against the leader's limits on logins. What that costs a storm of logins at a leader that is silent for over 500 ms has not been measured.
 
+A later attack found that a quarantine closed a connection without voiding its cookies. After a release within those 5 s, a replay logged the player in. It now voids them: `strangers::nor_do_they_log_in_one_whose_quarantine_has_ended` failed before.
+After a new era, such replays logged nobody in. With real processes, the players of carried relays lost their own links for 4.2, 5.2 and 5.7 s, and every promise held.
+
 ## A Welcome that comes too late
 
 In seed 14107 of that schedule, [the project's client paused for 2.075 s](../reports/promises-fifth.md). The record has no packets, but its times fit this: the repeated Joins had found no carrier after a second, on busy cores, and the login that then began took 1.1 s.
@@ -91,5 +94,7 @@ With two workers on a server it may have seven endpoints, and it forgot which of
 
 The node's `detours::a_login_begins_with_the_server_that_was_about_to_carry_its_connection` failed before, with 2.02 s, and now pauses for 1.25 s at most.
 
-That seed then held on calm cores, with 1.6 s. On overloaded ones it had failed again, with 2.1 and 3.8 s, but only for the check's own clients.
+A later attack, with four real servers of two workers and only one within reach, found a pause of 1.6 s at most. With five servers it found [`unnamed-server`](bug-unnamed-server.md).
+
+Seed 14107 then held on calm cores, with 1.6 s. On overloaded ones it had failed again, with 2.1 and 3.8 s, but only for the check's own clients.
 By reading, the longer was a new route: that client then refuses the challenges of a carrier that is no follower, and waits 4 s. The project's client answers them, which the protocol's page now says. The check's client does not yet follow that.

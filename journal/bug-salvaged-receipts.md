@@ -40,6 +40,8 @@ Such a command now keeps the receipt that it had just before the import, whose t
 
 **What held.** Through [each blow to the lifts](bug-salvaged-rows.md#the-attack), the first receipt's outcome was `applied`, and the state had the command once, at a tick of a new era.
 
+Receipts also held in [a later attack with real processes](bug-salvaged-rows.md#the-attack-on-those-mends), which repeated every key during the lifts.
+
 ## Cost
 
 A command that was in fact confirmed in those ten seconds also gets the new tick when it is repeated. Its first receipt still gets the true outcome.

@@ -53,6 +53,18 @@ with 43 stale players, among them deleted ones and ones with a command pending. 
 With real processes, the promise check held in `just-left`, `restore`, `adopt-unsaved` with each store, and `wipe` with 3,000 more players. So did 2,700 seeds of the simulator.
 Tens of thousands of stale residents were not tried, nor were disks of older builds.
 
+## The attack on those mends
+
+| Hole | Mend | Test in `salvage.rs`, which failed before |
+| --- | --- | --- |
+| A login that was refused for a quarantine still lifted its player in memory, so that it replaced its row in a later copy of the store | The quarantine is looked at first | `nor_does_one_whose_login_was_refused_for_a_quarantine` |
+| A stale player was not evicted while its row was being read, and each question about its commands reads that. For as long as those kept coming, a read of the player was `Busy`, and so was its shard's export | It is evicted when it has been written, and a read that is under way is made again | `questions_about_a_salvaged_players_commands_keep_nobody_from_reading_or_exporting_it` |
+
+The second costs one more read of the store in that case. Without that read, `a_read_from_before_a_salvaged_players_write_does_not_bring_back_its_old_row` loses a command.
+
+With real processes, two runs held. In each, four losses were accepted from one disk, with the store and etcd stuttering, servers crashing during the lifts, and everyone read or sent every key again.
+By reading, `merge-store` cannot put a later row under a player that has been found to outrank its own: the era's first write has given that copy the higher serial.
+
 ## Cost
 
 One more read of the store for each resident at each new era, sixteen at a time for each shard, and one for each player in `save-disks`. An orderly stop just after a loss waits for those, and an export or a read of such a player for the writes that follow. A player who is asked for between its read and its write is read again.

@@ -45,6 +45,8 @@ The test is `exits_are_trapped_where_seccomp_takes_no_flags`, which refuses the 
 With seccomp refused, a real `up` ended at once with the server's message, and with the variable set it ran and saved its world. The variable takes only `true` and `false`, and anything else is a clear error.
 By a reading, every game's program, the host of libraries, `up` and the lab start servers and view servers only through those two commands. Nothing in `deploy/` forbids the call: systemd's unit filters none, and Kubernetes uses the runtime's default profile. No container was run.
 
+A later run refused the flag to a whole cluster, whose game called `_exit` on several players at once. Every promise held in the schedule `poison`.
+
 ## What is left
 
 The kernel's own SIGKILL, as when memory runs out, is a crash that names nobody.

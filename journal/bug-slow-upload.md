@@ -32,6 +32,8 @@ It shows this fault only where those players take long enough, so a much faster 
 
 Another reader found no fault in that mend, by a reading alone. Each queue yields at least one item a pass, what is left stays queued, and such a pass does not count as a backlog of players, so nobody is slowed down for it.
 
+With real processes, 300 such players were then imported into three shards, five requests at a time, and no shard moved in three runs. A new era just afterwards did move one, which is [`large-snapshot`](bug-large-snapshot.md).
+
 The rest held, by a reading. Only a caller with the admin token gets the longer time, and the limit on a body bounds it. An early answer from one server does not shorten it for another.
 An import that lands late is judged when it lands, so it changes no player who has logged in since or has been restored already. `AdminClient` waits longer than the server, since its JSON is the larger form.
 A bulk of commands or reads gets the time for its bytes too, which is under 2 s. If a shard changes hands during the upload, all of it is sent again within the same time, so near 1 Mbit/s that request gets a 503 and must be repeated.

@@ -53,3 +53,6 @@ A leader now has one more flag for each session. A worker's memory of Redirects 
 These held: a crash of the leader or either follower at ten moments around the Reset and the login, and a round trip of 200 ms.
 By reading, a carrier judges nothing, so there is no second owner. Carried Joins pass the leader's own limits on logins, and a Reset goes only to a Probe that has opened.
 A client that heeds only a Reset that names one of its packets, as the protocol used to say, logs in only after 4 s. Older clients behind relays or in browsers have not been tried.
+
+With real processes, those mends held in two runs of the promise check, in which the clients that take no part in carrying were cut off too. Each run had 19 logins that were carried unasked.
+In one, cuts changed direction after 0.6 to 3 s, which is often in mid-login, and the longest pause was 1.92 s. In the other the store was killed or frozen as each cut began, and it was 1.03 s. The slowest login took 2.2 s, within T5's one in a hundred.

@@ -90,4 +90,7 @@ The rest held, with `saved = "disk"`, and the store was never called `behind`:
 
 More than five servers, and hours of uptime, were not tried.
 
+A further attack on those two mends, with real processes, broke neither. Five servers wrote 2,469 records to their 160 keys while they were drained, killed, frozen and cut from a stuttering etcd, and no shard's latest serial there ever fell.
+With etcd stuttering during a storm of 300 more logins, the slowest took 1.03 s.
+
 The generator's tests have a stand-in for the coordinator that recorded no write, so each first login there waited 0.4 s, and `a_flood_sends_at_its_rate` failed. It now records them, and the test is as it was.

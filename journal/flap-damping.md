@@ -22,6 +22,20 @@ The count travels with the offer of the shard, so a crash can lose it, which err
 It costs this: if a shard is handed to a server that its players cannot reach either, their complaints count only when the earlier moves are forgiven, 10 s for each. That takes two faults at once.
 Both seeds now pass, with two moves each: 67572 on the present code, and 248123 with the cure applied to `d4e3587`.
 
+## The referee
+
+The simulator's referee allowed a shard six takeovers for each fault, whatever caused them. The node's `a_lone_player_who_plays_between_complaints_is_believed_at_first_and_then_as_seldom` demands six quick moves with no fault at all.
+The guide to overload, `SECURITY.md` and promise X4 all limit a cheat only in the long run, so the referee was wrong.
+
+It now leaves a move out of that count if all of these hold, and allows it four writes like any other:
+
+- The old leader had stepped aside for complaints.
+- No link between that server and any player has been cut in the whole run. So every move for a real cut counts as before.
+- That leader had stepped 2^*n* inputs since it took the shard, after *n* such moves that are not yet forgiven. So a cheat that does not play, as in the two seeds above, is judged as before too.
+
+The simulator's `a_cheat_may_move_its_shard_as_often_as_the_play_between_its_complaints_allows` failed before. Of 24 such seeds, nine were stopped at their seventh takeover, and now pass with seven to ten moves in 24 s.
+Seed 2579 of `--faults lossy --story within`, which first showed it, had stopped failing by then.
+
 ## Fillers that silenced an honest player
 
 To see whether damping strands anyone, we ran 12,000 seeds of `--story within --faults cut-to-players,cut-from-players --seconds 12`. Seed 7381 failed, and did so without damping too.
