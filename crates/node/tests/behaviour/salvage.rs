@@ -270,6 +270,23 @@ fn nor_does_one_whose_login_was_refused_for_a_quarantine() {
     }));
 }
 
+#[test]
+fn nor_does_one_for_whom_a_request_changed_nothing() {
+    let session = OFFLINE;
+    for request in [
+        Request::Command { session, key: 1, bytes: [0; _] },
+        // A key is known whatever it was first used for, so this is a repeat too.
+        Request::Delete { session, key: 1 },
+        Request::Release { session, drop_commands: true },
+    ] {
+        let is_kept = keeps_its_later_row(|it| {
+            let response = answer(it, request.clone());
+            assert!(matches!(response, Response::Commanded(..) | Response::Done), "{response:?}");
+        });
+        assert!(is_kept, "{request:?}");
+    }
+}
+
 /// Whether the player is as the latest copy has it, once that is back. `meanwhile` has the old one.
 pub fn keeps_its_later_row(meanwhile: impl FnOnce(&mut Cluster)) -> bool {
     let mut cluster = Cluster::playing();

@@ -426,6 +426,42 @@ fn a_late_witness_ends_the_era_although_the_servers_have_restarted_since() {
 }
 
 #[test]
+fn old_disks_that_lack_what_a_view_or_a_feed_has_shown_stall_the_shard() {
+    let (shard, region) = (ShardId(0), [(); 3].map(|()| i64::MIN..=i64::MAX));
+    for is_coordinator_down in [false, true] {
+        for request in [
+            Request::Presences { shard },
+            Request::Glance { shard, region: region.clone() },
+            Request::Survey { shard, region: region.clone() },
+        ] {
+            let mut cluster = saving_to_disk();
+            run_past_a_floor(&mut cluster);
+            let copies = cluster.servers.each_ref().map(|server| server.disk.clone());
+            let dump = cluster.store.contents.clone();
+            cluster.coordinator_is_down = is_coordinator_down;
+            cluster.run(5);
+            let asked_at = cluster.now;
+            assert!(!matches!(answer(&mut cluster, request), Response::Failed(_)));
+            assert!(cluster.now - asked_at <= 15 * PASS, "it waited for a regular floor");
+            // The store stands in for the coordinator, and is spared these writes otherwise.
+            let is_written = cluster.store.contents.describe() != dump.describe();
+            if !is_coordinator_down {
+                cluster.store.contents = dump;
+            }
+            cluster.players.clear();
+            for (server, copy) in copies.into_iter().enumerate() {
+                cluster.servers[server].disk = copy;
+                cluster.start(server);
+            }
+            cluster.to_peers.clear();
+            cluster.coordinator_is_down = false;
+            assert_stalled(&mut cluster);
+            assert_eq!(is_written, is_coordinator_down);
+        }
+    }
+}
+
+#[test]
 fn old_disks_that_lack_what_the_api_has_shown_stall_the_shard_without_any_witness() {
     let (shard, session) = (ShardId(0), SessionId(0));
     for is_store_away in [false, true] {
