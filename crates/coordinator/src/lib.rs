@@ -14,4 +14,4 @@ mod records;
 pub use config::Config;
 pub use history::Versions;
 pub use kv::{Entry, Kv, Write};
-pub use records::{Coordinator, Map, Record};
+pub use records::{Coordinator, LONGEST_RECORD_GAP, Map, Record};

@@ -1,22 +1,18 @@
 //! Getting the shard's floor raised for the answers that wait for it.
 //!
-//! No client holds a proof of what only the API has confirmed or shown. So with `Saved::Disk`, a
-//! change or a read is answered once the coordinator could show that old disks lack it. The store
-//! may go back together with the disks, so it stands in only while the coordinator is away, and for
-//! the feed, which asks many times a second.
+//! No client holds a proof of what only the API or a view has confirmed or shown. So with
+//! `Saved::Disk`, a change, a read or a frame is answered once the coordinator could show that old
+//! disks lack it. The store may go back together with the disks, so it stands in only while the
+//! coordinator is away.
 
 use std::time::Duration;
 
 use surefoot_game::Game;
 
 use super::eviction::is_held;
-use super::pending::FloorWait;
 use super::serving::{Serving, Write};
 use crate::store::Serial;
 
-/// The coordinator tells every server and relay of each write. So for the feed it is asked only if
-/// the store takes longer than this.
-const STORE_PATIENCE: Duration = Duration::from_millis(100);
 /// A coordinator that takes longer is taken to be away, until it has caught up.
 const COORDINATOR_PATIENCE: Duration = Duration::from_millis(500);
 /// Commands are promised to work without either, so an answer waits no longer than this.
@@ -35,16 +31,13 @@ pub fn advance<G: Game>(serving: &mut Serving<G>, recorded: Serial) {
         players.overdue_floor = oldest.floor;
     }
     let store_stands_in = lacks_coordinator || recorded < players.overdue_floor;
-    let is_for_coordinator =
-        |it: FloorWait| !it.is_for_feed || lacks_store || now - it.since >= STORE_PATIENCE;
-    serving.out.needs_floors |= players
-        .pending
-        .floor_waits()
-        .any(|it| recorded < it.floor && it.floor <= committed && is_for_coordinator(it));
+    players.store_stands_in = store_stands_in;
+    serving.out.needs_floors |=
+        players.pending.floor_waits().any(|it| recorded < it.floor && it.floor <= committed);
     let stored = players.stored_floor;
     players.pending.end_waits_for_floor(|it| {
         it.floor <= recorded
-            || (it.floor <= stored && (it.is_for_feed || store_stands_in))
+            || (it.floor <= stored && store_stands_in)
             || (lacks_store && lacks_coordinator)
             || now - it.since > PATIENCE
     });

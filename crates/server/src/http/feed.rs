@@ -13,7 +13,9 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::{StreamExt, TryStreamExt, stream};
+use surefoot_coordinator::LONGEST_RECORD_GAP;
 use surefoot_node::admin::{Player, Request, Response};
+use surefoot_node::settings::Saved;
 use surefoot_wire::ShardId;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
@@ -23,8 +25,13 @@ use crate::hub::Hub;
 use crate::translator::Calls;
 use crate::unix_ms;
 
-/// A frame goes without the shards that take longer than this.
-const PATIENCE: Duration = Duration::from_millis(250);
+/// A frame goes without the shards that take longer than this. With `Saved::Disk` each also waits
+/// for its server's next record in the coordinator.
+pub(super) fn patience(hub: &Hub) -> Duration {
+    let record =
+        if hub.config.node.saved == Saved::Disk { LONGEST_RECORD_GAP } else { Duration::ZERO };
+    Duration::from_millis(250) + record
+}
 
 struct Subscriber {
     hub: Arc<Hub>,
@@ -93,7 +100,8 @@ impl Subscriber {
         let mut players = std::mem::take(&mut self.frame.players);
         players.clear();
         let mut frame = Frame { unix_ms: unix_ms(), players, missing_shards: vec![] };
-        for (shard, response) in shards.into_iter().zip(self.hub.ask(&requests, PATIENCE).await) {
+        let responses = self.hub.ask(&requests, patience(&self.hub)).await;
+        for (shard, response) in shards.into_iter().zip(responses) {
             match response {
                 Response::Players(players) => match self.sightings(players).await {
                     Some(sightings) => frame.players.extend(sightings),
