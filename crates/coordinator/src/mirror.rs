@@ -14,6 +14,7 @@ type Listener = Box<dyn FnMut(&Entry) + Send>;
 pub(crate) struct Mirror {
     contents: Mutex<Contents>,
     reachable: AtomicBool,
+    keeps_history: AtomicBool,
     last_trouble: Mutex<Option<String>>,
 }
 
@@ -58,6 +59,15 @@ impl Mirror {
 
     pub fn set_reachable(&self, reachable: bool) {
         self.reachable.store(reachable, SeqCst);
+    }
+
+    pub fn keeps_history(&self) -> bool {
+        self.keeps_history.load(SeqCst)
+    }
+
+    /// Returns what it was.
+    pub fn set_keeps_history(&self, keeps: bool) -> bool {
+        self.keeps_history.swap(keeps, SeqCst)
     }
 
     /// Keeps the reason for whoever gives up waiting.

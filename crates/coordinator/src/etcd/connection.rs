@@ -1,4 +1,4 @@
-//! One logged-in connection to one etcd member, and the three calls that we make on it.
+//! One logged-in connection to one etcd member, and the calls that we make on it.
 
 use std::path::Path;
 use std::time::Duration;
@@ -96,6 +96,14 @@ impl Connection {
         };
         let success = writes.iter().map(nested).collect();
         self.call(TXN, TxnRequest { compare: Vec::new(), success }).await
+    }
+
+    /// Drops the history before `revision`. It also succeeds if somebody else has done that.
+    pub async fn compact(&self, revision: i64) -> Result<()> {
+        match self.call(COMPACT, CompactionRequest { revision }).await {
+            Err(error) if error.to_string().contains("has been compacted") => Ok(()),
+            outcome => outcome,
+        }
     }
 
     pub async fn watch(&self, start_revision: i64) -> Result<Streaming<WatchResponse>> {

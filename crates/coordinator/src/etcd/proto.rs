@@ -4,6 +4,7 @@
 use prost::Message;
 
 pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";
+pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
 pub const WATCH: &str = "/etcdserverpb.Watch/Watch";
@@ -34,6 +35,8 @@ pub struct Header {
 pub struct KeyValue {
     #[prost(bytes = "vec", tag = "1")]
     pub key: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub mod_revision: i64,
     /// 0 in the event for a deletion.
     #[prost(int64, tag = "4")]
     pub version: i64,
@@ -56,6 +59,12 @@ pub struct RangeResponse {
     pub header: Header,
     #[prost(message, repeated, tag = "2")]
     pub kvs: Vec<KeyValue>,
+}
+
+#[derive(Clone, Message)]
+pub struct CompactionRequest {
+    #[prost(int64, tag = "1")]
+    pub revision: i64,
 }
 
 /// "The key's version equals", which is what the omitted fields default to.

@@ -104,6 +104,11 @@ impl EtcdCluster {
         kill_process(Pid::from_child(&self.members[member]), signal).unwrap();
     }
 
+    pub fn has_compacted(&self, revision: u32) -> bool {
+        let read = format!(r#"{{"key": "AA==", "revision": {revision}}}"#);
+        http(0, "POST /v3/kv/range", &read).contains("has been compacted")
+    }
+
     /// Calls etcd's JSON gateway.
     pub fn call(&self, path: &str, json: &str) {
         let answer = http(0, &format!("POST /v3/{path}"), json);
