@@ -3,12 +3,14 @@
 use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
+use surefoot_game::SessionId;
 use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request};
+use surefoot_wire::ShardId;
 use tokio::runtime::{Builder, Handle};
 
 use crate::connection::{Connector, within};
 use crate::lane::{Debt, Lane, Queue, READ_LIMIT, WRITE_LIMIT};
-use crate::merge::{LaterShard, copy_shard};
+use crate::merge::{LaterShard, copy_shard, players_ahead};
 use crate::{Config, Credentials};
 
 /// A handle on the store. Its clones share one thread, which ends with the last of them.
@@ -109,6 +111,21 @@ impl Client {
         let (from, to) = (other.connector.clone(), self.connector.clone());
         self.wait_for(async move {
             copy_shard(&mut from.connect().await?, &mut to.connect().await?, cluster, later).await
+        })
+    }
+
+    /// The players of one shard of whom this store has a later row than `other`, another copy of it,
+    /// or the only one. It blocks until it has read the shard in both.
+    pub fn players_ahead_of(
+        &self,
+        other: &Client,
+        cluster: u64,
+        shard: ShardId,
+    ) -> Result<Vec<SessionId>, Error> {
+        let (ours, theirs) = (self.connector.clone(), other.connector.clone());
+        self.wait_for(async move {
+            let (mut ours, mut theirs) = (ours.connect().await?, theirs.connect().await?);
+            players_ahead(&mut ours, &mut theirs, cluster, shard).await
         })
     }
 

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use surefoot_game::SessionId;
+use surefoot_node::store::Description;
 use surefoot_store::{Client, LaterShard, later_shards};
 
 use super::say;
@@ -27,6 +29,9 @@ pub struct Merge {
     /// Override any key, such as store.url=postgres://...
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// Take a shard from a new era even if the player store has later rows of some of its players
+    #[arg(long)]
+    give_up_later_rows: bool,
     /// Do it. Without this, only list the shards
     #[arg(long)]
     yes: bool,
@@ -47,8 +52,18 @@ impl Merge {
         let theirs = theirs.context("the other copy is empty")?;
         ensure!(ours.cluster == theirs.cluster, "the two copies belong to different clusters");
 
+        let left_out = left_out_of_new_eras((&other, &theirs), (&store, &ours))?;
+        if !left_out.is_empty() {
+            say(&format!(
+                "The other copy has later rows of players {}. Their shards have begun a new era \
+                 without those, so no merge takes them: keep that copy.",
+                name(&left_out)
+            ))?;
+        }
         let later = later_shards(&ours, &theirs);
-        if later.is_empty() {
+        if later.is_empty() && !left_out.is_empty() {
+            return say("Nothing was done.");
+        } else if later.is_empty() {
             return say("The other copy has no later write of any shard. Nothing was done.");
         }
         say(&format!("The other copy has later writes of shards {}.", list(later.iter())))?;
@@ -60,6 +75,13 @@ impl Merge {
                  the player store gives up the same writes: keep a dump of it."
             ))?;
         }
+        let at_stake = left_out_of_new_eras((&store, &ours), (&other, &theirs))?;
+        ensure!(
+            at_stake.is_empty() || self.give_up_later_rows,
+            "nothing was done: the player store has later rows of players {}, which would be \
+             lost. Keep a dump of it, and add --give-up-later-rows",
+            name(&at_stake)
+        );
         ensure!(self.yes, "nothing was done: add --yes to go on");
 
         let mut overtaken = Vec::new();
@@ -82,4 +104,27 @@ impl Merge {
 
 fn list<'a>(shards: impl Iterator<Item = &'a LaterShard>) -> String {
     Vec::from_iter(shards.map(|it| it.shard.0.to_string())).join(" ")
+}
+
+/// The players who are further on in one copy, although their shards have begun a new era in the
+/// second. That era may have begun on an old copy which nobody noticed, so nobody chose to lose them.
+fn left_out_of_new_eras(
+    (copy, description): (&Client, &Description),
+    (second, in_new_eras): (&Client, &Description),
+) -> Result<Vec<SessionId>> {
+    let (later, mut players) = (later_shards(description, in_new_eras), Vec::new());
+    for it in later.iter().filter(|it| it.theirs.era > it.ours.era) {
+        players.extend(copy.players_ahead_of(second, description.cluster.id, it.shard)?);
+    }
+    players.sort();
+    Ok(players)
+}
+
+fn name(players: &[SessionId]) -> String {
+    const NAMED: usize = 100;
+    let named = Vec::from_iter(players.iter().take(NAMED).map(|it| it.0.to_string())).join(" ");
+    match players.len().saturating_sub(NAMED) {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
 }

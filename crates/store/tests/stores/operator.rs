@@ -86,6 +86,21 @@ fn the_embedded_store_takes_the_later_shards_of_another_copy() {
     );
 }
 
+#[test]
+fn the_players_whom_a_merge_would_take_back_are_found() {
+    let (database, embedded) = (Database::start(), Embedded::start());
+    let (ours, theirs) = (database.client(), embedded.client());
+    fork(&ours, &theirs);
+    let ahead = |copy: &Client, other, shard| {
+        let players = copy.players_ahead_of(other, CLUSTER, ShardId(shard)).unwrap();
+        Vec::from_iter(players.into_iter().map(|it| it.0))
+    };
+    assert_eq!(ahead(&ours, &theirs, 0), [0, 1, 3, 5_001, 9_000]);
+    assert_eq!(ahead(&theirs, &ours, 0).len(), 3_000);
+    assert_eq!([ahead(&ours, &theirs, 2), ahead(&theirs, &ours, 2)], [[u64::MAX], [1]]);
+    assert_eq!(ahead(&ours, &ours, 0), []);
+}
+
 fn readers_are_counted_by_cluster_until_they_hang_up(connect: impl Fn() -> Client) {
     let (operator, ours, theirs) = (connect(), connect(), connect());
     operator.found();
