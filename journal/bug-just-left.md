@@ -59,3 +59,7 @@ The node's test cluster ran 3,000 random histories of logins, goodbyes, commands
 Nothing panicked, and all 167 players whom a read had called offline kept their states and commands. By reading: a drain, the views, the feed and the status do not go by `online`.
 
 By a second reading, a leader has tried every replay before it serves, so `/v1/online` leaves out nobody who can play. But its 0 no longer says that the store has everybody, which [the guide](../docs/api.md) now tells. An orderly stop still counts such a player.
+
+## Is a fix left?
+
+No. While the store is away, a player who has left can be only on servers, and this bug is the loss of those that hold it. More copies would raise the number of disks that must be lost, as they would for a player who plays on, but [no place](#what-is-left) outlasts them all.

@@ -58,3 +58,9 @@ Nothing broke, by a reading for a loss that is told falsely. A login raises the 
 One case is left, and was not run: a salvaged replica that lacks a deletion still lists the player, who is then told of that shard's loss although it starts anew.
 That is no false answer. It takes an accepted loss in that shard since the player's last visit, and `ProgressLost` says just that, and that the state may not follow from that visit. [Players who lost nothing are told too](bug-offline-not-told.md#cost).
 [A slow etcd kept first logins waiting](bug-unrecorded-write.md#the-attack-on-the-fix), which is mended.
+
+## Is a fix left?
+
+None within the cluster: once the store and the replicas have both forgotten a player, it holds the same bytes as if that player had never come.
+
+One is left to try with the backend's help. A request for a token could say that the account has played, and a login that then finds no row would be told of a loss. That changes the API and the token, and has not been built.

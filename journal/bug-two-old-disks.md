@@ -1,6 +1,6 @@
 # `two-old-disks`: old copies of disks were believed together
 
-Partly mended. Disks that go back by less than about a second are still believed if no client is waiting and the API has confirmed or shown no state since. No takeover can tell that case from a plain crash.
+Partly mended. Disks that go back by less than about a second are still believed if no client is waiting and neither the API nor a view has confirmed or shown a state since. No takeover can tell that case from a plain crash.
 
 ## How it showed
 
@@ -26,8 +26,8 @@ A takeover by disks listens for 0.4 s, and the shard stalls if one proof is beyo
 
 A proof names a place in the log, and not a session's tick, and travels outside the seal. So it counts even if the disks are older than the login, and so lack the session and its key.
 
-**A change or a read waits for the floor** (`node/src/serve/floor_wait.rs`). No client holds a proof of a command, a kick, a deletion or an import that only the API has confirmed, nor of fillers that only it has shown.
-So that answer waits until the coordinator has the floor, since the store may go back with the disks. The store stands in while the coordinator is away or takes over 0.5 s, and for a feed with states. Our first version had only the store, and the simulator's seed 45 brought a deleted player back during an outage.
+**A change, a read, a feed or a view waits for the floor** (`node/src/serve/floor_wait.rs`). No client holds a proof of a command, a kick, a deletion or an import that only the API has confirmed, nor of fillers that only it has shown.
+So that answer waits until the coordinator has the floor, since the store may go back with the disks. The store stands in while the coordinator is away or takes over 0.5 s. Our first version had only the store, and the simulator's seed 45 brought a deleted player back during an outage.
 A new era fails the reads that still wait. Seed 3138 had answered three in an era that their player's client had left, which the checker could not judge.
 
 **A witness who comes after the takeover** cannot undo it, since the new history has been confirmed too. The first entry of its epoch says which part of the log it skipped, and snapshots keep that until the era ends. A proof in that part has any replica log an error and propose a new era.
@@ -41,7 +41,7 @@ For the last second: `disks_that_go_back_by_less_than_a_second_roll_nobody_back`
 
 In the node's `witnesses`, for proofs: `disks_that_go_back_by_less_than_a_second_are_noticed_without_two_witnesses`, which was expected to fail, `a_player_whose_login_the_old_disks_lack_stalls_them` and `a_witness_who_reaches_only_the_oldest_disk_stalls_the_others_too`.
 For the rest: `old_disks_that_lack_a_confirmed_change_stall_the_shard_without_any_witness`, the same with the store away, and `a_witness_who_comes_after_the_takeover_has_every_player_told_of_the_loss`.
-For reads: `old_disks_that_lack_what_the_api_has_shown_…` and `…_has_said_stall_the_shard_though_the_store_went_back_too`. For late witnesses: `…_although_it_reaches_only_a_follower` and `…_although_the_servers_have_restarted_since`. Each failed first.
+For reads: `old_disks_that_lack_what_the_api_has_shown_…` and `…_has_said_stall_the_shard_though_the_store_went_back_too`. For frames: `old_disks_that_lack_what_a_view_or_a_feed_has_shown_stall_the_shard`. For late witnesses: `…_although_it_reaches_only_a_follower` and `…_although_the_servers_have_restarted_since`. Each failed first.
 The test of a client that is too late or alone now has clients of version 4, since a newer one stalls the shard alone. Its assertions are as they were.
 
 The simulator's fault `old-disks` puts two or all disks back. Without proofs at the takeover, 15 of its first 20 seeds failed.
@@ -66,15 +66,24 @@ Proofs need client protocol 5 and peer protocol 14, and a connection's record in
 The instructions are from one run each of `input_cost` under callgrind, in the profile `dev`, so they are higher than those of `cargo xtask cost`.
 
 With `saved = "disk"`, the API answers a change or a read after one more write to the store and one to the coordinator, and two rounds of timers, which are 20 ms. Answers that come together share them.
-A server's writes to the coordinator are 10 ms apart for each member, and 200 ms at most, so an answer may wait for as long. A feed with states makes each shard that it shows write to the store for each frame, and so has 50 frames a second at most.
+A server's writes to the coordinator are 10 ms apart for each member, and 200 ms at most, so an answer may wait for as long.
 The log has a new kind of entry, and a snapshot a new list: peer protocol 15.
+
+A view or a feed gets one frame for each of its server's records, so as few as five a second, and keeps the API's answers waiting for the whole gap. A frame waits 450 ms for a shard, not 250.
+While the coordinator is away, each frame makes each shard write to the store. If both go silent together, frames lack players until that is known, which takes about 4 s.
+These are one run each of `views` on a busy machine, with 400 players, four servers and etcd. No position was wrong.
+
+| A position's age when another player gets it, ms | Before: median | p99 | After: median | p99 |
+| --- | --- | --- | --- | --- |
+| 32 shards | 39 | 67 | 65 | 136 |
+| 256 shards | 43 | 72 | 148 | 231 |
 
 With real processes and one player, every disk was put back by three ticks or so. The shard stalled in 4 runs of 4, and `accept-loss` told the player.
 `fleet-blackout` passed with `--saved disk`. `store-kill` missed T1 and T2 once on a busy machine (95.2% on time, a silence of 351 ms), which was not traced. A second run passed with 99.8%, and one of the build before proofs with 99.996%.
 
 ## What is left
 
-If no client with a proof is waiting, the shard goes on from the copies, and uses their ticks again. The moves since the last floor are lost, though a view or a feed of positions may have drawn them.
+If no client with a proof is waiting, the shard goes on from the copies, and uses their ticks again. The moves since the last floor are lost. Only their own clients were shown them.
 Nobody is told unless a client returns its proof later, to any replica.
 A client that waits but reaches no replica counts as absent. Older clients count only if they are most of those who wait, so as many cheats can outvote them.
 
@@ -85,12 +94,12 @@ What differs is only what the clients hold. If none speaks, the servers see the 
 | Option | Why not |
 | --- | --- |
 | Each reply waits for its floor | Every shard would write to the store or to etcd a hundred times a second, inside the 20 ms. And play is promised to go on without either |
-| Views and positions wait for the floor, as reads do | They only draw players, and confirm nothing to anybody. The moves that they have not drawn would be lost all the same |
 | Wait for every client that the disks name | A player who has quit never comes, and a crash of everything is promised to resume by itself |
 | Start a new era after every takeover from disks | Players would be told of a loss after each crash that lost nothing |
 
-A change or a read is in the same position if the coordinator is away when it is answered, and the store is away too, or goes back with the disks.
+A change, a read or a frame is in the same position if the coordinator is away when it is answered, and the store is away too, or goes back with the disks.
 We tried refusing changes while both are away. The simulator's seed 768 then broke S11: its leader had lost the coordinator for good, and a store's outage may not keep a command out.
+To refuse only reads and frames would blind every player whenever both are away, although play is promised to go on without either, and would save no move.
 
 `known_issues::disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness` is expected to fail, and so is `two_cheats_who_withhold_their_proofs_cannot_outvote_two_older_clients`.
 
@@ -143,3 +152,10 @@ Imports, relays and a rotation of secrets were not tried with real processes.
 
 Any steady reader of the API made the floors [fill etcd](bug-unrecorded-write.md#the-attack-on-the-fix), which is mended. Six readers then had their answers in 47 ms at the median.
 `a_read_that_waits_for_the_floor_does_not_outlast_its_era` fails without its fix. Records of floors in the older form still count. Old disks and late proofs were only read again, and not tried with real processes.
+
+## Is a fix left?
+
+**None for the last second's moves** when no client shows its proof: [the two histories](#what-is-left) leave the same bytes, and each way of telling them apart breaks another promise.
+
+**One is left to try for an outage of the coordinator,** in which the store is away or goes back too. A leader could send its floors to the servers that do not hold the shard, as it does [its writes](bug-unrecorded-write.md#fix), and they could have them recorded later.
+That needs a new peer protocol, and has not been built. It would not help if every server's disk goes back.

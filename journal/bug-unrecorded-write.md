@@ -1,6 +1,6 @@
 # `unrecorded-write`: an old copy of the store is believed if nobody remembers what it lacks
 
-Partly mended. A write counts only once the coordinator has recorded it, or in an outage, once every other server has been sent it. Its loss still goes unnoticed if the coordinator is away and no server that heard of it keeps running. No cure for that keeps the other promises.
+Partly mended. A write counts only once the coordinator has recorded it, or in an outage, once every other server has been sent it. Its loss still goes unnoticed if the coordinator is away and every server that heard of it is lost with its disk. No cure for that keeps the other promises.
 
 ## How it shows
 
@@ -17,17 +17,23 @@ A write whose serial is lost before that is one that the cluster never relied on
 
 If the coordinator is away, or has taken over 0.4 s, the leader sends the serial to every other server and goes on. It repeats that four times a second until the coordinator has caught up.
 A server that has heard it asks the store for it if it comes to lead the shard, and has it recorded once the shard's leader is down.
+It also saves what it has heard to a file, four times a second, and has that recorded when it next starts (`server/src/serve/heard.rs`).
+
+**A request that changes nothing lifts nobody.** A repeated command or deletion, or the release of a player who is not in quarantine, used to bring the player into memory, and so into the new era. There it outranked its row in the latest copy. Each is now answered from the row.
+
+**A merge looks for what a new era left out.** It took a shard whole from the copy with the later era, and said of the other that it had no later write. It now reads such a shard in both, names the players who are further on in the earlier era, and overwrites none of them without `--give-up-later-rows`.
 
 ## Cost
 
 - Peer protocol 15.
 - A first login, and a read that waits for a write, take one write to the coordinator longer. As an outage of it begins, one write of each shard waits for up to 0.4 s.
 - While players come and go, a server writes to the coordinator more than once a second. Its records are 10 ms apart for each member, or more if they are large, and 200 ms at most: so up to 100 a second in all up to 20 servers, and 5 a second for each server beyond. A write may wait for as long.
-- In an outage, a worker with such writes sends each other server 4 to 20 datagrams a second.
+- In an outage, a worker with such writes sends each other server 4 to 20 datagrams a second, and each server syncs a small file up to four times a second.
+- A merge across eras reads those shards in both copies.
 
 ## What is left
 
-The coordinator is away, and every server that was sent the serial has ended or missed it by the time that it is back. The simplest case is the loss of every server, for which no cure keeps the other promises.
+The coordinator is away, and every server that was sent the serial has missed it, or has ended within 250 ms, or has lost its disk, or starts only after the loss is accepted. The simplest case is the loss of every server, for which no cure keeps the other promises.
 
 Take any design, and cut it off from the coordinator at some moment, when the store holds D. Either it goes on writing to the store, or it does not.
 
@@ -44,15 +50,21 @@ The new servers therefore do the same in both. If they serve D, the first histor
 [`accept-loss` resumes the shard](../docs/operations.md#stalls): a sound store, which has lost nothing, is refused until an operator gives up writes that never existed.
 A note in the coordinator that a shard *may* write does not help. It has to be there before the cut, so it is there in both histories, and refuses every store after every such crash.
 
-**The latest copy comes too late for a player who has gone on from the old one,** by a login, a command, a kick or the like. It is then in the new era, and replaces its row if the latest copy is put back while it is in memory.
+**The latest copy comes too late for a player who has gone on from the old one,** by a login, a new command, a kick or the like. It is then in the new era, and replaces its row if the latest copy is put back while it is in memory.
 Until then the servers cannot act otherwise than on a sound store, as above. Afterwards there are two histories, each with confirmed progress that the other lacks, and no rule joins two states of a game. So one is lost, whichever is kept.
-We keep the one that was shown last, and the other's commands are `lost`. A repeated command counts as going on, too.
+We keep the one that was shown last, and the other's commands are `lost`.
+
+To keep the later copy's row instead would only change the loser, from the last writes before the crash to all that has been confirmed since. Nor can a leader set that row aside, or tell of this conflict in particular.
+It sees a player of one era and a row of the era before, just as for everybody who has logged in and is not yet written. To tell them apart, each session and row would have to name the version that it was lifted from.
+The row is not replaced unasked, though. The latest copy lacks the new era's first write, so it is `behind`, and only `accept-store-loss` lets the shard write to it. That says that rows will be replaced, and to keep a dump, and the player is told of a loss.
 
 Only a party outside the cluster can know. A backend's receipts do, and [it can ask about them](../docs/api.md#commands).
 
 ## Tests
 
 The node's `unrecorded` has five, each of which failed first: for a read and a first login with the coordinator up, and for other servers with it away, with it silent, and after their own restart.
+`salvage::nor_does_one_for_whom_a_request_changed_nothing` failed first, and the end-to-end `store::a_write_in_an_outage_of_the_coordinator_is_remembered_though_every_server_has_crashed` fails without the file.
+`store::a_merge_names_the_later_rows_that_a_new_era_left_out_and_overwrites_none_unasked` covers the merge.
 
 The node's `known_issues::a_lost_write_is_noticed_though_neither_a_replica_nor_the_coordinator_remembers_it` is expected to fail.
 So is `a_player_who_goes_on_from_an_unnoticed_old_copy_loses_nothing_when_the_latest_is_put_back`.
@@ -74,7 +86,14 @@ It had caused two bugs, and both are mended. The figures are from three servers,
 That reaches etcd's limit of 2 GB in under two hours. Now a server writes to 16 keys in turn, in a shorter form, so a record holds little but news. One that answers wait for has only their floors, and a large one is followed by a longer gap.
 The same runs gave 31 and 19 KB a second. The coordinator's `growth::records_that_are_waited_for_do_not_fill_etcd` holds the worst case of 256 shards to 0.5 GB for each kind. The old form has no gap to give that test, so only the runs above showed the failure.
 
-The keys are `writes/ID/N` and `floors/ID/N`, and the old ones are still read. When all shards have news at once, a first login or an answer may wait 200 ms for its record. That gap is the longest, so with more than 256 shards, or with over 50 servers, the history still grows: [the guide](../docs/etcd.md) says to shorten the retention.
+The keys are `writes/ID/N` and `floors/ID/N`, and the old ones are still read. When all shards have news at once, a first login or an answer may wait 200 ms for its record.
+
+**They still filled it with over 256 shards or 50 servers,** since that gap is the longest. A longer one would make a sound etcd count as slow in a large cluster, and so bring this bug back there.
+So the servers count the bytes that they watch go by, and have etcd compact all but the last 32 to 64 MB (`coordinator/src/etcd/compaction.rs`). That holds for any size. The cost is a shorter history for etcd's other users.
+`growth::the_history_in_etcd_stays_small_however_much_is_written` failed first, on a real etcd.
+
+If etcd refuses to compact, the gap has no longest value, and all members together write 100 KB a second at most. With over 40 servers, writes then count as if etcd were slow, and views may miss frames.
+etcd 3.4.23 has no such refusal to provoke, so only unit tests cover the retries and the gaps.
 
 **A slow etcd broke T5.** A first login waits for two writes, and each waited for up to 1 s. With 460 ms on the way to etcd, 98.5% of 400 first logins were in within 2 s, and the slowest took 2.6 s. With 750 ms it took 3.0 s.
 A write now waits 0.4 s, after which the slowest took 0.94 s, at five delays from 100 to 750 ms. The cost is that an etcd which is slower than that counts as away. The node's `unrecorded::a_slow_coordinator_keeps_no_newcomer_waiting_for_two_seconds` failed first.
@@ -94,3 +113,10 @@ A further attack on those two mends, with real processes, broke neither. Five se
 With etcd stuttering during a storm of 300 more logins, the slowest took 1.03 s.
 
 The generator's tests have a stand-in for the coordinator that recorded no write, so each first login there waited 0.4 s, and `a_flood_sends_at_its_rate` failed. It now records them, and the test is as it was.
+
+## Is a fix left?
+
+**None for the old copy that is believed,** once etcd was away and every disk that heard is lost: [the two histories](#what-is-left) leave the same bytes.
+Two windows could still be narrowed, at the price of waiting: a write could wait until other servers have synced its serial, and `accept-loss` until every member has started.
+
+**None for the player who goes on from it** that loses nothing, since two confirmed histories cannot be joined. One step is left to try, and needs new formats for rows and snapshots: to record what a player was lifted from, so that a leader could name the conflict and set the other row aside.

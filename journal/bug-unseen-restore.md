@@ -65,3 +65,7 @@ The README said that only failovers of which the store never heard can be undone
 The simulator still catches the three bugs that are planted in the quorum, two of them at new seeds. `one-disk-is-proof` escaped 3,000 seeds from its old one, with the new conditions and without.
 That hunt met a seed which fails with no bug planted: 5773, with `--story beyond --faults crash,isolate,bounce --servers 3`, says that a command "was falsely promised for tick 187".
 The accepted loss there resumed from steps that no client was shown, as a deposed leader's would be, and the new era lists the command at that tick. It was no false alarm: see [`salvaged-receipts`](bug-salvaged-receipts.md).
+
+## Is a fix left?
+
+No. In [each case that is left](#what-is-left), the servers read the same bytes as after a single crash or a pause, from which they are promised to resume without an operator. To refuse the one would stall the other.
