@@ -98,7 +98,7 @@ fn the_players_whom_a_merge_would_take_back_are_found() {
     assert_eq!(ahead(&ours, &theirs, 0), [0, 1, 3, 5_001, 9_000]);
     assert_eq!(ahead(&theirs, &ours, 0).len(), 3_000);
     assert_eq!([ahead(&ours, &theirs, 2), ahead(&theirs, &ours, 2)], [[u64::MAX], [1]]);
-    assert_eq!(ahead(&ours, &ours, 0), []);
+    assert!(ahead(&ours, &ours, 0).is_empty());
 }
 
 fn readers_are_counted_by_cluster_until_they_hang_up(connect: impl Fn() -> Client) {
