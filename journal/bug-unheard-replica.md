@@ -25,6 +25,7 @@ Every doubt still gives 4:
 
 In the node's `stopping`, `a_replica_that_hears_no_leader_leaves_nobody_behind_whom_the_store_has` and `a_leader_that_was_deposed_unknown_to_it_leaves_nobody_behind_whom_the_store_has`.
 Three more guard against a false 0: with a row that is older or of another era, a store that is away or lacks a write, and an earlier save of a dead leader's players.
+With real processes, `stop-all` 14000 broke no promise in one run. Its timing varies, so that run may not have met the case.
 
 ## Cost
 
