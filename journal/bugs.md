@@ -16,6 +16,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`large-batch`](bug-large-batch.md) | Mended |
 | [`release-takes-others`](bug-release-takes-others.md) | Mended |
 | [`etcd-lost`](bug-etcd-lost.md) | Mended |
+| [`rescue-on-old-store`](bug-rescue-on-old-store.md) | Mended |
 | [`stop-gives-up`](bug-stop-gives-up.md) | Mended |
 | [`saved-log`](bug-saved-log.md) | Mended |
 | [`suspended-together`](bug-suspended-together.md) | Mended |

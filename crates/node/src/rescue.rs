@@ -19,7 +19,7 @@ use crate::state::log::Position;
 use crate::state::session::{Session, note_rescued_version, read_rescued_version};
 use crate::state::session_table::SessionTable;
 use crate::state::snapshot::Snapshot;
-use crate::store::Row;
+use crate::store::{Row, Serial};
 
 /// The best replica of each shard, among those that it has been given.
 pub struct Rescue<G: Game>(BTreeMap<ShardId, (Position, SessionTable<G>)>);
@@ -32,6 +32,8 @@ pub struct Rescued {
     pub rows: Vec<Row>,
     /// Those whose last steps this build does not replay, as they were before those steps.
     pub rewound: Vec<Row>,
+    /// The last write that any of the disks saw the store confirm.
+    pub stored: Serial,
 }
 
 impl<G: Game> Default for Rescue<G> {
@@ -53,9 +55,12 @@ impl<G: Game> Rescue<G> {
             sessions.apply(&entry)?;
         }
         position.offset = position.offset + held.log.len();
+        let known = self.0.get(&held.shard).map(|(_, best)| best.stored);
+        let stored = sessions.stored.max(known.unwrap_or_default());
         if self.0.get(&held.shard).is_none_or(|(best, _)| *best < position) {
             self.0.insert(held.shard, (position, sessions));
         }
+        self.0.entry(held.shard).and_modify(|(_, best)| best.stored = stored);
         Ok(())
     }
 
@@ -63,7 +68,8 @@ impl<G: Game> Rescue<G> {
     pub fn finish(self, game: &G, cluster: &Cluster) -> Vec<Rescued> {
         let guard = Guard::new(size_of::<G::Input>());
         let rescue = |(shard, (_, mut sessions)): (ShardId, (Position, SessionTable<G>))| {
-            let mut rescued = Rescued { shard, rows: Vec::new(), rewound: Vec::new() };
+            let mut rescued =
+                Rescued { shard, rows: Vec::new(), rewound: Vec::new(), stored: sessions.stored };
             for (slot, id) in Vec::from_iter(sessions.iter().map(|(slot, it)| (slot, it.id))) {
                 let incident = sessions.quarantine.incidents.get(&id);
                 let is_quarantined = incident.is_some();

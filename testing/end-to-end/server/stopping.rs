@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use surefoot_game::SessionId;
+use surefoot_node::status::StoreHealth;
 
 use crate::api::teleport;
 use crate::player::Player;
 use crate::rig::{Rig, run, surefoot};
-use crate::store::{VOUCHED, adopt};
+use crate::store::{
+    VOUCHED, adopt, copy_dir, pending_commands, swap_store, wait_for_health, with_an_old_copy,
+};
 use crate::wait_until;
 
 const SAVED: &str = "all of its players are in the player store, or";
@@ -87,9 +90,7 @@ fn the_disk_of_a_retired_server_is_not_asked_for() {
     }
     stop(&mut rig, &[0, 1, 2]);
 
-    fs::remove_dir_all(rig.file("coordinator")).unwrap();
-    let disks = ["old-0", "old-1", "old-2"];
-    (0..3).for_each(|it| fs::rename(&rig.configs[it].data, rig.file(disks[it])).unwrap());
+    let disks = lose_the_coordinator(&rig);
     adopt(&rig, 0, VOUCHED).unwrap();
     assert!(save_disks(&rig, &disks[..2]).unwrap_err().contains("servers 2 are missing"));
     save_disks(&rig, &disks).unwrap();
@@ -112,9 +113,7 @@ fn players_who_are_only_on_the_disks_reach_a_new_cluster_when_the_coordinator_is
     assert!((0..2).all(|it| rig.log(it).contains(UNSAVED) && rig.log(it).contains("save-disks")));
     let seen = Vec::from_iter(players.into_iter().map(|player| player.seen().tick));
 
-    fs::remove_dir_all(rig.file("coordinator")).unwrap();
-    let disks = ["old-0", "old-1", "old-2"];
-    (0..3).for_each(|it| fs::rename(&rig.configs[it].data, rig.file(disks[it])).unwrap());
+    let disks = lose_the_coordinator(&rig);
     rig.start_store();
     let too_soon = || save_disks(&rig, &disks).unwrap_err().contains("adopt-store` first");
     wait_until("the store is back, and still the old cluster's", too_soon);
@@ -132,6 +131,77 @@ fn players_who_are_only_on_the_disks_reach_a_new_cluster_when_the_coordinator_is
     assert!(found.iter().zip(seen).all(|(player, seen)| player.tick.era() > seen.era()));
     Player::playing(&rig.admin(0), sessions[0]);
     assert!(save_disks(&rig, &disks).unwrap_err().contains("has served from this store"));
+}
+
+/// Moves the disks of three stopped servers aside, and loses the coordinator's data.
+fn lose_the_coordinator(rig: &Rig) -> [&'static str; 3] {
+    fs::remove_dir_all(rig.file("coordinator")).unwrap();
+    let disks = ["old-0", "old-1", "old-2"];
+    (0..3).for_each(|it| fs::rename(&rig.configs[it].data, rig.file(disks[it])).unwrap());
+    disks
+}
+
+fn put_back(rig: &mut Rig, copy: &str) {
+    swap_store(rig, |rig| copy_dir(rig, copy, "store"));
+    let is_away = |it: String| it.contains("cannot use the store");
+    wait_until("the store answers", || !save_disks(rig, &["store"]).is_err_and(is_away));
+}
+
+#[test]
+fn disks_that_know_the_store_to_be_an_old_copy_say_so_before_and_after_it_is_adopted() {
+    let mut rig = Rig::started(3);
+    with_an_old_copy(&mut rig);
+    rig.stop_all();
+    let disks = lose_the_coordinator(&rig);
+    swap_store(&mut rig, |rig| copy_dir(rig, "store", "latest"));
+    put_back(&mut rig, "old");
+    assert!(save_disks(&rig, &disks).unwrap_err().contains("give it to `merge-store`"));
+    adopt(&rig, 0, VOUCHED).unwrap();
+    assert!(save_disks(&rig, &disks).unwrap_err().contains("is an old copy"));
+    save_disks_with(&rig, &disks, &["--accept-store-loss"]).unwrap();
+
+    put_back(&mut rig, "latest");
+    fs::remove_dir_all(rig.file("coordinator")).unwrap();
+    adopt(&rig, 0, VOUCHED).unwrap();
+    save_disks(&rig, &disks).unwrap();
+    rig.start_all();
+    assert_eq!(pending_commands(&rig, SessionId(0)), 2);
+}
+
+/// Has `save-disks` write a crowd twice, and the store lose that. Returns the disks.
+fn lose_what_was_saved_from_disks(rig: &mut Rig) -> [&'static str; 3] {
+    let (sessions, _players) = crowd(rig);
+    rig.kill_store();
+    let admin = rig.admin(0);
+    sessions.iter().for_each(|it| _ = admin.send_command(*it, &teleport("a", 1_000.0)).unwrap());
+    stop(rig, &[0, 1, 2]);
+    let disks = lose_the_coordinator(rig);
+    rig.start_store();
+    wait_until("the store is adopted", || adopt(rig, 0, VOUCHED).is_ok());
+    swap_store(rig, |rig| copy_dir(rig, "store", "adopted"));
+    put_back(rig, "adopted");
+    (0..2).for_each(|_| _ = save_disks(rig, &disks).unwrap());
+    put_back(rig, "adopted");
+    disks
+}
+
+#[test]
+fn a_store_that_loses_what_was_saved_from_disks_is_not_believed() {
+    let mut rig = Rig::started(3);
+    lose_what_was_saved_from_disks(&mut rig);
+    (0..3).for_each(|server| rig.start(server));
+    wait_for_health(&rig, StoreHealth::Behind);
+}
+
+#[test]
+fn disks_can_be_saved_again_to_a_store_that_has_lost_them() {
+    let mut rig = Rig::started(3);
+    let disks = lose_what_was_saved_from_disks(&mut rig);
+    save_disks(&rig, &disks).unwrap();
+    rig.start_all();
+    let players = rig.admin(0).players(&Vec::from_iter((0..12).map(SessionId))).unwrap();
+    let logs = players.into_iter().flat_map(|it| it.commands);
+    assert_eq!(logs.map(|log| log.applied.len() + log.pending.len()).sum::<usize>(), 12);
 }
 
 #[test]

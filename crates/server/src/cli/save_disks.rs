@@ -6,6 +6,9 @@
 //!
 //! It wants every disk in one run. A deposed leader's disk can have higher versions, never committed,
 //! than its successor's, and the store would not let a second run replace those.
+//!
+//! The disks remember the store's last writes, so it notices an old copy of the store. Its own
+//! writes go into the new coordinator, so that the new cluster notices if the store loses them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -13,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
+use surefoot_coordinator::Coordinator;
 use surefoot_game::{Era, Loaded};
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::rescue::{Rescue, Rescued, lift};
@@ -36,7 +40,7 @@ pub struct SaveDisks {
     /// The `data` directories of all the old servers, or copies of them. They are only read
     #[arg(required = true, value_name = "DIR")]
     disks: Vec<PathBuf>,
-    /// The TOML file of any server, which names the store and the world
+    /// The TOML file of any server, which names the store, the new coordinator and the world
     #[arg(long, short, env = "SUREFOOT_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// The file of secrets, unless the configuration names it
@@ -51,6 +55,9 @@ pub struct SaveDisks {
     /// Go on without some of the old servers' disks. A later run with those may not undo this one
     #[arg(long)]
     others_are_lost: bool,
+    /// Go on although the store lacks writes that it confirmed to the old servers
+    #[arg(long)]
+    accept_store_loss: bool,
 }
 
 impl SaveDisks {
@@ -67,13 +74,36 @@ impl SaveDisks {
 
         let (rescue, old, given) = read_disks::<G>(&self.disks, &found.cluster)?;
         let shards = rescue.finish(&game.shared(), &old);
+        if old.id == found.cluster.id {
+            let remedy = "If a later copy exists, give it to `merge-store` before `adopt-store`";
+            check_latest(&shards, &found.serials, remedy)?;
+            bail!(
+                "the store has every write that these disks know of, but still belongs to their \
+                 cluster. Start that again, or if its coordinator's data is lost, run \
+                 `surefoot adopt-store` first"
+            );
+        }
         check_fit(&shards, &found)?;
+        let password = secrets.etcd_password.as_deref();
+        let coordinator = Coordinator::connect(&config.coordinator, password)?;
+        ensure!(
+            coordinator.read(|map| map.cluster.as_ref().map(|it| it.id)) == Some(found.cluster.id),
+            "nothing was done: give this the `coordinator` that `adopt-store` was given"
+        );
+        if !self.accept_store_loss
+            && let Some(adopted) = coordinator.adopted_serials(old.id)?
+        {
+            let remedy = "If a later copy exists, dump this one, restore that, and begin again with \
+                `adopt-store` and an empty coordinator. Otherwise add --accept-store-loss";
+            check_latest(&shards, &adopted, remedy)?;
+        }
         let missing = usize::from(old.shards) - shards.len();
         if !self.others_are_lost {
             check_complete(&self.disks, old.id, &given, missing)?;
         }
         let (port, mut written, mut left_out) = (store.port(), 0, Vec::new());
-        for Rescued { shard, mut rows, rewound } in shards {
+        let (recorded, mut writes) = (coordinator.read(|map| map.last_writes.clone()), Vec::new());
+        for Rescued { shard, mut rows, rewound, .. } in shards {
             match self.accept_loss {
                 true => rows.extend(rewound),
                 false => left_out.extend(rewound.iter().map(|row| row.session.0.to_string())),
@@ -95,7 +125,18 @@ impl SaveDisks {
                 }
                 ask(&port, (found.cluster.id, shard), &mut serial, &[Op::Write(later)])?;
             }
+            // The store has lost an earlier run's writes, which this one has now made up for.
+            if let Some(&earlier) = recorded.get(&shard).filter(|it| serial < **it) {
+                ensure!(earlier.epoch == Epoch(0), TOO_LATE);
+                let (cluster, after, op) = (found.cluster.id, serial, Op::Write(Vec::new()));
+                port.submit(Request { cluster, shard, serial: earlier, after, op });
+                port.wait().outcome.map_err(refused)?;
+            }
+            writes.push((shard, serial));
         }
+        coordinator
+            .record_rescue(writes)
+            .context("the coordinator lacks the writes: run this again")?;
         say(&format!(
             "The store has the {written} players of these disks, or later states of them."
         ))?;
@@ -114,7 +155,7 @@ impl SaveDisks {
     }
 }
 
-/// Also returns the cluster that wrote them, of which `new` is the heir, and whose they are.
+/// Also returns the cluster that wrote them, which is `new` or left it its store, and whose they are.
 fn read_disks<G: Served>(
     disks: &[PathBuf],
     new: &Cluster,
@@ -123,11 +164,6 @@ fn read_disks<G: Served>(
     for dir in disks.iter().map(|data| workers_of(data)).collect::<Result<Vec<_>>>()?.concat() {
         let (name, (identity, held)) = (dir.display(), surefoot_disk::read(&dir)?);
         let id = cluster_id(&identity).with_context(|| format!("{name} is no server's disk"))?;
-        ensure!(
-            id != new.id,
-            "the store still belongs to the cluster of {name}. Start that again, or if its \
-             coordinator's data is lost, run `surefoot adopt-store` first"
-        );
         let old = old.get_or_insert_with(|| Cluster { id, ..new.clone() });
         ensure!(
             identity.ends_with(&of_cluster(old)),
@@ -179,9 +215,22 @@ fn workers_of(data: &Path) -> Result<Vec<PathBuf>> {
     Ok(found)
 }
 
+/// Fails if a store whose shards had these `serials` lacked a write that it had confirmed.
+fn check_latest(shards: &[Rescued], serials: &[Serial], remedy: &str) -> Result<()> {
+    let is_behind = |it: &&Rescued| serials.get(usize::from(it.shard.0)) < Some(&it.stored);
+    let behind = Vec::from_iter(shards.iter().filter(is_behind).map(|it| it.shard.0.to_string()));
+    ensure!(
+        behind.is_empty(),
+        "nothing was done: the player store is an old copy, and offline players of shards {} would \
+         go back. {remedy}",
+        behind.join(" ")
+    );
+    Ok(())
+}
+
 /// Fails unless every row belongs in this store, where nobody can have read its player yet.
 fn check_fit(shards: &[Rescued], store: &Description) -> Result<()> {
-    for Rescued { shard, rows, rewound } in shards {
+    for Rescued { shard, rows, rewound, .. } in shards {
         let rows = || rows.iter().chain(rewound);
         let is_here = rows().all(|row| store.cluster.shard_of(row.session) == *shard);
         let serial = store.serials.get(usize::from(shard.0)).filter(|_| is_here);
@@ -222,8 +271,14 @@ fn ask(
             Err(Failure::Unavailable) if Instant::now() < deadline => {
                 std::thread::sleep(Duration::from_millis(100));
             }
-            Err(Failure::Superseded) => bail!(TOO_LATE),
-            Err(why) => bail!("the player store refused a request ({why:?}): run this again"),
+            Err(why) => return Err(refused(why)),
         }
+    }
+}
+
+fn refused(why: Failure) -> anyhow::Error {
+    match why {
+        Failure::Superseded => anyhow!(TOO_LATE),
+        _ => anyhow!("the player store refused a request ({why:?}): run this again"),
     }
 }

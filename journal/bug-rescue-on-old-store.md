@@ -1,0 +1,34 @@
+# An old copy of the store was believed around `save-disks`
+
+Mended. `save-disks` refuses a store that its disks know to be an old copy, and records its own writes in the new coordinator.
+
+## How it showed
+
+[An attack from outside](../reports/fresh-attack.md) followed the guide for the loss of etcd, in two ways. Each time every command exited with 0, and the new cluster said `ready`.
+
+- The store was a copy from before the last visit of 12 players, who went back. The old disks remembered the writes that it lacked.
+- The store went back to just before `save-disks`, as in a failover to a standby that is not synchronous. All 24 players lost 240 steps and a confirmed command.
+
+## Cause
+
+`save-disks` ignored the last write that each replica remembers, and `adopt-store` had overwritten the serials to compare it with. Its own writes were remembered by nobody.
+
+## Fix
+
+`adopt-store` keeps the old serials in the new coordinator, as `adopted/CLUSTER`. `save-disks` compares the disks with those, or before the adoption with the store itself, when a merge is still possible.
+`--accept-store-loss` goes on all the same.
+
+It records its writes as `writes/disks` before it reports success, so the first leaders find a store that lacks them `behind`. A second run makes up for a lost first one.
+
+## Tests
+
+Two tests in `testing/end-to-end/server/stopping.rs` failed before: `disks_that_know_the_store_to_be_an_old_copy_say_so_before_and_after_it_is_adopted`, which also follows the way back,
+and `a_store_that_loses_what_was_saved_from_disks_is_not_believed`. A third saves the disks again.
+
+## Cost
+
+`save-disks` now needs the new coordinator to be up.
+
+## What is left
+
+With etcd and every disk gone, nothing remembers the store's last writes, and an old copy cannot be told from the latest.
