@@ -2,15 +2,20 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use surefoot_coordinator::Coordinator;
 use surefoot_game::SessionId;
 use surefoot_node::store::Description;
 use surefoot_store::{Client, LaterShard, later_shards};
 
 use super::say;
 use crate::config::StoreConfig;
+use crate::founding::forgotten_epoch;
 use crate::{Config, Secrets};
+
+const UNVOUCHED: &str = "nothing was done: the coordinator cannot vouch for the other copy. If no \
+    clone of this cluster has written to that, add --same-history";
 
 #[derive(Args)]
 pub struct Merge {
@@ -32,6 +37,9 @@ pub struct Merge {
     /// Take a shard from a new era even if the player store has later rows of some of its players
     #[arg(long)]
     give_up_later_rows: bool,
+    /// Your word that no clone of this cluster has written to the other copy, so the coordinator is not asked
+    #[arg(long)]
+    same_history: bool,
     /// Do it. Without this, only list the shards
     #[arg(long)]
     yes: bool,
@@ -60,8 +68,23 @@ impl Merge {
                 name(&left_out)
             ))?;
         }
-        let later = later_shards(&ours, &theirs);
-        if later.is_empty() && !left_out.is_empty() {
+        let (mut later, mut doubted) = (later_shards(&ours, &theirs), Vec::new());
+        if !self.same_history && !later.is_empty() {
+            let password = secrets.etcd_password.as_deref();
+            let coordinator = Coordinator::connect(&config.coordinator, password);
+            let coordinator = coordinator.context(UNVOUCHED)?;
+            doubted = unasked_for(&coordinator, &store, (&other, &theirs), &later)?;
+            later.retain(|it| !doubted.contains(it));
+        }
+        if !doubted.is_empty() {
+            say(&format!(
+                "Shards {} are NOT taken. The other copy has other rows of them, but this cluster \
+                 knows of no write that they lack. Those were never confirmed, or have been \
+                 forgotten, or are a clone's. If no clone has used that copy, add --same-history.",
+                list(doubted.iter())
+            ))?;
+        }
+        if later.is_empty() && !(left_out.is_empty() && doubted.is_empty()) {
             return say("Nothing was done.");
         } else if later.is_empty() {
             return say("The other copy has no later write of any shard. Nothing was done.");
@@ -100,6 +123,31 @@ impl Merge {
         );
         say(&format!("{} shards were taken. See `surefoot status`.", later.len()))
     }
+}
+
+/// Those of `later` that would change although the cluster misses no write of theirs. A clone of
+/// the cluster counts its serials on from the same ones, so its store can pass for a later copy.
+fn unasked_for(
+    coordinator: &Coordinator,
+    store: &Client,
+    (other, theirs): (&Client, &Description),
+    later: &[LaterShard],
+) -> Result<Vec<LaterShard>> {
+    let cluster = theirs.cluster.id;
+    let is_ours = coordinator.read(|map| map.cluster.as_ref().is_some_and(|it| it.id == cluster));
+    ensure!(is_ours, UNVOUCHED);
+    if let Some(shard) = forgotten_epoch(coordinator, theirs) {
+        bail!("{UNVOUCHED}. A leader of shard {} that it never named has written there", shard.0);
+    }
+    let (recorded, mut doubted) = (coordinator.read(|map| map.last_writes.clone()), Vec::new());
+    for &it in later.iter().filter(|it| recorded.get(&it.shard) <= Some(&it.ours)) {
+        if !other.players_ahead_of(store, cluster, it.shard)?.is_empty()
+            || !store.players_ahead_of(other, cluster, it.shard)?.is_empty()
+        {
+            doubted.push(it);
+        }
+    }
+    Ok(doubted)
 }
 
 fn list<'a>(shards: impl Iterator<Item = &'a LaterShard>) -> String {

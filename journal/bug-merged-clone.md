@@ -1,0 +1,29 @@
+# A merge from a clone's store replaced a healthy store
+
+Mended. `merge-store` changes only shards of which the coordinator knows a missing write, and refuses a copy that an unknown leader has written to.
+
+## How it showed
+
+In [an attack from outside](../reports/fresh-attack.md), a stopped cluster was cloned with its etcd, disks and store, and the clone played a little more than the original.
+`merge-store` from the clone took 11 of 16 shards, and 18 of 24 confirmed commands were gone while the status said `ready`. If the clone had restarted once, every read failed from then on.
+
+## Cause
+
+A merge goes by serials, which order the writes of one history. A clone counts on from the same ones.
+
+## Fix
+
+The command asks the coordinator. If that knows no write that a shard lacks, and any of its rows would change, the shard is named and left alone. That is no failure, since a write that was never confirmed looks the same.
+A serial with an epoch that the coordinator never granted ends the command. `--same-history` skips both checks, for a coordinator that is away, lost or has forgotten.
+
+## Test
+
+`a_merge_takes_nothing_from_a_clone_unasked` in `testing/end-to-end/server/store.rs` failed before.
+
+## Cost
+
+A merge needs etcd or the flag, and reads the shards that are in doubt in both copies. The latest copy after an [`unrecorded-write`](bug-unrecorded-write.md) needs the flag too.
+
+## What is left
+
+A shard that really is behind still takes a clone's copy, if that has no later leader. So does a store that an operator replaces with the clone's. Both need the wrong database to be named as this cluster's.
