@@ -107,22 +107,26 @@ impl Merge {
         );
         ensure!(self.yes, "nothing was done: add --yes to go on");
 
-        let mut overtaken = Vec::new();
-        for &it in &later {
-            let taken = store.take_shard(&other, ours.cluster.id, it);
-            if !taken
-                .with_context(|| format!("shard {} was not finished: run this again", it.shard.0))?
-            {
-                overtaken.push(it);
-            }
-        }
-        ensure!(
-            overtaken.is_empty(),
-            "shards {} changed in the player store meanwhile: run this again",
-            list(overtaken.iter())
-        );
-        say(&format!("{} shards were taken. See `surefoot status`.", later.len()))
+        take(&store, &other, ours.cluster.id, &later)
     }
+}
+
+fn take(store: &Client, other: &Client, cluster: u64, later: &[LaterShard]) -> Result<()> {
+    let mut overtaken = Vec::new();
+    for &it in later {
+        let taken = store.take_shard(other, cluster, it);
+        if !taken
+            .with_context(|| format!("shard {} was not finished: run this again", it.shard.0))?
+        {
+            overtaken.push(it);
+        }
+    }
+    ensure!(
+        overtaken.is_empty(),
+        "shards {} changed in the player store meanwhile: run this again",
+        list(overtaken.iter())
+    );
+    say(&format!("{} shards were taken. See `surefoot status`.", later.len()))
 }
 
 /// Those of `later` that would change although the cluster misses no write of theirs. A clone of

@@ -108,29 +108,11 @@ impl SaveDisks {
                 true => rows.extend(rewound),
                 false => left_out.extend(rewound.iter().map(|row| row.session.0.to_string())),
             }
-            let mut serial = found.serials[usize::from(shard.0)];
             written += rows.len();
-            let mut rows = rows.into_iter();
-            while rows.len() > 0 {
-                let page = take_page(rows.by_ref().take(ROWS_PER_WRITE));
-                let fetches = Vec::from_iter(page.iter().map(|row| Op::Fetch(row.session)));
-                let held = ask(&port, (found.cluster.id, shard), &mut serial, &fetches)?;
-                let held = BTreeMap::from_iter(held.iter().map(|row| (row.session, row)));
-                let mut later = Vec::new();
-                for row in &page {
-                    let lifted = lift::<G>(row, held.get(&row.session).copied(), &old, serial.era);
-                    later.extend(
-                        lifted.map_err(|_| anyhow!("cannot read player {}", row.session.0))?,
-                    );
-                }
-                ask(&port, (found.cluster.id, shard), &mut serial, &[Op::Write(later)])?;
-            }
+            let serial = write_shard::<G>(&port, &found, &old, shard, rows)?;
             // The store has lost an earlier run's writes, which this one has now made up for.
             if let Some(&earlier) = recorded.get(&shard).filter(|it| serial < **it) {
-                ensure!(earlier.epoch == Epoch(0), TOO_LATE);
-                let (cluster, after, op) = (found.cluster.id, serial, Op::Write(Vec::new()));
-                port.submit(Request { cluster, shard, serial: earlier, after, op });
-                port.wait().outcome.map_err(refused)?;
+                skip_to(&port, (found.cluster.id, shard), serial, earlier)?;
             }
             writes.push((shard, serial));
         }
@@ -153,6 +135,43 @@ impl SaveDisks {
         );
         Ok(())
     }
+}
+
+/// Writes those of `old`'s `rows` that are later than the store's. Returns the shard's serial.
+fn write_shard<G: Served>(
+    port: &Port,
+    found: &Description,
+    old: &Cluster,
+    shard: ShardId,
+    rows: Vec<Row>,
+) -> Result<Serial> {
+    let mut serial = found.serials[usize::from(shard.0)];
+    let mut rows = rows.into_iter();
+    while rows.len() > 0 {
+        let page = take_page(rows.by_ref().take(ROWS_PER_WRITE));
+        let fetches = Vec::from_iter(page.iter().map(|row| Op::Fetch(row.session)));
+        let held = ask(port, (found.cluster.id, shard), &mut serial, &fetches)?;
+        let held = BTreeMap::from_iter(held.iter().map(|row| (row.session, row)));
+        let mut later = Vec::new();
+        for row in &page {
+            let lifted = lift::<G>(row, held.get(&row.session).copied(), old, serial.era);
+            later.extend(lifted.map_err(|_| anyhow!("cannot read player {}", row.session.0))?);
+        }
+        ask(port, (found.cluster.id, shard), &mut serial, &[Op::Write(later)])?;
+    }
+    Ok(serial)
+}
+
+/// Raises a shard's serial from `after` to that of an earlier run's last write.
+fn skip_to(
+    port: &Port,
+    (cluster, shard): (u64, ShardId),
+    after: Serial,
+    serial: Serial,
+) -> Result<()> {
+    ensure!(serial.epoch == Epoch(0), TOO_LATE);
+    port.submit(Request { cluster, shard, serial, after, op: Op::Write(Vec::new()) });
+    port.wait().outcome.map(drop).map_err(refused)
 }
 
 /// Also returns the cluster that wrote them, which is `new` or left it its store, and whose they are.
