@@ -63,4 +63,5 @@ That is no false answer. It takes an accepted loss in that shard since the playe
 
 None within the cluster: once the store and the replicas have both forgotten a player, it holds the same bytes as if that player had never come.
 
-One is left to try with the backend's help. A request for a token could say that the account has played, and a login that then finds no row would be told of a loss. That changes the API and the token, and has not been built.
+Only a backend that keeps its own record of who has played can tell. It can do that today: a read of such a player, before its token is issued, finds nobody.
+A field for that word in the request for a token would only move the same test into the cluster, so it has not been built.
