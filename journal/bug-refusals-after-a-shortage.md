@@ -25,3 +25,13 @@ Two more averages for each worker. Just after a shortage the limit rests on 2 s,
 ## The attack
 
 Somebody else read the change, and ran 60 simulated shortages, which broke nothing. They did not try it at full load either.
+
+## A moment without CPU
+
+At 70% of capacity, `throttle-in-homes` refused newcomers for over 5 s after its shortage of network had ended, where its siblings stopped within 3 s.
+
+The second average did not leave out the intervals in which the network was short. So one interval that was blamed on the CPU began an average of a fully busy worker, and that replaced the true one 2 s later.
+In the node's test cluster, a half-busy worker with 250 players had a limit of 185, 3 s after the shortage. That average now leaves those intervals out too.
+
+The test is `a_moment_without_cpu_in_a_shortage_of_network_leaves_room_once_that_is_over`. The trial's own logs were not kept, so that this was its cause is inferred.
+With three servers and 1,250 sessions, two runs of that trial held with the change, and two without it.
