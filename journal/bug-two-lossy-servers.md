@@ -54,4 +54,4 @@ With five servers and 80% to 100% lost on every link but the leader's, nobody pa
 But from 88% on, [all links were taken for cut](bug-all-links-cut.md), which is partly mended.
 
 A second attack gave two replicas of six servers a loss of 70%, in, out or both, with 24 seeds each. Nobody paused for over 0.4 s, though neither server stepped aside.
-But copies without a budget [feed a limit that drops by chance](bug-shortage-without-queue.md#the-attack), which is open.
+But copies without a budget [feed a limit that drops by chance](bug-shortage-without-queue.md#the-attack), which is [partly mended](bug-shortage-without-queue.md#a-limit-that-drops-by-chance).

@@ -8,3 +8,4 @@ pub mod parcel;
 mod policing;
 mod repetition;
 pub mod rtt;
+mod swelling;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use surefoot_game::Time;
 
 use super::policing::Policing;
+use super::swelling::Swelling;
 use crate::tuning::{INTERVAL, LOSSY_LINK_BYTES_PER_S};
 
 const WISH_MASK: u8 = 0b11;
@@ -33,8 +34,9 @@ pub(super) struct Repetition {
     taken: Option<(u32, u8)>,
     /// Counts the datagrams between two probes.
     unprobed: u8,
-    /// Of the way here.
+    /// Both are of the way here.
     pub policing: Policing,
+    pub swelling: Swelling,
 }
 
 /// How freely a link may send copies.
@@ -89,6 +91,12 @@ impl Repetition {
         let copies = (affordable as u32).min((1 << doublings) - 1);
         self.spent_until = self.spent_until.max(now) + cost * copies;
         copies
+    }
+
+    /// Whether datagrams are lost on the way here because they are too many.
+    #[inline]
+    pub fn has_found_limit(&self) -> bool {
+        self.policing.is_proven || self.swelling.is_limited()
     }
 
     /// Whether the other end is losing enough to ask for copies.

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use surefoot_game::SessionId;
 use surefoot_game::fixed::Rng;
@@ -392,33 +393,61 @@ fn four_servers_with(players: u8) -> Cluster<4> {
     cluster
 }
 
-/// Each server may send its peers three quarters of what the leader needs. What is over that is
-/// dropped by chance, so the last copy of a row fares no worse than the first.
-#[test]
-#[should_panic(expected = "shortage-without-queue")]
-fn a_limit_that_drops_its_excess_by_chance_pauses_nobody_for_long() {
-    let mut cluster = four_servers_with(200);
-    let is_from = |server, it: &Datagram| it.from.ip() == ports(server).peers.ip();
-    let sent = |cluster: &Cluster<4>, server| -> i64 {
-        let own = cluster.to_peers.iter().filter(|it| is_from(server, it));
+/// For 20 s, each server's `end` of the datagrams between servers may have three quarters of what the
+/// busiest needs. What is over that is dropped by chance, so the last copy of a row fares no worse
+/// than the first. Returns the longest pause.
+fn pause_behind_a_limit_by_chance(players: u8, seed: u64, end: fn(&Datagram) -> SocketAddr) -> u32 {
+    let mut cluster = four_servers_with(players);
+    let is_of = |server, it: &Datagram| end(it).ip() == ports(server).peers.ip();
+    let offered = |cluster: &Cluster<4>, server| -> i64 {
+        let own = cluster.to_peers.iter().filter(|it| is_of(server, it));
         own.map(|it| it.bytes.len() as i64).sum()
     };
     let mut needed = 0;
     for _ in 0..SECOND {
         cluster.run(1);
-        needed += sent(&cluster, cluster.leader());
+        needed += (0..4).map(|server| offered(&cluster, server)).max().unwrap();
     }
     let allowed = needed * 3 / 4 / i64::from(SECOND);
-    let (rng, means) = (RefCell::new(Rng::new(0)), RefCell::new([0; 4]));
+    let (rng, means) = (RefCell::new(Rng::new(seed)), RefCell::new([0; 4]));
     let pause = longest_pause(&mut cluster, 20 * SECOND, |cluster| {
         for (server, mean) in means.borrow_mut().iter_mut().enumerate() {
-            *mean = (9 * *mean + sent(cluster, server)) / 10;
+            *mean = (9 * *mean + offered(cluster, server)) / 10;
             let passes = || rng.borrow_mut().between(0, *mean) < allowed;
-            cluster.to_peers.retain(|it| !is_from(server, it) || passes());
+            cluster.to_peers.retain(|it| !is_of(server, it) || passes());
         }
     });
     assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < SECOND, "play does not resume");
-    assert!(pause <= 2 * SECOND, "shortage-without-queue: a pause of {pause} passes");
+    pause
+}
+
+#[test]
+fn a_limit_that_drops_its_excess_by_chance_pauses_nobody_for_long() {
+    for seed in 0..4 {
+        let pause = pause_behind_a_limit_by_chance(200, seed, |it| it.from);
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes with seed {seed}");
+    }
+}
+
+/// So little is allowed that the copies of the other links' heartbeats would fill it.
+#[test]
+#[should_panic(expected = "shortage-without-queue")]
+fn nor_does_such_a_limit_on_what_the_servers_of_few_players_receive() {
+    for seed in 0..6 {
+        let pause = pause_behind_a_limit_by_chance(40, seed, |it| it.to);
+        assert!(pause <= 2 * SECOND, "shortage-without-queue: a pause of {pause} passes");
+    }
+}
+
+/// Copies had a second in which to make that loss worse, and did not.
+#[test]
+fn mild_noise_that_turns_heavy_is_not_taken_for_such_a_limit() {
+    for seed in 0..6 {
+        let mut cluster = four_servers_with(40);
+        longest_pause(&mut cluster, 2 * SECOND, lose(seed, 25, |_, _| true));
+        let pause = longest_pause(&mut cluster, 6 * SECOND, lose(seed + 6, 88, |_, _| true));
+        assert!(pause <= 2 * SECOND, "a pause of {pause} passes with seed {seed}");
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn pauses_behind_policers(args: &str) -> Vec<u32> {
     pauses.map(|it| it.split(' ').next().unwrap().parse().unwrap()).collect()
 }
 
-/// About one seed in 25 fails, so there are many.
+/// About one seed in 60 fails, so there are many.
 #[test]
 #[should_panic(expected = "shortage-without-queue")]
 fn no_large_input_is_dropped_behind_a_policer() {
