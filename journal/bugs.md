@@ -135,6 +135,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`all-links-cut`](bug-all-links-cut.md) | Partly mended |
 | [`shortage-without-queue`](bug-shortage-without-queue.md) | Partly mended |
 | [`crash-in-a-shortage`](bug-crash-in-a-shortage.md) | Open |
+| [`eager-clients`](bug-eager-clients.md) | Open |
 
 ## Left by the fixes
 
