@@ -114,6 +114,23 @@ With etcd stuttering during a storm of 300 more logins, the slowest took 1.03 s.
 
 The generator's tests have a stand-in for the coordinator that recorded no write, so each first login there waited 0.4 s, and `a_flood_sends_at_its_rate` failed. It now records them, and the test is as it was.
 
+### The attack on compaction, the file and the lifts
+
+**A command that was refused for want of room still lifted its player.** It is now refused before the player enters memory. `salvage::a_command_that_finds_no_room_lifts_nobody_into_a_new_era` failed first.
+
+The rest held, with real processes under load. Large values under the cluster's prefix brought the compactions about.
+
+| Tried | Found |
+| --- | --- |
+| A server frozen across a compaction, with one etcd, and with three that had users, of which one was frozen too | Its watch was cancelled, and it caught up within 0.3 s |
+| Servers killed while etcd was filled and compacted, with a member down | All was protected again within 0.6 s, and no step or command was lost |
+| etcd put back to before a compaction | Every server noticed |
+| patroni on the same etcd, with its standby frozen across a compaction | The standby followed on, and later took over |
+| Every server killed in an outage of etcd | No new era, and the latest store was `ready` |
+| The same on an old copy, with one disk of four left | `behind` after `accept-loss`, and `accept-store-loss` brought it back |
+
+Relays were not tried across a compaction.
+
 ## Is a fix left?
 
 **None for the old copy that is believed,** once etcd was away and every disk that heard is lost: [the two histories](#what-is-left) leave the same bytes.

@@ -3,7 +3,7 @@
 use surefoot_client::{Ending, Status};
 use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::admin::{self, Request, Response};
-use surefoot_node::commands::{CommandLog, Lineage, Outcome, Receipt};
+use surefoot_node::commands::{CommandLog, Lineage, MAX_PENDING_COMMANDS, Outcome, Receipt};
 use surefoot_node::incident::Incident;
 use surefoot_node::rescue::{Rescue, lift};
 use surefoot_node::store::{Op, Row};
@@ -285,6 +285,27 @@ fn nor_does_one_for_whom_a_request_changed_nothing() {
         });
         assert!(is_kept, "{request:?}");
     }
+}
+
+/// A row of the new era would outrank the player's row in any later copy of the store.
+#[test]
+fn a_command_that_finds_no_room_lifts_nobody_into_a_new_era() {
+    let mut cluster = Cluster::playing();
+    begin_era(&mut cluster);
+    cluster.run(100);
+    let pending = (0..MAX_PENDING_COMMANDS).map(|key| (key as u128, [1; _])).collect();
+    let commands = CommandLog { pending, ..CommandLog::default() }.into();
+    let (session, state) = (OFFLINE, vec![9; 70]);
+    let import = Request::Import { session, tick: Tick(0), after: None, state, commands };
+    assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));
+    (0..4).for_each(|_| cluster.run(250));
+    begin_era(&mut cluster);
+    cluster.run(250);
+    let before = row(&mut cluster);
+    let command = Request::Command { session, key: u128::MAX, bytes: [0; _] };
+    assert_eq!(answer(&mut cluster, command), Response::Failed(admin::Failure::TooManyCommands));
+    (0..4).for_each(|_| cluster.run(250));
+    assert_eq!(row(&mut cluster).tick, before.tick);
 }
 
 /// Whether the player is as the latest copy has it, once that is back. `meanwhile` has the old one.
