@@ -153,6 +153,14 @@ Imports, relays and a rotation of secrets were not tried with real processes.
 Any steady reader of the API made the floors [fill etcd](bug-unrecorded-write.md#the-attack-on-the-fix), which is mended. Six readers then had their answers in 47 ms at the median.
 `a_read_that_waits_for_the_floor_does_not_outlast_its_era` fails without its fix. Records of floors in the older form still count. Old disks and late proofs were only read again, and not tried with real processes.
 
+### The attack on frames that wait
+
+A real feed of 10 Hz went on with etcd, the store or both frozen or killed, and each fault cost one incomplete frame at most. While etcd was frozen for 0.2 to 0.7 s again and again, 14 to 31% were incomplete.
+
+**A coordinator that answered but recorded nothing hid every player for as long as the store was away too.** Each frame's answer took 1 s, and a frame waits for 450 ms.
+Such a coordinator now counts as away for frames after 0.5 s, as it does when the store can stand in. The node's `views_go_on_without_the_store_while_the_coordinator_answers_but_records_nothing` failed first.
+etcd 3.4.23 took our writes even over its quota, so that was not seen with real processes.
+
 ## Is a fix left?
 
 **None for the last second's moves** when no client shows its proof: [the two histories](#what-is-left) leave the same bytes, and each way of telling them apart breaks another promise.

@@ -39,6 +39,8 @@ pub fn advance<G: Game>(serving: &mut Serving<G>, recorded: Serial) {
         it.floor <= recorded
             || (it.floor <= stored && store_stands_in)
             || (lacks_store && lacks_coordinator)
+            // A frame cannot wait as long as an answer, so views would stay empty.
+            || (lacks_store && store_stands_in && it.is_for_feed && it.floor <= committed)
             || now - it.since > PATIENCE
     });
     // A store that has just failed a write is not hurried.

@@ -461,6 +461,22 @@ fn old_disks_that_lack_what_a_view_or_a_feed_has_shown_stall_the_shard() {
     }
 }
 
+/// A frame goes without a shard that takes half a second, so every player would stay hidden.
+#[test]
+fn views_go_on_without_the_store_while_the_coordinator_answers_but_records_nothing() {
+    let mut cluster = saving_to_disk();
+    run_past_a_floor(&mut cluster);
+    (cluster.proposes_in_vain, cluster.store.is_away_for) = ([true; _], [true; _]);
+    let mut waits = Vec::new();
+    for _ in 0..10 {
+        let asked_at = cluster.now;
+        let shown = answer(&mut cluster, Request::Presences { shard: ShardId(0) });
+        assert!(matches!(shown, Response::Presences(it) if !it.is_empty()));
+        waits.push(cluster.now - asked_at);
+    }
+    assert!(waits[0] > 15 * PASS && waits[9] <= 15 * PASS, "{waits:?}");
+}
+
 #[test]
 fn old_disks_that_lack_what_the_api_has_shown_stall_the_shard_without_any_witness() {
     let (shard, session) = (ShardId(0), SessionId(0));
