@@ -29,6 +29,15 @@ and `a_store_that_loses_what_was_saved_from_disks_is_not_believed`. A third save
 
 `save-disks` now needs the new coordinator to be up.
 
+## The attack
+
+With real processes, the latest store was never refused: after a crash of all under load, after a failover, and after an outage of etcd. An old copy was refused before and after the adoption.
+
+**It was still believed when the adoption had taken it from another cluster than the disks'.** Then no serials were kept under their cluster's ID, and the check was skipped. All 24 players went back, and every command exited with 0.
+That happened with a copy from before the disks' cluster was itself opened, and after a second `adopt-store` with an empty coordinator.
+`save-disks` now refuses what it cannot check. The cost is that a second adoption needs `--accept-store-loss` even on the latest copy.
+`an_old_copy_that_was_adopted_from_another_cluster_than_the_disks_is_not_believed` failed first.
+
 ## What is left
 
 With etcd and every disk gone, nothing remembers the store's last writes, and an old copy cannot be told from the latest.

@@ -168,6 +168,21 @@ fn disks_that_know_the_store_to_be_an_old_copy_say_so_before_and_after_it_is_ado
     assert_eq!(pending_commands(&rig, SessionId(0)), 2);
 }
 
+/// The serials that would show it are gone. So they are in a copy from before the disks' cluster.
+#[test]
+fn an_old_copy_that_was_adopted_from_another_cluster_than_the_disks_is_not_believed() {
+    let mut rig = Rig::started(3);
+    with_an_old_copy(&mut rig);
+    rig.stop_all();
+    let disks = lose_the_coordinator(&rig);
+    put_back(&mut rig, "old");
+    adopt(&rig, 0, VOUCHED).unwrap();
+    fs::remove_dir_all(rig.file("coordinator")).unwrap();
+    adopt(&rig, 0, VOUCHED).unwrap();
+    assert!(save_disks(&rig, &disks).unwrap_err().contains("may be an old copy"));
+    save_disks_with(&rig, &disks, &["--accept-store-loss"]).unwrap();
+}
+
 /// Has `save-disks` write a crowd twice, and the store lose that. Returns the disks.
 fn lose_what_was_saved_from_disks(rig: &mut Rig) -> [&'static str; 3] {
     let (sessions, _players) = crowd(rig);

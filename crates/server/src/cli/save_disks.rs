@@ -35,6 +35,11 @@ const ANSWERED_WITHIN: Duration = Duration::from_secs(30);
 const TOO_LATE: &str = "a cluster has served from this store since `adopt-store` last ran. Stop its \
     servers, run `adopt-store` with an empty coordinator, and then run this again";
 
+const UNCOMPARED: &str = "nothing was done: the player store may be an old copy. It was not these \
+    disks' cluster's when `adopt-store` last ran, so they cannot check it. If a later copy exists, \
+    dump this one, restore that, and begin again with `adopt-store` and an empty coordinator. \
+    Otherwise add --accept-store-loss";
+
 #[derive(Args)]
 pub struct SaveDisks {
     /// The `data` directories of all the old servers, or copies of them. They are only read
@@ -55,7 +60,7 @@ pub struct SaveDisks {
     /// Go on without some of the old servers' disks. A later run with those may not undo this one
     #[arg(long)]
     others_are_lost: bool,
-    /// Go on although the store lacks writes that it confirmed to the old servers
+    /// Go on although the store lacks, or may lack, writes that it confirmed to the old servers
     #[arg(long)]
     accept_store_loss: bool,
 }
@@ -90,9 +95,8 @@ impl SaveDisks {
             coordinator.read(|map| map.cluster.as_ref().map(|it| it.id)) == Some(found.cluster.id),
             "nothing was done: give this the `coordinator` that `adopt-store` was given"
         );
-        if !self.accept_store_loss
-            && let Some(adopted) = coordinator.adopted_serials(old.id)?
-        {
+        if !self.accept_store_loss {
+            let adopted = coordinator.adopted_serials(old.id)?.context(UNCOMPARED)?;
             let remedy = "If a later copy exists, dump this one, restore that, and begin again with \
                 `adopt-store` and an empty coordinator. Otherwise add --accept-store-loss";
             check_latest(&shards, &adopted, remedy)?;
