@@ -24,6 +24,11 @@ A serial with an epoch that the coordinator never granted ends the command. `--s
 
 A merge needs etcd or the flag, and reads the shards that are in doubt in both copies. The latest copy after an [`unrecorded-write`](bug-unrecorded-write.md) needs the flag too.
 
+## The attack
+
+It held, with real processes. Three ordinary merges under load, one of them amid failovers and one after an outage of etcd, each brought the store to `ready`, and no step or command was lost.
+Of 205 merges from a clone into a cluster under load, none took a shard. Two passed the check, because the cluster had written between the look at the store and that at the coordinator, and the store refused those as overtaken.
+
 ## What is left
 
 A shard that really is behind still takes a clone's copy, if that has no later leader. So does a store that an operator replaces with the clone's. Both need the wrong database to be named as this cluster's.
