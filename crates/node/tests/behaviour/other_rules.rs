@@ -219,6 +219,7 @@ fn a_player_whom_nobody_can_replay_is_kept_and_shown_to_nobody_until_the_right_b
         assert_eq!(answer(&mut cluster, Request::Read { session: ALICE }), unreplayed);
         let exported = answer(&mut cluster, Request::Export { shard: ShardId(0), after: None });
         assert_eq!(exported, Response::Failed(Failure::Unreadable(ALICE)));
+        assert!(Failure::Unreadable(ALICE).to_string().contains("cannot replay its saved steps"));
         assert_eq!(cluster.count(Count::StoreWrites), 0);
 
         let release = Request::Release { session: ALICE, drop_commands: false };

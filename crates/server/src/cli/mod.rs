@@ -128,7 +128,7 @@ enum Command {
     Backup {
         /// Where to write it
         file: PathBuf,
-        /// Leave out offline players whose stored bytes cannot be read. The servers log their IDs
+        /// Leave out players whose stored bytes cannot be read, or whose steps do not replay. The servers log their IDs
         #[arg(long)]
         skip_unreadable: bool,
         #[command(flatten)]
