@@ -85,6 +85,7 @@ By reading, a late repeated Join cannot replace a later login, since its cookie 
 A crowd's repeated Joins count against the leader's limits on logins. What that costs a storm of logins at a leader that is silent for over 500 ms has not been measured.
 
 A later attack found that a quarantine closed a connection without voiding its cookies. After a release within those 5 s, a replay logged the player in. It now voids them: `strangers::nor_do_they_log_in_one_whose_quarantine_has_ended` failed before.
+The attack on that found the same of a login that was refused during the quarantine. So a release now voids the player's cookies too: `nor_do_those_of_a_login_that_was_refused_during_the_quarantine` failed before. A login that straddles a release takes one more round trip.
 After a new era, such replays logged nobody in. With real processes, the players of carried relays lost their own links for 4.2, 5.2 and 5.7 s, and every promise held.
 
 ## A Welcome that comes too late

@@ -482,6 +482,21 @@ fn nor_do_they_log_in_one_whose_quarantine_has_ended() {
     leave_and_replay(&mut cluster, &joins);
 }
 
+/// The refusal has ended the client, and has used no cookie up.
+#[test]
+fn nor_do_those_of_a_login_that_was_refused_during_the_quarantine() {
+    let (mut cluster, mut joins) = (warmed_up(), Vec::new());
+    report(&mut cluster, 1, 0);
+    cluster.run(10);
+    cluster.players[0].log_in_again(cluster.now);
+    play(&mut cluster, SECOND / 2, NO_CUT, |sent, _| {
+        joins.extend(sent.iter().filter(|it| is(Kind::Join, it)).cloned())
+    });
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Ended(Ending::Quarantined));
+    cluster.ask(admin::Request::Release { session: SessionId(0), drop_commands: false });
+    leave_and_replay(&mut cluster, &joins);
+}
+
 /// On a long path a login gets several Challenges, and only the first of their cookies is used up.
 #[test]
 fn replays_of_a_slow_logins_later_joins_do_not_log_in_a_player_who_has_left() {
