@@ -60,6 +60,9 @@ Tens of thousands of stale residents were not tried, nor were disks of older bui
 | A login that was refused for a quarantine still lifted its player in memory, so that it replaced its row in a later copy of the store | The quarantine is looked at first | `nor_does_one_whose_login_was_refused_for_a_quarantine` |
 | A stale player was not evicted while its row was being read, and each question about its commands reads that. For as long as those kept coming, a read of the player was `Busy`, and so was its shard's export | It is evicted when it has been written, and a read that is under way is made again | `questions_about_a_salvaged_players_commands_keep_nobody_from_reading_or_exporting_it` |
 
+An attack on the first found that a refused command likewise lifted a deleted player in quarantine. It is now refused from the row, as is an import: `nor_does_one_for_a_deleted_player_whom_a_quarantine_keeps_from_starting_afresh` failed before.
+By reading, a deleted player is still lifted if the game's `spawn` fails during the very request that would start it afresh.
+
 The second costs one more read of the store in that case. Without that read, `a_read_from_before_a_salvaged_players_write_does_not_bring_back_its_old_row` loses a command.
 
 With real processes, two runs held. In each, four losses were accepted from one disk, with the store and etcd stuttering, servers crashing during the lifts, and everyone read or sent every key again.

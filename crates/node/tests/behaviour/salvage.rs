@@ -308,6 +308,23 @@ fn a_command_that_finds_no_room_lifts_nobody_into_a_new_era() {
     assert_eq!(row(&mut cluster).tick, before.tick);
 }
 
+#[test]
+fn nor_does_one_for_a_deleted_player_whom_a_quarantine_keeps_from_starting_afresh() {
+    let mut cluster = Cluster::playing();
+    send(&mut cluster, 1);
+    answer(&mut cluster, Request::Delete { session: OFFLINE, key: 2 });
+    cluster.run(250);
+    report(&mut cluster, 1, OFFLINE.0);
+    cluster.run(250);
+    let before = row(&mut cluster).version();
+    begin_era(&mut cluster);
+    cluster.run(100);
+    let command = Request::Command { session: OFFLINE, key: 3, bytes: [0; _] };
+    assert_eq!(answer(&mut cluster, command), Response::Failed(admin::Failure::Quarantined));
+    cluster.run(250);
+    assert_eq!(row(&mut cluster).version(), before);
+}
+
 /// Whether the player is as the latest copy has it, once that is back. `meanwhile` has the old one.
 pub fn keeps_its_later_row(meanwhile: impl FnOnce(&mut Cluster)) -> bool {
     let mut cluster = Cluster::playing();
