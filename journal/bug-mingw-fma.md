@@ -25,3 +25,10 @@ Without the header, those three differ. It replaces the test of one case, which 
 
 If GCC compiles every file that includes the header with `-flto`, a program that calls one of the three no longer links, and the linker reports a multiple definition. One such file with `-fno-lto` mends that.
 A DLL that exports everything now exports the three too. They do not set `errno`. A DLL in which no file includes the header is not reached, and [the guide](../docs/floats.md) says so.
+
+## The attack
+
+The header was compiled by MinGW's GCC 12 as C and as C++, with 38 sets of flags, and with `<math.h>` or `<cmath>` before and after it.
+**It no longer compiled** with `-Werror` and `-Wfloat-equal` or `-Wdeclaration-after-statement`, nor with `-mgeneral-regs-only`. The definitions now count as a system header's, and a file that may not use SSE2 leaves them to another. `cargo xtask test-sdk` tries those three.
+
+Programs of two files in C and one in C++ gave Linux's results from `-O0` to `-O3`, and with `-static`, `--gc-sections`, `-masm=intel` and `-mcmodel=large`. With `-flto` for every file they did not link, as the cost above says.

@@ -65,6 +65,7 @@ const CROSS_BUILD: &str = "export CARGO_TARGET_DIR=$SDK/$TARGET
 
 /// Two files include the header, and the one that calls `<math.h>` does not. The last program first
 /// takes `fma` and `fmaf` from the static library, with which the header's must not clash.
+/// The header must also compile with flags that those definitions could trip over.
 const MINGW_MATH: &str = r#"cc sdk/tests/math.c -lm -o $SDK/math
     $SDK/math > $SDK/math.txt
     library=$SDK/x86_64-pc-windows-gnu/x86_64-pc-windows-gnu/release/libsurefoot_c.a
@@ -72,6 +73,10 @@ const MINGW_MATH: &str = r#"cc sdk/tests/math.c -lm -o $SDK/math
         x86_64-w64-mingw32-gcc $first -Isdk/c/include sdk/tests/math.c sdk/examples/rover.c \
             -x c sdk/c/include/surefoot.h -o $SDK/math.exe
         wine $SDK/math.exe | diff --strip-trailing-cr $SDK/math.txt -
+    done
+    for flag in -Wfloat-equal -Wdeclaration-after-statement -mgeneral-regs-only; do
+        x86_64-w64-mingw32-gcc $flag -Werror -include sdk/c/include/surefoot.h \
+            -c -x c /dev/null -o $SDK/header.o
     done"#;
 
 /// Files in `sdk/tests`.
