@@ -29,9 +29,9 @@ The guide to overload, `SECURITY.md` and promise X4 all limit a cheat only in th
 
 It now leaves a move out of that count if all of these hold, and allows it four writes like any other:
 
-- The old leader had stepped aside for complaints.
+- The run has a dishonest player, and the old leader had stepped aside for complaints.
 - No link between that server and any player has been cut in the whole run. So every move for a real cut counts as before.
-- That leader had stepped 2^*n* inputs since it took the shard, after *n* such moves that are not yet forgiven. So a cheat that does not play, as in the two seeds above, is judged as before too.
+- That leader had stepped 2^*n* inputs, of any of its shards, since it took this one, after *n* such moves that are not yet forgiven. So a lone cheat that does not play, as in the two seeds above, is judged as before too.
 
 The simulator's `a_cheat_may_move_its_shard_as_often_as_the_play_between_its_complaints_allows` failed before. Of 24 such seeds, nine were stopped at their seventh takeover, and now pass with seven to ten moves in 24 s.
 Seed 2579 of `--faults lossy --story within`, which first showed it, had stopped failing by then.
