@@ -23,3 +23,8 @@ A player's commands are still read one at a time, so it gets no other first try 
 
 Up to four such processes run at once, where two did. A looping command still takes its turn among the first tries, for 20 ms more than a sound one.
 A sound command that needs over 20 ms, which is ten times what counts as slow, is read twice, and waits among those that loop.
+
+## The attack
+
+Nothing broke. On real servers, 20 players sent looping commands to one server without a pause, while three others sent sound ones, each twice. The sound ones took 14 ms in the median, and 0.5 s at most.
+Then that server had to share one core with twelve busy processes, and they took 0.14 s, and 4.3 s at most. None of the 1,208 was refused, and each player had just as many pending as it had sent.

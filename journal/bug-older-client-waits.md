@@ -57,3 +57,10 @@ In the node's `older_clients`, these failed before: `an_older_client_with_a_roun
 `an_older_client_that_can_reach_no_replica_is_carried_in_time` and `an_older_client_with_a_round_trip_of_400_ms_is_carried_in_time` are expected to fail. Each first shows that the client is carried in the end.
 
 With real processes, `lasting` 14012 with `LOAD=800` now keeps every promise, and its slowest login takes 1.7 s.
+
+## The attack
+
+**Only the leader at which a client logged in knows its protocol.** After a handover or a failover, the Reset comes after 600 ms again, and the pause with a round trip of 300 ms is 2.06 s, as it was before the fix.
+`an_older_client_with_a_round_trip_of_300_ms_is_carried_in_time_by_a_later_leader` is expected to fail. Nothing was built: the log would have to hold the version, or clients of protocol 5 would get the earlier Reset too, and either changes a protocol.
+
+With real processes, `lasting` 14012 of the check of the promises now holds, with T5 for all of 1,658 logins.

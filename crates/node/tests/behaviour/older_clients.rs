@@ -12,6 +12,7 @@ use crate::cluster::player::Player;
 use crate::cluster::toy::TOY;
 use crate::cluster::{Cluster, Datagram, ports};
 use crate::detours::servers;
+use crate::handovers::begin_handover;
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::strangers::play;
 
@@ -246,6 +247,22 @@ fn an_older_client_with_a_round_trip_of_300_ms_is_carried_in_time() {
 #[should_panic(expected = "older-client-waits")]
 fn an_older_client_with_a_round_trip_of_400_ms_is_carried_in_time() {
     let pause = pause_with_lag(38);
+    assert!(pause < 3 * SECOND, "it is not carried at all");
+    assert!(pause <= 2 * SECOND, "older-client-waits: a pause of {pause} passes");
+}
+
+/// Only the leader at which it logged in knows its protocol.
+#[test]
+#[should_panic(expected = "older-client-waits")]
+fn an_older_client_with_a_round_trip_of_300_ms_is_carried_in_time_by_a_later_leader() {
+    let (mut cluster, mut late) = (with_older(1), vec![Vec::new(); 28]);
+    let mut delay = |sent: &mut Vec<Datagram>, _: &mut Vec<Datagram>| {
+        late.push(std::mem::take(sent));
+        *sent = late.remove(0);
+    };
+    let [_, heir, _] = begin_handover(&mut cluster);
+    play(&mut cluster, 3 * SECOND, (&[], (true, true)), &mut delay);
+    let pause = play(&mut cluster, 6 * SECOND, (&[heir], (true, true)), &mut delay);
     assert!(pause < 3 * SECOND, "it is not carried at all");
     assert!(pause <= 2 * SECOND, "older-client-waits: a pause of {pause} passes");
 }
