@@ -30,3 +30,17 @@ With real processes, `stop-all` 14000 broke no promise in one run. Its timing va
 ## Cost
 
 No change to a format or a protocol. Such a worker makes one read for each player, 16 at a time for each shard. It stops at one who is not there, and asks for that one twice a second, so `unsaved` in its log may be too high.
+
+## The attack
+
+No false 0 was found in 35 stops of real servers under load, with both stores and both values of `node.saved`. Where all that were left had exited with 0, every disk was thrown away, the store was adopted, and no confirmed move or command was missing. Five stops could not be audited: three stalled, as they must after two crashes with `memory`, and in two the etcd of the trial had died.
+
+| The server that stopped | Exit codes | Longest stop |
+| --- | --- | --- |
+| Frozen while the others saved everybody and stopped, and woken without etcd | 0 | 0.8 s |
+| The same, with an old copy of the store put back meanwhile | 4 | 5.5 s |
+| Frozen and woken while the others played on. Its disk was then thrown away | 0 | 0.4 s |
+| Without etcd, just after a leader was killed, or after all others were | 4 | 7 s |
+| Without etcd, while a leader was killed at a random moment of its save | 0 or 4 | 6.5 s |
+
+By reading, a row may count here although its leader died before it had [recorded that write](bug-unrecorded-write.md). The exit code is true then, but only the disks would make up for a store that lost that write later.

@@ -1,0 +1,20 @@
+# A twenty-fifth check of the replaced tests
+
+A reader who wrote none of them read six changes. The simulator's referee excused more than its reason covers, and was narrowed. Nothing else is less strict than what it replaced.
+
+| Change | Was the old one wrong? | Is it as strict as before? |
+| --- | --- | --- |
+| The referee counts no move against a fault that the [damping](flap-damping.md#the-referee) allows a cheat (`5d6d6ef`) | Yes. At `9de5545`, the guide to overload and `SECURITY.md` limit a cheat only in the long run, and a test of the node demands six quick moves with no fault | Not quite: see below |
+| `sdk/tests/math.c` replaces `fma.c` (`7122e63`) | It expected the wrong result, as the test of an open bug | Stricter, with a million cases of each function. It takes Linux's results for right, where the old one had a constant, but what is promised is that both agree |
+| The header's test appends `mingw.h`, and the cross builds also make `surefoot-c` (`7122e63`) | No | Yes. It still compares the whole header |
+| The test of a login that tries each endpoint in turn has its body in `passes_to_log_in` (`bc14abc`) | No | Yes. Its order of endpoints, its timing and both of its limits are the same |
+| `logins_that_try_endpoints_at_random_are_carried_in_time` is new (`bc14abc`) | | It allows 2 late logins of 200, which is T5's 99%, and its seeds are fixed. When it failed, the system was changed |
+| The node's test store can hold fetches, and `quarantine::report` takes any cluster (`31fa960`, `0a64792`) | No | Yes. Only a new test holds them, and otherwise answers come in the same order |
+
+## The referee
+
+It took any complaint for a cheat's if no link to a player had been cut. So it would also have excused honest players who moved a shard again and again because of a fault among the servers.
+It now excuses a move only in a run that has a dishonest player. CI's seeds still pass. That puts back part of the old rule, and loosens nothing.
+
+Two things remain looser than the documents. The dishonest player need not be on that worker, and the play that earns a move is counted for the whole worker, not for the shard.
+Each excused move still doubles the play that the next one needs, so a shard that goes on flapping is caught some moves later. The node's tests in `cheats` still hold the damping itself to its rate.
