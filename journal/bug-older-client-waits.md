@@ -64,3 +64,4 @@ With real processes, `lasting` 14012 with `LOAD=800` now keeps every promise, an
 `an_older_client_with_a_round_trip_of_300_ms_is_carried_in_time_by_a_later_leader` is expected to fail. Nothing was built: the log would have to hold the version, or clients of protocol 5 would get the earlier Reset too, and either changes a protocol.
 
 With real processes, `lasting` 14012 of the check of the promises now holds, with T5 for all of 1,658 logins.
+So do T3 and T5 in two runs of `lasting` with the check's own client of protocol 4 and the library of `9de5545`, with either way to one server cut. The longest pause was 0.6 s.
