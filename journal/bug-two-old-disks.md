@@ -30,6 +30,12 @@ A proof names a place in the log, and not a session's tick, and travels outside 
 So that answer waits until the coordinator has the floor, since the store may go back with the disks. The store stands in while the coordinator is away or takes over 0.5 s. Our first version had only the store, and the simulator's seed 45 brought a deleted player back during an outage.
 A new era fails the reads that still wait. Seed 3138 had answered three in an era that their player's client had left, which the checker could not judge.
 
+**While the coordinator is away, the other servers remember the floor.** Otherwise only the replicas would, if the store is away too or goes back with them, and the whole outage could be lost.
+A leader sends it to every other server four times a second (`node/src/worker/player_store.rs`). An answer that goes without the coordinator's record waits until its floor is committed and has been sent, also if the store stands in.
+A server that has heard a floor has it recorded once it reaches the coordinator. The replicas may be back sooner, so it also tells them ten times a second while the shard's leader is down.
+It saves what it has heard to a file, as it does [writes](bug-unrecorded-write.md#fix), and has that recorded before it next joins (`server/src/serve/heard.rs`).
+Such a floor is the one that the coordinator would have been given, and is used only where that is. So it can only stall disks that lack something committed, and counts for nothing in a later era.
+
 **A witness who comes after the takeover** cannot undo it, since the new history has been confirmed too. The first entry of its epoch says which part of the log it skipped, and snapshots keep that until the era ends. A proof in that part has any replica log an error and propose a new era.
 Every player of the shard is then told, also those who have left. A client also notices by itself, if its next state counts fillers in ticks where it was confirmed inputs.
 
@@ -43,6 +49,10 @@ In the node's `witnesses`, for proofs: `disks_that_go_back_by_less_than_a_second
 For the rest: `old_disks_that_lack_a_confirmed_change_stall_the_shard_without_any_witness`, the same with the store away, and `a_witness_who_comes_after_the_takeover_has_every_player_told_of_the_loss`.
 For reads: `old_disks_that_lack_what_the_api_has_shown_…` and `…_has_said_stall_the_shard_though_the_store_went_back_too`. For frames: `old_disks_that_lack_what_a_view_or_a_feed_has_shown_stall_the_shard`. For late witnesses: `…_although_it_reaches_only_a_follower` and `…_although_the_servers_have_restarted_since`. Each failed first.
 The test of a client that is too late or alone now has clients of version 4, since a newer one stalls the shard alone. Its assertions are as they were.
+
+For an outage of the coordinator, the node's `told_floors` has eight tests. Seven failed first, and the other shows that the latest disks are not stalled.
+With real processes, `a_floor_from_an_outage_of_the_coordinator_is_recorded_though_every_server_has_crashed` checks the file.
+The simulator keeps that file too. No seed failed of 2,000 with crashes, needless losses and outages of both the coordinator and the store, about half of them saving to disk, nor of 500 blackouts, nor of 600 with `old-disks` and those outages.
 
 The simulator's fault `old-disks` puts two or all disks back. Without proofs at the takeover, 15 of its first 20 seeds failed.
 Of seeds 0 to 2,999, six failed before reads waited for the floor, four of them on a read. None does since, though the checker watches the workers, and so can see what no client had.
@@ -68,6 +78,9 @@ The instructions are from one run each of `input_cost` under callgrind, in the p
 With `saved = "disk"`, the API answers a change or a read after one more write to the store and one to the coordinator, and two rounds of timers, which are 20 ms. Answers that come together share them.
 A server's writes to the coordinator are 10 ms apart for each member, and 200 ms at most, so an answer may wait for as long.
 The log has a new kind of entry, and a snapshot a new list: peer protocol 15.
+
+Telling floors to the other servers needs peer protocol 16, and costs nothing with `"memory"`. With `"disk"`, while the coordinator is away, each worker that leads sends every other server its floors 4 to 20 times a second, at about 10 bytes a shard.
+An answer or a frame then waits up to 50 ms longer, and each server syncs one more small file up to four times a second. If only a leader lacks the coordinator, the other servers write its floors there, no faster than they may write their own. None of this was measured.
 
 A view or a feed gets one frame for each of its server's records, so as few as five a second, and keeps the API's answers waiting for the whole gap. A frame waits 450 ms for a shard, not 250.
 While the coordinator is away, each frame makes each shard write to the store. If both go silent together, frames lack players until that is known, which takes about 4 s.
@@ -97,11 +110,13 @@ What differs is only what the clients hold. If none speaks, the servers see the 
 | Wait for every client that the disks name | A player who has quit never comes, and a crash of everything is promised to resume by itself |
 | Start a new era after every takeover from disks | Players would be told of a loss after each crash that lost nothing |
 
-A change, a read or a frame is in the same position if the coordinator is away when it is answered, and the store is away too, or goes back with the disks.
+A change, a read or a frame is in the same position if the coordinator is away when it is answered, and the store is away too, or goes back with the disks, and no other server remembers its floor at the takeover.
+That is so if each has missed the message, has ended within 250 ms of it, has gone back too, or is absent until the takeover is over. In a cluster of three, every server is a replica. The outage's moves are then lost as well. Until an answer is overdue or the coordinator is known to be away, which takes up to 4 s, no floor is sent.
 We tried refusing changes while both are away. The simulator's seed 768 then broke S11: its leader had lost the coordinator for good, and a store's outage may not keep a command out.
 To refuse only reads and frames would blind every player whenever both are away, although play is promised to go on without either, and would save no move.
 
-`known_issues::disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness` is expected to fail, and so is `two_cheats_who_withhold_their_proofs_cannot_outvote_two_older_clients`.
+`known_issues::disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness` is expected to fail, and so are `two_cheats_who_withhold_their_proofs_cannot_outvote_two_older_clients`
+and `a_command_without_store_or_coordinator_is_missed_though_every_servers_disk_goes_back`.
 
 ## The attack
 
@@ -165,5 +180,5 @@ etcd 3.4.23 took our writes even over its quota, so that was not seen with real 
 
 **None for the last second's moves** when no client shows its proof: [the two histories](#what-is-left) leave the same bytes, and each way of telling them apart breaks another promise.
 
-**One is left to try for an outage of the coordinator,** in which the store is away or goes back too. A leader could send its floors to the servers that do not hold the shard, as it does [its writes](bug-unrecorded-write.md#fix), and they could have them recorded later.
-That needs a new peer protocol, and has not been built. It would not help if every server's disk goes back.
+**For an outage of the coordinator,** in which the store is away or goes back too, [the other servers now remember the floor](#fix). If every server's disk goes back, the two histories are again the same, and no fix is left.
+A server that brings its floor only after the takeover is not heeded. It could end the era as a late witness does, which would tell the players but save nothing. That has not been built.

@@ -2,7 +2,8 @@
 //!
 //! Old copies of a shard's disks agree with each other as well as the current ones would. But the
 //! serial of each write to the store says how much of the log was committed by then. That is the
-//! shard's floor: disks that end below it are old. The coordinator is told of it too.
+//! shard's floor: disks that end below it are old. The coordinator is told of it too, or
+//! else the other servers are.
 //! What was committed since the last floor is known only to the players, so they get a hearing.
 
 use std::time::Duration;
@@ -37,6 +38,8 @@ pub(crate) struct FloorCheck {
     ask_timer: Interval,
     /// The highest floor that the coordinator has on record.
     recorded: Serial,
+    /// The highest that another worker has told of, for want of the coordinator.
+    heard: Serial,
 }
 
 impl FloorCheck {
@@ -46,6 +49,15 @@ impl FloorCheck {
 
     pub fn note_recorded(&mut self, floor: Serial) {
         self.recorded = self.recorded.max(floor);
+    }
+
+    pub fn note_heard(&mut self, floor: Serial) {
+        self.heard = self.heard.max(floor);
+    }
+
+    /// The floor that this worker was told of, if the coordinator still lacks it.
+    pub fn unrecorded(&self) -> Option<Serial> {
+        (self.heard > self.recorded).then_some(self.heard)
     }
 
     /// Whether neither the store nor the players know of anything in `era` beyond the best answer in
@@ -60,20 +72,28 @@ impl FloorCheck {
         let Some((best, _)) = quorum.best() else { return false };
         let number = Serial::number_at(best.offset.0 + 1);
         let beyond = Serial { era, epoch: best.epoch, number };
-        let recorded = self.recorded;
+        let (recorded, heard) = (self.recorded, self.heard);
+        let known = recorded.max(heard);
         if beyond != self.beyond {
             let (question, offered_at) = (self.question + 1, cx.env.now);
-            *self = FloorCheck { beyond, question, offered_at, recorded, ..FloorCheck::default() };
+            *self = FloorCheck {
+                beyond,
+                question,
+                offered_at,
+                recorded,
+                heard,
+                ..FloorCheck::default()
+            };
         }
         // The store may have been away, or have gone back together with the disks.
-        if recorded >= beyond {
+        if known >= beyond {
             self.is_reached = Some(true);
         }
         if self.is_reached == Some(true) || quorum.is_contradicted() {
             self.report_if_it_lasts(cx.env.now, shard);
         }
         let is_clear = self.is_reached == Some(false);
-        if !is_clear && recorded < beyond && self.ask_timer.fire(cx.env.now, ASK_EVERY) {
+        if !is_clear && known < beyond && self.ask_timer.fire(cx.env.now, ASK_EVERY) {
             let serial = Serial { era: Era(u32::MAX), epoch: Epoch(0), number: self.question };
             let cluster = cx.env.cluster.id;
             out.to_store.push(Request { cluster, shard, serial, after: beyond, op: Op::PROBE });

@@ -19,6 +19,7 @@ use crate::outrunning::PLAIN;
 use crate::salvage::keeps_its_later_row;
 use crate::store::{assign, begin_era, command, commands, salvage};
 use crate::strangers::play;
+use crate::told_floors::{self, go_back, is_taken_over, without_store_or_coordinator};
 use crate::witnesses::{
     add_older_clients, resumes_despite_two_cheats, two_older_clients_stall_old_disks_beside,
 };
@@ -33,6 +34,16 @@ fn disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness() {
     cluster.players.clear();
     (0..3).for_each(|_| cluster.run(200));
     assert!(cluster.placement == placement, "two-old-disks: the shard goes on from the copies");
+}
+
+/// Every server that was told of the floor has forgotten it.
+#[test]
+#[should_panic(expected = "two-old-disks")]
+fn a_command_without_store_or_coordinator_is_missed_though_every_servers_disk_goes_back() {
+    let mut cluster = without_store_or_coordinator();
+    go_back(&mut cluster, &[0, 1, 2, 3, 4], told_floors::command);
+    cluster.to_peers.clear();
+    assert!(!is_taken_over(&mut cluster), "two-old-disks: the shard goes on from the copies");
 }
 
 /// The servers hear what they would from two cheats who pose as older clients, beside two honest ones.

@@ -1,5 +1,6 @@
-//! The writes to the player store that leaders have told this server of, for want of the coordinator.
-//! They are kept on its disk, so that it can have them recorded even if it ends before that is back.
+//! The writes to the player store and the floors that leaders have told this server of, for want of
+//! the coordinator. They are kept on its disk, so that it can have them recorded even if it ends
+//! before that is back.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,6 +15,13 @@ use tokio::task::spawn_blocking;
 use super::seen::{read, replace};
 use crate::Config;
 use crate::hub::Hub;
+use crate::worker::Report;
+
+/// How the names of the two files begin.
+pub const WRITES: &str = "writes";
+pub const FLOORS: &str = "floors";
+
+type Serials = Vec<(ShardId, Serial)>;
 
 const SAVE_EVERY: Duration = Duration::from_millis(250);
 const RECORDED_WITHIN: Duration = Duration::from_secs(10);
@@ -21,29 +29,32 @@ const POLL: Duration = Duration::from_millis(20);
 
 /// Has the coordinator record what the last process heard, before any shard can go on without it.
 pub fn record(config: &Config, cluster: u64, coordinator: &Coordinator) -> Result<()> {
-    let writes: Vec<(ShardId, Serial)> = read(&file_in(&config.data, cluster))?;
+    let writes: Serials = read(&file_in(&config.data, WRITES, cluster))?;
+    let floors: Serials = read(&file_in(&config.data, FLOORS, cluster))?;
     let deadline = Instant::now() + RECORDED_WITHIN;
-    while coordinator.record_writes(config.id, &writes).is_some() {
-        ensure!(Instant::now() < deadline, "cannot record the store's writes in the coordinator");
+    while coordinator.record_writes(config.id, &writes).is_some()
+        || coordinator.record_floors(config.id, &floors).is_some()
+    {
+        ensure!(Instant::now() < deadline, "cannot record writes and floors in the coordinator");
         std::thread::sleep(POLL);
     }
     Ok(())
 }
 
 /// The file stays once the coordinator has caught up, since an earlier serial does no harm.
-pub async fn keep_saved(hub: Arc<Hub>) {
-    let file = file_in(&hub.config.data, hub.cluster.id);
+pub async fn keep_saved(hub: Arc<Hub>, name: &str, heard: fn(Report) -> Serials) {
+    let file = file_in(&hub.config.data, name, hub.cluster.id);
     let (mut saved, mut is_failing) = (Vec::new(), false);
     loop {
         tokio::time::sleep(SAVE_EVERY).await;
         // Leaders tell the first worker.
         let report = hub.workers[0].report().await;
-        let writes = report.map(|it| it.heard_writes).unwrap_or_default();
-        if !writes.is_empty() && writes != saved {
-            let (to, contents) = (file.clone(), writes.clone());
+        let serials = report.map(heard).unwrap_or_default();
+        if !serials.is_empty() && serials != saved {
+            let (to, contents) = (file.clone(), serials.clone());
             let Ok(outcome) = spawn_blocking(move || replace(&to, &contents)).await else { return };
             match &outcome {
-                Ok(()) => saved = writes,
+                Ok(()) => saved = serials,
                 Err(_) if is_failing => {}
                 Err(error) => tracing::warn!("cannot write {}: {error:#}", file.display()),
             }
@@ -52,6 +63,6 @@ pub async fn keep_saved(hub: Arc<Hub>) {
     }
 }
 
-fn file_in(data: &Path, cluster: u64) -> PathBuf {
-    data.join(format!("writes-{cluster:016x}.json"))
+fn file_in(data: &Path, name: &str, cluster: u64) -> PathBuf {
+    data.join(format!("{name}-{cluster:016x}.json"))
 }
