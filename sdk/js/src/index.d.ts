@@ -46,7 +46,7 @@ export interface Snapshot<Fields = {}> {
   corrected_m: number;
   /** Steps that a server made up, because this player's inputs were missing. */
   fillers: number;
-  /** Rises when an operator has accepted a loss or restored a backup. Tell the player. */
+  /** Rises when an operator has accepted a loss, or restored a backup or disks. Tell the player. */
   progress_losses: number;
   /** Rises when the player has a new server. */
   epoch: number;

@@ -106,7 +106,7 @@ namespace Surefoot
         public ulong RoundTripNanoseconds;
         /// <summary>How many saved states have changed the prediction.</summary>
         public ulong Corrections;
-        /// <summary>Rises when an operator has accepted a loss or restored a backup. Tell the player.</summary>
+        /// <summary>Rises when an operator has accepted a loss, or restored a backup or disks. Tell the player.</summary>
         public uint ProgressLosses;
         // A C# bool would be marshalled as four bytes.
         byte hasState, needsToken;
