@@ -1,6 +1,6 @@
 # `all-links-cut`: loss of nine datagrams in ten on every link stops all play
 
-Partly mended: [many players, or still heavier loss](#what-is-left), pause for too long. It cost only service, and play resumed within a second of the fault's end.
+Partly mended. [With many players, or still heavier loss](#what-is-left), the pause is too long. It cost only service, and play resumed within a second of the fault's end.
 
 ## How it showed
 

@@ -28,7 +28,7 @@ A field in each receipt, and about nine bytes in the row of a player who has had
 
 ## What is left
 
-Histories that an older build began all have lineage 0, so two of those can still be confused.
+Histories that an older build began all have lineage 0, so two of those could still be confused. That has been mended since, as [`two-old-histories`](bug-two-old-histories.md).
 
 ## The attack
 

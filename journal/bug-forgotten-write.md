@@ -31,6 +31,8 @@ Each server that saves players writes one key a second, which every server and r
 
 ## What is left
 
+This is how it stood after this fix. [`unrecorded-write`](bug-unrecorded-write.md) has since narrowed it, and says what is left now.
+
 A write is forgotten if the store loses it, every replica that logged it is lost, and the coordinator never had it: it came in the last second, or while the coordinator was away, or the coordinator's data is lost too.
 Every party that is left then holds exactly what it would hold had the disaster come just before that write, so nothing can tell the two histories apart.
 
