@@ -85,7 +85,7 @@ func (c *Client) takesChallenge(p packet) bool {
 	case p.peer == c.path():
 	case p.peer == c.route[0]:
 		c.carrier, c.switched = Addr{}, p.at
-	case c.style == "carried" && slices.Contains(c.route, p.peer) && p.at-max(c.heard, c.switched) > 0.12:
+	case c.style == "carried" && (slices.Contains(c.route, p.peer) || p.peer == c.informant) && p.at-max(c.heard, c.switched) > 0.12:
 		c.carryBy(p.peer, p.at)
 	default:
 		return false
