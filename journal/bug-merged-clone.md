@@ -1,6 +1,6 @@
 # A merge from a clone's store replaced a healthy store
 
-Mended. `merge-store` changes only shards of which the coordinator knows a missing write, and refuses a copy that an unknown leader has written to.
+Partly mended. `merge-store` changes only shards of which the coordinator knows a missing write, and refuses a copy that an unknown leader has written to.
 
 ## How it showed
 
@@ -32,3 +32,6 @@ Of 205 merges from a clone into a cluster under load, none took a shard. Two pas
 ## What is left
 
 A shard that really is behind still takes a clone's copy, if that has no later leader. So does a store that an operator replaces with the clone's. Both need the wrong database to be named as this cluster's.
+`known_issues::a_shard_that_is_behind_takes_no_copy_from_a_clone` is expected to fail.
+
+A fix is left to try, and has not been built: each write could carry a random mark that the store keeps for a while and the coordinator records, so that a copy proves which writes it has had. That changes both stores' schemas.

@@ -40,4 +40,4 @@ That happened with a copy from before the disks' cluster was itself opened, and 
 
 ## What is left
 
-With etcd and every disk gone, nothing remembers the store's last writes, and an old copy cannot be told from the latest.
+With etcd and every disk gone, nothing remembers the store's last writes, and an old copy cannot be told from the latest. That is listed under [`unrecorded-write`](bug-unrecorded-write.md#what-is-left), whose two histories apply.

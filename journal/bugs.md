@@ -12,7 +12,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`old-etcd`](bug-old-etcd.md) | Mended |
 | [`old-etcd-fork`](bug-old-etcd-fork.md) | Mended |
 | [`two-old-disks`](bug-two-old-disks.md) | Partly mended |
-| [`merged-clone`](bug-merged-clone.md) | Mended |
+| [`merged-clone`](bug-merged-clone.md) | Partly mended |
 | [`later-copy`](bug-later-copy.md) | Mended |
 | [`large-batch`](bug-large-batch.md) | Mended |
 | [`release-takes-others`](bug-release-takes-others.md) | Mended |
