@@ -80,6 +80,7 @@ The simulator's `--then-crash` used to end a cut from two servers before the cra
 | No login uses up the cookie of a repeated Join. So for 5 s a stranger could replay one, and log in a player who had said goodbye, whose time then ran on. The spare cookies of a login on a long path always allowed the same | A leader remembers when it closed each connection, for as long as a cookie lives, and takes no cookie from before that | `strangers::replays_of_the_joins_that_found_a_carrier_do_not_log_in_a_player_who_has_left`, and `replays_of_a_slow_logins_later_joins_do_not_log_in_a_player_who_has_left` |
 
 That memory takes some 30 bytes for each connection closed lately. A login whose Challenge came before the last connection was closed takes one more round trip.
+That was then read by someone else, and not run. Every end of a quarantine voids the cookies. A login that is refused for want of room uses none up either, so a replay within 5 s could make it once there is room, as a late copy would. It cannot replace a later login.
 
 By reading, a late repeated Join cannot replace a later login, since its cookie is older, and a client takes a carrier only from a Welcome with its own stamp.
 A crowd's repeated Joins count against the leader's limits on logins. What that costs a storm of logins at a leader that is silent for over 500 ms has not been measured.

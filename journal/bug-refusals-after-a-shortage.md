@@ -35,3 +35,5 @@ In the node's test cluster, a half-busy worker with 250 players had a limit of 1
 
 The test is `a_moment_without_cpu_in_a_shortage_of_network_leaves_room_once_that_is_over`. The trial's own logs were not kept, so that this was its cause is inferred.
 With three servers and 1,250 sessions, two runs of that trial held with the change, and two without it.
+
+Someone else read this change and ran nothing against it. They found no fault: the limit from a moment without CPU now lasts until the network has also been well for 2 s.

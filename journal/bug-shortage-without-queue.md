@@ -128,3 +128,5 @@ Three other mends were built and undone.
 
 The tests are in the node's `lossy_links`: `a_limit_that_drops_its_excess_by_chance_pauses_nobody_for_long` and `mild_noise_that_turns_heavy_is_not_taken_for_such_a_limit`.
 `nor_does_such_a_limit_on_what_the_servers_of_few_players_receive` is expected to fail.
+
+Someone else read the mend for limits by chance, and found no way to a loss or a wrong answer: it changes how many copies are sent, and keeps a hopeless link from being cut while it is taken for limited. They ran its tests, and no attack of their own.

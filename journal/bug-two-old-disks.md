@@ -175,6 +175,7 @@ A real feed of 10 Hz went on with etcd, the store or both frozen or killed, and 
 **A coordinator that answered but recorded nothing hid every player for as long as the store was away too.** Each frame's answer took 1 s, and a frame waits for 450 ms.
 Such a coordinator now counts as away for frames after 0.5 s, as it does when the store can stand in. The node's `views_go_on_without_the_store_while_the_coordinator_answers_but_records_nothing` failed first.
 etcd 3.4.23 took our writes even over its quota, so that was not seen with real processes.
+That mend was read by someone else, and not run. Answers of the API still wait their full second, and hold up no frame. But with the store away, frames also go without a floor while a coordinator is only slower than 0.5 s.
 
 ## Is a fix left?
 

@@ -18,3 +18,12 @@ It now excuses a move only in a run that has a dishonest player. CI's seeds stil
 
 Two things remain looser than the documents. The dishonest player need not be on that worker, and the play that earns a move is counted for the whole worker, not for the shard.
 Each excused move still doubles the play that the next one needs, so a shard that goes on flapping is caught some moves later. The node's tests in `cheats` still hold the damping itself to its rate.
+
+## Two later changes
+
+Another reader, who wrote neither, compared these with `bd6ea2d`.
+
+| Change | Is it as strict as before? |
+| --- | --- |
+| The referee excuses a move only in a run with a dishonest player (`77dba14`) | With honest players alone, exactly: six takeovers and 24 writes for a fault. With a dishonest one it is looser than at `bd6ea2d`, by the moves and in the two ways described above. It is nowhere looser than `5d6d6ef` |
+| `a_limit_that_drops_its_excess_by_chance_pauses_nobody_for_long` is no longer expected to fail (`404afff`) | Its load, its 20 s and both bounds are the same, and it adds three seeds to the old one. Its limit is now three quarters of the busiest server's bytes in each pass, where it was of the leader's. Both were measured, and come to the same 248,294 bytes a second |
