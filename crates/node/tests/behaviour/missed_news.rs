@@ -24,7 +24,7 @@ pub fn renew(cluster: &mut Cluster, player: usize) {
     give_token(&mut cluster.players[player], cluster.now, cluster.now);
 }
 
-fn give_token(Player { token, client, .. }: &mut Player, now: Time, issued_at: Time) {
+pub fn give_token(Player { token, client, .. }: &mut Player, now: Time, issued_at: Time) {
     let issued_unix_ms = UNIX_MS + issued_at.millis() - 1_000;
     let (session, key) = (token.session, Key([issued_unix_ms as u8; 16]));
     let claims = Claims { session, issued_unix_ms, expires_unix_ms: u64::MAX, key };

@@ -10,11 +10,12 @@ use surefoot_node::store::{Op, Row};
 use surefoot_node::{MemoryDisk, MemoryStore};
 
 use crate::cluster::player::Player;
-use crate::cluster::toy::{PANICS, Toy};
+use crate::cluster::toy::{PANICS, SPAWN_PANICS, Toy};
 use crate::cluster::{Cluster, SERVERS, record};
 use crate::damage::answer;
 use crate::lasting_faults::SECOND;
 use crate::losses::import;
+use crate::missed_news::give_token;
 use crate::quarantine::report;
 use crate::restores::{later_backup, outcome, read, restore, send};
 use crate::store::{OFFLINE, assign, begin_era, salvage};
@@ -287,6 +288,19 @@ fn nor_does_one_for_whom_a_request_changed_nothing() {
     }
 }
 
+/// A quarantine is in no row, so its end changes none.
+#[test]
+fn nor_does_one_who_was_only_released() {
+    assert!(keeps_its_later_row(|cluster| {
+        report(cluster, 1, OFFLINE.0);
+        cluster.run(10);
+        let release = Request::Release { session: OFFLINE, drop_commands: false };
+        assert_eq!(answer(cluster, release), Response::Done);
+        let held = answer(cluster, Request::Quarantined { shard: record().shard_of(OFFLINE) });
+        assert_eq!(held, Response::Incidents(Vec::new()));
+    }));
+}
+
 /// A row of the new era would outrank the player's row in any later copy of the store.
 #[test]
 fn a_command_that_finds_no_room_lifts_nobody_into_a_new_era() {
@@ -323,6 +337,36 @@ fn nor_does_one_for_a_deleted_player_whom_a_quarantine_keeps_from_starting_afres
     assert_eq!(answer(&mut cluster, command), Response::Failed(admin::Failure::Quarantined));
     cluster.run(250);
     assert_eq!(row(&mut cluster).version(), before);
+}
+
+#[test]
+fn nor_does_a_command_or_a_login_for_which_the_game_cannot_start_a_deleted_player_afresh() {
+    let versions = [false, true].map(|is_login| {
+        let mut cluster = Cluster::playing();
+        send(&mut cluster, 1);
+        answer(&mut cluster, Request::Delete { session: OFFLINE, key: 2 });
+        (0..2).for_each(|_| cluster.run(250));
+        let before = row(&mut cluster).version();
+        begin_era(&mut cluster);
+        cluster.run(100);
+        let mut player = Player::new(cluster.now, OFFLINE.0 as u8);
+        give_token(&mut player, cluster.now, cluster.now);
+        SPAWN_PANICS.set(true);
+        if is_login {
+            cluster.players.push(player);
+            cluster.run(50);
+            let status = cluster.players.pop().unwrap().client.status(cluster.now);
+            assert_eq!(status, Status::Ended(Ending::Quarantined));
+        } else {
+            let command = Request::Command { session: OFFLINE, key: 3, bytes: [0; _] };
+            let refusal = Response::Failed(admin::Failure::Quarantined);
+            assert_eq!(answer(&mut cluster, command), refusal);
+        }
+        (0..2).for_each(|_| cluster.run(250));
+        SPAWN_PANICS.set(false);
+        (row(&mut cluster).version(), before)
+    });
+    assert_eq!(versions.map(|(after, before)| after == before), [true; 2], "{versions:?}");
 }
 
 /// Whether the player is as the latest copy has it, once that is back. `meanwhile` has the old one.
