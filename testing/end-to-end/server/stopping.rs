@@ -183,6 +183,24 @@ fn an_old_copy_that_was_adopted_from_another_cluster_than_the_disks_is_not_belie
     save_disks_with(&rig, &disks, &["--accept-store-loss"]).unwrap();
 }
 
+/// The first adoption's serials say nothing of the copy that the second has taken.
+#[test]
+fn nor_is_one_that_was_adopted_after_the_latest_with_the_same_coordinator() {
+    let mut rig = Rig::started(3);
+    with_an_old_copy(&mut rig);
+    rig.stop_all();
+    lose_the_coordinator(&rig).iter().for_each(|it| fs::remove_dir_all(rig.file(it)).unwrap());
+    adopt(&rig, 0, VOUCHED).unwrap();
+    rig.start_all();
+    rig.admin(0).send_command(SessionId(0), &teleport("later", 7.0)).unwrap();
+    rig.stop_all();
+    let disks = lose_the_coordinator(&rig);
+    adopt(&rig, 0, VOUCHED).unwrap();
+    put_back(&mut rig, "old");
+    adopt(&rig, 0, VOUCHED).unwrap();
+    assert!(save_disks(&rig, &disks).unwrap_err().contains("may be an old copy"));
+}
+
 /// Has `save-disks` write a crowd twice, and the store lose that. Returns the disks.
 fn lose_what_was_saved_from_disks(rig: &mut Rig) -> [&'static str; 3] {
     let (sessions, _players) = crowd(rig);
