@@ -15,7 +15,7 @@ Mended. `save-disks` refuses a store that its disks know to be an old copy, and 
 
 ## Fix
 
-`adopt-store` keeps the old serials in the new coordinator, as `adopted/CLUSTER`. `save-disks` compares the disks with those, or before the adoption with the store itself, when a merge is still possible.
+`adopt-store` keeps the old serials in the new coordinator, as `adopted/last`. `save-disks` compares the disks with those, or before the adoption with the store itself, when a merge is still possible.
 `--accept-store-loss` goes on all the same.
 
 It records its writes as `writes/disks` before it reports success, so the first leaders find a store that lacks them `behind`. A second run makes up for a lost first one.
@@ -37,6 +37,20 @@ With real processes, the latest store was never refused: after a crash of all un
 That happened with a copy from before the disks' cluster was itself opened, and after a second `adopt-store` with an empty coordinator.
 `save-disks` now refuses what it cannot check. The cost is that a second adoption needs `--accept-store-loss` even on the latest copy.
 `an_old_copy_that_was_adopted_from_another_cluster_than_the_disks_is_not_believed` failed first.
+
+### The attack on that
+
+**A copy from before the disks' cluster was believed if the latest had been adopted before it, with the same coordinator.** The first adoption's serials were still there, and 12 real players lost a command.
+Only the last adoption's are now kept. `nor_is_one_that_was_adopted_after_the_latest_with_the_same_coordinator` failed first, and the real case is now refused.
+
+With real processes and the embedded store, the advice led back with nothing lost in three cases:
+
+- The new cluster served by mistake, and the guide was begun again with `--accept-store-loss`. Those who had played meanwhile kept that.
+- An old copy was adopted and served from, and then the latest was restored.
+- So was the latest after a copy from before the disks' cluster had been adopted.
+
+Two refusals still give a poor reason, though neither writes anything. Before an adoption, a copy from before the disks' cluster is blamed on the clock. And an old copy that has been served from is refused only for that.
+After the adoption that each asks for, `save-disks` says that the store may be an old copy. PostgreSQL was not tried.
 
 ## What is left
 

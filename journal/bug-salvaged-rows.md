@@ -61,7 +61,11 @@ Tens of thousands of stale residents were not tried, nor were disks of older bui
 | A stale player was not evicted while its row was being read, and each question about its commands reads that. For as long as those kept coming, a read of the player was `Busy`, and so was its shard's export | It is evicted when it has been written, and a read that is under way is made again | `questions_about_a_salvaged_players_commands_keep_nobody_from_reading_or_exporting_it` |
 
 An attack on the first found that a refused command likewise lifted a deleted player in quarantine. It is now refused from the row, as is an import: `nor_does_one_for_a_deleted_player_whom_a_quarantine_keeps_from_starting_afresh` failed before.
-By reading, a deleted player is still lifted if the game's `spawn` fails during the very request that would start it afresh.
+
+A second attack found two more, in the node's tests. Neither was run with real processes.
+
+- **A release lifted a quarantined offline player, although it changed no row.** So that replaced the player's row in a later copy of the store. A release now enters memory only to drop commands: `nor_does_one_who_was_only_released` failed before.
+- A deleted player was lifted if the game's `spawn` failed in the very command or login that would start it afresh. `spawn` is now tried first, which costs such a player one more call. `nor_does_a_command_or_a_login_for_which_the_game_cannot_start_a_deleted_player_afresh` failed before.
 
 The second costs one more read of the store in that case. Without that read, `a_read_from_before_a_salvaged_players_write_does_not_bring_back_its_old_row` loses a command.
 

@@ -117,6 +117,7 @@ The generator's tests have a stand-in for the coordinator that recorded no write
 ### The attack on compaction, the file and the lifts
 
 **A command that was refused for want of room still lifted its player.** It is now refused before the player enters memory. `salvage::a_command_that_finds_no_room_lifts_nobody_into_a_new_era` failed first.
+A later attack read the other requests, and found that [a release did so too](bug-salvaged-rows.md).
 
 The rest held, with real processes under load. Large values under the cluster's prefix brought the compactions about.
 
