@@ -52,6 +52,13 @@ With real processes and the embedded store, the advice led back with nothing los
 Two refusals still give a poor reason, though neither writes anything. Before an adoption, a copy from before the disks' cluster is blamed on the clock. And an old copy that has been served from is refused only for that.
 After the adoption that each asks for, `save-disks` says that the store may be an old copy. PostgreSQL was not tried.
 
+### The attack on the last adoption's serials
+
+With real processes, an old copy and the latest were adopted in turn, twice, with one coordinator. `save-disks` refused the old one both times and took the latest, and nothing was lost.
+
+**The note does not say which copy it was taken from, which is not mended.** An old copy was adopted, refused and dumped. The latest was adopted with the same coordinator, although the advice asks for an empty one, and then the dump was put back.
+`save-disks` checked the latest's serials and succeeded, and 12 real players lost a command.
+
 ## What is left
 
 With etcd and every disk gone, nothing remembers the store's last writes, and an old copy cannot be told from the latest. That is listed under [`unrecorded-write`](bug-unrecorded-write.md#what-is-left), whose two histories apply.

@@ -67,6 +67,9 @@ A second attack found two more, in the node's tests. Neither was run with real p
 - **A release lifted a quarantined offline player, although it changed no row.** So that replaced the player's row in a later copy of the store. A release now enters memory only to drop commands: `nor_does_one_who_was_only_released` failed before.
 - A deleted player was lifted if the game's `spawn` failed in the very command or login that would start it afresh. `spawn` is now tried first, which costs such a player one more call. `nor_does_a_command_or_a_login_for_which_the_game_cannot_start_a_deleted_player_afresh` failed before.
 
+Somebody else then ran both with real processes and PostgreSQL, in the era after an `accept-loss`, and broke nothing. A release left the player's row as it was, and so did a command and a login whose `spawn` crashed. A build from before the mend changed all three rows.
+A release that drops a command still changes its row, as it must. No later copy of the store was put back in these runs.
+
 The second costs one more read of the store in that case. Without that read, `a_read_from_before_a_salvaged_players_write_does_not_bring_back_its_old_row` loses a command.
 
 With real processes, two runs held. In each, four losses were accepted from one disk, with the store and etcd stuttering, servers crashing during the lifts, and everyone read or sent every key again.

@@ -177,6 +177,28 @@ Such a coordinator now counts as away for frames after 0.5 s, as it does when th
 etcd 3.4.23 took our writes even over its quota, so that was not seen with real processes.
 That mend was read by someone else, and not run. Answers of the API still wait their full second, and hold up no frame. But with the store away, frames also go without a floor while a coordinator is only slower than 0.5 s.
 
+### The attack on floors that other servers remember
+
+Somebody else ran five or six real servers with etcd. In an outage of etcd, three servers' disks were copied, ten players were sent a command, and the copies were put back. No client was waiting.
+
+| Tried | Found |
+| --- | --- |
+| The store is away too, and the two other servers run on | Those players' shards stalled, and nothing was lost once the latest disks were back. A build from before the fix lost all ten commands |
+| The same, but all six servers crash, with two workers each | The same, by the files alone |
+| All five crash, and the store goes back with the disks | The same |
+| All five crash, and the two that remember start 4 s after the others | All ten commands were lost, which is [what is left](#what-is-left) |
+| 24 crashes of every server under load, with the latest disks, in or just after an outage of etcd or of both. Some followed a frozen server or a SIGTERM | Each resumed by itself, no era began, and none of 3,294 commands was lost |
+| Leftover files after `accept-loss`, a restore and `adopt-store`, each followed by a crash of everything | Nothing stalled |
+| A file that is empty, cut short or random, or names a shard that does not exist | Nothing stalled |
+| 2,572 commands and reads, while etcd, the store or both were frozen, or both killed | None failed, and the slowest took 0.69 s |
+
+The first run of each of the first three ended with other shards stalled. Those had gone on beside the old disks, so the disks that came back were old for them. We read that in the logs of two runs, and then judged only the ten players' shards.
+
+**The file has no checksum, which is not mended.** One flipped bit raised a floor's era, and the server had that recorded when it next started. The next crash of everything stalled that shard, although its disks were the latest.
+`accept-loss` brought it back with nothing lost, and a further crash stalled nothing. By reading, it would stall again for as long as the false era is above the shard's.
+
+Processes were killed, but no power was cut.
+
 ## Is a fix left?
 
 **None for the last second's moves** when no client shows its proof: [the two histories](#what-is-left) leave the same bytes, and each way of telling them apart breaks another promise.
