@@ -190,7 +190,7 @@ Somebody else ran five or six real servers with etcd. In an outage of etcd, thre
 | 24 crashes of every server under load, with the latest disks, in or just after an outage of etcd or of both. Some followed a frozen server or a SIGTERM | Each resumed by itself, no era began, and none of 3,294 commands was lost |
 | Leftover files after `accept-loss`, a restore and `adopt-store`, each followed by a crash of everything | Nothing stalled |
 | A file that is empty, cut short or random, or names a shard that does not exist | Nothing stalled |
-| 2,572 commands and reads, while etcd, the store or both were frozen, or both killed | None failed, and the slowest took 0.69 s |
+| 2,033 commands and reads, while etcd, the store or both were frozen, or both killed | None failed, and the slowest took 0.69 s |
 
 The first run of each of the first three ended with other shards stalled. Those had gone on beside the old disks, so the disks that came back were old for them. We read that in the logs of two runs, and then judged only the ten players' shards.
 
