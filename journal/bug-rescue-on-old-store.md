@@ -56,8 +56,9 @@ After the adoption that each asks for, `save-disks` says that the store may be a
 
 With real processes, an old copy and the latest were adopted in turn, twice, with one coordinator. `save-disks` refused the old one both times and took the latest, and nothing was lost.
 
-**The note does not say which copy it was taken from, which is not mended.** An old copy was adopted, refused and dumped. The latest was adopted with the same coordinator, although the advice asks for an empty one, and then the dump was put back.
+**The note did not say which copy it was taken from.** An old copy was adopted, refused and dumped. The latest was adopted with the same coordinator, although the advice asks for an empty one, and then the dump was put back.
 `save-disks` checked the latest's serials and succeeded, and 12 real players lost a command.
+The note now names the era that its adoption began, and counts only for a store in that era. `nor_is_one_that_was_adopted_before_the_latest_and_comes_back` fails without that.
 
 ## What is left
 

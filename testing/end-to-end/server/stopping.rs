@@ -201,6 +201,23 @@ fn nor_is_one_that_was_adopted_after_the_latest_with_the_same_coordinator() {
     assert!(save_disks(&rig, &disks).unwrap_err().contains("may be an old copy"));
 }
 
+/// Nor do the second's of the copy that the first took.
+#[test]
+fn nor_is_one_that_was_adopted_before_the_latest_and_comes_back() {
+    let mut rig = Rig::started(3);
+    with_an_old_copy(&mut rig);
+    rig.stop_all();
+    let disks = lose_the_coordinator(&rig);
+    swap_store(&mut rig, |rig| copy_dir(rig, "store", "latest"));
+    put_back(&mut rig, "old");
+    adopt(&rig, 0, VOUCHED).unwrap();
+    swap_store(&mut rig, |rig| copy_dir(rig, "store", "dump"));
+    put_back(&mut rig, "latest");
+    adopt(&rig, 0, VOUCHED).unwrap();
+    put_back(&mut rig, "dump");
+    assert!(save_disks(&rig, &disks).unwrap_err().contains("may be an old copy"));
+}
+
 /// Has `save-disks` write a crowd twice, and the store lose that. Returns the disks.
 fn lose_what_was_saved_from_disks(rig: &mut Rig) -> [&'static str; 3] {
     let (sessions, _players) = crowd(rig);

@@ -102,7 +102,9 @@ impl Adopt {
             ensure!(Instant::now() < deadline, "the coordinator takes no writes: run this again");
             std::thread::sleep(Duration::from_millis(100));
         }
-        found.iter().try_for_each(|it| coordinator.note_adoption(it.cluster.id, &it.serials))?;
+        if let Some(found) = &found {
+            coordinator.note_adoption(found.cluster.id, era, &found.serials)?;
+        }
         let from = found.map(|found| found.cluster.id);
         let assigned = store.assign(&Assignment { from, to, shards, era });
         assigned.context("the player store may not have been changed: run this again")?;

@@ -35,10 +35,10 @@ const ANSWERED_WITHIN: Duration = Duration::from_secs(30);
 const TOO_LATE: &str = "a cluster has served from this store since `adopt-store` last ran. Stop its \
     servers, run `adopt-store` with an empty coordinator, and then run this again";
 
-const UNCOMPARED: &str = "nothing was done: the player store may be an old copy. It was not these \
-    disks' cluster's when `adopt-store` last ran, so they cannot check it. If a later copy exists, \
-    dump this one, restore that, and begin again with `adopt-store` and an empty coordinator. \
-    Otherwise add --accept-store-loss";
+const UNCOMPARED: &str = "nothing was done: the player store may be an old copy. `adopt-store` did \
+    not last take this copy from these disks' cluster, so they cannot check it. If a later copy \
+    exists, dump this one, restore that, and begin again with `adopt-store` and an empty \
+    coordinator. Otherwise add --accept-store-loss";
 
 #[derive(Args)]
 pub struct SaveDisks {
@@ -96,7 +96,8 @@ impl SaveDisks {
             "nothing was done: give this the `coordinator` that `adopt-store` was given"
         );
         if !self.accept_store_loss {
-            let adopted = coordinator.adopted_serials(old.id)?.context(UNCOMPARED)?;
+            let adopted =
+                coordinator.adopted_serials(old.id, found.highest_era())?.context(UNCOMPARED)?;
             let remedy = "If a later copy exists, dump this one, restore that, and begin again with \
                 `adopt-store` and an empty coordinator. Otherwise add --accept-store-loss";
             check_latest(&shards, &adopted, remedy)?;
