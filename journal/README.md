@@ -101,7 +101,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twenty-second check](replaced-tests-twenty-second-check.md) | The tests of lossy links and of a full core, and one of a slow leader that no longer tested its rule |
 | [A twenty-third check](replaced-tests-twenty-third-check.md) | Two changes to the judge of the promises, of which one excused too much, and the tests that changed with the attacks on salvaged rows and recorded writes |
 | [A twenty-fourth check](replaced-tests-twenty-fourth-check.md) | The narrowed judge of O1, the model of commands, the test of a salvaged player's later row, and the generator's coordinator |
-| [A twenty-fifth check](replaced-tests-twenty-fifth-check.md) | The simulator's referee of flapping, which excused too much, the test of floating point in C, and the tests of older clients' logins |
+| [A twenty-fifth check](replaced-tests-twenty-fifth-check.md) | The simulator's referee of flapping, which excused too much, the test of floating point in C, the tests of older clients' logins, and the check of the promises |
 
 | For studios | |
 | --- | --- |
