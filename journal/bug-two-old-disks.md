@@ -194,7 +194,7 @@ Somebody else ran five or six real servers with etcd. In an outage of etcd, thre
 
 The first run of each of the first three ended with other shards stalled. Those had gone on beside the old disks, so the disks that came back were old for them. We read that in the logs of two runs, and then judged only the ten players' shards.
 
-**The file has no checksum, which is not mended.** One flipped bit raised a floor's era, and the server had that recorded when it next started. The next crash of everything stalled that shard, although its disks were the latest.
+**The file had no checksum.** One flipped bit raised a floor's era, and the server had that recorded when it next started. The next crash of everything stalled that shard, although its disks were the latest. It now has a digest, as has the file of writes, and `no_flipped_bit_changes_a_serial` tries every bit.
 `accept-loss` brought it back with nothing lost, and a further crash stalled nothing. By reading, it would stall again for as long as the false era is above the shard's.
 
 Processes were killed, but no power was cut.
