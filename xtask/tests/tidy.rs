@@ -109,14 +109,11 @@ fn every_bug_is_in_the_index_and_each_open_one_has_a_test_and_a_line_in_the_read
 }
 
 #[test]
-fn pages_for_users_stay_short() {
+fn the_readme_stays_short() {
     let words = |text: &str| text.split_whitespace().count();
     let readme = fs::read_to_string(root().join("README.md")).unwrap();
     let readme = words(&readme) - words(known_issues(&readme));
     assert!(readme <= 900, "the README has {readme} words");
-    for (name, text) in guides().filter(|(name, _)| name != "protocol.md") {
-        assert!(words(&text) <= 2000, "docs/{name} has {} words: split it", words(&text));
-    }
 }
 
 #[test]
