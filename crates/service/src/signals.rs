@@ -1,0 +1,73 @@
+//! Signals, the same for every program: SIGHUP rereads files, and SIGTERM and SIGINT stop it.
+//!
+//! The kernel drops any signal for which PID 1 has no handler, so a program in a container must
+//! handle them even to die.
+
+use std::io;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::{emulate_default_handler, exit};
+use tokio::sync::watch;
+
+static IS_HANDLING: AtomicBool = AtomicBool::new(false);
+static IS_SERVICE: AtomicBool = AtomicBool::new(false);
+/// Counts the requests to stop. Each [`Stop`] is a receiver.
+static REQUESTS: LazyLock<watch::Sender<u32>> = LazyLock::new(|| watch::Sender::new(0));
+
+/// Call this first in `main`. From then on, a request to stop ends the process at once, as that
+/// signal would, unless a [`Stop`] exists. Later calls do nothing.
+pub fn handle() -> io::Result<()> {
+    if IS_HANDLING.swap(true, SeqCst) {
+        return Ok(());
+    }
+    let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+    let run = move || signals.forever().for_each(act_on);
+    std::thread::Builder::new().name("signals".into()).spawn(run).map(drop)
+}
+
+/// Says that this program runs until it is told to stop, so that being told is a success.
+pub fn exit_cleanly() {
+    IS_SERVICE.store(true, SeqCst);
+}
+
+fn act_on(signal: i32) {
+    if signal == SIGHUP {
+        crate::reload::reread_now();
+    } else if REQUESTS.receiver_count() > 0 {
+        REQUESTS.send_modify(|count| *count += 1);
+    } else if IS_SERVICE.load(SeqCst) {
+        exit(0);
+    } else {
+        if std::process::id() != 1 {
+            emulate_default_handler(signal).ok();
+        }
+        exit(128 + signal);
+    }
+}
+
+/// While one exists, SIGTERM and SIGINT are only counted, and its holder must end the program.
+pub struct Stop {
+    requests: watch::Receiver<u32>,
+    taken: u32,
+}
+
+impl Stop {
+    /// Call this once the program has something to do before it ends.
+    pub fn in_good_order() -> Stop {
+        Stop { requests: REQUESTS.subscribe(), taken: 0 }
+    }
+
+    /// Whether a request to stop has come.
+    pub fn is_requested(&self) -> bool {
+        *self.requests.borrow() > 0
+    }
+
+    /// Waits for a request that this has not returned for yet.
+    pub async fn next(&mut self) {
+        self.requests.wait_for(|count| *count > self.taken).await.ok();
+        self.taken += 1;
+    }
+}
