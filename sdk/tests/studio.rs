@@ -4,7 +4,6 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use surefoot::SessionId;
@@ -15,15 +14,11 @@ use tempfile::TempDir;
 const SERVERS: u8 = 4;
 const PLAYER: SessionId = SessionId(7);
 
-/// The clusters share their addresses, and two cores must be enough.
-static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-
-/// A directory, and the right to run one cluster.
+/// A directory, and one cluster, whose addresses come from the test's process ID.
 pub struct Studio {
     servers: Vec<Child>,
     store: Option<Child>,
     directory: TempDir,
-    _turn: MutexGuard<'static, ()>,
 }
 
 pub fn root() -> &'static Path {
@@ -51,8 +46,7 @@ pub fn trial(studio: &Studio, mut lab: Command) {
 
 impl Studio {
     pub fn new() -> Studio {
-        let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-        Studio { servers: Vec::new(), store: None, directory: TempDir::new().unwrap(), _turn }
+        Studio { servers: Vec::new(), store: None, directory: TempDir::new().unwrap() }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

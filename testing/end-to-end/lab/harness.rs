@@ -1,22 +1,15 @@
-//! Runs the lab as a user would, and no more of it at once than the machine can carry.
+//! Runs the lab as a user would.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::sync::{Condvar, Mutex};
 
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// A cluster takes about a core and a half, in bursts. With less room than this, a server is now and
-/// then starved by the other tests, and has given its players away before the fault that is meant for them.
-const CORES_PER_CLUSTER: usize = 4;
 /// Everyone has joined a second before the first fault, which tests put at 2 s or later.
 const PREAMBLE: &str = "measure_from_s = 1\ndefaults = { join_s = [0, 1] }\n";
 
-static CLUSTERS: Mutex<usize> = Mutex::new(0);
-static ONE_ENDED: Condvar = Condvar::new();
-
-/// The right to run one cluster, and a directory for its files.
+/// A directory for a trial's files.
 pub struct Bench {
     directory: TempDir,
 }
@@ -25,11 +18,7 @@ pub struct Bench {
 pub struct Report(Value);
 
 impl Bench {
-    /// Waits for a turn.
     pub fn new() -> Bench {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let is_full = |running: &mut usize| *running >= cores.div_ceil(CORES_PER_CLUSTER);
-        *ONE_ENDED.wait_while(CLUSTERS.lock().unwrap(), is_full).unwrap() += 1;
         Bench { directory: TempDir::new().unwrap() }
     }
 
@@ -70,8 +59,6 @@ impl Drop for Bench {
     fn drop(&mut self) {
         // A failed test leaves its scenario, its report and the servers' logs.
         self.directory.disable_cleanup(std::thread::panicking());
-        *CLUSTERS.lock().unwrap() -= 1;
-        ONE_ENDED.notify_one();
     }
 }
 

@@ -1,10 +1,11 @@
 //! A cluster of `surefoot serve` processes, each on a loopback address of its own.
+//!
+//! The addresses come from the test's process ID, so a test has one `Rig` at a time.
 
 use std::fs::{self, OpenOptions};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
-use std::sync::{Mutex, MutexGuard};
 
 use rustix::process::{Pid, Signal, kill_process};
 use surefoot_game::{MENDED_BY_FILE, SessionId};
@@ -16,9 +17,6 @@ use tempfile::TempDir;
 
 use crate::wait_until;
 
-/// The clusters share their addresses, and two cores must be enough.
-static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-
 pub struct Rig {
     pub configs: Vec<Config>,
     pub secrets: Secrets,
@@ -27,7 +25,6 @@ pub struct Rig {
     running: Vec<Option<Child>>,
     store: Option<Child>,
     dir: TempDir,
-    _turn: MutexGuard<'static, ()>,
 }
 
 /// What a command printed: `Ok` with its output, or `Err` with its error.
@@ -52,7 +49,6 @@ fn store_address() -> SocketAddr {
 impl Rig {
     /// The store runs. The servers are configured, but not started.
     pub fn new(servers: u16) -> Rig {
-        let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
         let dir = tempfile::tempdir().unwrap();
         let [.., high, low] = std::process::id().to_be_bytes();
         let config = |id: u16| {
@@ -70,7 +66,7 @@ impl Rig {
         let running = configs.iter().map(|_| None).collect();
         let program = env!("CARGO_BIN_EXE_surefoot");
         let secrets = Secrets::generate();
-        let mut rig = Rig { configs, program, secrets, running, store: None, dir, _turn };
+        let mut rig = Rig { configs, program, secrets, running, store: None, dir };
         rig.write_secrets();
         rig.start_store();
         rig

@@ -3,7 +3,6 @@
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::process::{Child, Command, Stdio};
-use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -18,13 +17,9 @@ const PLAIN_PORT: u16 = 23790;
 const TLS_PORT: u16 = 23791;
 const PEER_PORT: u16 = 23792;
 
-/// These tests are timed, and share their addresses.
-static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-
 pub struct EtcdCluster {
     members: Vec<Child>,
     pub dir: TempDir,
-    _turn: MutexGuard<'static, ()>,
 }
 
 /// An address in 127.0.0.0/8 that no other test process has.
@@ -40,7 +35,6 @@ impl EtcdCluster {
 
     /// With `tls`, `dir` must hold `ca.pem`, `cert.pem` and `key.pem`.
     pub fn start_with(count: usize, dir: TempDir, tls: bool, flags: &[&str]) -> EtcdCluster {
-        let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
         let peer = |member| format!("http://{}", address(member, PEER_PORT));
         let peers: Vec<_> =
             (0..count).map(|member| format!("m{member}={}", peer(member))).collect();
@@ -61,7 +55,7 @@ impl EtcdCluster {
             etcd.args(["--initial-advertise-peer-urls", &peer(member)]).current_dir(dir.path());
             etcd.stderr(Stdio::null()).spawn().expect("these tests need `etcd` on the PATH")
         };
-        let cluster = EtcdCluster { members: (0..count).map(start).collect(), dir, _turn };
+        let cluster = EtcdCluster { members: (0..count).map(start).collect(), dir };
         for member in 0..count {
             wait_until("etcd is up", || http(member, "GET /health", "").contains("true"));
         }

@@ -6,7 +6,6 @@ use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::{Mutex, MutexGuard};
 
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use surefoot_store::{Client, Config, Credentials};
@@ -18,19 +17,14 @@ pub const PASSWORD: &str = "open sesame";
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65_534;
 
-/// The client gives up after a second, and two cores must be enough.
-static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-
 pub struct Database {
     pub port: u16,
     server: Child,
     dir: TempDir,
-    _turn: Option<MutexGuard<'static, ()>>,
 }
 
 impl Database {
     pub fn start() -> Database {
-        let turn = ONE_AT_A_TIME.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
         let dir = directory();
         let flags =
             "--no-sync --locale=C -U postgres --auth-local=trust --auth-host=scram-sha-256 data";
@@ -42,8 +36,7 @@ impl Database {
             fs::set_permissions(&file, fs::Permissions::from_mode(0o600)).unwrap();
             give_away(&file);
         }
-        let mut database = Database::run_in(dir);
-        database._turn = Some(turn);
+        let database = Database::run_in(dir);
         database.sql_in("postgres", &format!("create role surefoot login password '{PASSWORD}'"));
         database.sql_in("postgres", "create database surefoot owner surefoot");
         database
@@ -68,7 +61,7 @@ impl Database {
         let mut command = tool("postgres", dir.path());
         command.args(["-D", "data", "-h", "127.0.0.1", "-F", "-l", "-p", &port.to_string(), "-k"]);
         let server = command.arg(dir.path()).stderr(Stdio::null()).spawn().unwrap();
-        let database = Database { port, server, dir, _turn: None };
+        let database = Database { port, server, dir };
         let is_ready = || database.connected("pg_isready").output().unwrap().status.success();
         wait_for("PostgreSQL", || is_ready().then_some(()));
         database
