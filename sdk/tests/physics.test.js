@@ -15,7 +15,7 @@ before(async () => {
 
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
-test('natively', (t) => playThroughAKill(t, cluster, sdk('walker/release/walker'), `'${sdk('walker/release/walker-client')}'`));
+test('natively', (t) => playThroughAKill(t, cluster, sdk('walker/quick/walker'), `'${sdk('walker/quick/walker-client')}'`));
 
 test('as wasm, in Chromium', async (t) => {
   const player = await joinIn(await openTab(t, browser), cluster);

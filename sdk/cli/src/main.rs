@@ -27,9 +27,11 @@ enum Task {
         #[arg(long, value_name = "DIR")]
         packages: Option<PathBuf>,
     },
+    /// Builds the page and the programs of the game in this directory, in target/quick.
+    Build,
     /// Builds the game in this directory, starts a cluster with bots, and prints where to play.
     Play {
-        /// Flags for the server's `up`, such as --bots 500.
+        /// Flags for the server's `up`, such as --bots 500, or --fresh to erase the saved world.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         up_flags: Vec<String>,
     },
@@ -38,6 +40,7 @@ enum Task {
 fn main() -> Result<()> {
     match Cargo::parse() {
         Cargo::Surefoot(Task::New { path, packages }) => new::create(&path, packages),
+        Cargo::Surefoot(Task::Build) => play::build(),
         Cargo::Surefoot(Task::Play { up_flags }) => play::play(&up_flags),
     }
 }

@@ -7,31 +7,45 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 
 const DEFAULT_BOTS: &str = "20";
-const PROGRAMS: [&str; 3] = ["--release", "--manifest-path", "bin/Cargo.toml"];
+/// The game's `Cargo.toml` says what the profile `quick` is. If it does not, that is `release`.
+const PROGRAMS: [&str; 3] = [
+    "--manifest-path=bin/Cargo.toml",
+    "--profile=quick",
+    "--config=profile.quick.inherits='release'",
+];
 
-/// Ends by becoming the server's `up`, so that Ctrl-C reaches it alone.
-pub fn play(up_flags: &[String]) -> Result<()> {
+/// Builds the page and the programs side by side.
+pub fn build() -> Result<()> {
     ensure!(
         Path::new("bin/Cargo.toml").exists() && Path::new("web/index.html").exists(),
         "run this in a directory that `cargo surefoot new` made"
     );
     eprintln!("Building the page and the server. The first time takes a few minutes.");
-    let mut npm = Command::new("npm");
-    run(npm.args(["install", "--no-audit", "--no-fund", "--silent"]).current_dir("web"))?;
-    std::fs::copy(surefoot_web::build_wasm(".", &[])?, "web/game.wasm")?;
-    run(Command::new("cargo").arg("build").args(PROGRAMS))?;
+    let programs = Command::new("cargo").arg("build").args(PROGRAMS).spawn();
+    let mut programs = programs.context("cannot run cargo")?;
+    if let Err(error) = build_page() {
+        programs.kill().and_then(|()| programs.wait())?;
+        return Err(error);
+    }
+    ensure!(programs.wait()?.success(), "the server did not build");
+    Ok(())
+}
 
+fn build_page() -> Result<()> {
+    std::fs::copy(surefoot_web::build_wasm(".", &[])?, "web/game.wasm")?;
+    let mut npm = Command::new("npm");
+    npm.args(["install", "--no-audit", "--no-fund", "--silent"]).current_dir("web");
+    ensure!(npm.status().context("cannot run npm")?.success(), "npm failed");
+    Ok(())
+}
+
+/// Ends by becoming the server's `up`, so that Ctrl-C reaches it alone.
+pub fn play(up_flags: &[String]) -> Result<()> {
+    build()?;
     let mut up = Command::new("cargo");
     up.args(["run", "--quiet"]).args(PROGRAMS).args(["--", "up", "--page", "web"]).args(up_flags);
     if !up_flags.iter().any(|flag| flag.starts_with("--bots")) {
         up.args(["--bots", DEFAULT_BOTS]);
     }
     Err(up.exec().into())
-}
-
-fn run(command: &mut Command) -> Result<()> {
-    let program = command.get_program().display().to_string();
-    let status = command.status().with_context(|| format!("cannot run {program}"))?;
-    ensure!(status.success(), "{program} failed");
-    Ok(())
 }

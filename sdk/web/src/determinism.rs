@@ -49,7 +49,10 @@ fn add_target(directory: &Path) -> io::Result<()> {
     }
     match Command::new("rustup").args(["target", "add", TARGET]).current_dir(directory).status() {
         Ok(status) if status.success() => Ok(()),
-        _ => Err(io::Error::other(format!("Rust's target {TARGET} is missing"))),
+        _ => Err(io::Error::other(format!(
+            "Rust's target {TARGET} is missing, and rustup could not add it. Run `rustup target \
+             add {TARGET}`, or, if your Rust is not from rustup, install that target as you did Rust"
+        ))),
     }
 }
 

@@ -43,6 +43,9 @@ pub struct Up {
     /// Where the world, the secrets and the logs are kept from run to run
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
+    /// Erase the world that is saved there, and begin a new one
+    #[arg(long)]
+    fresh: bool,
     /// Take the first free ports from this one on
     #[arg(long, default_value_t = 7000, value_parser = value_parser!(u16).range(1..))]
     port: u16,
@@ -125,7 +128,15 @@ impl Up {
         fs::create_dir_all(dir)?;
         let lock = File::create(dir.join("lock"))?;
         ensure!(lock.try_lock().is_ok(), "another `surefoot up` is running there");
-        let earlier = (1..).take_while(|id| dir.join(format!("server-{id}")).exists()).count();
+        let disks =
+            || (1..).map(|id| dir.join(format!("server-{id}"))).take_while(|it| it.exists());
+        if self.fresh {
+            // The last disk goes first, so that the next run finds whatever an interruption leaves.
+            let shared = ["coordinator", "store"].map(|name| dir.join(name));
+            let parts = Vec::from_iter(shared.into_iter().filter(|it| it.exists()).chain(disks()));
+            parts.iter().rev().try_for_each(fs::remove_dir_all)?;
+        }
+        let earlier = disks().count();
         ensure!(
             earlier <= self.servers.into(),
             "its world is spread over {earlier} servers: give --servers {earlier}, or another --dir"
