@@ -2,13 +2,12 @@
 
 import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
-import { randomInt } from 'node:crypto';
 import { once } from 'node:events';
 import { readFileSync, readdirSync, statSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
 
-import { root, scratch, sdk, sh, target, until } from './rig.js';
+import { firstPort, root, scratch, sdk, sh, target, until } from './rig.js';
 
 test('buildah builds the image, which has no debug symbols, and runs a cluster in it', async (t) => {
   const dir = scratch(t);
@@ -26,7 +25,7 @@ test('buildah builds the image, which has no debug symbols, and runs a cluster i
   t.diagnostic(`the program has ${(statSync(program).size / 1e6).toFixed(1)} MB`);
 
   // This runs as the image's own user, and sees only the image's files.
-  const inside = ['surefoot', 'up', '--dir', '/var/lib/surefoot', '--port', `${randomInt(20_000, 30_000)}`];
+  const inside = ['surefoot', 'up', '--dir', '/var/lib/surefoot', '--port', firstPort()];
   const up = spawn('buildah', ['run', '--isolation', 'chroot', 'tried', '--', ...inside], { env, stdio: ['ignore', 'pipe', 'inherit'] });
   const exited = once(up, 'exit');
   let printed = '';

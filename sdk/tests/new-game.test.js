@@ -1,24 +1,21 @@
 // A new user's first five commands, outside the repository and from the packages alone.
+// `cargo xtask test` has run the first four in $STUDIO, so that no compiler starves another test.
 
 import assert from 'node:assert/strict';
 import { copyFileSync, readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
 
-import { joinIn, openTab, pressKill, root, scratch, sh, startBrowser, startCluster } from './rig.js';
+import { joinIn, openTab, pressKill, root, sh, startBrowser, startCluster } from './rig.js';
 
 test('from nothing to a game in a browser, with a second player in sight', async (t) => {
   let cluster, browser;
   t.after(() => Promise.all([browser?.close(), cluster?.stop()]));
-  const home = scratch(t);
+  const home = process.env.STUDIO;
   const game = join(home, 'my-game');
-  // The program is installed here, and not in the home of whoever runs the test.
-  const env = { ...process.env, CARGO_INSTALL_ROOT: home, PATH: `${home}/bin:${process.env.PATH}` };
+  const env = { ...process.env, PATH: `${home}/bin:${process.env.PATH}` };
   delete env.CARGO_TARGET_DIR;
 
-  const printed = await sh(`cargo xtask package '${home}/surefoot-sdk'`);
-  const install = printed.match(/cargo install .*/)[0];
-  await sh(`${install}; cargo surefoot new my-game`, { cwd: home, env });
   cluster = await startCluster(['cargo', 'surefoot', 'play'], { cwd: game, env });
   browser = await startBrowser();
 

@@ -11,13 +11,13 @@ import { promisify } from 'node:util';
 import { until } from '../../web/tests/rig.js';
 
 export { built, target } from '../../web/tests/built.js';
-export { openTab, startBrowser, startCluster, until } from '../../web/tests/rig.js';
+export { firstPort, openTab, startBrowser, startCluster, until } from '../../web/tests/rig.js';
 
 export const root = fileURLToPath(new URL('../..', import.meta.url));
 
-/** Where `cargo xtask test-sdk` left its builds. */
+/** Where `cargo xtask test` left its builds. */
 export function sdk(path) {
-  assert.ok(process.env.SDK, 'run these tests with `cargo xtask test-sdk`');
+  assert.ok(process.env.SDK, 'run these tests with `cargo xtask test`');
   return join(process.env.SDK, path);
 }
 

@@ -16,6 +16,9 @@ import { built } from './built.js';
 
 export const BOTS = 20;
 
+/** The first of a hundred ports that no other running test has: nextest gives each a slot of its own. */
+export const firstPort = () => `${20_000 + 100 * Number(process.env.NEXTEST_TEST_GLOBAL_SLOT ?? randomInt(80))}`;
+
 /** Returns the first true thing that `ask` gives. */
 export async function until(what, ask, withinMs = 30_000) {
   for (const deadline = Date.now() + withinMs; Date.now() < deadline; await sleep(50)) {
@@ -30,7 +33,7 @@ const SKYREACH = [built('surefoot'), 'up', '--page', fileURLToPath(new URL('..',
 /** Runs `up`, or a command that ends by becoming it. `options` are those of `spawn`. */
 export async function startCluster([program, ...flags] = SKYREACH, options = {}) {
   const dir = mkdtempSync(join(tmpdir(), 'surefoot-web-'));
-  flags.push('--dir', dir, '--port', `${randomInt(20_000, 30_000)}`);
+  flags.push('--dir', dir, '--port', firstPort());
   const up = spawn(program, flags, { stdio: ['ignore', 'pipe', 'inherit'], ...options });
   const exited = once(up, 'exit');
   const [line] = await Promise.race([once(createInterface(up.stdout), 'line'), exited]);

@@ -17,6 +17,7 @@ mod trials;
 mod web;
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
@@ -34,16 +35,14 @@ enum Task {
     },
     /// Runs only the browser's tests.
     TestWeb,
-    /// Installs what the tests need, then checks format, lints and licences, and runs every test.
-    Test,
-    /// Installs what they need, then tests the packages, the engines' bindings, other systems and the image.
-    TestSdk,
+    /// Installs what the tests need, builds and lints everything, and runs every test.
+    Test(test::Args),
     /// Packages the crates, the npm package and the Unity package, ready to start a game from.
     Package {
         /// Where to put them, outside the repository.
         directory: PathBuf,
     },
-    /// Only installs what the tests need.
+    /// Only installs what the tests need, so that `cargo nextest run` works.
     Install,
     /// Plants known bugs in a scratch copy, and shows which seed of the simulator finds each.
     PlantedBugs(planted_bugs::Args),
@@ -63,14 +62,13 @@ enum Task {
     Book,
 }
 
-fn main() -> Result<()> {
+fn main() -> Result<ExitCode> {
     let shell = Shell::new()?;
     shell.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..").canonicalize()?);
     match Task::parse() {
         Task::Play { up_flags } => play::play(&shell, &up_flags),
         Task::TestWeb => web::test(&shell),
-        Task::Test => test::run(&shell),
-        Task::TestSdk => sdk::test(&shell),
+        Task::Test(args) => return test::run(&shell, &args),
         Task::Package { directory } => package::run(&shell, &std::path::absolute(directory)?),
         Task::Plots => plots::run(&shell),
         Task::Failover(args) => failover::draw(&shell, args),
@@ -81,5 +79,6 @@ fn main() -> Result<()> {
         Task::PlantedBugs(args) => planted_bugs::run(&shell, &args),
         Task::Trials(args) => trials::run(&shell, &args),
         Task::Promises(args) => promises::run(&shell, &args),
-    }
+    }?;
+    Ok(ExitCode::SUCCESS)
 }

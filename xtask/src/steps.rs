@@ -1,114 +1,100 @@
-//! Running checks, with one line for each and the whole output only of a failure.
+//! Running scripts side by side, with one line for each and the whole output only of a failure.
 
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use xshell::{Shell, cmd};
 
 use crate::web;
 
-/// What has been run so far.
-pub struct Steps {
-    started: Instant,
-    logs: PathBuf,
-    tests_passed: u64,
-    pub failed: Vec<String>,
+/// A shell script, which stops at the first command that fails.
+pub struct Step {
+    name: &'static str,
+    command: Command,
 }
 
-/// How one step went.
-struct Outcome {
-    passed: bool,
-    seconds: f64,
-    output: String,
+impl Step {
+    pub fn new(shell: &Shell, (name, script): (&'static str, &str)) -> Step {
+        Step { name, command: cmd!(shell, "sh -e -c {script}").into() }
+    }
+}
+
+/// What has been run so far.
+pub struct Steps {
+    pub logs: PathBuf,
+    tally: Mutex<Tally>,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    pub tests_passed: u64,
+    /// The names of the steps that failed.
+    pub failed: Vec<&'static str>,
 }
 
 impl Steps {
-    /// Each step's output is kept in this directory of `target`, which is emptied first.
-    pub fn new(shell: &Shell, logs: &str) -> Result<Steps> {
-        let logs = web::target_dir(shell).join(logs);
+    /// Each step's output is kept in `target/test-logs`, which is emptied first.
+    pub fn new(shell: &Shell) -> Result<Steps> {
+        let logs = web::target_dir(shell).join("test-logs");
         shell.remove_path(&logs)?;
-        let logs = shell.create_dir(logs)?;
-        Ok(Steps { started: Instant::now(), logs, tests_passed: 0, failed: Vec::new() })
+        Ok(Steps { logs: shell.create_dir(logs)?, tally: Mutex::default() })
     }
 
-    /// Returns whether the step passed.
-    pub fn run(&mut self, name: &str, command: Command) -> Result<bool> {
-        eprint!("{name:<44}");
-        let outcome = self.execute(name, command)?;
-        Ok(self.record(name, &outcome))
-    }
-
-    /// For steps that neither depend on each other nor race a clock.
-    pub fn run_together<'a>(
-        &mut self,
-        steps: impl Iterator<Item = (&'a str, Command)>,
-    ) -> Result<()> {
-        let outcomes = std::thread::scope(|scope| {
-            let this = &*self;
-            let start = |(name, command)| scope.spawn(move || (name, this.execute(name, command)));
-            let threads: Vec<_> = steps.map(start).collect();
-            eprintln!(
-                "Running {} steps at once. The first time takes some minutes.",
-                threads.len()
-            );
-            Vec::from_iter(threads.into_iter().map(|it| it.join().expect("a step does not panic")))
+    /// Starts them in order, as many at once as there are cores. None may race a clock.
+    pub fn run_together(&self, steps: Vec<Step>) {
+        let queue = Mutex::new(steps.into_iter());
+        let next = || queue.lock().expect("no step panics").next();
+        std::thread::scope(|scope| {
+            for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+                scope.spawn(|| std::iter::from_fn(next).for_each(|step| self.run(step)));
+            }
         });
-        for (name, outcome) in outcomes {
-            eprint!("{name:<44}");
-            self.record(name, &outcome?);
-        }
-        Ok(())
     }
 
-    /// Fails if any step did.
-    pub fn finish(self) -> Result<()> {
-        let Steps { started, logs, tests_passed, failed } = self;
-        let (seconds, logs) = (started.elapsed().as_secs(), logs.display());
-        println!("\n{tests_passed} tests passed in {seconds} s. All output is in {logs}.");
-        ensure!(failed.is_empty(), "these failed: {}", failed.join(", "));
-        Ok(())
+    pub fn finish(self) -> Tally {
+        self.tally.into_inner().expect("no step panics")
     }
 
-    fn execute(&self, name: &str, mut command: Command) -> Result<Outcome> {
-        let path = self.logs.join(name.replace(['/', ' '], "-")).with_extension("log");
-        // A file and not a pipe, which a server left behind by a failed test would hold open.
-        let log = File::create(&path)?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let started = Instant::now();
-        let passed = command.status().with_context(|| format!("cannot run {name}"))?.success();
-        let seconds = started.elapsed().as_secs_f64();
-        let output = String::from_utf8_lossy(&fs::read(path)?).into_owned();
-        Ok(Outcome { passed, seconds, output })
-    }
-
-    fn record(&mut self, name: &str, &Outcome { passed, seconds, ref output }: &Outcome) -> bool {
-        let tests = count_passed(output);
-        self.tests_passed += tests;
+    fn run(&self, step: Step) {
+        let (name, started) = (step.name, Instant::now());
+        let (passed, output) = self.execute(step).unwrap_or_else(|it| (false, format!("{it:#}")));
+        let (seconds, tests) = (started.elapsed().as_secs_f64(), count_passed(&output));
+        let mut tally = self.tally.lock().expect("no step panics");
+        tally.tests_passed += tests;
         let tests = if tests > 0 { format!("{tests:>5} passed") } else { String::new() };
-        eprintln!("{:<7}{seconds:>6.1} s{tests}", if passed { "ok" } else { "FAILED" });
-        let is_remark =
-            |line: &&str| ["known issue ", "not run: "].iter().any(|it| line.starts_with(it));
-        output.lines().filter(is_remark).for_each(|line| eprintln!("    {line}"));
+        eprintln!("{name:<44}{:<7}{seconds:>6.1} s{tests}", if passed { "ok" } else { "FAILED" });
+        print_remarks(&output);
         if !passed {
             eprintln!("{output}");
-            self.failed.push(name.into());
+            tally.failed.push(name);
         }
-        passed
+    }
+
+    /// Returns whether it passed, and its output.
+    fn execute(&self, Step { name, mut command }: Step) -> Result<(bool, String)> {
+        let path = self.logs.join(name.replace(['/', ' '], "-")).with_extension("log");
+        // A file and not a pipe, which a process that the script left behind would hold open.
+        let log = File::create(&path)?;
+        let status = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).status()?;
+        Ok((status.success(), String::from_utf8_lossy(&fs::read(path)?).into_owned()))
     }
 }
 
-/// A shell script, which stops at the first command that fails.
-pub fn command(shell: &Shell, script: &str) -> Command {
-    cmd!(shell, "sh -e -c {script}").into()
+/// Shows what a check that passed has said about its own limits.
+pub fn print_remarks(output: &str) {
+    let is_remark =
+        |line: &&str| ["known issue ", "not run: "].iter().any(|it| line.starts_with(it));
+    output.lines().filter(is_remark).for_each(|line| eprintln!("    {line}"));
 }
 
-/// Adds up the summaries that Rust's and Node's test runners print.
+/// Adds up the summaries that `cargo test` prints.
 fn count_passed(output: &str) -> u64 {
     let count = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        ["test", "result:", _, count, "passed;", ..] | [_, "pass", count] => count.parse().ok(),
+        ["test", "result:", _, count, "passed;", ..] => count.parse().ok(),
         _ => None::<u64>,
     };
     output.lines().filter_map(count).sum()

@@ -1,102 +1,153 @@
-//! `cargo xtask test`: every check, with one line for each and the whole output only of a failure.
+//! `cargo xtask test`: builds and lints everything at once, then runs the tests from one pool.
+//!
+//! Many tests hold real servers to limits of real time, so none starts while a compiler runs.
+//! `.config/nextest.toml` says how they share the cores.
 
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitCode};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
-use serde_json::Value;
 use xshell::{Shell, cmd};
 
-use crate::steps::{Steps, command};
-use crate::{tools, web};
+use crate::steps::{Step, Steps, print_remarks};
+use crate::{sdk, tools, web};
 
-/// The quickest come first.
-const LINTS: [(&str, &str); 3] = [
-    ("format", "cargo fmt --all --check"),
-    ("licences", "cargo deny check licenses sources"),
-    ("clippy", "cargo clippy --workspace --all-targets -- --deny warnings"),
-];
-/// Tests that fail for want of a privilege: the suite, a filter, what they need, and a test for it.
-const PRIVILEGED: [(&str, &str, &str, &str); 4] = [
-    ("crates/net/tests/xdp", "_", "root", "test $(id -u) = 0"),
-    ("testing/end-to-end/lab", "xdp::", "root", "test $(id -u) = 0"),
+/// Every build of the workspace selects this, so that all have the same features and share their work.
+const WORKSPACE: &str = "--workspace --features xtask/scripts";
+
+/// Steps that need only Rust and a C compiler, the longest first. Cargo locks a target directory,
+/// so those that would wait for each other have their own in `$SDK`.
+const BUILDS: [(&str, &str); 6] = [
     (
-        "testing/end-to-end/lab",
-        "fleet::",
+        "workspace, and examples in the API docs",
+        "cargo build $WORKSPACE --all-targets
+         cargo test $WORKSPACE --doc",
+    ),
+    ("release server", "cargo build --release --package skyreach-bin --bin surefoot"),
+    (
+        "clippy and API docs",
+        "export CARGO_TARGET_DIR=$SDK/lint
+         cargo clippy $WORKSPACE --all-targets -- --deny warnings
+         RUSTDOCFLAGS=--deny=warnings cargo doc --workspace --lib --no-deps --all-features",
+    ),
+    ("cargo-nextest", tools::INSTALL_NEXTEST),
+    ("licences", tools::CHECK_LICENCES),
+    ("format", "cargo fmt --all --check"),
+];
+
+/// Steps that need the system's packages too.
+const CHECKS: [(&str, &str); 3] = [
+    ("instructions an input", "CARGO_TARGET_DIR=$SDK/cost $XTASK cost"),
+    (
+        "Python's lints and types",
+        "python3 -m venv $SDK/python-lint
+         PATH=$SDK/python-lint/bin:$PATH
+         pip install --quiet ruff==0.17.9 mypy==2.5.0
+         ruff check --no-cache --config .config/ruff.toml
+         mypy --config-file .config/mypy.ini --cache-dir $SDK/python-lint/cache .",
+    ),
+    (
+        "Go's lints",
+        "case $(go env GOVERSION) in go1.?.* | go1.1?.* | go1.20.*)
+             echo 'not run: go vet, which needs a Go that fetches newer ones: 1.21 or later'; exit
+         esac
+         for module in $(find testing -name go.mod); do go -C $(dirname $module) vet ./...; done",
+    ),
+];
+
+/// Tests that fail for want of a privilege: nextest's filter, what they need, and a test for it.
+const PRIVILEGED: [(&str, &str, &str); 4] = [
+    ("binary_id(surefoot-net::xdp)", "root", "test $(id -u) = 0"),
+    ("binary_id(skyreach-bin::lab) & test(xdp::)", "root", "test $(id -u) = 0"),
+    (
+        "binary_id(skyreach-bin::lab) & test(fleet::)",
         "namespaces",
         "unshare --map-root-user --net --mount true",
     ),
     (
-        "testing/end-to-end/server",
-        "name_has_a_new_address",
+        "binary_id(skyreach-bin::server) & test(name_has_a_new_address)",
         "namespaces",
         "unshare --map-root-user --mount true",
     ),
 ];
-const BUILD: &str = "cargo test --workspace --no-run";
 
-pub fn run(shell: &Shell) -> Result<()> {
-    tools::install(shell)?;
-    let mut steps = Steps::new(shell, "test-logs")?;
-    for (name, line) in LINTS {
-        steps.run(name, command(shell, line))?;
-    }
-    if steps.run("build", command(shell, BUILD))? {
-        for suite in suites(shell)? {
-            let mut program = Command::new(&suite.program);
-            program.current_dir(&suite.package).env("CARGO_MANIFEST_DIR", &suite.package);
-            for (name, filter, need, has_it) in PRIVILEGED {
-                if name == suite.name && !tools::passes(shell, has_it) {
-                    eprintln!("not run: the tests of {name} that need {need}");
-                    program.args(["--skip", filter]);
-                }
-            }
-            steps.run(&suite.name, program)?;
-        }
-        steps.run("examples in the API docs", command(shell, "cargo test --workspace --doc"))?;
-        steps.run("instructions an input", command(shell, "cargo xtask cost"))?;
-        // Its output is not hidden, because it may have to ask for root to install a browser.
-        let _quiet = shell.push_env("CARGO_TERM_QUIET", "true");
-        match web::prepare_tests(shell) {
-            Ok(()) => _ = steps.run("web", command(shell, "npm --prefix web test"))?,
-            Err(error) => steps.failed.push(format!("building the page ({error:#})")),
-        }
-    }
-    steps.finish()
+#[derive(clap::Args)]
+pub struct Args {
+    /// Runs only the tests that match this filter of nextest, such as 'binary(scripts)'.
+    #[arg(long, short = 'E', default_value = "all()")]
+    filter: String,
 }
 
-/// One test program.
-struct Suite {
-    name: String,
-    program: PathBuf,
-    /// Its package's directory, in which Cargo would run it.
-    package: PathBuf,
-}
+pub fn run(shell: &Shell, args: &Args) -> Result<ExitCode> {
+    let started = Instant::now();
+    tools::install_rust_parts(shell)?;
+    let _studio = sdk::set_up_environment(shell)?;
+    shell.set_var("WORKSPACE", WORKSPACE);
+    let steps = Steps::new(shell)?;
+    build(shell, &steps)?;
+    // Otherwise a server's first `fsync` may wait while the builds' gigabytes are written out.
+    cmd!(shell, "sync").quiet().run()?;
+    let built = started.elapsed().as_secs();
 
-/// The test programs that Cargo has built, except those with no test.
-fn suites(shell: &Shell) -> Result<Vec<Suite>> {
-    let build = format!("{BUILD} --quiet --message-format json");
-    let messages = cmd!(shell, "sh -c {build}").read()?;
-    let root = shell.current_dir();
-    let suite = |artifact: &Value| {
-        let program = artifact["executable"].as_str()?.into();
-        let package = Path::new(artifact["manifest_path"].as_str()?).parent()?.into();
-        let source = Path::new(artifact["target"]["src_path"].as_str()?).canonicalize().ok()?;
-        let source = source.strip_prefix(&root).unwrap_or(&source).to_str()?;
-        let name = ["/main.rs", "/lib.rs", ".rs"].iter().find_map(|it| source.strip_suffix(it));
-        Some(Suite { name: name.unwrap_or(source).into(), program, package })
+    let report = steps.logs.join("junit.xml");
+    let (logs, mut tally) = (steps.logs.clone(), steps.finish());
+    let nextest_passed = run_pool(shell, &args.filter)?;
+    let (tests, failures) = match shell.copy_file(NEXTEST_REPORT, &report) {
+        Ok(()) => read_report(&shell.read_file(&report)?)?,
+        Err(_) => (0, 0),
     };
-    let mut suites = Vec::new();
-    for line in messages.lines() {
-        let message: Value = serde_json::from_str(line)?;
-        if message["profile"]["test"] != true {
-            continue;
-        }
-        let suite = suite(&message).with_context(|| format!("cannot read Cargo's {line}"))?;
-        if !shell.cmd(&suite.program).args(["--list", "--format=terse"]).read()?.is_empty() {
-            suites.push(suite);
+    if !nextest_passed && failures == 0 {
+        tally.failed.push("nextest");
+    }
+    let (all, logs) = (started.elapsed().as_secs(), logs.display());
+    println!("\nBuilding took {built} s, and testing {} s. All output is in {logs}.", all - built);
+    tally.failed.iter().for_each(|name| println!("This step failed: {name}"));
+    let failed = failures + tally.failed.len() as u64;
+    println!("{} passed, {failed} failed", tally.tests_passed + tests - failures);
+    Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The system's packages are installed meanwhile, in the foreground, where `sudo` can ask.
+fn build(shell: &Shell, steps: &Steps) -> Result<()> {
+    let prepare = |lists: [&[(&'static str, &str)]; 2]| {
+        Vec::from_iter(lists.concat().into_iter().map(|step| Step::new(shell, step)))
+    };
+    eprintln!("Building everything. The first time takes some minutes.");
+    std::thread::scope(|scope| {
+        let early = prepare([&BUILDS, &sdk::BUILDS]);
+        scope.spawn(|| steps.run_together(early));
+        tools::install_system_parts(shell)?;
+        let late = prepare([&sdk::BUILDS_WITH_PACKAGES, &CHECKS]);
+        scope.spawn(|| steps.run_together(late));
+        let _quiet = shell.push_env("CARGO_TERM_QUIET", "true");
+        web::build(shell)
+    })
+}
+
+/// Nextest writes here wherever Cargo's target directory is.
+const NEXTEST_REPORT: &str = "target/nextest/default/junit.xml";
+
+/// Returns whether nextest was content.
+fn run_pool(shell: &Shell, filter: &str) -> Result<bool> {
+    let mut filter = format!("({filter})");
+    for (tests, need, has_it) in PRIVILEGED {
+        if !tools::passes(shell, has_it) {
+            eprintln!("not run: the tests that need {need}: {tests}");
+            filter += &format!(" - ({tests})");
         }
     }
-    suites.sort_by(|a, b| a.name.cmp(&b.name));
-    Ok(suites)
+    shell.remove_path(NEXTEST_REPORT)?;
+    let nextest = cmd!(shell, "cargo nextest run --status-level slow --filterset {filter}");
+    Ok(Command::from(nextest.args(WORKSPACE.split(' '))).status()?.success())
+}
+
+/// Shows the tests' remarks, and returns how many tests ran and how many of them failed.
+fn read_report(junit: &str) -> Result<(u64, u64)> {
+    let report = roxmltree::Document::parse(junit)?;
+    let outputs = report.descendants().filter(|it| it.tag_name().name().starts_with("system-"));
+    outputs.filter_map(|it| it.text()).for_each(print_remarks);
+    let count = |name| -> Result<u64> {
+        Ok(report.root_element().attribute(name).context("the report has no totals")?.parse()?)
+    };
+    Ok((count("tests")?, count("failures")? + count("errors")?))
 }

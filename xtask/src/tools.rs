@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Debian packages, each with a shell test for whether the machine has what it provides.
-const PACKAGES: [(&str, &str); 13] = [
+const PACKAGES: [(&str, &str); 26] = [
     ("etcd-server", "command -v etcd"),
     ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
     ("patroni", "command -v patroni"),
@@ -19,20 +19,45 @@ const PACKAGES: [(&str, &str); 13] = [
     ("systemd", "command -v systemd-analyze"),
     ("valgrind", "command -v valgrind"),
     ("libfaketime", "find /usr/lib* -maxdepth 3 -name libfaketimeMT.so.1 | grep ."),
+    ("golang-go", "command -v go"),
+    ("chromium", HAS_CHROMIUM),
+    ("npm", "npm --version"),
+    ("mono-mcs", "command -v mcs"),
+    ("mono-runtime", "command -v mono"),
+    ("gcc-mingw-w64-x86-64-win32", "command -v x86_64-w64-mingw32-gcc"),
+    ("wine", "command -v wine"),
+    ("wine64", "command -v wine"),
+    ("gcc-aarch64-linux-gnu", "command -v aarch64-linux-gnu-gcc"),
+    ("libc6-dev-arm64-cross", "test -e /usr/aarch64-linux-gnu/lib/libc.so"),
+    ("qemu-user", "command -v qemu-aarch64"),
+    ("buildah", "command -v buildah"),
+    ("python3-venv", "python3 -c 'import ensurepip'"),
 ];
 
-/// A later release may need a newer compiler than the one in rust-toolchain.toml.
-const CARGO_DENY: &str = "0.22.3";
+/// Browsers, Windows and 64-bit ARM, on all of which the clients are tested.
+const TARGETS: [&str; 3] =
+    ["wasm32-unknown-unknown", "x86_64-pc-windows-gnu", "aarch64-unknown-linux-gnu"];
+pub const HAS_CHROMIUM: &str = "test -n \"$CHROMIUM\" || command -v chromium";
 
-/// Installs whatever is missing.
+// Later releases of these two may need a newer compiler than the one in rust-toolchain.toml. They
+// work for seconds, and an optimised build of either takes minutes.
+pub const INSTALL_NEXTEST: &str = "unset CARGO_TARGET_DIR
+    cargo nextest show-config version || CARGO_PROFILE_DEV_DEBUG=false \\
+        cargo install --quiet --locked --debug --no-default-features cargo-nextest@0.9.154";
+pub const CHECK_LICENCES: &str = "unset CARGO_TARGET_DIR
+    cargo deny --version || CARGO_PROFILE_DEV_DEBUG=false \\
+        cargo install --quiet --locked --debug cargo-deny@0.22.3
+    cargo deny check licenses sources";
+
+/// Installs whatever `cargo nextest run` lacks.
 pub fn install(shell: &Shell) -> Result<()> {
-    install_missing(shell, &PACKAGES)?;
-    install_components(shell)?;
-    if !passes(shell, "cargo deny --version") {
-        // It runs for a second; an optimised build of it takes minutes.
-        cmd!(shell, "cargo install --quiet --locked --debug cargo-deny@{CARGO_DENY}").run()?;
-    }
-    Ok(())
+    install_rust_parts(shell)?;
+    install_system_parts(shell)?;
+    Ok(cmd!(shell, "sh -e -c {INSTALL_NEXTEST}").quiet().ignore_stdout().run()?)
+}
+
+pub fn install_system_parts(shell: &Shell) -> Result<()> {
+    install_missing(shell, &PACKAGES)
 }
 
 pub fn install_missing(shell: &Shell, packages: &[(&str, &str)]) -> Result<()> {
@@ -41,13 +66,13 @@ pub fn install_missing(shell: &Shell, packages: &[(&str, &str)]) -> Result<()> {
     if missing.is_empty() { Ok(()) } else { install_packages(shell, &missing) }
 }
 
-pub fn install_components(shell: &Shell) -> Result<()> {
+pub fn install_rust_parts(shell: &Shell) -> Result<()> {
     for (subcommand, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
         if !passes(shell, &format!("cargo {subcommand} --version")) {
             cmd!(shell, "rustup component add {component}").run()?;
         }
     }
-    Ok(())
+    Ok(cmd!(shell, "rustup --quiet target add {TARGETS...}").run()?)
 }
 
 pub fn install_packages(shell: &Shell, packages: &[&str]) -> Result<()> {

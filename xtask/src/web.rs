@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::tools::{install_packages, passes};
+use crate::tools::{HAS_CHROMIUM, install_missing, install_packages, passes};
 
 const WASM: &str = "wasm32-unknown-unknown";
 /// Where Debian's `rust-web-src` puts the standard library.
@@ -22,18 +22,11 @@ pub fn build(shell: &Shell) -> Result<()> {
     Ok(shell.copy_file(wasm, "web/game.wasm")?)
 }
 
-/// Installs a browser if there is none, and builds the page for the tests.
-pub fn prepare_tests(shell: &Shell) -> Result<()> {
-    if !passes(shell, "test -n \"$CHROMIUM\" || command -v chromium") {
-        install_packages(shell, &["chromium"])?;
-    }
-    build(shell)
-}
-
 /// The same bytes as a native build, and play through a kill in Chromium.
 pub fn test(shell: &Shell) -> Result<()> {
-    prepare_tests(shell)?;
-    cmd!(shell, "cargo build --workspace --bins --examples").run()?;
+    install_missing(shell, &[("chromium", HAS_CHROMIUM)])?;
+    build(shell)?;
+    cmd!(shell, "cargo build --workspace --all-targets").run()?;
     Ok(cmd!(shell, "npm --prefix web test").run()?)
 }
 
