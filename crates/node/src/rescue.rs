@@ -49,7 +49,7 @@ impl<G: Game> Rescue<G> {
         let mut log = Reader::new(&held.log);
         while !log.is_empty() {
             let entry = Entry::read(&mut log).ok_or(Rejected::Malformed)??;
-            if let Entry::Epoch(epoch, _) = entry {
+            if let Entry::Epoch(epoch) = entry {
                 position.epoch = epoch;
             }
             sessions.apply(&entry)?;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::{Digest, Identity, Layout, Mismatch};
+use surefoot_game::{Digest, Identity, Layout, Mismatch, Tick};
 
 use crate::address::AddressTag;
 use crate::codec::{Reader, Rejected, Writer};
@@ -137,16 +137,17 @@ pub enum Answer {
     Challenge { shard: ShardId, cookie: Cookie },
     /// The login is saved. The stamp gives the [`connection_key`]. `follows_loss` is whether the
     /// player has crossed an accepted loss or a restore, and no client has shown that it knows.
-    /// `has_proofs` is whether its States have room for a [`Proof`](crate::proof::Proof).
     /// `address` is where the request came from, unless the client is too old to be told.
+    /// A client that holds a state of an earlier era has lost progress if its tick is above
+    /// `continues_from`.
     Welcome {
         shard: ShardId,
         slot: Slot,
         stamp: Stamp,
         route: Route,
         follows_loss: bool,
-        has_proofs: bool,
         address: Option<AddressTag>,
+        continues_from: Tick,
     },
     /// Not now, for this reason.
     Refused { why: Refusal, retry_after: Duration },
@@ -341,22 +342,22 @@ impl Answer {
                     stamp,
                     route,
                     follows_loss,
-                    has_proofs,
                     address,
+                    continues_from,
                 } => {
                     out.put_u8(3);
                     out.put_u16(shard.0);
                     out.put_u16(slot.0);
                     stamp.write(out);
                     route.write(out);
-                    if *follows_loss || *has_proofs || address.is_some() {
+                    if *follows_loss || address.is_some() {
                         out.put_u8((*follows_loss).into());
                     }
-                    if *has_proofs || address.is_some() {
-                        out.put_u8((*has_proofs).into());
-                    }
                     if let Some(AddressTag(tag)) = address {
+                        // Reserved.
+                        out.put_u8(0);
                         out.put_u64(*tag);
+                        out.put_u64(continues_from.0);
                     }
                 }
                 Answer::Refused { why, retry_after } => {
@@ -381,8 +382,8 @@ impl Answer {
                 stamp: Stamp::read(body)?,
                 route: Route::read(body)?,
                 follows_loss: body.u8() == Ok(1),
-                has_proofs: body.u8() == Ok(1),
-                address: body.u64().ok().map(AddressTag),
+                address: body.u8().and_then(|_reserved| body.u64()).ok().map(AddressTag),
+                continues_from: Tick(body.u64().unwrap_or(0)),
             },
             4 => Answer::Refused {
                 why: Refusal::read(body)?,

@@ -52,7 +52,6 @@ fn main() {
                 since,
                 payload,
                 digest: None,
-                proof: None,
             };
             for event in [Event::Heard(&reply, None), Event::Confirmed { tick, corrected: false }] {
                 checker.client_event(&mut audit, now, 0, server, &event);

@@ -14,7 +14,7 @@ use crate::{version, wait_until, write};
 
 /// With the guide's retention of an hour, etcd holds up to two.
 const KEPT_FOR: Duration = Duration::from_secs(2 * 3_600);
-/// Of etcd's 2 GB, half is left for its half-empty pages. Floors need as much as writes.
+/// Of etcd's 2 GB, half is left for its half-empty pages.
 const ROOM: f64 = 0.5e9;
 /// What etcd adds to a version's key and value.
 const OVERHEAD_BYTES: usize = 60;
@@ -85,5 +85,5 @@ fn the_records_of_older_builds_still_count() {
     let expected =
         BTreeMap::from([(ShardId(7), Serial { era: Era(1), epoch: Epoch(2), number: 3 })]);
     let map = Coordinator::connect(&config, None).unwrap().read(Clone::clone);
-    assert_eq!((&map.last_writes, &map.floors), (&expected, &expected));
+    assert_eq!(map.last_writes, expected);
 }

@@ -11,7 +11,6 @@ use surefoot_node::commands::{CommandLog, MAX_PENDING_COMMANDS};
 use crate::cluster::{Cluster, SERVERS, ports, record};
 use crate::damage::answer;
 use crate::detours::servers;
-use crate::disks::{lose_the_time_since_a_floor, saving_to_disk};
 use crate::lasting_faults::{SECOND, members};
 use crate::losses::accept_loss;
 use crate::offline::{after_a_disaster_in_an_outage, read};
@@ -19,59 +18,6 @@ use crate::outrunning::PLAIN;
 use crate::salvage::keeps_its_later_row;
 use crate::store::{assign, begin_era, command, commands, salvage};
 use crate::strangers::play;
-use crate::told_floors::{self, go_back, is_taken_over, without_store_or_coordinator};
-use crate::witnesses::{
-    add_older_clients, resumes_despite_two_cheats, two_older_clients_stall_old_disks_beside,
-};
-
-/// No client comes back, so the servers hold the same bytes as after a crash at the time of the copy.
-#[test]
-#[should_panic(expected = "two-old-disks")]
-fn disks_that_go_back_by_less_than_a_second_are_noticed_without_any_witness() {
-    let mut cluster = saving_to_disk();
-    let placement = cluster.placement.clone();
-    lose_the_time_since_a_floor(&mut cluster);
-    cluster.players.clear();
-    (0..3).for_each(|_| cluster.run(200));
-    assert!(cluster.placement == placement, "two-old-disks: the shard goes on from the copies");
-}
-
-/// Every server that was told of the floor has forgotten it.
-#[test]
-#[should_panic(expected = "two-old-disks")]
-fn a_command_without_store_or_coordinator_is_missed_though_every_servers_disk_goes_back() {
-    let mut cluster = without_store_or_coordinator();
-    go_back(&mut cluster, &[0, 1, 2, 3, 4], told_floors::command);
-    cluster.to_peers.clear();
-    assert!(!is_taken_over(&mut cluster), "two-old-disks: the shard goes on from the copies");
-}
-
-/// The servers hear what they would from two cheats who pose as older clients, beside two honest ones.
-#[test]
-#[should_panic(expected = "two-old-disks")]
-fn two_cheats_who_withhold_their_proofs_cannot_outvote_two_older_clients() {
-    assert!(two_older_clients_stall_old_disks_beside(2), "two-old-disks: the shard goes on");
-}
-
-/// The servers hear what they would from two honest older clients, beside a cheat.
-#[test]
-#[should_panic(expected = "false-witnesses")]
-fn cheats_who_pose_as_older_clients_stall_nothing_beside_one_client_with_proofs() {
-    let mut cluster = saving_to_disk();
-    cluster.players.truncate(1);
-    add_older_clients(&mut cluster, [2, 3]);
-    assert!(resumes_despite_two_cheats(&mut cluster, &[]), "false-witnesses: the shard stalls");
-}
-
-/// They send what two honest clients of version 4 would send to old disks.
-#[test]
-#[should_panic(expected = "false-witnesses")]
-fn two_cheats_who_pose_as_older_clients_and_are_alone_cannot_stall_a_shard() {
-    let mut cluster = saving_to_disk();
-    cluster.players.clear();
-    add_older_clients(&mut cluster, [2, 3]);
-    assert!(resumes_despite_two_cheats(&mut cluster, &[]), "false-witnesses: the shard stalls");
-}
 
 #[test]
 #[should_panic(expected = "just-left")]

@@ -149,6 +149,7 @@ fn the_replicas_alone_notice_the_loss_of_a_write_that_was_never_recorded() {
     command_until_offline(&mut cluster, 2);
     cluster.run(100);
     (cluster.store.contents, cluster.proposes_in_vain) = (dump, [false; _]);
+    (0..5).for_each(|server| cluster.stop(server));
     (0..5).for_each(|server| cluster.start(server));
     cluster.to_peers.clear();
     (0..2).for_each(|_| cluster.run(250));

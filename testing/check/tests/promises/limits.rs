@@ -169,6 +169,5 @@ fn whole(account: Account, marks: Vec<Mark>, payload: &[u8]) -> Reply<'_> {
         since: None,
         payload,
         digest: None,
-        proof: None,
     }
 }
