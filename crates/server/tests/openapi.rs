@@ -11,3 +11,22 @@ fn the_committed_description_is_current() {
     let committed = std::fs::read_to_string(FILE).unwrap();
     assert!(committed == current, "run `UPDATE_OPENAPI=1 cargo test -p surefoot-server`");
 }
+
+/// A generated client refuses a number that its declared type cannot hold.
+#[test]
+fn numbers_that_use_their_top_bit_are_declared_wide_enough() {
+    let described: serde_json::Value = serde_json::from_str(&surefoot_server::openapi()).unwrap();
+    for (schema, field, format) in [
+        ("Commanded", "lineage", "int64"),
+        ("Commands", "lineage", "int64"),
+        ("ClusterStatus", "game_version", "int64"),
+        ("ClusterStatus", "world_seed", "uint64"),
+        ("TokenRequest", "valid_s", "int64"),
+    ] {
+        let declared = &described["components"]["schemas"][schema]["properties"][field];
+        assert_eq!(declared["format"], format, "{schema}.{field}");
+    }
+    let export = described["paths"]["/v1/shards/{shard}/players"]["get"]["parameters"].as_array();
+    let after = export.unwrap().iter().find(|it| it["name"] == "after").unwrap();
+    assert!(after["schema"]["type"].to_string().contains("string"), "{after}");
+}

@@ -9,6 +9,7 @@ use super::{Commanded, decimal};
 
 /// All that is kept of one player's commands. Each list is oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Commands {
     /// The latest of those that the state reflects.
     pub applied: Vec<PastCommand>,
@@ -25,7 +26,7 @@ pub struct Commands {
     pub carried: Vec<KeyHash>,
     /// Names the cluster in which this history began. The receipts of its commands have the same.
     #[serde(default)]
-    #[schema(value_type = u32)]
+    #[schema(value_type = u32, format = Int64)]
     pub lineage: Lineage,
     /// Receipts that carried, resent, salvaged and lost commands were given, by which a restore recognises them.
     #[serde(default)]
@@ -57,6 +58,7 @@ pub struct Commands {
 
 /// What another era's history had in common with a player's present one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct SharedCommands {
     /// The era.
     #[schema(value_type = u32)]
@@ -71,6 +73,7 @@ pub struct Fingerprint(#[serde(with = "hex")] pub [u8; 8]);
 
 /// A receipt that no longer says where its command is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct EarlierReceipt {
     /// The first 16 bytes of the BLAKE3 hash of the command's key, in hex.
     #[schema(value_type = String)]
@@ -85,6 +88,7 @@ pub struct KeyHash(#[serde(with = "hex")] pub [u8; 16]);
 
 /// A command as the backend recorded it when it was confirmed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct ConfirmedCommand {
     /// Whose it was.
     #[serde(with = "decimal")]
@@ -131,6 +135,7 @@ impl From<Outcome> for CommandOutcome {
 
 /// A command that was applied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct PastCommand {
     /// The first 16 bytes of the BLAKE3 hash of its key, in hex.
     #[serde(with = "hex")]
@@ -146,6 +151,7 @@ pub struct PastCommand {
 
 /// A command that waits for the player's next step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct PendingCommand {
     /// The first 16 bytes of the BLAKE3 hash of its key, in hex.
     #[serde(with = "hex")]
