@@ -209,3 +209,29 @@ fn a_kick_or_a_deletion_bars_a_token_of_a_moment_before_and_not_one_of_a_moment_
         }
     }
 }
+
+#[test]
+fn a_misspelt_key_is_refused_by_name_wherever_it_is() {
+    let rig = Rig::started(2);
+    let receipt = json!({"tick": "1", "number": 1, "Lineage": 5});
+    let sound = json!({"tick": "1", "number": 1});
+    for (path, body, key) in [
+        ("command-outcomes", json!([{"session": "7", "key": "k", "receipt": receipt}]), "Lineage"),
+        (
+            "command-outcomes",
+            json!([{"session": "7", "key": "k", "receipt": sound, "allReceipts": true}]),
+            "allReceipts",
+        ),
+        ("accept-loss", json!({"shards": "all", "After": 7}), "After"),
+        (
+            "import",
+            json!([{"session": "7", "tick": "1", "fillers": 0, "online": false, "strikes": 0,
+                "state": "00", "Commands": {}}]),
+            "Commands",
+        ),
+    ] {
+        let (path, body) = (format!("/v1/{path}"), body.to_string());
+        let (status, text) = http(&rig, &path, &rig.secrets.admin[0].reveal(), Some(&body));
+        assert!((400..500).contains(&status) && text.contains(key), "{path}: {status} {text}");
+    }
+}

@@ -20,7 +20,7 @@ pub(super) enum PendingOperation {
 }
 
 /// Part of an export. A deleted player is `None`.
-pub(super) type Page = BTreeMap<SessionId, Result<Option<Player>, Failure>>;
+pub(super) type Page = BTreeMap<SessionId, Result<Player, Failure>>;
 
 #[derive(Default)]
 pub(super) struct Reads {

@@ -94,16 +94,23 @@ fn what_a_deposed_leader_never_committed_does_not_bring_a_deleted_player_back() 
 }
 
 #[test]
-fn an_export_goes_on_past_whole_pages_of_tombstones() {
+fn an_export_has_every_tombstone() {
     let mut cluster = Cluster::playing();
     for session in (100..=700).map(SessionId) {
         answer(&mut cluster, Request::Command { session, key: 1, bytes: [0; _] });
         (session.0 < 700).then(|| delete(&mut cluster, session));
     }
     for _ in ["some in memory", "all in the store"] {
-        let export = Request::Export { shard: ShardId(0), after: Some(SessionId(1)) };
-        let ids: Vec<_> = players(&mut cluster, export).iter().map(|it| it.session.0).collect();
-        assert_eq!(ids, [700]);
+        let mut found = Vec::new();
+        loop {
+            let after = Some(SessionId(found.last().map_or(1, |(id, _)| *id)));
+            let page = players(&mut cluster, Request::Export { shard: ShardId(0), after });
+            if page.is_empty() {
+                break;
+            }
+            found.extend(page.iter().map(|it| (it.session.0, it.state.is_empty())));
+        }
+        assert_eq!(found, Vec::from_iter((100..=700).map(|id| (id, id < 700))));
         cluster.run(250);
     }
 }

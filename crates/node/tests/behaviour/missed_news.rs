@@ -214,7 +214,8 @@ fn a_flood_of_kicks_bars_the_tokens_from_before_it_and_none_from_after_it() {
             (0..100).for_each(|_| cluster.ask(Request::Kick { session: SessionId(0) }));
             cluster.run(1);
         }
-        cluster.run(2);
+        // The API answers only then.
+        cluster.run(102);
         is_fresh.then(|| give_token(&mut player, cluster.now, cluster.now));
         player.log_in_again(cluster.now);
         let logins = cluster.count(Count::Logins);

@@ -102,6 +102,7 @@ impl<G: Playtest> Offline<G> {
             fillers: 0,
             online: false,
             quarantined: false,
+            deleted: false,
             strikes: 0,
             state,
             view: None,
