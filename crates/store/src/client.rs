@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Handle};
 use crate::connection::{Connector, within};
 use crate::lane::{Debt, Lane, Queue, READ_LIMIT, WRITE_LIMIT};
 use crate::merge::{LaterShard, copy_shard, players_ahead};
-use crate::{Config, Credentials};
+use crate::{Config, Credentials, UnsafeCommits};
 
 /// A handle on the store. Its clones share one thread, which ends with the last of them.
 #[derive(Clone)]
@@ -72,6 +72,15 @@ impl Client {
         self.wait_for(
             async move { within(READ_LIMIT, connector.connect().await?.describe()).await },
         )
+    }
+
+    /// Why the store could lose a commit, if it could and the configuration does not allow that.
+    /// No write is confirmed meanwhile. It blocks for 2 s at most.
+    pub fn unsafe_commits(&self) -> Result<Option<UnsafeCommits>, Error> {
+        let connector = self.connector.clone();
+        self.wait_for(async move {
+            within(READ_LIMIT, connector.connect().await?.unsafe_commits()).await
+        })
     }
 
     /// How many open connections have read for `cluster`. Each of its servers keeps one, even while

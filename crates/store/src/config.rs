@@ -14,6 +14,10 @@ pub struct Config {
     pub url: String,
     /// A PEM file with the certificate that signed PostgreSQL's, in place of the system's roots.
     pub ca: Option<PathBuf>,
+    /// Use a PostgreSQL that has `fsync` off or no synchronous standby. It needs one machine and
+    /// commits sooner, but one failure can then lose saved players, so turn this on only for
+    /// development, or if the database's storage is replicated beneath it. See journal/store-runs.md.
+    pub allow_unsafe_commits: bool,
 }
 
 /// The secrets that open the store.
@@ -28,6 +32,6 @@ pub struct Credentials {
 impl Config {
     /// For the `surefoot store` that listens at `address`.
     pub fn embedded(address: SocketAddr) -> Config {
-        Config { url: format!("surefoot://{address}"), ca: None }
+        Config { url: format!("surefoot://{address}"), ..Config::default() }
     }
 }

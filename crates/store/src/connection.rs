@@ -7,10 +7,11 @@ use parking_lot::Mutex;
 use surefoot_node::store::{Assignment, Description, Failure, Request};
 use tokio::time::timeout;
 
+use crate::postgres::UnsafeCommits;
 use crate::rules::{Outcome, Replacement};
 use crate::{Config, Credentials, embedded, postgres};
 
-const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+pub const CONNECT_LIMIT: Duration = Duration::from_secs(1);
 
 /// Makes connections.
 pub struct Connector {
@@ -26,7 +27,7 @@ enum Target {
 /// After an error, or a call that was given up, it must be dropped.
 pub enum Connection {
     Embedded(embedded::Connection),
-    Postgres(postgres::Connection),
+    Postgres(Box<postgres::Connection>),
 }
 
 impl Connector {
@@ -39,8 +40,8 @@ impl Connector {
                 ensure!(config.ca.is_none(), "store.ca is only for PostgreSQL");
                 Target::Embedded(address.into())
             }
-            Some(("postgres" | "postgresql", _)) => {
-                Target::Postgres(Box::new(postgres::Hosts::new(config)?))
+            Some(("postgres" | "postgresql", rest)) => {
+                Target::Postgres(Box::new(postgres::Hosts::new(rest, config)?))
             }
             _ => bail!(
                 "store.url must say where offline players are kept: postgres://USER@HOSTS/DATABASE, \
@@ -62,8 +63,8 @@ impl Connector {
                 Ok(Connection::Embedded(opening.await.with_context(|| address.clone())?))
             }
             Target::Postgres(hosts) => {
-                let primary = hosts.find_primary(password.as_deref(), CONNECT_LIMIT).await?;
-                Ok(Connection::Postgres(postgres::Connection::new(primary)))
+                let primary = hosts.find_primary(password.as_deref()).await?;
+                Ok(Connection::Postgres(postgres::Connection::new(primary).into()))
             }
         }
     }
@@ -91,6 +92,14 @@ impl Connection {
         match self {
             Connection::Embedded(it) => it.describe().await,
             Connection::Postgres(it) => it.describe().await,
+        }
+    }
+
+    /// Why a commit here could be lost, unless it could not or the configuration allows that.
+    pub async fn unsafe_commits(&mut self) -> Result<Option<UnsafeCommits>> {
+        match self {
+            Connection::Embedded(_) => Ok(None),
+            Connection::Postgres(it) => it.session.unsafe_commits().await,
         }
     }
 

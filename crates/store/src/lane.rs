@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use surefoot_node::store::{Answer, Failure, PAGE_BYTES, Request, Row, Serial};
+use surefoot_service::Failures;
 use surefoot_wire::ShardId;
 use tokio::sync::{mpsc as queue, watch};
 
 use crate::connection::{Connection, Connector, within};
+use crate::postgres::UnsafeCommits;
 use crate::rules::{Outcome, Span, written};
 
 pub const READ_LIMIT: Duration = Duration::from_secs(1);
@@ -55,7 +57,7 @@ pub struct Lane {
     /// is frozen, or to a deposed one that still answers reads.
     tell_other: watch::Sender<()>,
     other_failed: watch::Receiver<()>,
-    is_failing: bool,
+    failures: Failures,
     /// A batch takes no more requests once it writes this many bytes.
     write_budget: usize,
 }
@@ -88,7 +90,7 @@ impl Lane {
                 connection: None,
                 tell_other,
                 other_failed,
-                is_failing: false,
+                failures: Failures::default(),
                 write_budget: PAGE_BYTES,
             };
             (way_in, lane)
@@ -107,6 +109,7 @@ impl Lane {
                 Kind::Writes => self.write(&requests).await,
             };
             self.log_change(outcomes.as_ref().err());
+            let keeps_connection = outcomes.as_ref().is_err_and(|it| it.is::<UnsafeCommits>());
             if let Ok(outcomes) = outcomes {
                 // Large rows may leave some reads unanswered, and those go in the next batch.
                 requests.drain(..outcomes.len());
@@ -114,8 +117,10 @@ impl Lane {
                 paid.zip(outcomes).for_each(|(mut debt, it)| debt.outcome = it);
                 continue;
             }
-            (self.connection, self.write_budget) = (None, PAGE_BYTES);
-            self.tell_other.send_replace(());
+            if !keeps_connection {
+                (self.connection, self.write_budget) = (None, PAGE_BYTES);
+                self.tell_other.send_replace(());
+            }
             // Those in the queue have waited as long as this batch, and their senders will retry.
             requests.clear();
             debts.clear();
@@ -189,13 +194,13 @@ impl Lane {
     }
 
     fn log_change(&mut self, error: Option<&anyhow::Error>) {
-        let (lane, was_failing) = (self.kind, self.is_failing);
-        self.is_failing = error.is_some();
+        let lane = self.kind;
         match error {
-            Some(error) if !was_failing => tracing::warn!(?lane, "the store is away: {error:#}"),
-            Some(error) => tracing::debug!(?lane, "the store is still away: {error:#}"),
-            None if was_failing => tracing::info!(?lane, "the store answers again"),
-            None => {}
+            Some(why) if self.failures.is_new(why) => {
+                tracing::warn!(?lane, "the store is away: {why:#}")
+            }
+            None if self.failures.clear() => tracing::info!(?lane, "the store answers again"),
+            _ => {}
         }
     }
 }

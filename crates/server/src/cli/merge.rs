@@ -49,11 +49,12 @@ impl Merge {
     pub fn run(self) -> Result<()> {
         let config = Config::load(self.config.as_deref(), &self.set)?;
         let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
-        let uses_tls = self.from.starts_with("postgres") && !self.from.contains("sslmode=disable");
-        let ca = self.from_ca.or(config.store.ca.clone().filter(|_| uses_tls));
+        let is_own = ["sslmode=disable", "sslrootcert="].iter().any(|it| self.from.contains(it));
+        let needs_ca = self.from.starts_with("postgres") && !is_own;
+        let ca = self.from_ca.or(config.store.ca.clone().filter(|_| needs_ca));
         let store = Client::new(&config.store, secrets.for_store())?;
-        let other = Client::new(&StoreConfig { url: self.from, ca }, secrets.for_store());
-        let other = other.context("bad --from")?;
+        let other = StoreConfig { url: self.from, ca, ..StoreConfig::default() };
+        let other = Client::new(&other, secrets.for_store()).context("bad --from")?;
         let ours =
             store.describe()?.context("the player store is empty: restore a copy into it")?;
         let theirs = other.describe().context("cannot read the other copy")?;

@@ -7,14 +7,14 @@ use serde::de::DeserializeOwned;
 use surefoot_node::store::{Assignment, Description, Failure, Request};
 use surefoot_wire::Secret;
 
-use super::channel::{Call, Channel, keyring};
+use super::channel::{Call, Channel};
 use crate::rules::{Outcome, Replacement};
 
 pub struct Connection(Channel);
 
 impl Connection {
     pub async fn open(address: &str, peers: &[Secret]) -> Result<Connection> {
-        Channel::connect(address, &keyring(peers)?).await.map(Connection)
+        Channel::connect(address, peers).await.map(Connection)
     }
 
     pub async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {

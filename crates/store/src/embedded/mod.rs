@@ -6,6 +6,7 @@ mod channel;
 mod client;
 mod file;
 mod server;
+mod tls;
 
 pub(crate) use client::Connection;
 pub use server::Server;

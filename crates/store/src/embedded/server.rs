@@ -6,17 +6,18 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rustix::net::sockopt;
-use surefoot_wire::{Keyring, Secret};
+use surefoot_wire::Secret;
 use tokio::net::TcpStream;
 use tokio::runtime::Builder;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::spawn_blocking;
 
-use super::channel::{Call, Channel, keyring};
+use super::channel::{Call, Channel};
 use super::file::{Changes, File};
+use super::tls::Identity;
 use crate::connection::within;
 
 /// How many connections may be proving themselves at once, and for how long each.
@@ -38,7 +39,7 @@ type Confirm = Box<dyn FnOnce()>;
 /// An open file, and the keys of those who may use it.
 pub struct Server {
     file: File,
-    keys: Mutex<Keyring>,
+    keys: Mutex<Vec<Arc<Identity>>>,
     /// The cluster that each connection reads for. An entry dies with its connection.
     readers: Mutex<Vec<Weak<u64>>>,
 }
@@ -46,7 +47,7 @@ pub struct Server {
 impl Server {
     /// Opens the file in `dir`, or creates it. A damaged file is refused, and is not deleted.
     pub fn open(dir: &Path, peers: &[Secret]) -> Result<Arc<Server>> {
-        let keys = keyring(peers)?.into();
+        let keys = identities(peers)?.into();
         let file = catch_unwind(|| File::open(dir)).unwrap_or(Err(anyhow!("it is damaged")));
         let file = file.with_context(|| format!("cannot open the store in {}", dir.display()))?;
         Ok(Arc::new(Server { file, keys, readers: Mutex::default() }))
@@ -54,7 +55,7 @@ impl Server {
 
     /// Lets later connections in by these secrets.
     pub fn set_secrets(&self, peers: &[Secret]) -> Result<()> {
-        *self.keys.lock() = keyring(peers)?;
+        *self.keys.lock() = identities(peers)?;
         Ok(())
     }
 
@@ -165,6 +166,11 @@ impl Server {
             }
         }
     }
+}
+
+fn identities(peers: &[Secret]) -> Result<Vec<Arc<Identity>>> {
+    ensure!(!peers.is_empty(), "a `peers` secret is needed");
+    peers.iter().map(Identity::new).collect()
 }
 
 /// Gives what `work` returned, once its changes are durable.

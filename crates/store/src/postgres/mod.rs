@@ -2,6 +2,8 @@
 
 mod primary;
 mod statements;
+mod tls;
+mod url;
 
-pub use primary::Hosts;
+pub use primary::{Hosts, UnsafeCommits};
 pub use statements::Connection;

@@ -4,28 +4,27 @@
 //! at once.
 
 use std::future::poll_fn;
-use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout_at};
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::SslMode;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{AsyncMessage, Client};
+use tokio_postgres::{AsyncMessage, Client, Connection, NoTls, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::tls::{self, Verify};
+use super::url::Url;
 use crate::Config;
+use crate::connection::CONNECT_LIMIT;
 
 const SCHEMA_VERSION: i32 = 2;
-const DEFAULT_PORT: u16 = 5432;
 const ASK_STANDBY_EVERY: Duration = Duration::from_millis(50);
 /// Once one host says that it is the primary, the others have this long to say so too.
 const WAIT_FOR_RIVALS: Duration = Duration::from_millis(30);
@@ -53,75 +52,85 @@ const SETTINGS: [&str; 12] = [
 
 /// The first eight digits of the name of a WAL file are its timeline, which each promotion raises.
 const ASK_ROLE: &str = "select
-    case when not pg_is_in_recovery() then left(pg_walfile_name(pg_current_wal_lsn()), 8) end,
-    current_setting('synchronous_standby_names') <> '' and current_setting('fsync')::boolean";
+    case when not pg_is_in_recovery() then left(pg_walfile_name(pg_current_wal_lsn()), 8) end";
+
+const ASK_DURABILITY: &str =
+    "select current_setting('fsync')::boolean, current_setting('synchronous_standby_names') <> ''";
+
+/// The file of PostgreSQL's source that warns of a commit which the standbys may lack. The warning
+/// has no code of its own, and its text is translated.
+const SYNCHRONOUS_REPLICATION: &str = "syncrep.c";
+
+/// PostgreSQL is set up so that one failure could lose a commit.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "PostgreSQL {0}, so one failure could lose saved players. Correct that, or set \
+     `store.allow_unsafe_commits = true`"
+)]
+pub struct UnsafeCommits(&'static str);
 
 /// The hosts of `store.url`, each with its name and the way to connect to it.
 pub struct Hosts {
     hosts: Vec<(String, tokio_postgres::Config)>,
-    tls: MakeRustlsConnect,
-    warn_of_one_copy: Once,
+    tls: Option<MakeRustlsConnect>,
+    connect_limit: Duration,
+    allows_unsafe_commits: bool,
 }
 
 /// An open session. Dropping it closes the socket, even if a statement is under way.
 pub struct Session {
     pub client: Client,
-    warnings: Arc<AtomicU64>,
+    /// Counts the commits that stopped waiting for the standbys.
+    unreplicated: Arc<AtomicU64>,
+    allows_unsafe_commits: bool,
     driver: AbortHandle,
 }
 
 struct Primary {
     timeline: String,
-    is_replicated: bool,
     session: Session,
 }
 
 impl Hosts {
-    pub fn new(config: &Config) -> Result<Hosts> {
-        // The driver does not know this name for what we always do.
-        let url = config.url.replace("sslmode=verify-full", "sslmode=require");
-        let given: tokio_postgres::Config = url.parse().context("bad store.url")?;
-        let rule = "store.url must hold no password: put it in the secrets, as `store_password`";
-        ensure!(given.get_password().is_none(), rule);
-        let user = given.get_user().context("store.url must name a user: postgres://USER@HOST")?;
-        ensure!(!given.get_hosts().is_empty(), "store.url must name a host");
-        let is_plain = given.get_ssl_mode() == SslMode::Disable;
-        ensure!(!is_plain || config.ca.is_none(), "store.ca is of no use with sslmode=disable");
+    /// `url` is what follows `postgres://` in `config`.
+    pub fn new(url: &str, config: &Config) -> Result<Hosts> {
+        let url = Url::parse(url).context("bad store.url")?;
+        let names_two = url.root_certificates.is_some() && config.ca.is_some();
+        ensure!(!names_two, "give either store.ca or `sslrootcert` in store.url, and not both");
+        let ca = url.root_certificates.or(config.ca.clone());
+        ensure!(
+            url.verify.is_some() || ca.is_none(),
+            "store.ca and `sslrootcert` are of no use with sslmode=disable"
+        );
+        // Anybody can get some certificate from one of the system's roots.
+        ensure!(
+            url.verify != Some(Verify::Issuer) || ca.is_some(),
+            "sslmode=verify-ca needs store.ca or `sslrootcert`"
+        );
+        let tls = url.verify.map(|it| tls::connector(it, ca.as_deref())).transpose()?;
 
         let mut common = tokio_postgres::Config::new();
-        common.user(user).dbname(given.get_dbname().unwrap_or(user));
-        common.application_name(given.get_application_name().unwrap_or("surefoot"));
-        common.options(SETTINGS.map(|setting| format!("-c {setting}")).join(" "));
-        common.ssl_mode(if is_plain { SslMode::Disable } else { SslMode::Require });
-        common.channel_binding(given.get_channel_binding());
-        let ports = given.get_ports();
-        let hosts = given.get_hosts().iter().enumerate().map(|(index, host)| {
-            let port = ports.get(index).or(ports.first()).copied().unwrap_or(DEFAULT_PORT);
-            let name = match host {
-                Host::Tcp(name) => name.clone(),
-                Host::Unix(path) => path.display().to_string(),
-            };
+        common.user(url.user).dbname(url.dbname).application_name(url.application_name);
+        common.options(with_our_settings(&url.options)?).channel_binding(url.channel_binding);
+        common.ssl_mode(if url.verify.is_some() { SslMode::Require } else { SslMode::Disable });
+        let hosts = url.hosts.into_iter().map(|(name, port)| {
             (format!("{name}:{port}"), common.clone().host(name).port(port).clone())
         });
-        let roots = if is_plain { RootCertStore::empty() } else { roots(config.ca.as_deref())? };
-        #[allow(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds with cc alone"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls =
-            ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-        let tls = MakeRustlsConnect::new(tls.with_root_certificates(roots).with_no_client_auth());
-        Ok(Hosts { hosts: hosts.collect(), tls, warn_of_one_copy: Once::new() })
+        Ok(Hosts {
+            hosts: hosts.collect(),
+            tls,
+            connect_limit: url.connect_timeout.unwrap_or(CONNECT_LIMIT),
+            allows_unsafe_commits: config.allow_unsafe_commits,
+        })
     }
 
     /// Waits for a host to be the primary. A deposed primary may not know yet that it is, so of
     /// two, this takes the one that was promoted later.
-    pub async fn find_primary(&self, password: Option<&str>, limit: Duration) -> Result<Session> {
+    pub async fn find_primary(&self, password: Option<&str>) -> Result<Session> {
         let ask = |index| async move { (index, self.until_primary(index, password).await) };
         let mut asking: FuturesUnordered<_> = (0..self.hosts.len()).map(ask).collect();
         let mut reasons = vec!["it is silent, or a standby".to_owned(); self.hosts.len()];
-        let (mut deadline, mut primaries) = (Instant::now() + limit, Vec::new());
+        let (mut deadline, mut primaries) = (Instant::now() + self.connect_limit, Vec::new());
         while let Ok(Some((index, outcome))) = timeout_at(deadline, asking.next()).await {
             match outcome {
                 Ok(primary) => {
@@ -136,13 +145,6 @@ impl Hosts {
                 self.hosts.iter().zip(reasons).map(|(it, why)| format!("{}: {why}", it.0));
             bail!("no primary was found ({})", reasons.collect::<Vec<_>>().join("; "));
         };
-        if !primary.is_replicated {
-            self.warn_of_one_copy.call_once(|| {
-                tracing::warn!(
-                    "PostgreSQL has no synchronous standby, or fsync is off: it may lose saved players"
-                );
-            });
-        }
         Ok(primary.session)
     }
 
@@ -150,12 +152,15 @@ impl Hosts {
     async fn until_primary(&self, index: usize, password: Option<&str>) -> Result<Primary> {
         let mut config = self.hosts[index].1.clone();
         password.map(|password| config.password(password));
-        let session = Session::open(&config, self.tls.clone()).await?;
+        let session = match self.tls.clone() {
+            Some(tls) => Session::new(config.connect(tls).await?, self.allows_unsafe_commits),
+            None => Session::new(config.connect(NoTls).await?, self.allows_unsafe_commits),
+        };
         loop {
             let role = session.client.query_typed_one(ASK_ROLE, &[]).await?;
             if let Some(timeline) = role.try_get(0)? {
                 session.check_schema().await?;
-                return Ok(Primary { timeline, is_replicated: role.try_get(1)?, session });
+                return Ok(Primary { timeline, session });
             }
             sleep(ASK_STANDBY_EVERY).await;
         }
@@ -163,28 +168,48 @@ impl Hosts {
 }
 
 impl Session {
-    async fn open(config: &tokio_postgres::Config, tls: MakeRustlsConnect) -> Result<Session> {
-        let (client, mut connection) = config.connect(tls).await?;
-        let warnings = Arc::new(AtomicU64::new(0));
-        let counter = warnings.clone();
+    fn new<T: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+        (client, mut connection): (Client, Connection<Socket, T>),
+        allows_unsafe_commits: bool,
+    ) -> Session {
+        let unreplicated = Arc::new(AtomicU64::new(0));
+        let counter = unreplicated.clone();
         let drive = async move {
             while let Some(Ok(message)) = poll_fn(|cx| connection.poll_message(cx)).await {
                 if let AsyncMessage::Notice(notice) = message {
                     tracing::warn!("PostgreSQL says: {}", notice.message());
-                    counter.fetch_add(1, SeqCst);
+                    counter
+                        .fetch_add((notice.file() == Some(SYNCHRONOUS_REPLICATION)).into(), SeqCst);
                 }
             }
         };
-        Ok(Session { client, warnings, driver: tokio::spawn(drive).abort_handle() })
+        let driver = tokio::spawn(drive).abort_handle();
+        Session { client, unreplicated, allows_unsafe_commits, driver }
     }
 
-    /// Runs a statement, and takes a warning for a failure. If a commit's wait for the standbys is
-    /// cancelled or times out, PostgreSQL only warns, and then reports success.
-    pub async fn unless_warned<T>(&self, statement: impl Future<Output = T>) -> Result<T> {
-        let before = self.warnings.load(SeqCst);
-        let outcome = statement.await;
-        ensure!(self.warnings.load(SeqCst) == before, "the standbys may not have the commit");
-        Ok(outcome)
+    /// Runs a statement that commits, and fails unless that commit is as safe as it must be.
+    ///
+    /// A commit stops waiting for the standbys, and reports success, in two cases. If the wait is
+    /// cancelled or times out, PostgreSQL warns. If the last synchronous standby is taken out of
+    /// the settings, it says nothing, so the settings are read afterwards too.
+    pub async fn commit<T>(&self, statement: impl Future<Output = Result<T>>) -> Result<T> {
+        self.unsafe_commits().await?.map_or(Ok(()), Err)?;
+        let before = self.unreplicated.load(SeqCst);
+        let outcome = statement.await?;
+        ensure!(self.unreplicated.load(SeqCst) == before, "the standbys may not have the commit");
+        self.unsafe_commits().await?.map_or(Ok(outcome), |why| Err(why.into()))
+    }
+
+    pub async fn unsafe_commits(&self) -> Result<Option<UnsafeCommits>> {
+        if self.allows_unsafe_commits {
+            return Ok(None);
+        }
+        let found = self.client.query_typed_one(ASK_DURABILITY, &[]).await?;
+        Ok(match (found.try_get(0)?, found.try_get(1)?) {
+            (false, _) => Some(UnsafeCommits("has `fsync` off")),
+            (_, false) => Some(UnsafeCommits("has no synchronous standby")),
+            (true, true) => None,
+        })
     }
 
     /// A database with no schema passes: it is an empty store.
@@ -222,15 +247,14 @@ pub fn unless_missing<T>(outcome: Result<T, tokio_postgres::Error>) -> Result<Op
     }
 }
 
-fn roots(ca: Option<&Path>) -> Result<RootCertStore> {
-    let certificates = match ca {
-        None => rustls_native_certs::load_native_certs().certs,
-        Some(file) => CertificateDer::pem_file_iter(file)
-            .and_then(Iterator::collect)
-            .map_err(|error| anyhow!("cannot read store.ca, {}: {error}", file.display()))?,
-    };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    ensure!(!roots.is_empty(), "there is no certificate to verify PostgreSQL's by: set store.ca");
-    Ok(roots)
+/// Ours would win over the URL's `options`, so a setting that is in both is refused.
+fn with_our_settings(options: &str) -> Result<String> {
+    let given = options.to_lowercase().replace('-', "_");
+    for (name, _) in SETTINGS.iter().filter_map(|it| it.split_once('=')) {
+        ensure!(
+            !given.contains(&format!("{name}=")),
+            "bad store.url: `options` may not set `{name}`, which the servers set themselves"
+        );
+    }
+    Ok(format!("{options} -c {}", SETTINGS.join(" -c ")))
 }

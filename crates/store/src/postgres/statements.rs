@@ -87,9 +87,12 @@ const REPLACE: &str = "with allowed as (
     update surefoot.shards set (era, epoch, number) = ($6, $7, $8)
     where shard = (select shard from allowed) returning shard";
 
+type Parameters<'a> = [&'a (dyn ToSql + Sync)];
+type Records = Option<Vec<Record>>;
+
 /// A session on the primary, with the statements that it has prepared.
 pub struct Connection {
-    session: Session,
+    pub session: Session,
     prepared: Vec<(&'static str, Statement)>,
     is_announced: bool,
 }
@@ -112,7 +115,7 @@ impl Connection {
         let limits = column(&spans, |it| capped(it.limit as u64));
         let most_bytes = capped(PAGE_BYTES as u64);
         let Some(records) =
-            self.run(READ, &[&shards, &firsts, &lasts, &limits, &most_bytes]).await?
+            self.query(READ, &[&shards, &firsts, &lasts, &limits, &most_bytes]).await?
         else {
             return Ok(vec![Err(Failure::Empty); requests.len()]);
         };
@@ -158,7 +161,7 @@ impl Connection {
             &firsts,
             &lasts,
         ];
-        let Some(records) = self.run_with_rows(WRITE, &head, &rows).await? else {
+        let Some(records) = self.commit_rows(WRITE, &head, &rows).await? else {
             return Ok(vec![Err(Failure::Empty); requests.len()]);
         };
         let outcomes: Vec<&str> = only(&records)?.try_get(0)?;
@@ -166,7 +169,7 @@ impl Connection {
     }
 
     pub async fn describe(&mut self) -> Result<Option<Description>> {
-        let Some(records) = self.run(DESCRIBE, &[]).await? else { return Ok(None) };
+        let Some(records) = self.query(DESCRIBE, &[]).await? else { return Ok(None) };
         let record = only(&records)?;
         let Some(cluster) = record.try_get(0)? else { return Ok(None) };
         let cluster: Cluster = serde_json::from_str(cluster).context("bad surefoot.cluster")?;
@@ -187,6 +190,7 @@ impl Connection {
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
         let Assignment { from, to, shards, era } = assignment;
         if from.is_none() {
+            self.session.unsafe_commits().await?.map_or(Ok(()), Err)?;
             match self.session.client.batch_execute(include_str!("schema.sql")).await {
                 Err(error) if error.code() == Some(&SqlState::DUPLICATE_TABLE) => {}
                 created => created.context("cannot create the schema")?,
@@ -200,7 +204,7 @@ impl Connection {
             &column(shards, |it| i32::from(it.0)),
             &i64::from(era.0),
         ];
-        match self.run(ASSIGN, &parameters).await? {
+        match self.commit(ASSIGN, &parameters).await? {
             Some(records) => verdict(only(&records)?.try_get(0)?),
             None if from.is_some() => Ok(Err(Failure::Empty)),
             None => bail!("the schema `surefoot` is incomplete: restore all of it, or drop it"),
@@ -220,17 +224,17 @@ impl Connection {
             &page.first.cast_signed(),
             &page.last.cast_signed(),
         ];
-        let raised = self.run_with_rows(REPLACE, &head, &Vec::from_iter(&page.rows)).await?;
+        let raised = self.commit_rows(REPLACE, &head, &Vec::from_iter(&page.rows)).await?;
         Ok(raised.filter(|it| !it.is_empty()).map(drop).ok_or(Failure::Superseded))
     }
 
     /// Runs a statement whose last ten parameters are the columns of `rows`.
-    async fn run_with_rows(
+    async fn commit_rows(
         &mut self,
         text: &'static str,
-        head: &[&(dyn ToSql + Sync)],
+        head: &Parameters<'_>,
         rows: &[&Row],
-    ) -> Result<Option<Vec<Record>>> {
+    ) -> Result<Records> {
         let [xs, ys, zs] = [0, 1, 2].map(|axis| column(rows, |it| it.position.map(|it| it[axis])));
         let columns: [&(dyn ToSql + Sync); 10] = [
             &column(rows, |it| it.session.0.cast_signed()),
@@ -244,27 +248,29 @@ impl Connection {
             &column(rows, |it| &it.rest[..]),
             &column(rows, |it| capped(it.term.0)),
         ];
-        self.run(text, &[head, &columns].concat()).await
+        self.commit(text, &[head, &columns].concat()).await
     }
 
     /// `None` if the database lacks our schema.
-    async fn run(
-        &mut self,
-        text: &'static str,
-        parameters: &[&(dyn ToSql + Sync)],
-    ) -> Result<Option<Vec<Record>>> {
-        let client = &self.session.client;
-        let statement = match self.prepared.iter().find(|(it, _)| *it == text) {
-            Some((_, statement)) => statement.clone(),
-            None => {
-                let Some(new) = unless_missing(client.prepare(text).await)? else {
-                    return Ok(None);
-                };
-                self.prepared.push((text, new.clone()));
-                new
-            }
-        };
-        unless_missing(self.session.unless_warned(client.query(&statement, parameters)).await?)
+    async fn query(&mut self, text: &'static str, parameters: &Parameters<'_>) -> Result<Records> {
+        let Some(statement) = self.prepare(text).await? else { return Ok(None) };
+        unless_missing(self.session.client.query(&statement, parameters).await)
+    }
+
+    /// The same, for a statement that changes something.
+    async fn commit(&mut self, text: &'static str, parameters: &Parameters<'_>) -> Result<Records> {
+        let Some(statement) = self.prepare(text).await? else { return Ok(None) };
+        let run = async { unless_missing(self.session.client.query(&statement, parameters).await) };
+        self.session.commit(run).await
+    }
+
+    async fn prepare(&mut self, text: &'static str) -> Result<Option<Statement>> {
+        if let Some((_, statement)) = self.prepared.iter().find(|(it, _)| *it == text) {
+            return Ok(Some(statement.clone()));
+        }
+        let new = unless_missing(self.session.client.prepare(text).await)?;
+        self.prepared.extend(new.clone().map(|it| (text, it)));
+        Ok(new)
     }
 }
 

@@ -29,6 +29,7 @@ impl Database {
         let flags =
             "--no-sync --locale=C -U postgres --auth-local=trust --auth-host=scram-sha-256 data";
         run(tool("initdb", dir.path()).args(flags.split(' ')));
+        fs::write(dir.path().join("data/postgresql.auto.conf"), "fsync = off\n").unwrap();
         let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
         for (name, text) in [("crt", made.cert.pem()), ("key", made.signing_key.serialize_pem())] {
             let file = dir.path().join("data/server").with_extension(name);
@@ -59,7 +60,7 @@ impl Database {
     fn run_in(dir: TempDir) -> Database {
         let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
         let mut command = tool("postgres", dir.path());
-        command.args(["-D", "data", "-h", "127.0.0.1", "-F", "-l", "-p", &port.to_string(), "-k"]);
+        command.args(["-D", "data", "-h", "127.0.0.1", "-l", "-p", &port.to_string(), "-k"]);
         let server = command.arg(dir.path()).stderr(Stdio::null()).spawn().unwrap();
         let database = Database { port, server, dir };
         let is_ready = || database.connected("pg_isready").output().unwrap().status.success();
@@ -71,7 +72,7 @@ impl Database {
     pub fn config(&self, hosts: &[&Database]) -> Config {
         let hosts: Vec<_> = hosts.iter().map(|it| format!("127.0.0.1:{}", it.port)).collect();
         let url = format!("postgres://surefoot@{}/surefoot", hosts.join(","));
-        Config { url, ca: Some(self.file("data/server.crt")) }
+        Config { url, ca: Some(self.file("data/server.crt")), allow_unsafe_commits: true }
     }
 
     pub fn client(&self) -> Client {

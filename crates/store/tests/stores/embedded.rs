@@ -12,7 +12,7 @@ use surefoot_node::store::Failure::Unavailable;
 use surefoot_node::store::Row;
 use surefoot_store::embedded::Server;
 use surefoot_store::{Client, Config, Credentials};
-use surefoot_wire::{Keyring, Secret};
+use surefoot_wire::Secret;
 use tempfile::TempDir;
 
 use crate::subject::*;
@@ -87,7 +87,7 @@ fn what_is_overheard_shows_nothing_and_cannot_be_replayed() {
     assert!(!heard.windows(16).any(|it| it == cluster(CLUSTER).shard_key));
 
     let empty = Embedded::start();
-    assert_eq!(send_and_read_all(empty.address, &heard).len(), 16);
+    send_and_read_all(empty.address, &heard);
     assert_eq!(empty.client().describe().unwrap(), None);
 }
 
@@ -101,13 +101,14 @@ fn send_and_read_all(to: SocketAddr, bytes: &[u8]) -> Vec<u8> {
 #[test]
 fn rubbish_and_silence_cost_only_their_own_connections() {
     let (store, rng) = (Embedded::start(), &mut SmallRng::seed_from_u64(1));
-    let id = Keyring::new("surefoot 1 store", &[SECRET]).unwrap().current().0;
-    let greeting = [&b"surefoo\x01"[..], &id, &[0; 16]].concat();
+    // How a record of TLS with a ClientHello of 512 bytes begins.
+    let greeting = [22, 3, 1, 2, 0, 1, 0, 1, 252, 3, 3];
     let silent: Vec<_> = (0..50).map(|_| TcpStream::connect(store.address).unwrap()).collect();
     for round in 0..200 {
         let length = [0, 1, 16, 17, u32::MAX][round % 5].to_le_bytes();
         let rubbish: [u8; 32] = rng.random();
-        let bytes = [&greeting[..round % 40 * greeting.len() / 39], &length, &rubbish, &rubbish];
+        let rubbish = rubbish.repeat(20);
+        let bytes = [&greeting[..round % 40 * greeting.len() / 39], &length, &rubbish];
         assert!(send_and_read_all(store.address, &bytes.concat()).len() <= 16);
     }
     store.client().found();

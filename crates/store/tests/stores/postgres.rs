@@ -30,8 +30,19 @@ fn a_bad_url_is_explained_and_no_password_is_repeated() {
         ("postgres://user@/players", "must name a host"),
         ("postgres://user:hunter2@host/players", "`store_password`"),
         ("postgres://user@host/players?colour=red", "colour"),
+        ("postgres://user@host/players?password=hunter2", "`store_password`"),
+        ("postgres://user@host/players?keepalives=1", "`keepalives` is not supported"),
+        ("postgres://user@host/players?sslmode=allow", "`sslmode=allow` is not supported"),
+        ("postgres://user@host/players?sslmode=verify-ca", "needs store.ca"),
+        ("postgres://user@host/players?sslrootcert=/none.crt", "/none.crt"),
+        ("postgres://user@host/players?connect_timeout=soon", "`connect_timeout`"),
+        ("postgres://user@host/players?port=1&port=2", "`port` is given twice"),
+        ("postgres://user@host/players?port=1,2", "1 hosts but 2 ports"),
+        ("postgres://user@host:99999/players", "`port`"),
+        ("postgres://user@host/players?options=--synchronous-commit%3Doff", "`synchronous_commit`"),
     ] {
-        let made = Client::new(&Config { url: url.into(), ca: None }, Credentials::default());
+        let made =
+            Client::new(&Config { url: url.into(), ..Config::default() }, Credentials::default());
         let error = format!("{:#}", made.err().unwrap());
         assert!(error.contains(reason) && !error.contains("hunter2"), "{error}");
     }
@@ -49,10 +60,101 @@ fn the_certificate_the_password_and_the_schemas_version_are_checked() {
     let mistrusted = Config { ca: Some(database.file("other.crt")), ..config.clone() };
     assert!(complaint(&mistrusted, PASSWORD).contains("certificate"));
 
-    client(&Config { url: format!("{}?sslmode=disable", config.url), ca: None }, PASSWORD).found();
+    let url = format!("{}?sslmode=disable", config.url);
+    client(&Config { url, ca: None, ..config.clone() }, PASSWORD).found();
     database.sql("update surefoot.schema set version = 99");
     assert!(complaint(&config, PASSWORD).contains("version 99"));
     assert_eq!(database.client().ask(fetch(1)), Err(Unavailable));
+}
+
+#[test]
+fn every_option_of_the_url_takes_effect() {
+    let database = Database::start();
+    let (port, ca) = (database.port, database.file("data/server.crt"));
+    let url = format!(
+        "postgres://nobody@elsewhere:1/none?host=localhost&port={port}&user=surefoot&dbname=surefoot\
+         &sslrootcert={}&application_name=eu%201&options=-c%20lock_timeout%3D100&sslmode=verify-",
+        ca.display()
+    );
+    let config =
+        |mode| Config { url: format!("{url}{mode}"), ca: None, allow_unsafe_commits: true };
+    assert!(complaint(&config("full"), PASSWORD).contains("certificate"), "it is for 127.0.0.1");
+    let store = client(&config("ca"), PASSWORD);
+    store.found();
+    database.sql(
+        "create table heard (settings text); grant insert on heard to surefoot;
+        create function note() returns trigger language plpgsql as $$ begin
+            insert into heard values
+                (current_setting('application_name') || ', ' || current_setting('lock_timeout'));
+            raise warning 'a warning that says nothing of the commit';
+            return new;
+        end $$;
+        create trigger note after insert on surefoot.players for each row execute function note()",
+    );
+    assert_eq!(store.ask(write(1, &[row(1, 1)])), Ok(Vec::new()));
+    assert_eq!(database.sql("select * from heard"), "eu 1, 100ms");
+
+    let other = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    std::fs::write(ca, other.cert.pem()).unwrap();
+    assert!(complaint(&config("ca"), PASSWORD).contains("certificate"), "any issuer is believed");
+}
+
+#[test]
+fn connect_timeout_lets_a_slow_database_answer() {
+    let database = Database::start();
+    database.set("pre_auth_delay", "2");
+    let config = database.config(&[&database]);
+    wait_for("the delay", || client(&config, PASSWORD).describe().err());
+    let patient = Config { url: format!("{}?connect_timeout=20", config.url), ..config };
+    assert_eq!(client(&patient, PASSWORD).describe().unwrap(), None);
+}
+
+#[test]
+fn the_roots_may_be_renewed_and_may_begin_with_a_byte_order_mark() {
+    let database = Database::start();
+    let (config, ca) = (database.config(&[&database]), database.file("renewed.crt"));
+    let expired = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    std::fs::write(&ca, expired.cert.pem()).unwrap();
+    let store = client(&Config { ca: Some(ca.clone()), ..config }, PASSWORD);
+    assert!(store.describe().unwrap_err().to_string().contains("certificate"));
+    let renewed = std::fs::read_to_string(database.file("data/server.crt")).unwrap();
+    std::fs::write(ca, format!("\u{feff}{renewed}")).unwrap();
+    wait_for("the new roots", || store.describe().ok());
+    store.found();
+}
+
+#[test]
+fn a_database_that_could_lose_a_commit_confirms_none_unless_that_is_allowed() {
+    let primary = Database::start();
+    let config = Config { allow_unsafe_commits: false, ..primary.config(&[&primary]) };
+    let store = client(&config, PASSWORD);
+    let is_refused_for = |reason: &str| {
+        let said = || store.unsafe_commits().unwrap().map(|it| it.to_string());
+        let said = wait_for(reason, || said().filter(|it| it.contains(reason)));
+        assert!(said.contains("store.allow_unsafe_commits"));
+        assert_eq!(store.assign(&founding(CLUSTER)).unwrap_err().failure, Unavailable);
+    };
+    is_refused_for("`fsync` off");
+    primary.set("fsync", "on");
+    is_refused_for("no synchronous standby");
+    assert_eq!(primary.sql("select to_regnamespace('surefoot')"), "");
+    let standby = primary.add_standby();
+    store.found();
+    assert_eq!(store.ask(write(1, &[row(1, 1)])), Ok(Vec::new()));
+
+    // PostgreSQL lets a commit that waits go, with no warning, once it has no standby to wait for.
+    standby.set_frozen(true);
+    let port = store.port();
+    port.submit(write(2, &[row(1, 2)]));
+    until_one_waits(&primary, "SyncRep");
+    primary.set("synchronous_standby_names", "");
+    assert_eq!(next_answer(&port).outcome, Err(Unavailable));
+    assert_eq!(store.ask(write(3, &[row(1, 3)])), Err(Unavailable));
+    assert_eq!(store.ask(fetch(1)), Ok(vec![row(1, 2)]));
+
+    standby.set_frozen(false);
+    primary.set("synchronous_standby_names", "*");
+    assert_eq!(insist(&store, &write(4, &[row(1, 4)])), Ok(Vec::new()));
 }
 
 #[test]

@@ -43,7 +43,7 @@ impl Patroni {
     pub fn config(hosts: impl IntoIterator<Item = SocketAddr>) -> StoreConfig {
         let hosts: Vec<_> = hosts.into_iter().map(|it| it.to_string()).collect();
         let url = format!("postgres://surefoot@{}/surefoot?sslmode=disable", hosts.join(","));
-        StoreConfig { url, ca: None }
+        StoreConfig { url, ..StoreConfig::default() }
     }
 
     pub fn name(&self) -> String {
