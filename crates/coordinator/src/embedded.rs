@@ -88,17 +88,16 @@ impl Log {
         loop {
             let name = path(&self.dir, self.generation);
             self.catch_up(&mirror).with_context(|| format!("cannot use {}", name.display()))?;
-            mirror.set_reachable(true);
+            mirror.set_connected(true);
             let batch = match tokio::time::timeout(POLL, writes.next_batch(&mirror)).await {
                 Ok(None) => return Ok(()),
                 Ok(Some(batch)) if !batch.is_empty() => batch,
+                // An empty batch finds out when a full disk has room again.
+                _ if mirror.refuses_writes() => Vec::new(),
                 _ => continue,
             };
-            // A full disk loses only this attempt.
-            if let Err(error) = self.append(batch) {
-                tracing::warn!("cannot write to {}: {error:#}", name.display());
-                mirror.note_trouble(&error);
-            }
+            let appended = self.append(batch).with_context(|| name.display().to_string());
+            mirror.note_refusal(appended.as_ref().err());
         }
     }
 

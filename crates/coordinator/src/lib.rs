@@ -10,8 +10,12 @@ mod history;
 mod kv;
 mod mirror;
 mod records;
+pub mod roll_call;
+mod spent;
+mod vouching;
 
 pub use config::Config;
 pub use history::Versions;
 pub use kv::{Entry, Kv, Write};
 pub use records::{Coordinator, LONGEST_RECORD_GAP, Map, Record};
+pub use vouching::OpenDoubt;

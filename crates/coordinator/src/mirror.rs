@@ -2,7 +2,7 @@
 //! and it passes on only what is new.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
@@ -13,8 +13,9 @@ type Listener = Box<dyn FnMut(&Entry) + Send>;
 #[derive(Default)]
 pub(crate) struct Mirror {
     contents: Mutex<Contents>,
-    reachable: AtomicBool,
-    keeps_history: AtomicBool,
+    connected: AtomicBool,
+    refuses_writes: AtomicBool,
+    breaks: AtomicU64,
     last_trouble: Mutex<Option<String>>,
 }
 
@@ -22,17 +23,31 @@ pub(crate) struct Mirror {
 struct Contents {
     entries: BTreeMap<String, Entry>,
     listeners: Vec<Listener>,
+    is_frozen: bool,
 }
 
 impl Mirror {
     pub fn publish(&self, entries: impl IntoIterator<Item = Entry>) {
         let mut contents = self.contents.lock();
+        if contents.is_frozen {
+            return;
+        }
         for entry in entries {
             if contents.entries.get(&entry.key).is_none_or(|known| known.version < entry.version) {
                 contents.listeners.iter_mut().for_each(|listener| listener(&entry));
                 contents.entries.insert(entry.key.clone(), entry);
             }
         }
+    }
+
+    /// Drops a key that is spent. Listeners are not told.
+    pub fn remove(&self, key: &str) {
+        self.contents.lock().entries.remove(key);
+    }
+
+    /// From now on, this process learns of no write.
+    pub fn freeze(&self) {
+        self.contents.lock().is_frozen = true;
     }
 
     pub fn subscribe(&self, mut listener: Listener) {
@@ -53,21 +68,40 @@ impl Mirror {
         self.contents.lock().entries.values().map(|it| (it.key.clone(), it.version)).collect()
     }
 
-    pub fn is_reachable(&self) -> bool {
-        self.reachable.load(SeqCst)
+    pub fn is_connected(&self) -> bool {
+        self.connected.load(SeqCst)
     }
 
-    pub fn set_reachable(&self, reachable: bool) {
-        self.reachable.store(reachable, SeqCst);
+    pub fn set_connected(&self, connected: bool) {
+        self.connected.store(connected, SeqCst);
     }
 
-    pub fn keeps_history(&self) -> bool {
-        self.keeps_history.load(SeqCst)
+    pub fn refuses_writes(&self) -> bool {
+        self.refuses_writes.load(SeqCst)
     }
 
-    /// Returns what it was.
-    pub fn set_keeps_history(&self, keeps: bool) -> bool {
-        self.keeps_history.swap(keeps, SeqCst)
+    /// Takes the outcome of a write, and logs when refusals begin, change their reason, or end.
+    pub fn note_refusal(&self, refusal: Option<&anyhow::Error>) {
+        let (refused, reason) = (self.refuses_writes(), self.last_trouble());
+        refusal.inspect(|error| self.note_trouble(error));
+        self.refuses_writes.store(refusal.is_some(), SeqCst);
+        match refusal {
+            Some(error) if !refused || reason != self.last_trouble() => {
+                tracing::error!("the coordinator refuses writes, so no shard can move: {error:#}");
+            }
+            None if refused => tracing::info!("the coordinator takes writes again"),
+            _ => {}
+        }
+    }
+
+    /// See [`crate::Kv::breaks`].
+    pub fn breaks(&self) -> u64 {
+        self.breaks.load(SeqCst)
+    }
+
+    /// Call it before anything that was read after the break is published.
+    pub fn count_break(&self) {
+        self.breaks.fetch_add(1, SeqCst);
     }
 
     /// Keeps the reason for whoever gives up waiting.

@@ -2,30 +2,41 @@
 
 use std::path::Path;
 use std::time::Duration;
+use std::{fmt, io};
 
 use anyhow::{Context, Result, anyhow};
 use futures::stream::{self, StreamExt};
+use hyper_util::rt::TokioIo;
 use prost::Message;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
-use tonic::{Request, Streaming};
+use tonic::{Code, Request, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::proto::*;
 use crate::{Config, Entry, Write};
 
-/// Enough for a snapshot of the most shards that a cluster can have.
+const KEYS_PER_PAGE: i64 = 1_000;
+/// Enough for a page, or for the changes that a watch has fallen behind on.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
+const CONNECT_WITHIN: Duration = Duration::from_secs(1);
+/// Longer than an election, during which a healthy member answers nothing.
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
 /// All that is needed to connect to one member.
+#[derive(Clone)]
 pub struct Dialer {
-    endpoint: Endpoint,
+    pub url: String,
+    config: Config,
     login: Option<AuthenticateRequest>,
-    prefix: String,
 }
 
+/// One TCP connection, which is never replaced. So whatever answers on it is the etcd process that
+/// answered first.
 #[derive(Clone)]
 pub struct Connection {
     grpc: Grpc<Channel>,
@@ -33,37 +44,58 @@ pub struct Connection {
     prefix: String,
 }
 
+/// Why a call has failed.
+#[derive(Debug)]
+pub struct Failure(pub tonic::Status);
+
 impl Dialer {
     pub fn new(url: &str, config: &Config, password: Option<&str>) -> Result<Dialer> {
-        let read = |file: &Path| {
-            std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))
-        };
-        let mut endpoint = Endpoint::from_shared(url.to_owned())
-            .with_context(|| format!("`{url}` is not a URL"))?
-            .connect_timeout(Duration::from_secs(1));
-        if let Some(ca) = &config.ca {
-            let mut tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(ca)?));
-            if let (Some(cert), Some(key)) = (&config.cert, &config.key) {
-                tls = tls.identity(Identity::from_pem(read(cert)?, read(key)?));
-            }
-            endpoint = endpoint.tls_config(tls).context("bad TLS files for etcd")?;
-        }
         let login = match (config.user.clone(), password) {
             (Some(name), Some(it)) => Some(AuthenticateRequest { name, password: it.into() }),
             (Some(_), None) => return Err(anyhow!("coordinator.user needs the etcd_password")),
             (None, _) => None,
         };
-        Ok(Dialer { endpoint, login, prefix: config.prefix.clone() })
+        let dialer = Dialer { url: url.into(), config: config.clone(), login };
+        dialer.endpoint().map(|_| dialer)
     }
 
-    pub fn url(&self) -> String {
-        self.endpoint.uri().to_string()
+    /// The same, for another member.
+    pub fn to(&self, url: &str) -> Dialer {
+        Dialer { url: url.into(), ..self.clone() }
+    }
+
+    /// Reads the TLS files each time, since they may have been renewed.
+    fn endpoint(&self) -> Result<Endpoint> {
+        let read = |file: &Path| {
+            std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))
+        };
+        let Dialer { url, config, .. } = self;
+        let endpoint =
+            Endpoint::from_shared(url.clone()).with_context(|| format!("`{url}` is not a URL"))?;
+        let Some(ca) = &config.ca else { return Ok(endpoint) };
+        let mut tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(ca)?));
+        if let (Some(cert), Some(key)) = (&config.cert, &config.key) {
+            tls = tls.identity(Identity::from_pem(read(cert)?, read(key)?));
+        }
+        endpoint.tls_config(tls).context("bad TLS files for etcd")
     }
 
     pub async fn connect(&self) -> Result<Connection> {
-        let grpc = Grpc::new(self.endpoint.connect().await?);
+        let endpoint = self.endpoint()?;
+        let (uri, usual_port) = (endpoint.uri(), if self.config.ca.is_some() { 443 } else { 80 });
+        let host = uri.host().unwrap_or_default();
+        let dial = TcpStream::connect(format!("{host}:{}", uri.port_u16().unwrap_or(usual_port)));
+        let stream = timeout(CONNECT_WITHIN, dial).await.context("it did not answer")??;
+        stream.set_nodelay(true)?;
+        // Left to itself, tonic would dial again, and send a write to an etcd that has been restored.
+        let mut stream = Some(TokioIo::new(stream));
+        let only_once = tower::service_fn(move |_| {
+            std::future::ready(stream.take().ok_or(io::Error::from(io::ErrorKind::NotConnected)))
+        });
+        let channel = timeout(ANSWER_WITHIN, endpoint.connect_with_connector(only_once));
+        let grpc = Grpc::new(channel.await.context("it did not answer")??);
         let grpc = grpc.max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let mut connection = Connection { grpc, token: None, prefix: self.prefix.clone() };
+        let mut connection = Connection { grpc, token: None, prefix: self.config.prefix.clone() };
         if let Some(login) = self.login.clone() {
             let granted: AuthenticateResponse = connection.call(AUTHENTICATE, login).await?;
             connection.token = Some(granted.token.parse()?);
@@ -74,19 +106,40 @@ impl Dialer {
 
 impl Connection {
     /// Every entry, and in which cluster and at which revision they stood so.
-    pub async fn snapshot(&self) -> Result<(Vec<Entry>, Header)> {
+    pub async fn snapshot(&self) -> Result<(Vec<Entry>, Header), Failure> {
         let (key, range_end) = self.range();
-        let found: RangeResponse = self.call(RANGE, RangeRequest { key, range_end }).await?;
-        Ok((found.kvs.iter().map(|kv| self.entry(kv)).collect(), found.header))
+        let mut request = RangeRequest { key, range_end, limit: KEYS_PER_PAGE, revision: 0 };
+        let mut page: RangeResponse = self.call(RANGE, request.clone()).await?;
+        let (mut entries, header) = (Vec::new(), page.header.clone());
+        request.revision = header.revision;
+        loop {
+            entries.extend(page.kvs.iter().map(|kv| self.entry(kv)));
+            let Some(last) = page.kvs.last().filter(|_| page.more) else {
+                return Ok((entries, header));
+            };
+            request.key = [&last.key[..], &[0]].concat();
+            page = self.call(RANGE, request.clone()).await?;
+        }
     }
 
     /// Succeeds only if the member is in touch with a quorum. It also keeps our token alive.
-    pub async fn probe(&self) -> Result<()> {
-        self.call(RANGE, RangeRequest { key: self.range().0, range_end: Vec::new() }).await
+    pub async fn probe(&self) -> Result<(), Failure> {
+        self.call(RANGE, RangeRequest { key: self.range().0, ..RangeRequest::default() }).await
+    }
+
+    /// This connection, logged in as `other` is. Every member takes the same tokens.
+    pub fn with_login_of(&self, other: &Connection) -> Connection {
+        Connection { token: other.token.clone(), ..self.clone() }
+    }
+
+    /// The client URLs that each of etcd's members advertises.
+    pub async fn members(&self) -> Result<Vec<Vec<String>>, Failure> {
+        let listed: MemberListResponse = self.call(MEMBER_LIST, ()).await?;
+        Ok(listed.members.into_iter().map(|member| member.client_urls).collect())
     }
 
     /// Commits writes together, each of which wins or loses on its own.
-    pub async fn commit(&self, writes: &[Write]) -> Result<()> {
+    pub async fn commit(&self, writes: &[Write]) -> Result<(), Failure> {
         let nested = |write: &Write| {
             let key = format!("{}{}", self.prefix, write.key);
             let compare = vec![Compare { key: key.clone(), version: Some(write.expected.into()) }];
@@ -98,12 +151,9 @@ impl Connection {
         self.call(TXN, TxnRequest { compare: Vec::new(), success }).await
     }
 
-    /// Drops the history before `revision`. It also succeeds if somebody else has done that.
-    pub async fn compact(&self, revision: i64) -> Result<()> {
-        match self.call(COMPACT, CompactionRequest { revision }).await {
-            Err(error) if error.to_string().contains("has been compacted") => Ok(()),
-            outcome => outcome,
-        }
+    pub async fn delete(&self, key: &str) -> Result<(), Failure> {
+        let key = format!("{}{key}", self.prefix).into_bytes();
+        self.call(DELETE_RANGE, RangeRequest { key, ..RangeRequest::default() }).await
     }
 
     pub async fn watch(&self, start_revision: i64) -> Result<Streaming<WatchResponse>> {
@@ -112,7 +162,8 @@ impl Connection {
         let request =
             self.request(stream::iter([WatchRequest { create }]).chain(stream::pending()));
         let (mut grpc, path) = (self.ready().await?, PathAndQuery::from_static(WATCH));
-        Ok(grpc.streaming(request, path, ProstCodec::default()).await.map_err(plain)?.into_inner())
+        let stream = grpc.streaming(request, path, ProstCodec::default()).await;
+        Ok(stream.map_err(Failure)?.into_inner())
     }
 
     pub fn entry(&self, kv: &KeyValue) -> Entry {
@@ -132,19 +183,21 @@ impl Connection {
         (start, end)
     }
 
-    async fn call<In, Out>(&self, path: &'static str, message: In) -> Result<Out>
+    async fn call<In, Out>(&self, path: &'static str, message: In) -> Result<Out, Failure>
     where
         In: Message + 'static,
         Out: Message + Default + 'static,
     {
         let (mut grpc, path) = (self.ready().await?, PathAndQuery::from_static(path));
-        let answer = grpc.unary(self.request(message), path, ProstCodec::default()).await;
-        Ok(answer.map_err(plain)?.into_inner())
+        let call = grpc.unary(self.request(message), path, ProstCodec::default());
+        let silence = || tonic::Status::deadline_exceeded("it has no quorum, or does not answer");
+        let answer = timeout(ANSWER_WITHIN, call).await.unwrap_or_else(|_| Err(silence()));
+        Ok(answer.map_err(Failure)?.into_inner())
     }
 
-    async fn ready(&self) -> Result<Grpc<Channel>> {
+    async fn ready(&self) -> Result<Grpc<Channel>, Failure> {
         let mut grpc = self.grpc.clone();
-        grpc.ready().await?;
+        grpc.ready().await.map_err(|error| Failure(tonic::Status::from_error(error.into())))?;
         Ok(grpc)
     }
 
@@ -157,6 +210,32 @@ impl Connection {
     }
 }
 
-pub fn plain(status: tonic::Status) -> anyhow::Error {
-    anyhow!("{}", status.message())
+impl Failure {
+    /// A token has expired, or etcd's users have changed. No write succeeds until we log in again.
+    pub fn needs_login(&self) -> bool {
+        // Older releases of etcd give the second no code of its own.
+        self.0.code() == Code::Unauthenticated
+            || self.0.message().contains("revision of auth store is old")
+    }
+
+    /// Whether etcd has answered that it will not write: it is full or corrupt, the user may not, or
+    /// its limits are too low.
+    pub fn is_refusal(&self) -> bool {
+        use Code::{DataLoss, InvalidArgument, PermissionDenied, ResourceExhausted};
+        let code = self.0.code();
+        matches!(code, ResourceExhausted | DataLoss | PermissionDenied | InvalidArgument)
+            && !self.needs_login()
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.0.message())
+    }
+}
+
+impl std::error::Error for Failure {
+    fn source(&self) -> Option<&(dyn std::error::Error + 'static)> {
+        self.0.source()
+    }
 }

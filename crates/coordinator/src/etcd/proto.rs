@@ -4,7 +4,8 @@
 use prost::Message;
 
 pub const AUTHENTICATE: &str = "/etcdserverpb.Auth/Authenticate";
-pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
+pub const DELETE_RANGE: &str = "/etcdserverpb.KV/DeleteRange";
+pub const MEMBER_LIST: &str = "/etcdserverpb.Cluster/MemberList";
 pub const RANGE: &str = "/etcdserverpb.KV/Range";
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
 pub const WATCH: &str = "/etcdserverpb.Watch/Watch";
@@ -35,8 +36,6 @@ pub struct Header {
 pub struct KeyValue {
     #[prost(bytes = "vec", tag = "1")]
     pub key: Vec<u8>,
-    #[prost(int64, tag = "3")]
-    pub mod_revision: i64,
     /// 0 in the event for a deletion.
     #[prost(int64, tag = "4")]
     pub version: i64,
@@ -44,13 +43,18 @@ pub struct KeyValue {
     pub value: Vec<u8>,
 }
 
-/// Linearizable, which is etcd's default.
+/// Linearizable, which is etcd's default. A deletion has the first two fields too.
 #[derive(Clone, Message)]
 pub struct RangeRequest {
     #[prost(bytes = "vec", tag = "1")]
     pub key: Vec<u8>,
     #[prost(bytes = "vec", tag = "2")]
     pub range_end: Vec<u8>,
+    #[prost(int64, tag = "3")]
+    pub limit: i64,
+    /// 0 for the latest.
+    #[prost(int64, tag = "4")]
+    pub revision: i64,
 }
 
 #[derive(Clone, Message)]
@@ -59,12 +63,21 @@ pub struct RangeResponse {
     pub header: Header,
     #[prost(message, repeated, tag = "2")]
     pub kvs: Vec<KeyValue>,
+    #[prost(bool, tag = "3")]
+    pub more: bool,
 }
 
 #[derive(Clone, Message)]
-pub struct CompactionRequest {
-    #[prost(int64, tag = "1")]
-    pub revision: i64,
+pub struct MemberListResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<ListedMember>,
+}
+
+#[derive(Clone, Message)]
+pub struct ListedMember {
+    /// Empty until the member has started.
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
 }
 
 /// "The key's version equals", which is what the omitted fields default to.

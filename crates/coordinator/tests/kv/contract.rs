@@ -5,9 +5,8 @@ use std::sync::mpsc;
 use std::thread::scope;
 
 use surefoot_coordinator::{Config, Coordinator, Kv};
-use surefoot_node::map::{Incarnation, Member, Ports, ServerId};
 
-use crate::{time_a_failover, version, wait_until, write};
+use crate::{member, time_a_failover, version, wait_until, write};
 
 pub fn check(config: &Config) {
     each_version_has_one_winner(config);
@@ -62,20 +61,9 @@ fn a_subscriber_gets_the_past_and_then_the_changes(config: &Config) {
 }
 
 fn twins_never_share_an_incarnation(config: &Config) {
-    let member = Member {
-        id: ServerId(1),
-        incarnation: Incarnation(0),
-        zone: String::new(),
-        admin: ([127, 0, 0, 1], 1).into(),
-        workers: vec![Ports {
-            players: ([127, 0, 0, 1], 2).into(),
-            peers: ([127, 0, 0, 1], 3).into(),
-        }],
-    };
     let config = Config { prefix: "twins/".into(), ..config.clone() };
     let twins = [(); 6].map(|()| Coordinator::connect(&config, None).unwrap());
-    let register =
-        |twin: &Coordinator| twin.register(member.clone(), [].into()).unwrap().incarnation;
+    let register = |twin: &Coordinator| twin.register(member(1), [].into()).unwrap().incarnation;
     let won =
         scope(|it| twins.each_ref().map(|twin| it.spawn(|| register(twin))).map(|it| it.join()));
     assert_eq!(won.into_iter().map(Result::unwrap).collect::<BTreeSet<_>>().len(), twins.len());

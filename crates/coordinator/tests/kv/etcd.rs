@@ -1,5 +1,6 @@
 //! etcd, through the loss of members, of its quorum and of its data; and with TLS and a password.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -9,7 +10,7 @@ use surefoot_coordinator::{Config, Kv};
 use surefoot_node::map::{ServerId, WorkerId};
 
 use crate::etcd_cluster::{EtcdCluster, address};
-use crate::{contract, time_a_failover, version, wait_until, write};
+use crate::{contract, member, time_a_failover, version, wait_until, write};
 
 /// What is left of the 2 s limit after suspecting a server and moving its shards' logs.
 const COORDINATORS_SHARE: Duration = Duration::from_millis(1_600);
@@ -174,8 +175,108 @@ fn an_etcd_that_came_up_empty_is_used_again_once_it_has_its_data_back() {
 }
 
 #[test]
-fn works_with_tls_and_a_password() {
-    let dir = tempfile::tempdir().unwrap();
+fn a_snapshot_of_many_pages_is_whole_and_large_writes_are_split() {
+    let etcd = EtcdCluster::start(1);
+    let writer = connect(&etcd.config(0));
+    // A hundred of the large ones are more than etcd takes in one request.
+    let value = |number: u32| "x".repeat(if number < 100 { 40_000 } else { 1 });
+    let writes = Vec::from_iter((0..2_500).map(|it| write(&format!("key/{it:04}"), 0, &value(it))));
+    wait_until("all are written", || {
+        writes.iter().for_each(|it| writer.write(it.clone()));
+        std::thread::sleep(Duration::from_millis(100));
+        writer.versions().len() == writes.len()
+    });
+    assert_eq!(connect(&etcd.config(0)).versions(), writer.versions());
+}
+
+#[test]
+fn only_the_end_of_every_connection_is_a_break() {
+    let mut etcd = EtcdCluster::start(3);
+    // The others are found by asking this one.
+    let kv = connect(&Config::etcd(etcd.config(0).etcd.into_iter().take(1)));
+    let breaks = kv.breaks();
+    for member in [0, 1, 2, 0] {
+        // Nothing shows when it has connected again, which it tries five times a second.
+        std::thread::sleep(Duration::from_secs(2));
+        etcd.restart(member);
+        kv.settle(&write("key", version(&kv, "key"), "value")).unwrap();
+    }
+    assert_eq!(kv.breaks(), breaks);
+    (0..3).for_each(|member| etcd.signal(member, Signal::STOP));
+    wait_until("it notices", || !kv.is_reachable());
+    kv.write(write("queued", 0, "value"));
+    etcd.restart_all();
+    kv.settle(&write("key", version(&kv, "key"), "value")).unwrap();
+    assert_eq!((kv.breaks(), kv.get("queued")), (breaks + 1, None));
+}
+
+#[test]
+fn a_write_from_before_a_break_is_dropped() {
+    let mut etcd = EtcdCluster::start(1);
+    let kv = connect(&etcd.config(0));
+    let breaks = kv.breaks();
+    etcd.restart(0);
+    wait_until("it is back", || kv.breaks() > breaks);
+    kv.write_before_break(breaks, write("late", 0, "value"));
+    kv.settle(&write("key", 0, "value")).unwrap();
+    assert_eq!(connect(&etcd.config(0)).get("late"), None);
+}
+
+#[test]
+fn an_etcd_that_refuses_writes_is_not_reachable_though_nobody_writes() {
+    let etcd =
+        EtcdCluster::start_with(1, tempfile::tempdir().unwrap(), false, &["--max-txn-ops=1"]);
+    let kv = connect(&etcd.config(0));
+    wait_until("it notices", || !kv.is_reachable());
+    let trouble = kv.trouble().unwrap();
+    assert!(trouble.contains("refuses writes: etcdserver: too many operations"), "{trouble}");
+}
+
+/// Older releases of etcd check neither the quota nor the permissions of a nested transaction.
+fn assert_writes_or_says(kv: &Kv, why: &str) {
+    kv.write(write("key", 0, "value"));
+    wait_until("it writes or says why not", || {
+        version(kv, "key") == 1 || kv.trouble().is_some_and(|it| it.contains(why))
+    });
+    println!("{:?}", kv.trouble());
+}
+
+#[test]
+fn a_full_etcd_is_reachable_only_while_it_takes_writes() {
+    let etcd = EtcdCluster::start(1);
+    let kv = connect(&etcd.config(0));
+    etcd.call("maintenance/alarm", r#"{"action": "ACTIVATE", "alarm": "NOSPACE"}"#);
+    assert_writes_or_says(&kv, "space exceeded");
+    etcd.call("maintenance/alarm", r#"{"action": "DEACTIVATE", "alarm": "NOSPACE"}"#);
+    wait_until("it is reachable", || kv.is_reachable());
+}
+
+#[test]
+fn a_user_who_may_only_read_finds_etcd_reachable_only_if_it_takes_writes() {
+    let etcd = EtcdCluster::start(1);
+    add_user(&etcd, "READ");
+    let config = Config { user: Some("game".into()), ..etcd.config(0) };
+    assert_writes_or_says(&Kv::connect(&config, Some("sesame")).unwrap(), "permission denied");
+}
+
+#[test]
+fn spent_keys_are_deleted_and_that_is_no_loss() {
+    let etcd = EtcdCluster::start(1);
+    let (coordinator, kv) =
+        (Coordinator::connect(&etcd.config(0), None).unwrap(), connect(&etcd.config(0)));
+    let [retired, _] = [1, 2].map(|id| coordinator.register(member(id), [].into()).unwrap());
+    for key in ["floor/2", "floors/2/0", "barrier/1.0", "bookmark/1", "barrier/2.0", "crash/1"] {
+        kv.settle(&write(key, 0, "null")).unwrap();
+    }
+    assert!(coordinator.retire(&retired).unwrap());
+    let kept = ["barrier/2.0", "crash/1", "member/1", "member/2"];
+    wait_until("they are gone", || kv.versions().keys().eq(kept));
+    assert!(connect(&etcd.config(0)).versions().keys().eq(kept));
+    kv.settle(&write("key", 0, "value")).unwrap();
+}
+
+/// Writes an authority's certificate, and one that it has signed for etcd and its clients.
+fn write_certificates(dir: &Path) {
     let mut authority = CertificateParams::default();
     authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     authority.distinguished_name.push(DnType::CommonName, "authority");
@@ -184,20 +285,42 @@ fn works_with_tls_and_a_password() {
     let cert = CertificateParams::new(names).unwrap().signed_by(&key, &authority).unwrap();
     for (name, pem) in [("ca", authority.pem()), ("cert", cert.pem()), ("key", key.serialize_pem())]
     {
-        std::fs::write(dir.path().join(name).with_extension("pem"), pem).unwrap();
+        std::fs::write(dir.join(name).with_extension("pem"), pem).unwrap();
     }
-    let etcd = EtcdCluster::start_with(1, dir, true, &[]);
+}
+
+/// Turns passwords on. The user `game` has this permission on our keys, and none on any other.
+fn add_user(etcd: &EtcdCluster, permission: &str) {
     etcd.call("auth/user/add", r#"{"name": "root", "password": "unused"}"#);
     etcd.call("auth/role/add", r#"{"name": "root"}"#);
     etcd.call("auth/user/grant", r#"{"user": "root", "role": "root"}"#);
     etcd.call("auth/user/add", r#"{"name": "game", "password": "sesame"}"#);
     etcd.call("auth/role/add", r#"{"name": "game"}"#);
     // From "surefoot/" to "surefoot0", and nothing else.
-    let range = r#"{"permType": "READWRITE", "key": "c3VyZWZvb3Qv", "range_end": "c3VyZWZvb3Qw"}"#;
-    etcd.call("auth/role/grant", &format!(r#"{{"name": "game", "perm": {range}}}"#));
+    let range = r#""key": "c3VyZWZvb3Qv", "range_end": "c3VyZWZvb3Qw""#;
+    let grant = format!(r#"{{"name": "game", "perm": {{"permType": "{permission}", {range}}}}}"#);
+    etcd.call("auth/role/grant", &grant);
     etcd.call("auth/user/grant", r#"{"user": "game", "role": "game"}"#);
     etcd.call("auth/enable", "{}");
+}
 
+#[test]
+fn renewed_certificates_are_read_at_the_next_dial() {
+    let dir = tempfile::tempdir().unwrap();
+    write_certificates(dir.path());
+    let mut etcd = EtcdCluster::start_with(1, dir, true, &[]);
+    let kv = connect(&etcd.tls_config());
+    write_certificates(etcd.dir.path());
+    etcd.restart_all();
+    kv.settle(&write("key", 0, "value")).unwrap();
+}
+
+#[test]
+fn works_with_tls_and_a_password() {
+    let dir = tempfile::tempdir().unwrap();
+    write_certificates(dir.path());
+    let etcd = EtcdCluster::start_with(1, dir, true, &[]);
+    add_user(&etcd, "READWRITE");
     let config = Config { user: Some("game".into()), ..etcd.tls_config() };
     let [writer, watcher] = [(); 2].map(|()| Kv::connect(&config, Some("sesame")).unwrap());
     time_a_failover(&writer, &watcher);
@@ -223,4 +346,5 @@ fn the_expiry_of_a_json_web_token_leaves_time_for_a_failover() {
         kv.settle(&write("key", version(&kv, "key"), "value")).unwrap();
         assert!(asked_at.elapsed() < COORDINATORS_SHARE, "it took {:?}", asked_at.elapsed());
     }
+    assert_eq!(kv.breaks(), 1, "a new login was taken for a restore");
 }

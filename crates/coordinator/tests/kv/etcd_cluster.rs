@@ -19,6 +19,7 @@ const PEER_PORT: u16 = 23792;
 
 pub struct EtcdCluster {
     members: Vec<Child>,
+    commands: Vec<Command>,
     pub dir: TempDir,
 }
 
@@ -38,7 +39,7 @@ impl EtcdCluster {
         let peer = |member| format!("http://{}", address(member, PEER_PORT));
         let peers: Vec<_> =
             (0..count).map(|member| format!("m{member}={}", peer(member))).collect();
-        let start = |member| {
+        let command = |member| {
             let mut urls = format!("http://{}", address(member, PLAIN_PORT));
             let mut etcd = Command::new("etcd");
             if tls {
@@ -53,13 +54,30 @@ impl EtcdCluster {
             etcd.args(["--listen-client-urls", &urls, "--advertise-client-urls", &urls]);
             etcd.args(["--listen-peer-urls", &peer(member), "--initial-cluster", &peers.join(",")]);
             etcd.args(["--initial-advertise-peer-urls", &peer(member)]).current_dir(dir.path());
-            etcd.stderr(Stdio::null()).spawn().expect("these tests need `etcd` on the PATH")
+            etcd.stderr(Stdio::null());
+            etcd
         };
-        let cluster = EtcdCluster { members: (0..count).map(start).collect(), dir };
-        for member in 0..count {
+        let commands = (0..count).map(command).collect();
+        let mut cluster = EtcdCluster { members: Vec::new(), commands, dir };
+        cluster.restart_all();
+        cluster
+    }
+
+    /// Kills every member, and then starts them all on their data.
+    pub fn restart_all(&mut self) {
+        self.kill_all();
+        let spawn = |it: &mut Command| it.spawn().expect("these tests need `etcd` on the PATH");
+        self.members = self.commands.iter_mut().map(spawn).collect();
+        for member in 0..self.members.len() {
             wait_until("etcd is up", || http(member, "GET /health", "").contains("true"));
         }
-        cluster
+    }
+
+    fn kill_all(&mut self) {
+        for member in &mut self.members {
+            member.kill().unwrap();
+            member.wait().unwrap();
+        }
     }
 
     /// Lists `first` first, which is then the one that a client prefers.
@@ -98,9 +116,17 @@ impl EtcdCluster {
         kill_process(Pid::from_child(&self.members[member]), signal).unwrap();
     }
 
-    pub fn has_compacted(&self, revision: u32) -> bool {
-        let read = format!(r#"{{"key": "AA==", "revision": {revision}}}"#);
-        http(0, "POST /v3/kv/range", &read).contains("has been compacted")
+    /// Kills a member, and starts it again on its data.
+    pub fn restart(&mut self, member: usize) {
+        self.restart_as(member, &format!("m{member}"));
+    }
+
+    /// Copies the only member's data, so that it can be restarted on that under the name `to`.
+    pub fn copy_data(&self, to: &str) {
+        self.signal(0, Signal::STOP);
+        let [from, to] = ["m0", to].map(|name| self.dir.path().join(format!("{name}.etcd")));
+        assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+        self.signal(0, Signal::CONT);
     }
 
     /// Calls etcd's JSON gateway.
@@ -112,10 +138,7 @@ impl EtcdCluster {
 
 impl Drop for EtcdCluster {
     fn drop(&mut self) {
-        for member in &mut self.members {
-            member.kill().unwrap();
-            member.wait().unwrap();
-        }
+        self.kill_all();
     }
 }
 

@@ -9,8 +9,7 @@ use surefoot_node::map::ServerId;
 use surefoot_node::store::Serial;
 use surefoot_wire::{Epoch, ShardId};
 
-use crate::etcd_cluster::EtcdCluster;
-use crate::{version, wait_until, write};
+use crate::{wait_until, write};
 
 /// With the guide's retention of an hour, etcd holds up to two.
 const KEPT_FOR: Duration = Duration::from_secs(2 * 3_600);
@@ -55,23 +54,6 @@ fn records_that_are_waited_for_do_not_fill_etcd() {
         assert!(bytes < ROOM, "{bytes:.0} bytes, with {news} shards in each record");
         assert!(news > 1 || gap < Duration::from_millis(40), "a lone shard waits {gap:?}");
     }
-}
-
-/// A large enough cluster writes any number of bytes within etcd's own retention.
-#[test]
-fn the_history_in_etcd_stays_small_however_much_is_written() {
-    let etcd = EtcdCluster::start(1);
-    let [writer, watcher] = [(); 2].map(|()| Kv::connect(&etcd.config(0), None).unwrap());
-    // Each write is a megabyte, and one revision.
-    let (value, mut written) = ("x".repeat(1 << 20), 0);
-    while !etcd.has_compacted(60) {
-        assert!(written < 200, "etcd still holds over 140 MB of history");
-        writer.settle(&write("large", written, &value)).unwrap();
-        written += 1;
-    }
-    assert!(!etcd.has_compacted(written - 25), "a watcher that lags would have to start again");
-    assert_eq!(Kv::connect(&etcd.config(0), None).unwrap().get("large").unwrap().value, value);
-    wait_until("the watcher has it all", || version(&watcher, "large") == written);
 }
 
 #[test]

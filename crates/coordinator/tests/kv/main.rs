@@ -5,10 +5,23 @@ mod embedded;
 mod etcd;
 mod etcd_cluster;
 mod growth;
+mod vouching;
 
 use std::time::{Duration, Instant};
 
 use surefoot_coordinator::{Kv, Write};
+use surefoot_node::map::{Incarnation, Member, Ports, ServerId};
+
+fn member(id: u16) -> Member {
+    let at = |port| ([127, 0, 0, 1], port).into();
+    Member {
+        id: ServerId(id),
+        incarnation: Incarnation(0),
+        zone: String::new(),
+        admin: at(1),
+        workers: vec![Ports { players: at(2), peers: at(3) }],
+    }
+}
 
 fn write(key: &str, expected: u32, value: &str) -> Write {
     Write { key: key.into(), expected, value: value.into() }

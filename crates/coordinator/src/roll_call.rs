@@ -1,0 +1,222 @@
+//! Deciding whether the coordinator is the one that the cluster last used, and not an old copy.
+//!
+//! A restore ends every connection. So a server that starts, or whose connections have all broken,
+//! is in doubt, and posts a question. Its doubt ends on the word of one of these:
+//!
+//! - a server that is not in doubt, and so has been connected ever since it was sure;
+//! - every member, each of which remembers all that it has seen and has found that here;
+//! - an operator, who first moves each shard that may have gone on elsewhere to a new era.
+//!
+//! The second is enough because the first write that a copy lacks, of those that anybody acted on,
+//! was seen by a member that the copy lists: that member made it, or answered the server that did.
+//!
+//! This is only the logic, which the simulator and the model check run too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use surefoot_game::Time;
+use surefoot_node::map::{Incarnation, Member, Placement, ServerId};
+
+/// A server in doubt asks again this often, so that those who connected later hear from it too.
+pub const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// What a server in doubt writes. It writes only to a coordinator that has all that it remembers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Question {
+    /// Random, and drawn anew at each start and each break.
+    pub nonce: u64,
+    /// Of the process that asks.
+    pub incarnation: Incarnation,
+    /// Whether it knows all that its server has seen: from memory, or from a sealed file.
+    pub remembers: bool,
+    /// How many servers it has heard of. It speaks only to those that it would remember.
+    pub servers: usize,
+}
+
+/// A record in the coordinator that bears on the roll call, with the version of its key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Post {
+    /// A server is in doubt.
+    Question(ServerId, u32, Question),
+    /// The nonces of the questions that a server which is sure has seen. All share this one key.
+    Answer(u32, BTreeSet<u64>),
+    /// Whether a server knows of a write that the coordinator lacks.
+    Objection(ServerId, bool),
+}
+
+/// One server's part in the roll call. It must hear of members and posts in the coordinator's order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RollCall {
+    me: ServerId,
+    /// Ours. It also counts the servers.
+    question: Question,
+    /// When our question was last seen to be written, if it has been since the last poll.
+    asked_at: Option<Time>,
+    is_sure: bool,
+    /// `None` for one that is retired.
+    members: BTreeMap<ServerId, Option<Incarnation>>,
+    questions: BTreeMap<ServerId, (u32, Question)>,
+    /// Who has asked since our own question was written. Any earlier question may be part of a copy.
+    present: BTreeSet<ServerId>,
+    answer: (u32, BTreeSet<u64>),
+    objectors: BTreeSet<ServerId>,
+}
+
+/// Why a server is still in doubt.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Doubt {
+    /// The members that vouch for the coordinator.
+    pub witnesses: BTreeSet<ServerId>,
+    /// Those that are there, but have crashed or lost their disks since they were last sure.
+    pub forgetful: BTreeSet<ServerId>,
+    /// Those that have not been heard from.
+    pub absent: BTreeSet<ServerId>,
+    /// The servers that know of a write which the coordinator lacks.
+    pub objectors: BTreeSet<ServerId>,
+}
+
+impl RollCall {
+    /// For a process that has just registered. See [`Question`] for the arguments.
+    pub fn new(me: ServerId, incarnation: Incarnation, remembers: bool, nonce: u64) -> RollCall {
+        RollCall {
+            me,
+            question: Question { nonce, incarnation, remembers, servers: 0 },
+            asked_at: None,
+            is_sure: false,
+            members: BTreeMap::new(),
+            questions: BTreeMap::new(),
+            present: BTreeSet::new(),
+            answer: Default::default(),
+            objectors: BTreeSet::new(),
+        }
+    }
+
+    /// Whether the coordinator has been vouched for since the last break.
+    pub fn is_sure(&self) -> bool {
+        self.is_sure
+    }
+
+    /// See [`Question::remembers`]. A server that has been sure has seen all that there was to see.
+    pub fn remembers(&self) -> bool {
+        self.question.remembers
+    }
+
+    /// The coordinator may have been restored. What was heard since that must not have been polled.
+    pub fn handle_break(&mut self, nonce: u64) {
+        (self.question.nonce, self.is_sure) = (nonce, false);
+        self.present.clear();
+    }
+
+    /// Takes a member's record.
+    pub fn handle_member(&mut self, member: &Member) {
+        self.members.insert(member.id, (!member.is_retired()).then_some(member.incarnation));
+        self.question.servers = self.members.len();
+    }
+
+    /// Takes a post, which may be our own.
+    pub fn handle_post(&mut self, post: Post) {
+        match post {
+            Post::Question(server, version, question) => {
+                let is_ours = server == self.me && question.nonce == self.question.nonce;
+                if is_ours || self.present.contains(&self.me) {
+                    self.present.insert(server);
+                }
+                self.asked_at = self.asked_at.filter(|_| !is_ours);
+                self.questions.insert(server, (version, question));
+            }
+            Post::Answer(version, nonces) => self.answer = (version, nonces),
+            Post::Objection(server, true) => _ = self.objectors.insert(server),
+            Post::Objection(server, false) => _ = self.objectors.remove(&server),
+        }
+    }
+
+    /// An operator vouches. Each shard that [`Doubt::exposes`] must be in a new era by now.
+    pub fn take_operators_word(&mut self) {
+        self.become_sure();
+    }
+
+    fn become_sure(&mut self) {
+        (self.is_sure, self.question.remembers) = (true, true);
+    }
+
+    /// What to write now, if its key still has the version before. That must be dropped at a break.
+    /// Call this after each event, and at least every 100 ms.
+    pub fn poll(&mut self, now: Time) -> Option<Post> {
+        let is_answered = self.answer.1.contains(&self.question.nonce);
+        if self.doubt().is_some_and(|it| is_answered || it.is_settled()) {
+            self.become_sure();
+        }
+        if self.is_sure {
+            let asked = self.questions.iter().filter(|(server, _)| !self.is_retired(server));
+            let nonces = BTreeSet::from_iter(asked.map(|(_, (_, question))| question.nonce));
+            let (version, answered) = &self.answer;
+            return (!nonces.is_subset(answered)).then(|| Post::Answer(version + 1, nonces));
+        }
+        let (version, written) = self.questions.get(&self.me).copied().unzip();
+        let is_due = now - *self.asked_at.get_or_insert(now) >= ASK_EVERY;
+        (is_due || written != Some(self.question))
+            .then(|| Post::Question(self.me, version.unwrap_or(0) + 1, self.question))
+    }
+
+    /// `None` once it is sure.
+    pub fn doubt(&self) -> Option<Doubt> {
+        if self.is_sure {
+            return None;
+        }
+        let objectors = self.objectors.iter().filter(|it| !self.is_retired(it));
+        let mut doubt = Doubt { objectors: objectors.copied().collect(), ..Doubt::default() };
+        for (server, incarnation) in self.members.iter().filter(|(_, it)| it.is_some()) {
+            let asked = self.questions.get(server).filter(|(_, question)| {
+                self.present.contains(server)
+                    && Some(question.incarnation) == *incarnation
+                    && question.servers == self.question.servers
+            });
+            match asked {
+                Some((_, question)) if question.remembers => doubt.witnesses.insert(*server),
+                Some(_) => doubt.forgetful.insert(*server),
+                None => doubt.absent.insert(*server),
+            };
+        }
+        Some(doubt)
+    }
+
+    fn is_retired(&self, server: &ServerId) -> bool {
+        self.members.get(server) == Some(&None)
+    }
+}
+
+impl Doubt {
+    fn is_settled(&self) -> bool {
+        let Doubt { witnesses, forgetful, absent, objectors } = self;
+        !witnesses.is_empty() && [forgetful, absent, objectors].iter().all(|it| it.is_empty())
+    }
+
+    /// Whether the shard may have gone on in a way that the coordinator has forgotten. Any one replica
+    /// may have led it, with others that could not reach the coordinator and so saw nothing there.
+    pub fn exposes(&self, placement: &Placement) -> bool {
+        let Some(replica_set) = &placement.active else { return true };
+        let mut involved = replica_set.members().chain(placement.claim.map(|claim| claim.by));
+        involved.any(|peer| !self.witnesses.contains(&peer.worker.server))
+    }
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the coordinator is not vouched for, and may be an old copy")?;
+        for (servers, trouble) in [
+            (&self.objectors, "seen a write that it lacks"),
+            (&self.absent, "not answered"),
+            (&self.forgetful, "crashed or lost a disk"),
+        ] {
+            match &Vec::from_iter(servers.iter().map(|it| it.0.to_string()))[..] {
+                [] => {}
+                [one] => write!(f, "; server {one} has {trouble}")?,
+                many => write!(f, "; servers {} have {trouble}", many.join(", "))?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,202 @@
+//! Runs a server's [`RollCall`] on the keys `question/ID`, `answer` and `objection/ID`. From then on
+//! the coordinator counts as away whenever it is not vouched for.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use surefoot_node::map::{Member, Placement, Proposal, ServerId, WorkerId};
+use surefoot_wire::ShardId;
+
+use crate::records::write;
+use crate::roll_call::{Doubt, Post, RollCall};
+use crate::{Coordinator, Entry, Record, Versions};
+
+/// How soon a break is noticed, and a write that was lost is repeated.
+const POLL_EVERY: Duration = Duration::from_millis(50);
+const NEVER: u64 = u64::MAX;
+
+/// Empty in a command that an operator runs, which believes the coordinator that it is given.
+pub(crate) type Vouching = Arc<OnceLock<Arc<Shared>>>;
+
+pub(crate) struct Shared {
+    state: Mutex<State>,
+    has_news: Condvar,
+    /// The count of breaks at which the coordinator was last vouched for. Workers read it in each pass.
+    vouched_at: AtomicU64,
+    nonce_base: u64,
+}
+
+struct State {
+    roll_call: RollCall,
+    /// The count of breaks that the roll call knows of.
+    breaks: u64,
+}
+
+/// A doubt, and the connection that it is about.
+pub struct OpenDoubt {
+    /// Who is missing.
+    pub doubt: Doubt,
+    breaks: u64,
+}
+
+impl Coordinator {
+    /// Doubts the coordinator until it is vouched for, now and after each break. `me` has just
+    /// registered, and `remembers` if all that its earlier processes saw has been found here.
+    pub fn begin_roll_call(&self, me: &Member, remembers: bool) -> Result<()> {
+        let (nonce_base, breaks) = (getrandom::u64()?, self.kv.breaks());
+        let roll_call = RollCall::new(me.id, me.incarnation, remembers, nonce_base ^ breaks);
+        let shared = Arc::new(Shared {
+            state: Mutex::new(State { roll_call, breaks }),
+            has_news: Condvar::new(),
+            vouched_at: NEVER.into(),
+            nonce_base,
+        });
+        ensure!(self.vouching.set(shared.clone()).is_ok(), "the roll call has begun already");
+        let listening = shared.clone();
+        self.kv.subscribe(move |entry| listening.hear(entry));
+        let coordinator = self.clone();
+        let thread = std::thread::Builder::new().name("roll-call".into());
+        thread.spawn(move || coordinator.keep_calling(&shared))?;
+        Ok(())
+    }
+
+    fn keep_calling(&self, shared: &Shared) {
+        let origin = Instant::now();
+        while !self.is_given_up() {
+            let mut state = self.lock(shared);
+            if let Some(post) = state.roll_call.poll(origin.elapsed().into()) {
+                self.kv.write_before_break(state.breaks, post.into_write());
+            }
+            shared.publish(&state);
+            shared.has_news.wait_for(&mut state, POLL_EVERY);
+        }
+    }
+
+    /// A break is counted before anything is heard after it, so the roll call learns of it in time.
+    fn lock<'a>(&self, shared: &'a Shared) -> MutexGuard<'a, State> {
+        let mut state = shared.state.lock();
+        let breaks = self.kv.breaks();
+        if std::mem::replace(&mut state.breaks, breaks) != breaks {
+            state.roll_call.handle_break(shared.nonce_base ^ breaks);
+        }
+        state
+    }
+
+    /// The present count of breaks, if the coordinator has been vouched for since the last.
+    pub(crate) fn vouched_at(&self) -> Option<u64> {
+        let breaks = self.kv.breaks();
+        self.vouching.get().is_none_or(|it| it.vouched_at.load(SeqCst) == breaks).then_some(breaks)
+    }
+
+    /// Whether it is known not to be an old copy. It takes no lock.
+    pub fn is_vouched_for(&self) -> bool {
+        self.vouched_at().is_some()
+    }
+
+    /// Why it is not vouched for, if it answers and is not.
+    pub fn doubt(&self) -> Option<OpenDoubt> {
+        let state = self.lock(self.vouching.get().filter(|_| self.kv.is_reachable())?);
+        Some(OpenDoubt { doubt: state.roll_call.doubt()?, breaks: state.breaks })
+    }
+
+    /// Why it counts as away, unless it does not.
+    pub fn trouble(&self) -> Option<String> {
+        self.kv.trouble().or_else(|| Some(self.doubt()?.doubt.to_string()))
+    }
+
+    /// Acts on an operator's word that `doubt` is to end. `in_new_era` gives each shard's placement in
+    /// its new era, unless the shard is in that or needs none. Returns whether the doubt has ended.
+    /// Call it until then. It fails after a break, since the word was given for another coordinator.
+    pub fn take_operators_word(
+        &self,
+        doubt: &OpenDoubt,
+        in_new_era: impl Fn(ShardId, &Placement) -> Option<Placement>,
+    ) -> Result<bool> {
+        let proposals = self.read(|map| {
+            let shards = (0..map.cluster.as_ref().map_or(0, |it| it.shards)).map(ShardId);
+            Vec::from_iter(shards.filter_map(|shard| {
+                let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
+                Some(Proposal { shard, expected, placement: in_new_era(shard, &placement)? })
+            }))
+        });
+        proposals.iter().for_each(|it| self.propose_before_break(doubt.breaks, it));
+        let shared = self.vouching.get().context("there is no roll call")?;
+        let mut state = self.lock(shared);
+        ensure!(state.breaks == doubt.breaks, "the coordinator has been away meanwhile");
+        if proposals.is_empty() {
+            state.roll_call.take_operators_word();
+            shared.publish(&state);
+            shared.has_news.notify_one();
+        }
+        Ok(proposals.is_empty())
+    }
+
+    /// [`Coordinator::catch_up`], which succeeds only if the coordinator is vouched for throughout.
+    pub fn confirm_map(&self, caller: WorkerId) -> Result<()> {
+        let before = self.vouched_at().context("the coordinator is not vouched for")?;
+        self.catch_up(caller)?;
+        ensure!(self.vouched_at() == Some(before), "the coordinator has been away meanwhile");
+        Ok(())
+    }
+
+    /// Whether the coordinator has been vouched for since this process began, even if it is not now.
+    pub fn was_ever_vouched_for(&self) -> bool {
+        self.vouching.get().is_some_and(|it| it.vouched_at.load(SeqCst) != NEVER)
+    }
+
+    /// For a process that is ending. It learns of no further write, so [`Versions`] that are taken
+    /// after this are all that it has seen. Returns whether it remembers what its server saw before.
+    pub fn stop_following(&self, me: ServerId) -> (Versions, bool) {
+        self.kv.freeze();
+        let remembers = self.vouching.get().is_some_and(|it| it.state.lock().roll_call.remembers());
+        (self.versions_for(me), remembers)
+    }
+}
+
+impl Shared {
+    fn hear(&self, entry: &Entry) {
+        if let Some(post) = Post::parse(entry) {
+            self.state.lock().roll_call.handle_post(post);
+        } else if entry.key.starts_with("member/")
+            && let Ok(Some(Record::Member(member))) = Record::parse(entry)
+        {
+            self.state.lock().roll_call.handle_member(&member);
+        } else {
+            return;
+        }
+        self.has_news.notify_one();
+    }
+
+    fn publish(&self, state: &State) {
+        if state.roll_call.is_sure() && self.vouched_at.swap(state.breaks, SeqCst) != state.breaks {
+            tracing::info!("the coordinator is vouched for");
+        }
+    }
+}
+
+impl Post {
+    fn parse(Entry { key, version, value }: &Entry) -> Option<Post> {
+        let (version, server) = (*version, |id: &str| id.parse().ok().map(ServerId));
+        Some(match key.split_once('/') {
+            None if key == "answer" => Post::Answer(version, serde_json::from_str(value).ok()?),
+            Some(("question", id)) => {
+                Post::Question(server(id)?, version, serde_json::from_str(value).ok()?)
+            }
+            Some(("objection", id)) => Post::Objection(server(id)?, value == "true"),
+            _ => return None,
+        })
+    }
+
+    fn into_write(self) -> crate::Write {
+        match self {
+            Post::Question(id, version, it) => {
+                write(format!("question/{}", id.0), version - 1, &it)
+            }
+            Post::Answer(version, nonces) => write("answer".into(), version - 1, &nonces),
+            Post::Objection(..) => unreachable!("a roll call makes no objection"),
+        }
+    }
+}
