@@ -102,6 +102,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twenty-third check](replaced-tests-twenty-third-check.md) | Two changes to the judge of the promises, of which one excused too much, and the tests that changed with the attacks on salvaged rows and recorded writes |
 | [A twenty-fourth check](replaced-tests-twenty-fourth-check.md) | The narrowed judge of O1, the model of commands, the test of a salvaged player's later row, and the generator's coordinator |
 | [A twenty-fifth check](replaced-tests-twenty-fifth-check.md) | The simulator's referee of flapping, which excused too much, the test of floating point in C, the tests of older clients' logins, and the check of the promises |
+| [Tests of the API](replaced-tests-api.md) | Those that changed with tombstones in backups, kicks and `only-visit` |
 
 | For studios | |
 | --- | --- |

@@ -24,4 +24,4 @@ At worst a search measures its distance to everybody in range.
 
 ## What is left
 
-A crowd in which nearly all are hidden can still cut a search short, as [the guide](../docs/views.md) says.
+A crowd in which nearly all are hidden still cut a search short: see [`hidden-crowd`](bug-hidden-crowd.md).

@@ -28,4 +28,4 @@ Somebody else kicked players who had never played, and then crashed a real serve
 
 ## What is left
 
-The bar is a date, and servers' clocks may differ by a second before they are outvoted. So a token from the last moment before a kick may pass, and one from just after it may be refused. [The guide](../docs/api.md#kicks-and-suspects) says to kick a second after the last token.
+The bar is a date, and servers' clocks may differ by a second before they are outvoted. So a token from the last moment before a kick could pass: see [`fast-token-beats-kick`](bug-fast-token-beats-kick.md).

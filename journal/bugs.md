@@ -26,6 +26,11 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`wrong-restore`](bug-wrong-restore.md) | Mended |
 | [`early-receipt`](bug-early-receipt.md) | Mended |
 | [`deleted-outcomes`](bug-deleted-outcomes.md) | Mended |
+| [`deleted-lost`](bug-deleted-lost.md) | Mended |
+| [`narrow-lineage`](bug-narrow-lineage.md) | Mended |
+| [`misspelt-keys`](bug-misspelt-keys.md) | Mended |
+| [`fast-token-beats-kick`](bug-fast-token-beats-kick.md) | Mended |
+| [`hidden-crowd`](bug-hidden-crowd.md) | Mended |
 | [`late-import`](bug-late-import.md) | Mended |
 | [`extrapolation-fingerprint-collides`](bug-extrapolation-fingerprint-collides.md) | Mended |
 | [`adopt-live`](bug-adopt-live.md) | Mended |

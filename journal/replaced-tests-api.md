@@ -1,0 +1,7 @@
+# Tests that changed with tombstones in backups, kicks and `only-visit`
+
+| Was | Is | Why it is as strict |
+| --- | --- | --- |
+| The node's `deletion::an_export_goes_on_past_whole_pages_of_tombstones` | `deletion::an_export_has_every_tombstone`, and a test of the old name in the end-to-end `commands.rs` | The HTTP route now leaves tombstones out, and not the node. The same 600 tombstones and one player are put to each |
+| `missed_news::a_flood_of_kicks_bars_the_tokens_from_before_it_and_none_from_after_it` waited 20 ms before it issued the later token | It waits 1,020 ms | The API now answers a kick that much later. The test goes to the node directly. A bar that 3,000 kicks pushed by a millisecond each would still fail it |
+| The simulator's backend judged every player of an export | It first drops the tombstones | Exports had none, so it judges what it did |
