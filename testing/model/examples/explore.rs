@@ -26,19 +26,26 @@ struct Flags {
     /// Restarts: at most 3.
     #[arg(long, default_value_t = 1)]
     restarts: u8,
-    /// Servers that may restart with an old disk.
-    #[arg(long, default_value_t = 1)]
-    old_disks: u8,
+    /// Leave out the operator's `resume`.
+    #[arg(long)]
+    no_resumes: bool,
     /// Explore even the runs that others stand in for.
     #[arg(long)]
     no_shortcuts: bool,
 }
 
 fn main() -> Result<(), &'static str> {
-    let Flags { servers, claims, appends, changes, restarts, old_disks, no_shortcuts } =
+    let Flags { servers, claims, appends, changes, restarts, no_resumes, no_shortcuts } =
         Flags::parse();
-    let bounds =
-        Bounds { servers, claims, appends, changes, restarts, old_disks, shortcuts: !no_shortcuts };
+    let bounds = Bounds {
+        servers,
+        claims,
+        appends,
+        changes,
+        restarts,
+        resumes: !no_resumes,
+        shortcuts: !no_shortcuts,
+    };
     let protocol =
         Protocol::new(bounds, None).map_err(|_| "a bound is out of range: see --help")?;
     let started = Instant::now();

@@ -29,10 +29,10 @@ pub struct Bounds {
     pub appends: u8,
     /// Changes of followers that leaders propose.
     pub changes: u8,
-    /// Restarts, over all servers: at most 3.
+    /// Restarts, over all servers: at most 3. Any of them may find an old disk.
     pub restarts: u8,
-    /// Servers that may come back with an old disk that vouches falsely. The protocol survives 1.
-    pub old_disks: u8,
+    /// Whether an operator may resume the shard from unsealed disks.
+    pub resumes: bool,
     /// Skips runs that others stand in for. The last candidate then stops once it has its log.
     pub shortcuts: bool,
 }
@@ -42,8 +42,14 @@ pub struct Bounds {
 pub enum Flaw {
     /// One live follower's answer completes the proof.
     FenceOneFollower,
-    /// A follower's disk counts without the leader's, and the leader's without the followers'.
-    TrustOneDisk,
+    /// Disks that were not sealed are proof without an operator's word.
+    TrustUnsealedDisks,
+    /// A seal counts although another incarnation has run since it was made.
+    TrustOldSeal,
+    /// The operator says that the disks are the latest when one is not.
+    FalseWord,
+    /// The operator's word makes any answers a proof, even those of emptied disks.
+    ResumeFromGaps,
     /// While a proposal is out, an ack from a follower of the record is enough.
     NoJointRule,
     /// A proposal goes out before any of its members holds all that is saved.

@@ -21,7 +21,7 @@ pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
             })
         }),
     ];
-    let Bounds { claims, appends, changes, restarts, .. } = bounds;
+    let Bounds { claims, appends, changes, restarts, resumes, .. } = bounds;
     let claims = claims.saturating_sub(bounds.shortcuts.into());
     let sightings = [
         (claims > 0, Property::sometimes("every claim leads to a takeover", all_claims_serve)),
@@ -29,7 +29,11 @@ pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
         (claims > 0 && appends > 0, Property::sometimes("an unsaved entry is lost", entry_lost)),
         (claims > 0 && appends > 0, Property::sometimes("a candidate saves", candidate_saves)),
         (changes > 0, Property::sometimes("the followers change", followers_change)),
-        (restarts > 1, Property::sometimes("disks make a proof", proof_by_disks)),
+        (restarts > 1, Property::sometimes("seals make a proof", proof_by_seals)),
+        (
+            restarts > 1 && resumes,
+            Property::sometimes("only an operator can end a stall", proof_by_word),
+        ),
         (claims > 0 && restarts > 0, Property::sometimes("a restarted server follows", rejoins)),
     ];
     let sightings = sightings.into_iter().filter_map(|(possible, it)| possible.then_some(it));
@@ -75,11 +79,18 @@ fn followers_change(_: &Protocol, state: &State) -> bool {
     first.version > 0 && first.phase == Phase::Serving(state.record.active.followers)
 }
 
-fn proof_by_disks(protocol: &Protocol, state: &State) -> bool {
+fn proof_by_seals(protocol: &Protocol, state: &State) -> bool {
     state.terms.iter().any(|term| {
         matches!(term.phase, Phase::Fencing { of, answers, .. }
-            if !answers.contains(&Standing::Live) && protocol.is_proof(of, answers))
+            if !answers.contains(&Standing::Live) && protocol.is_proof(of, answers, false))
     })
+}
+
+fn proof_by_word(protocol: &Protocol, state: &State) -> bool {
+    state.terms.iter().any(|term| {
+        matches!(term.phase, Phase::Fencing { of, answers, .. }
+            if protocol.is_proof(of, answers, true) && !protocol.is_proof(of, answers, false))
+    }) && protocol.may_resume(&state.replicas)
 }
 
 fn rejoins(_: &Protocol, state: &State) -> bool {

@@ -2,7 +2,7 @@
 
 use crate::log::{Log, Position};
 use crate::state::{Active, Followers, Member, Replica, SERVERS, Standing, Term};
-use crate::{Flaw, Protocol};
+use crate::{Disk, Flaw, Protocol};
 
 impl Protocol {
     /// What the answer of `replica` is worth, when `active` names its server as `named`.
@@ -11,29 +11,47 @@ impl Protocol {
             Standing::Stranger
         } else if replica.incarnation == named.incarnation || self.has(Flaw::RestartCountsAtOnce) {
             Standing::Live
+        } else if replica.sealed_since <= named.incarnation {
+            Standing::Sealed
         } else if replica.disk_since <= named.incarnation || self.has(Flaw::RefilledDiskVouches) {
-            Standing::Disk
+            Standing::Unsealed
         } else {
             Standing::Stranger
         }
     }
 
     /// Whether the answers include every saved entry, and no more can be saved without them.
-    pub(crate) fn is_proof(&self, active: Active, answers: [Standing; SERVERS]) -> bool {
-        use Standing::{Disk, Live};
-        let answer = |member: Member| answers[usize::from(member.server)];
-        let leader = answer(active.leader);
-        let one_disk_will_do = self.has(Flaw::TrustOneDisk);
-        // A saved entry is on the leader and on a follower, so with both, one disk may lie.
-        let counts = |follower| match answer(follower) {
-            Live => true,
-            Disk => leader == Disk || one_disk_will_do,
-            _ => false,
+    /// `is_resumed` is whether an operator says that the disks are the latest.
+    pub(crate) fn is_proof(
+        &self,
+        active: Active,
+        answers: [Standing; SERVERS],
+        is_resumed: bool,
+    ) -> bool {
+        let least = match is_resumed {
+            true if self.has(Flaw::ResumeFromGaps) => Standing::Stranger,
+            false if !self.has(Flaw::TrustUnsealedDisks) => Standing::Sealed,
+            _ => Standing::Unsealed,
         };
-        leader == Live
+        let counts = |member: Member| answers[usize::from(member.server)] >= least;
+        counts(active.leader)
             || active.followers.iter().all(counts)
-            || (leader == Disk && one_disk_will_do)
             || (self.has(Flaw::FenceOneFollower) && active.followers.iter().any(counts))
+    }
+
+    /// Whether an operator may say that the disks are the latest.
+    pub(crate) fn may_resume(&self, replicas: &[Replica]) -> bool {
+        self.has(Flaw::FalseWord) || replicas.iter().all(|it| !it.had_old_disk)
+    }
+
+    /// Whether the seal on the disk that a server finds makes that disk proof. A seal names the
+    /// incarnation that made it, and the register says which incarnation ran last.
+    pub(crate) fn accepts_seal(&self, disk: Disk) -> bool {
+        match disk {
+            Disk::Sealed => true,
+            Disk::Old { .. } => self.has(Flaw::TrustOldSeal),
+            Disk::Kept | Disk::Empty => false,
+        }
     }
 
     /// The source may have restarted since it answered, and may now hold less.

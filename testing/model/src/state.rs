@@ -53,18 +53,23 @@ pub struct Replica {
     pub copy: Log,
     /// The disk claims to hold all that was confirmed by this incarnation and those after it.
     pub disk_since: Incarnation,
-    /// Known to the model alone.
+    /// Each incarnation from this one on is the running one, or sealed the disk as it ended.
+    pub sealed_since: Incarnation,
+    /// Known to the model and to the operator alone.
     pub had_old_disk: bool,
 }
 
 /// What an answer to a fence is worth.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Standing {
     #[default]
     Unheard,
     /// It proves nothing, though its log may still be the highest.
     Stranger,
-    Disk,
+    /// From a disk that claims to have kept it all, and may be an old one.
+    Unsealed,
+    /// From the heir to a sealed disk.
+    Sealed,
     Live,
 }
 

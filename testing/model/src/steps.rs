@@ -19,6 +19,8 @@ pub enum Step {
     Fence { epoch: Epoch, to: Server },
     /// With its proof complete, the candidate pulls the highest log and appends its epoch entry.
     Lead { epoch: Epoch },
+    /// The same, on an operator's word that the disks are the latest.
+    Resume { epoch: Epoch },
     /// Entries or a snapshot reach a server, which then holds `len` entries and acks them.
     Deliver { epoch: Epoch, to: Server, len: u8 },
     /// The leader sends a compare-and-set, to become the leader or to change its followers.
@@ -39,11 +41,14 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Disk {
-    /// All that it held.
+    /// All that it held, and the seal of the process that has just ended.
+    Sealed,
+    /// All that it held, after a crash.
     Kept,
     /// Nothing.
     Empty,
-    /// The first `len` entries of an epoch's log, with no sign that there was ever more.
+    /// The first `len` entries of an epoch's log, with no sign that there was ever more. It may have
+    /// the seal of an earlier process.
     Old { epoch: Epoch, len: u8 },
 }
 
@@ -66,6 +71,7 @@ impl Protocol {
                 (Phase::Fencing { .. }, _) => {
                     steps.extend(servers.clone().map(|to| Step::Fence { epoch, to }));
                     steps.push(Step::Lead { epoch });
+                    steps.extend(self.bounds.resumes.then_some(Step::Resume { epoch }));
                 }
                 (_, Some(Proposal { landed: false, .. })) => steps.push(Step::Land { epoch }),
                 (_, Some(Proposal { landed: true, .. })) => steps.push(Step::Learn { epoch }),
@@ -81,7 +87,7 @@ impl Protocol {
             }
         }
         if state.left.restarts > 0 {
-            for disk in [Disk::Kept, Disk::Empty] {
+            for disk in [Disk::Sealed, Disk::Kept, Disk::Empty] {
                 steps.extend(servers.clone().map(|server| Step::Restart { server, disk }));
             }
         }
@@ -105,7 +111,11 @@ impl Protocol {
         match step {
             Step::Claim { by } => claim(state, by),
             Step::Fence { epoch, to } => self.fence(state, epoch, to),
-            Step::Lead { epoch } => self.lead(state, epoch),
+            Step::Lead { epoch } => self.lead(state, epoch, false),
+            Step::Resume { epoch } => {
+                require(self.may_resume(&state.replicas))?;
+                self.lead(state, epoch, true)
+            }
             Step::Deliver { epoch, to, len } => deliver(state, epoch, to, len),
             Step::Propose { epoch, followers } => self.propose(state, epoch, followers),
             Step::Land { epoch } => land(state, epoch),
@@ -124,7 +134,7 @@ impl Protocol {
                 };
                 self.may_save(term, followers, term.saved + 1).then(|| term.saved += 1)
             }
-            Step::Restart { server, disk } => restart(state, server, disk),
+            Step::Restart { server, disk } => restart(state, server, disk, self.accepts_seal(disk)),
         }
     }
 
@@ -146,17 +156,18 @@ impl Protocol {
         Some(())
     }
 
-    fn lead(&self, state: &mut State, epoch: Epoch) -> Option<()> {
+    fn lead(&self, state: &mut State, epoch: Epoch, is_resumed: bool) -> Option<()> {
         let Term { leader, phase, .. } = *state.term(epoch);
         let Phase::Fencing { of, answers, highest, source } = phase else { return None };
-        require(self.is_proof(of, answers))?;
+        require(self.is_proof(of, answers, is_resumed))?;
         let mut log = state.replica(leader.server).copy;
         if log.position() < highest {
             state.promise(source, epoch)?;
             log = state.replica(source).copy;
             require(self.accepts_pull(&log, highest))?;
         }
-        state.term(epoch).phase = Phase::Spreading(self.may_act(leader, of).then_some(of.leader));
+        state.term(epoch).phase =
+            Phase::Spreading((self.may_act(leader, of) && !is_resumed).then_some(of.leader));
         append(state, epoch, log);
         Some(())
     }
@@ -235,22 +246,22 @@ fn learn(term: &mut Term) -> Option<()> {
     Some(())
 }
 
-fn restart(state: &mut State, server: Server, disk: Disk) -> Option<()> {
+fn restart(state: &mut State, server: Server, disk: Disk, is_proof: bool) -> Option<()> {
     spend(&mut state.left.restarts)?;
     state.end_terms(server, EPOCHS);
     let mut replica = *state.replica(server);
     replica.incarnation += 1;
     match disk {
-        Disk::Kept => {}
+        Disk::Sealed | Disk::Kept => {}
         Disk::Empty => (replica.copy, replica.disk_since) = (Log::default(), replica.incarnation),
         Disk::Old { epoch, len } => {
             let old = state.term(epoch).log.prefix(len);
             require(old.position() < replica.copy.position())?;
-            if !replica.had_old_disk {
-                spend(&mut state.left.old_disks)?;
-            }
             (replica.copy, replica.had_old_disk) = (old, true);
         }
+    }
+    if !is_proof {
+        replica.sealed_since = replica.incarnation;
     }
     replica.promised = 0;
     *state.replica(server) = replica;

@@ -11,7 +11,7 @@ const LEAST: Bounds = Bounds {
     appends: 1,
     changes: 0,
     restarts: 0,
-    old_disks: 1,
+    resumes: true,
     shortcuts: true,
 };
 
@@ -63,8 +63,18 @@ fn fencing_one_follower_is_not_enough() {
 }
 
 #[test]
-fn one_disk_is_not_enough() {
-    breaks(Bounds { restarts: 1, ..LEAST }, Some(Flaw::TrustOneDisk));
+fn an_unsealed_disk_is_no_proof() {
+    breaks(Bounds { restarts: 1, ..LEAST }, Some(Flaw::TrustUnsealedDisks));
+}
+
+#[test]
+fn a_seal_counts_only_for_the_next_incarnation() {
+    breaks(Bounds { restarts: 1, ..LEAST }, Some(Flaw::TrustOldSeal));
+}
+
+#[test]
+fn a_resume_needs_disks_without_gaps() {
+    breaks(Bounds { restarts: 1, ..LEAST }, Some(Flaw::ResumeFromGaps));
 }
 
 #[test]
@@ -113,21 +123,19 @@ fn a_refilled_disk_must_not_vouch_for_its_predecessor() {
         Append { epoch: 1 },
         Deliver { epoch: 1, to: 1, len: 3 },
         Save { epoch: 1 },
-        // Both copies of the saved entry go, so the shard has to stall.
-        Restart { server: 0, disk: Disk::Old { epoch: 1, len: 2 } },
+        // The leader stays away, and its follower's copy of the saved entry goes.
         Restart { server: 1, disk: Disk::Empty },
         // Late messages bring the empty disk into the active epoch, short of that entry.
         Deliver { epoch: 0, to: 1, len: 1 },
         Deliver { epoch: 1, to: 1, len: 2 },
         Claim { by: 1 },
-        Fence { epoch: 2, to: 0 },
         Fence { epoch: 2, to: 1 },
     ];
     let keeps_promise_after_leading = |flaw| {
         let protocol = Protocol::new(Bounds { claims: 2, restarts: 2, ..LEAST }, flaw).unwrap();
         let take = |state, &step| protocol.next_state(&state, step).unwrap();
         let fenced = run.iter().fold(protocol.init_states()[0], take);
-        let led = protocol.next_state(&fenced, Lead { epoch: 2 })?;
+        let led = protocol.next_state(&fenced, Resume { epoch: 2 })?;
         Some((protocol.property("saved stays saved").condition)(&protocol, &led))
     };
     assert_eq!(keeps_promise_after_leading(Some(Flaw::RefilledDiskVouches)), Some(false));
@@ -135,6 +143,11 @@ fn a_refilled_disk_must_not_vouch_for_its_predecessor() {
 }
 
 #[test]
-fn two_old_disks_are_beyond_the_protocol() {
-    breaks(Bounds { restarts: 2, old_disks: 2, ..LEAST }, None);
+fn old_disks_on_every_server_are_safe() {
+    holds(Bounds { restarts: 3, ..LEAST });
+}
+
+#[test]
+fn a_false_word_is_beyond_the_protocol() {
+    breaks(Bounds { restarts: 1, ..LEAST }, Some(Flaw::FalseWord));
 }
