@@ -114,7 +114,7 @@ pub fn lift<G: Game>(
     era: Era,
 ) -> Result<Option<Row>, Rejected> {
     let mut session = Session::<G>::from_row(row, cluster)?;
-    session.lift(era);
+    session.lift(era, era);
     if let Some(held) = held {
         let rescued = read_rescued_version(&mut Reader::new(&held.rest))?;
         let (tick, revision) = rescued.unwrap_or(held.version());

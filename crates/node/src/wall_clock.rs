@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use surefoot_game::Time;
+use surefoot_game::{Era, Time};
 use surefoot_wire::Claims;
 use surefoot_wire::join::Refusal;
 
 /// How far the clock that dates tokens may be ahead of ours.
 const SKEW_MS: u64 = 1_000;
+/// An era that is further ahead of the calendar was named by a wrong clock, and is not waited for.
+const MOST_ERA_LEAD_S: u64 = 3;
 /// Gossip that has waited in a queue has been replaced by news after this long.
 const GOSSIP_RENEWED_WITHIN: Duration = Duration::from_millis(1_500);
 
@@ -50,6 +52,13 @@ impl WallClock {
     /// The date to go by.
     pub fn unix_ms(&self, now: Time) -> u64 {
         self.median_ms.unwrap_or(self.own_ms).saturating_add(now.millis())
+    }
+
+    /// Whether the calendar has yet to pass `era`. Until then no tick of it may be used, since a
+    /// cluster that was put back and started again could pick the same era.
+    pub fn is_too_early_for(&self, now: Time, era: Era) -> bool {
+        let calendar_in = |seconds| Era(0).next(self.unix_ms(now) / 1_000 + seconds);
+        (calendar_in(0)..calendar_in(MOST_ERA_LEAD_S)).contains(&era)
     }
 
     /// Takes the other servers' dates. A tie goes to the later date, which admits no expired token.

@@ -229,6 +229,11 @@ impl AdminClient {
         self.get("/v1/store-loss")
     }
 
+    /// Says that the stalled shards' disks are the latest, and returns the shards once they are served.
+    pub fn resume(&self, absent: AbsentServers) -> Result<Vec<ShardId>, AdminError> {
+        Ok(self.post::<Resumed>("/v1/resume", &absent)?.shards)
+    }
+
     /// Moves shards to a new era, and returns them.
     pub fn accept_loss(&self, which: AcceptLoss) -> Result<Vec<ShardId>, AdminError> {
         Ok(self.post::<LossAccepted>("/v1/accept-loss", &which)?.shards)

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use surefoot_node::status::{ShardHealth, ShardStatus};
+use surefoot_wire::ShardId;
 
 use crate::hub::Hub;
 
 /// What an operator does about a stall. The dashboard says the same.
-pub const REMEDY: &str = "Bring those servers back, with their disks, and see that the player \
-    store answers. If the shards still do not resume, run `surefoot accept-loss`, which changes nothing without --yes.";
+pub const REMEDY: &str = "Bring those servers back, with their disks. If the shards are still \
+    stalled, run `surefoot resume` if those disks are the latest, or else `surefoot accept-loss`. \
+    Neither changes anything without --yes.";
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A cluster that is starting looks stalled until its servers have heard from each other.
@@ -19,22 +21,27 @@ const CHECKS_BETWEEN_REMINDERS: u32 = 60;
 
 /// One line for each reason, with the shards that it has stalled.
 pub fn describe(shards: &[ShardStatus]) -> Vec<String> {
-    let mut by_reason = BTreeMap::<_, Vec<_>>::new();
-    for shard in shards {
-        if let ShardHealth::Stalled(reason) = &shard.health {
-            by_reason.entry(reason).or_default().push(shard.id.0.to_string());
-        }
-    }
-    by_reason.iter().map(|(why, shards)| format!("Stalled: {}: {why}", shards.join(" "))).collect()
+    by_reason(reasons(shards)).iter().map(|line| format!("Stalled: {line}")).collect()
+}
+
+/// One line for each reason: the shards that have it, and then the reason.
+pub fn by_reason<'a>(reasons: impl Iterator<Item = (ShardId, &'a String)>) -> Vec<String> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    reasons.for_each(|(shard, why)| groups.entry(why).or_default().push(shard.0.to_string()));
+    groups.iter().map(|(why, shards)| format!("{}: {why}", shards.join(" "))).collect()
+}
+
+fn reasons(shards: &[ShardStatus]) -> impl Iterator<Item = (ShardId, &String)> {
+    shards.iter().filter_map(|shard| match &shard.health {
+        ShardHealth::Stalled(reason) => Some((shard.id, reason)),
+        _ => None,
+    })
 }
 
 /// The whole stall in one line, with its remedy. `None` if no shard is stalled.
 pub fn headline(shards: &[ShardStatus]) -> Option<String> {
-    let mut stalled = shards.iter().filter_map(|shard| match &shard.health {
-        ShardHealth::Stalled(reason) => Some((shard.id.0, reason)),
-        _ => None,
-    });
-    let (first, reason) = stalled.next()?;
+    let mut stalled = reasons(shards);
+    let (ShardId(first), reason) = stalled.next()?;
     Some(format!(
         "{} of {} shards are stalled, and their players cannot move. `surefoot status` names the \
          servers that each waits for (shard {first}: {reason}). {REMEDY}",

@@ -15,7 +15,7 @@ use crate::listed::Applied;
 use crate::search::{MAX_UNSEEN_STEPS, apply_command, make_step, same};
 
 /// A session rests after fewer fillers than this, unless its client logs in again.
-const MOST_FILLERS_BEFORE_REST: u64 = 1_000;
+pub(crate) const MOST_FILLERS_BEFORE_REST: u64 = 1_000;
 
 impl<G: Playtest> Chain<G> {
     /// Takes a state of a new era. Its first reply tells what became of the commands that were due.

@@ -26,6 +26,18 @@ impl Presence {
         }
     }
 
+    /// The player has been shown in an era that continues the last.
+    pub fn show_without_loss(&mut self, now: Time, era: Era) {
+        if self.shown.is_none_or(|(newest, _)| era > newest) {
+            (self.shown, self.missing_at) = (Some((era, now)), None);
+        }
+    }
+
+    /// Whether so many accepted `losses` would explain one more era.
+    pub fn can_feel_another(&self, losses: u32) -> bool {
+        losses > self.losses_felt || self.missing_at.is_some()
+    }
+
     /// Whether so many accepted `losses` are enough for the new era that has just been shown.
     pub fn is_explained_by(&self, losses: u32) -> bool {
         losses >= self.losses_felt.max(1)

@@ -46,14 +46,18 @@ impl Views {
 }
 
 impl View {
+    /// `last_break` is the newest era that did not continue the one before it.
     #[inline]
-    pub fn adopt(&mut self, tick: Tick) -> Verdict {
+    pub fn adopt(&mut self, tick: Tick, last_break: Era) -> Verdict {
         match self.adopted.replace(tick) {
             Some(before) if tick < before => {
                 broken(Promise::S3, format!("the client went back from tick {before}"))
             }
-            Some(before) if tick.era() != before.era() && tick.era() != self.told_of => {
-                broken(Promise::S1, "the client entered a new era without telling its game")
+            Some(before)
+                if before.era() < last_break
+                    && (self.told_of < last_break && last_break <= tick.era()) =>
+            {
+                broken(Promise::S1, "the client crossed a loss without telling its game")
             }
             _ => Ok(()),
         }

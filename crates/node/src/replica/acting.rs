@@ -52,7 +52,7 @@ impl Acting {
         if self.fence_timer.fire(cx.env.now, REPEAT_EVERY) {
             core.progress.iter().for_each(|progress| core.say(cx, progress.to, Message::Fence));
         }
-        let (active, era) = (self.placement.active.clone(), self.placement.era);
-        core.propose(cx.env.now, Placement { active, era, ..Placement::default() }, out);
+        let replica_set = self.placement.active.clone().expect("it acts with a replica set");
+        core.propose(cx.env.now, self.placement.led_by(replica_set), out);
     }
 }

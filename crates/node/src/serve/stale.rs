@@ -90,7 +90,7 @@ pub(super) fn lifted<G: Game>(serving: &Serving<G>, slot: Slot) -> Option<Sessio
         let mut bytes = Vec::new();
         session.write(&mut bytes);
         let mut copy = Session::read(&mut Reader::new(&bytes)).expect("it was just written");
-        copy.lift(sessions.era);
+        copy.lift(sessions.era, sessions.last_loss);
         copy
     })
 }

@@ -24,6 +24,11 @@ impl Continuity {
         Continuity { claimed_since: incarnation, proven_since: incarnation }
     }
 
+    /// Whether `incarnation` read the replica from a disk that only claims to have kept it all.
+    pub fn is_unsealed_at(self, incarnation: Incarnation) -> bool {
+        self.claimed_since < incarnation && self.proven_since == incarnation
+    }
+
     pub fn write(self, out: &mut Vec<u8>) {
         out.put_varint(self.claimed_since.0);
         out.put_varint(self.proven_since.0);

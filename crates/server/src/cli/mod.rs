@@ -96,20 +96,10 @@ enum Command {
         #[command(flatten)]
         remote: Remote,
     },
-    /// Resume the stalled shards from whatever is left of them. Saved progress may be lost
-    AcceptLoss {
-        /// Do it. Without this, only list the shards
-        #[arg(long)]
-        yes: bool,
-        /// You have made sure that no server which is down or cut off is still running
-        #[arg(long)]
-        absent_are_stopped: bool,
-        /// You have made sure that none of them is a paused virtual machine. They may be running
-        #[arg(long)]
-        absent_are_not_paused: bool,
-        #[command(flatten)]
-        remote: Remote,
-    },
+    /// End a stall by saying that the servers' disks are the latest. Nothing is lost if they are
+    Resume(remote::Word),
+    /// End a stall with whatever is left of the shards. Saved progress may be lost
+    AcceptLoss(remote::Word),
     /// Go on with a player store that has lost writes. Some offline players go back in time
     AcceptStoreLoss {
         /// Do it. Without this, only list the shards
@@ -256,9 +246,8 @@ fn run<G: Served>(command: Command) -> Result<()> {
             remote.client()?.retire(ServerId(server))?;
             say(&format!("Server {server} is retired."))
         }
-        Command::AcceptLoss { yes, absent_are_stopped, absent_are_not_paused, remote } => {
-            remote::accept_loss(&remote.client()?, yes, absent_are_stopped, absent_are_not_paused)
-        }
+        Command::Resume(word) => remote::resume(word),
+        Command::AcceptLoss(word) => remote::accept_loss(word),
         Command::AcceptStoreLoss { yes, remote } => {
             remote::accept_store_loss(&remote.client()?, yes)
         }

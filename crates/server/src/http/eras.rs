@@ -1,5 +1,5 @@
-//! Moving shards to a new era: the stalled ones with a loss, those of which the player store has
-//! lost writes, or all of them for a restore.
+//! Moving shards to a new era: the stalled ones, with a loss or without, those of which the player
+//! store has lost writes, or all of them for a restore.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,8 +17,8 @@ use surefoot_node::store::Assignment;
 use surefoot_wire::{Epoch, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::{Answer, Refusal, Shared, store_loss};
-use crate::api::{AcceptLoss, LossAccepted, StoreLoss};
+use super::{Answer, Refusal, Shared, loss, store_loss};
+use crate::api::{AbsentServers, AcceptLoss, LossAccepted, Resumed, StoreLoss};
 use crate::hub::Hub;
 use crate::route::PATIENCE;
 use crate::unix_ms;
@@ -27,6 +27,30 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const HEARD_OF_WITHIN: Duration = Duration::from_secs(2);
 /// The calendar gives at most 2^29, and a tick has room for eras below 2^30.
 const HIGHEST_PLAUSIBLE_ERA: Era = Era(3 << 28);
+
+/// What an operator says to end a stall.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Word {
+    /// "These disks are the latest."
+    Resume,
+    /// "Go on from whatever is left."
+    AcceptLoss,
+}
+
+/// Say that the stalled shards' disks are the latest.
+///
+/// They go on from those disks, in a new era that is no loss. If a disk is in truth an old copy,
+/// progress is lost, and only a client that still holds a later state is told. It returns once the
+/// shards are served again.
+#[utoipa::path(post, path = "/v1/resume", tag = "operate", request_body = AbsentServers,
+    responses((status = 200, body = Resumed),
+        (status = 409, description = "Absent servers may still be confirming or be paused, or the disks that are present cannot hold all that some shards had saved. In that last case the other shards have resumed")))]
+pub async fn resume(
+    State(hub): Shared,
+    Json(absent): Json<AbsentServers>,
+) -> Answer<Json<Resumed>> {
+    Ok(Json(Resumed { shards: end_stalls(&hub, Word::Resume, absent).await? }))
+}
 
 /// Move shards to a new era.
 ///
@@ -42,7 +66,8 @@ pub async fn accept_loss(
 ) -> Answer<Json<LossAccepted>> {
     let shards = match which {
         AcceptLoss::Stalled { absent_are_stopped, absent_are_not_paused } => {
-            resume_stalled(&hub, absent_are_stopped, absent_are_not_paused).await?
+            let absent = AbsentServers { absent_are_stopped, absent_are_not_paused };
+            end_stalls(&hub, Word::AcceptLoss, absent).await?
         }
         AcceptLoss::Store => give_up_writes(&hub).await?,
         AcceptLoss::All { after } => move_all(&hub, after).await?,
@@ -106,11 +131,8 @@ async fn enter_era(hub: &Hub, shards: &[ShardId], era: Era) -> Answer<()> {
     }
 }
 
-async fn resume_stalled(
-    hub: &Hub,
-    absent_are_stopped: bool,
-    absent_are_not_paused: bool,
-) -> Answer<Vec<ShardId>> {
+async fn end_stalls(hub: &Hub, word: Word, absent: AbsentServers) -> Answer<Vec<ShardId>> {
+    let AbsentServers { absent_are_stopped, absent_are_not_paused } = absent;
     let deadline = Instant::now() + PATIENCE;
     // The decision is final, and is carried out by whichever servers are up first. Written while
     // none could act on it, it would pass over the better replicas of those that start later.
@@ -126,21 +148,24 @@ async fn resume_stalled(
     if !absent_are_stopped {
         refuse_if_absent_may_confirm(hub).await?;
     }
-    let judged = status(hub).await?;
+    let mut judged = status(hub).await?;
+    let gaps = match word {
+        Word::Resume => loss::gaps(hub, stalled(&judged).map(|it| it.id)).await,
+        Word::AcceptLoss => BTreeMap::new(),
+    };
+    judged.shards.retain(|it| !gaps.contains_key(&it.id));
     if !absent_are_stopped && !absent_are_not_paused {
         refuse_if_a_leader_may_be_paused(hub, &judged)?;
     }
     let mut old_eras: BTreeMap<_, _> =
         stalled(&judged).map(|shard| (shard.id, shard.era)).collect();
-    tracing::warn!(
-        shards = old_eras.len(),
-        absent_are_stopped,
-        absent_are_not_paused,
-        "an operator is accepting a loss"
-    );
+    tracing::warn!(?word, shards = old_eras.len(), ?absent, "an operator is ending a stall");
     // A repeated request waits for the shards that the first one is still resuming.
     hub.coordinator.read(|map| {
-        let resuming = map.placements.iter().filter(|(_, (_, it))| it.loss_accepted);
+        let has_word =
+            |it: &Placement| it.loss_accepted && it.is_salvaging() == (word == Word::AcceptLoss);
+        let resuming =
+            map.placements.iter().filter(|(id, (_, it))| has_word(it) && !gaps.contains_key(id));
         old_eras.extend(resuming.map(|(&shard, _)| (shard, Era(0))));
     });
     loop {
@@ -155,19 +180,33 @@ async fn resume_stalled(
                 .filter(|_| !absent_are_stopped)
                 .unwrap_or(Placement::ABSENT_ARE_STOPPED);
             let judged = at.map(|at| still_stalled[at]);
-            let progress = advance(hub, &map, shard, old_era, judged, may_be_unaware);
+            let progress = advance(hub, &map, (shard, old_era), judged, (word, may_be_unaware));
             waiting += usize::from(progress == Progress::Waiting);
             progress != Progress::Recovered
         });
         if waiting == 0 {
-            return Ok(old_eras.into_keys().collect());
+            return match gaps.is_empty() {
+                true => Ok(old_eras.into_keys().collect()),
+                false => Err(refusal_for_gaps(old_eras.len(), &gaps)),
+            };
         } else if Instant::now() > deadline {
             return Err(Refusal::unavailable(format!(
-                "{waiting} shards are not served yet, but their loss may stand accepted: see the status"
+                "{waiting} shards are not served yet, but your word may stand: see the status"
             )));
         }
         sleep(CHECK_EVERY).await;
     }
+}
+
+fn refusal_for_gaps(resumed: usize, gaps: &BTreeMap<ShardId, String>) -> Refusal {
+    let causes = crate::stalls::by_reason(gaps.iter().map(|(shard, why)| (*shard, why)));
+    let why = format!(
+        "{resumed} shards have resumed, and {} cannot: the disks that are present may lack what they \
+         had saved. Bring back the servers that are down, or run `surefoot accept-loss`. Shards {}",
+        gaps.len(),
+        causes.join(". Shards "),
+    );
+    Refusal::new(StatusCode::CONFLICT, why)
 }
 
 /// The takeover would wait for ever, so this says why before anything is written. Servers that have
@@ -297,13 +336,16 @@ enum Progress {
 fn advance(
     hub: &Hub,
     map: &Map,
-    shard: ShardId,
-    old_era: Era,
+    (shard, old_era): (ShardId, Era),
     stalled: Option<&ShardStatus>,
-    may_be_unaware: u16,
+    (word, may_be_unaware): (Word, u16),
 ) -> Progress {
     let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
-    if placement.era > old_era {
+    let (begun, write): (_, fn(&Placement, u64, u16) -> Placement) = match word {
+        Word::Resume => (placement.era, Placement::resumed),
+        Word::AcceptLoss => (placement.last_loss, Placement::with_loss_accepted),
+    };
+    if begun > old_era {
         // More servers may have gone since an earlier request, and the operator now vouches for them.
         let vouches = may_be_unaware == Placement::ABSENT_ARE_STOPPED;
         if placement.loss_accepted && vouches && placement.may_be_unaware != may_be_unaware {
@@ -317,7 +359,7 @@ fn advance(
         None if placement.claim.is_none() => return Progress::Recovered,
         // The worker that judged it may have been a step behind the map.
         Some(judged) if judged.epoch == epoch => {
-            let placement = placement.with_loss_accepted(unix_ms() / 1_000, may_be_unaware);
+            let placement = write(&placement, unix_ms() / 1_000, may_be_unaware);
             hub.coordinator.propose(&Proposal { shard, expected, placement });
         }
         _ => {}

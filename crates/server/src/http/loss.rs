@@ -1,19 +1,22 @@
-//! Showing an operator what accepting a loss would cost, before anything is done.
+//! Asking the servers what they hold of stalled shards: what accepting a loss would cost, and
+//! whether there need be one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use futures::future::join_all;
-use surefoot_node::admin::{Request, Response};
-use surefoot_node::map::{Member, ServerId};
+use surefoot_node::admin::{Request, Response, Standing};
+use surefoot_node::map::{Member, Peer, ServerId};
 use surefoot_node::status::{ShardHealth, ShardStatus};
-use surefoot_wire::Epoch;
+use surefoot_wire::{Epoch, ShardId};
 use tokio::time::timeout;
 
 use super::{Answer, Refusal, Shared};
 use crate::api::LossPreview;
 use crate::hub::Hub;
+use crate::route::ForwardedRequest;
 
 /// A server that takes longer than this to answer is reported as absent.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -55,10 +58,7 @@ async fn best_copies(hub: &Hub, member: &Member, shards: &[ShardStatus]) -> Opti
             .peers()
             .map(|(peer, _)| (peer.worker.index, Request::LogPosition { shard: shard.id }))
     });
-    let answers =
-        timeout(ANSWER_WITHIN, hub.deliver(member.id, forwarded_requests.collect(), || ()))
-            .await
-            .ok()??;
+    let answers = ask_server(hub, member.id, forwarded_requests.collect()).await?;
     let best = |answers: &[Response]| {
         answers.iter().try_fold(None, |best: Best, answer| match answer {
             Response::LogPosition(copy) => Some(best.max(*copy)),
@@ -67,4 +67,51 @@ async fn best_copies(hub: &Hub, member: &Member, shards: &[ShardStatus]) -> Opti
     };
     let copies: Option<Vec<Best>> = answers.chunks(member.workers.len().max(1)).map(best).collect();
     copies.filter(|copies| copies.len() == shards.len())
+}
+
+/// Those of `shards` whose disks, even if they are the latest, may lack committed entries, and why.
+pub(super) async fn gaps(
+    hub: &Hub,
+    shards: impl Iterator<Item = ShardId>,
+) -> BTreeMap<ShardId, String> {
+    let sets: Vec<_> = hub.coordinator.read(|map| {
+        shards.filter_map(|id| Some((id, map.placements.get(&id)?.1.active.clone()?))).collect()
+    });
+    let mut questions = BTreeMap::<ServerId, Vec<_>>::new();
+    for (shard, set) in &sets {
+        set.members()
+            .for_each(|it| questions.entry(it.worker.server).or_default().push((*shard, it)));
+    }
+    let asked = questions.into_iter().map(|(server, replicas)| async move {
+        let request = |&(shard, it): &(_, Peer)| (it.worker.index, Request::Standing { shard });
+        let answers = ask_server(hub, server, replicas.iter().map(request).collect()).await;
+        replicas.into_iter().zip(answers.unwrap_or_default())
+    });
+    let answers: BTreeMap<_, _> = join_all(asked).await.into_iter().flatten().collect();
+    let gap_of = |shard, member: Peer| match answers.get(&(shard, member)) {
+        Some(Response::Standing(Standing::Proven | Standing::Unsealed)) => None,
+        Some(Response::Standing(Standing::Partial)) => {
+            Some("crashed without `node.saved = \"disk\"`")
+        }
+        Some(Response::Standing(Standing::Missing)) => {
+            Some("has no copy from the last leader's term")
+        }
+        _ => Some("does not answer"),
+    };
+    let uncovered =
+        sets.iter().filter(|(id, set)| !set.is_covered_by(|it| gap_of(*id, it).is_none()));
+    let explained = uncovered.map(|(id, set)| {
+        let causes =
+            set.members().filter_map(|it| Some(format!("{} {}", it.worker, gap_of(*id, it)?)));
+        (*id, Vec::from_iter(causes).join("; "))
+    });
+    explained.collect()
+}
+
+async fn ask_server(
+    hub: &Hub,
+    server: ServerId,
+    requests: Vec<ForwardedRequest>,
+) -> Option<Vec<Response>> {
+    timeout(ANSWER_WITHIN, hub.deliver(server, requests, || ())).await.ok()?
 }

@@ -83,6 +83,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(cluster::retire))
         .routes(routes!(loss::preview))
         .routes(routes!(store_loss::preview))
+        .routes(routes!(eras::resume))
         .routes(routes!(eras::accept_loss))
         .routes(routes!(players::token))
         .routes(routes!(players::locate))

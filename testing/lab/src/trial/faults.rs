@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use surefoot_load::scenario::{self, Action, Disk, Fault};
 use surefoot_load::{Hit, Scenario};
 use surefoot_node::map::ServerId;
-use surefoot_server::api::{AcceptLoss, ClusterStatus};
+use surefoot_server::api::{AbsentServers, AcceptLoss, ClusterStatus};
 
 use super::aim::{self, Struck};
 use super::store_faults;
@@ -176,6 +176,13 @@ impl<'a> Faults<'a> {
             Action::Add => {}
             Action::Promote => rig.store.as_ref().context("there is no store")?.promote()?,
             Action::Starve => self.stutter(index, true, rig, now),
+            Action::Resume => {
+                let (admin, _) = rig.status().context("no server answers")?;
+                admin.resume(AbsentServers {
+                    absent_are_stopped: false,
+                    absent_are_not_paused: true,
+                })?;
+            }
             Action::AcceptLoss => {
                 let (admin, _) = rig.status().context("no server answers")?;
                 // No fault stops a server's clocks.
@@ -214,7 +221,9 @@ impl<'a> Faults<'a> {
         let servers = match fault.action {
             Action::Add => vec![rig.add()?],
             Action::AwaitCrash => vec![await_crash(rig)?],
-            Action::AcceptLoss | Action::CoordinatorOutage | Action::Promote => Vec::new(),
+            Action::Resume | Action::AcceptLoss | Action::CoordinatorOutage | Action::Promote => {
+                Vec::new()
+            }
             _ => {
                 let id = fault.target.earlier_fault();
                 let earlier = self.list.iter().position(|other| Some(other.id.as_str()) == id);

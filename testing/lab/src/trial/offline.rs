@@ -78,13 +78,14 @@ impl<G: Playtest> Offline<G> {
     }
 
     /// Nobody has played or commanded this player, so only an accepted loss can have touched it.
+    /// Any new era moves its tick.
     fn judge(&self, id: SessionId, found: Option<&Player>, loss: bool) -> Option<Violation> {
         let left = self.as_left(id);
         let (promise, detail) = match found {
             None if loss => return None,
             None => (Promise::S1, "the offline player is gone"),
             Some(it) if it.tick < left.tick => (Promise::S1, "the offline player has gone back"),
-            Some(it) if it.tick > left.tick && !(loss && it.tick == it.tick.era().first_tick()) => {
+            Some(it) if it.tick > left.tick && it.tick != it.tick.era().first_tick() => {
                 (Promise::S6, "the offline player has made steps")
             }
             Some(it) if it.state != left.state => (Promise::S4, "the offline player has changed"),

@@ -68,6 +68,8 @@ pub enum Action {
     Restart,
     /// Packets are dropped.
     Partition,
+    /// An operator says that the stalled shards' disks are the latest.
+    Resume,
     /// An operator gives up on every stalled shard.
     AcceptLoss,
     /// If PostgreSQL has no primary, an operator promotes a machine that no fault has hit.

@@ -128,7 +128,7 @@ impl Scenario {
     }
 
     /// Whether `fault` is beyond a single crash, so that only safety is promised across it.
-    /// Unless its `expect` says, it is if it takes every server away, accepts a loss, comes within
+    /// Unless its `expect` says, it is if it takes every server away, is an operator's word, comes within
     /// [`CRASH_SPACING`] after another machine's crash or 3 s before it, is a crash while the
     /// coordinator is out, or has the `same` target as a fault that is beyond a single crash.
     pub fn may_stall(&self, fault: &Fault) -> bool {
@@ -161,7 +161,7 @@ impl Scenario {
             Action::Add | Action::ClockStep | Action::CoordinatorOutage | Action::Throttle
         );
         fault.target == Target::All && !spares_servers
-            || fault.action == Action::AcceptLoss
+            || matches!(fault.action, Action::Resume | Action::AcceptLoss)
             || self.faults.iter().any(|it| follows(fault, it) && self.may_stall(it))
             || is_crash(fault) && self.faults.iter().any(compounds)
     }
@@ -170,7 +170,7 @@ impl Scenario {
     /// An orderly stop, even of every server, is no excuse.
     pub(crate) fn may_stay_stalled(&self, last: usize) -> bool {
         let says = |fault: &Fault| match fault.expect {
-            _ if fault.action == Action::AcceptLoss => Some(false),
+            _ if matches!(fault.action, Action::Resume | Action::AcceptLoss) => Some(false),
             Some(Expect::Resume) => Some(false),
             Some(Expect::Stall) => Some(true),
             _ if fault.action == Action::Stop && fault.disk == Disk::Kept => None,
