@@ -31,6 +31,7 @@ pub fn run<G: Playtest>(sandbox: &Sandbox, options: &Capacity) -> Result<bool> {
             sessions,
             world: options.world.clone(),
             seed: None,
+            mtu: None,
             record,
             rigour: Rigour::Full,
             replay: options.replay,

@@ -189,7 +189,7 @@ impl<G: Playtest> VirtualUser<G> {
             has_joined: false,
             is_being_read: false,
             was_wronged: false,
-            page: stage.ledger.as_ref().map(|ledger| ledger.open_page(id)),
+            page: stage.ledger.as_ref().map(|ledger| ledger.open_page(id, self.device.mtu)),
         });
     }
 

@@ -29,7 +29,7 @@ impl<G: Playtest> Device<G> {
         stage: &mut Stage<G>,
     ) {
         stage.books.tally.populations[self.meter.population()].traffic.received(packet);
-        if now < self.down_until {
+        if now < self.down_until || !self.fits(from, packet, stage) {
             return;
         }
         let Some(link) = &mut self.link else {

@@ -60,6 +60,7 @@ impl Tally {
                 disk: ratio(servers.disk_bytes, everyone.inputs_applied),
             },
             datagrams_sent: everyone.traffic.datagrams_up,
+            datagrams_too_large: everyone.traffic.too_large,
             generator_late_share: ratio(honest.inputs_sent_late, honest.timely.healthy),
             commands_issued: self.commands_issued,
             commands_saved: self.commands_saved,

@@ -146,6 +146,8 @@ pub struct Report {
     pub bytes_per_input: BytesPerInput,
     /// By players, before any bundling.
     pub datagrams_sent: u64,
+    /// To or from players, and dropped because they did not fit their network's MTU.
+    pub datagrams_too_large: u64,
     /// The share of timed inputs that left more than 2 ms late.
     pub generator_late_share: f64,
     /// Commands that were sent to the admin API.

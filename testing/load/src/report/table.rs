@@ -123,6 +123,13 @@ impl Report {
         if !moves.is_empty() {
             writeln!(f, "shards that changed owner: {}", moves.join(", "))?;
         }
+        if self.datagrams_too_large > 0 {
+            writeln!(
+                f,
+                "datagrams dropped as too large for the MTU: {}",
+                self.datagrams_too_large
+            )?;
+        }
         let digests = if self.replies == Replies::Digest { "; replies were digests" } else { "" };
         writeln!(
             f,

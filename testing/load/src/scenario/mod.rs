@@ -1,6 +1,7 @@
 //! A scenario: who plays, how, and what goes wrong. `docs/scenarios.md` describes the file.
 
 mod fault;
+mod mtu;
 mod parse;
 mod population;
 mod value;
@@ -12,6 +13,7 @@ use serde::Deserialize;
 
 use crate::stage::RECOVERY;
 pub use fault::{Action, Cut, Disk, Expect, Fault, Resource, Target, Throttle};
+pub use mtu::Mtu;
 pub use parse::ScenarioError;
 pub use population::{
     Behaviour, Event, EventAction, Ids, Intrusion, JoinRetry, Network, Outsider, Population,
@@ -94,6 +96,12 @@ impl Scenario {
     /// When timing begins.
     pub fn measure_from(&self) -> Duration {
         seconds(self.measure_from_s)
+    }
+
+    /// Lowers the MTU of every network to `mtu`, and that of the clean one too.
+    pub fn limit_mtu(&mut self, mtu: Mtu) {
+        self.networks.entry(CLEAN.into()).or_default();
+        self.networks.values_mut().for_each(|network| network.mtu = network.mtu.min(mtu));
     }
 
     /// Whether some players set off bugs in the game.

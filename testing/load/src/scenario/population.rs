@@ -3,6 +3,7 @@
 use serde::Deserialize;
 use surefoot_game::{Bug, Movement};
 
+use super::mtu::Mtu;
 use super::value::{Moments, Rate, Share, Span, Windows, amount};
 
 /// Players who behave alike. Each draws its own value from every [`Span`].
@@ -164,6 +165,15 @@ pub struct Network {
     pub stall_every_s: Option<Span>,
     /// For how long.
     pub stall_ms: Span,
+    /// The largest IP packet that it carries.
+    pub mtu: Mtu,
+}
+
+impl Network {
+    /// Whether it passes at once every datagram that fits. All promises are judged on such a network.
+    pub(crate) fn is_clean(&self) -> bool {
+        *self == Network { mtu: self.mtu, ..Network::default() }
+    }
 }
 
 /// Impatient clients, which ignore back-off.

@@ -81,7 +81,9 @@ impl<G: Game> Audience<G> {
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, packet: &mut [u8]) {
         let seat = session_of(packet).ok().and_then(|session| self.seats.get_mut(&session));
         let Some(seat) = seat.filter(|_| now < self.ends_at) else { return };
-        if let Ok(Some(view)) = seat.watcher.handle_datagram(now, from, packet) {
+        if !seat.page.mtu.carries(from, packet) {
+            self.judge.tally.too_large += 1;
+        } else if let Ok(Some(view)) = seat.watcher.handle_datagram(now, from, packet) {
             seat.served.iter_mut().for_each(|(_, at)| *at = now);
             self.judge.tally.views += 1;
             self.judge.tally.bytes += packet.len() as u64;
@@ -152,7 +154,10 @@ impl<G: Game> Audience<G> {
         if now - confirmed_at < JUDGE_WITHIN
             && let Some(to) = seat.watcher.poll_transmit(now, &pass, &mut self.packet)
         {
-            send(to, &self.packet);
+            match seat.page.mtu.carries(to, &self.packet) {
+                true => send(to, &self.packet),
+                false => self.judge.tally.too_large += 1,
+            }
         }
     }
 }

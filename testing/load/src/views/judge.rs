@@ -30,6 +30,7 @@ pub(super) struct Received {
 pub struct ViewTally {
     pub(super) views: u64,
     pub(super) bytes: u64,
+    pub(super) too_large: u64,
     pub(super) pause_max: Duration,
     checked: u64,
     unchecked: u64,
@@ -53,6 +54,7 @@ pub struct ViewReport {
     pub pause_max_ms: f64,
     pub received: u64,
     pub bytes_per_view: f64,
+    pub datagrams_too_large: u64,
     pub cpu_s: f64,
 }
 
@@ -154,6 +156,7 @@ impl ViewTally {
     pub fn merge(&mut self, other: ViewTally) {
         self.views += other.views;
         self.bytes += other.bytes;
+        self.too_large += other.too_large;
         self.pause_max = self.pause_max.max(other.pause_max);
         self.checked += other.checked;
         self.unchecked += other.unchecked;
@@ -177,6 +180,7 @@ impl ViewTally {
             pause_max_ms: self.pause_max.as_secs_f64() * 1e3,
             received: self.views,
             bytes_per_view: self.bytes as f64 / self.views.max(1) as f64,
+            datagrams_too_large: self.too_large,
             cpu_s,
         }
     }
@@ -196,6 +200,9 @@ impl fmt::Display for ViewReport {
         let ViewReport { wrong, checked, unchecked, pause_max_ms, received, cpu_s, .. } = self;
         let (Staleness { p50, p99, max }, bytes) = (&self.staleness_ms, self.bytes_per_view);
         writeln!(f, "views: {received} of {bytes:.0} bytes, for {cpu_s:.1} s of CPU")?;
+        if self.datagrams_too_large > 0 {
+            writeln!(f, "  dropped as too large for the MTU: {}", self.datagrams_too_large)?;
+        }
         writeln!(f, "  positions: {checked} checked, {wrong} wrong, {unchecked} unchecked")?;
         writeln!(f, "  staleness: p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms")?;
         let nearest = 100.0 * self.nearest_share;

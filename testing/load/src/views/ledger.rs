@@ -8,6 +8,8 @@ use surefoot_check::ClientId;
 use surefoot_client::{Client, ViewPass};
 use surefoot_game::{Game, Presence, SessionId, TICK, Time};
 
+use crate::scenario::Mtu;
+
 /// About five seconds. A power of two, so that the low bits of a tick find its place.
 const TICKS_KEPT: usize = 512;
 const RENEW_PASS_EVERY: Duration = Duration::from_millis(100);
@@ -18,6 +20,8 @@ pub struct Ledger(Mutex<Vec<Arc<Page>>>);
 
 pub(crate) struct Page {
     pub session: SessionId,
+    /// Of the player's network, which its views cross too.
+    pub mtu: Mtu,
     pub trail: Mutex<Trail>,
 }
 
@@ -41,10 +45,10 @@ pub(crate) struct Entry {
 }
 
 impl Ledger {
-    pub(crate) fn open_page(&self, session: SessionId) -> Arc<Page> {
+    pub(crate) fn open_page(&self, session: SessionId, mtu: Mtu) -> Arc<Page> {
         let entries = vec![None; TICKS_KEPT];
         let trail = Trail { entries, confirmed: None, pass: None, client: 0, run: 0 }.into();
-        let page = Arc::new(Page { session, trail });
+        let page = Arc::new(Page { session, mtu, trail });
         self.0.lock().push(page.clone());
         page
     }

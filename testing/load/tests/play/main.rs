@@ -4,5 +4,6 @@ mod cheats;
 mod files;
 mod judging;
 mod lives;
+mod mtus;
 mod replay;
 mod rig;
