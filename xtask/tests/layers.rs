@@ -21,7 +21,6 @@ const LAYERS: &[&str] = &[
     "context",
     "replica",
     "rescue serve",
-    "redirected",
     "carrier",
     "shard",
     "control status_report",

@@ -115,7 +115,7 @@ impl Rejoin {
             Answer::Welcome { stamp, route, address, .. }
                 if stamp == self.stamp && route.endpoints.contains(&ask.endpoint) =>
             {
-                address.into_iter().for_each(|it| connection.addresses.note_welcome(it));
+                connection.addresses.note_welcome(address);
                 return connection.add_carrier(now, ask.endpoint);
             }
             _ => return,

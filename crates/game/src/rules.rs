@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::fixed::Rng;
 use crate::{Appearance, Blocks, Coder, Layout, Presence};
 
-/// The largest state. With its headers, it still fits one datagram.
+/// The largest state.
 pub const MAX_STATE_BYTES: usize = 1216;
 /// The largest input.
 pub const MAX_INPUT_BYTES: usize = 100;

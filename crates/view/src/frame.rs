@@ -88,7 +88,7 @@ impl Frame {
             out.put_list(&part.members, |out, Member { presence, key }| {
                 out.put_u64(presence.session.0);
                 out.put_varint(presence.tick.0);
-                put_position(out, presence.position_mm, [0; 3]);
+                put_position(out, presence.position_mm);
                 out.put(&presence.appearance);
                 out.put_varint(presence.visibility);
                 out.put_option(*key, |out, key| out.put(&key.0));
@@ -107,7 +107,7 @@ impl Frame {
             let presence = Presence {
                 session: SessionId(it.u64()?),
                 tick: Tick(it.varint()?),
-                position_mm: read_position(it, [0; 3])?,
+                position_mm: read_position(it)?,
                 appearance: it.array()?,
                 visibility: it.varint()?,
             };

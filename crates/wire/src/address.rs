@@ -3,9 +3,6 @@
 //! A stranger's copy of a packet says all that the original does. So only the client, by naming
 //! where it has heard states before, can tell the servers which of two senders it is.
 
-/// Older clients know nothing of tags, and are sent none.
-pub const TAGS_SINCE_VERSION: u16 = 5;
-
 /// A server's answers show which of a stranger's addresses match a part, so a short one can be
 /// searched for.
 const PART_BITS: u32 = 31;

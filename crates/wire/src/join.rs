@@ -12,7 +12,8 @@ use crate::notice::Route;
 use crate::secret::prefix;
 use crate::{Entropy, Epoch, Key, Kind, PROTOCOL_VERSION, SealedToken, ShardId, Slot, TAG_BYTES};
 
-/// Every request is padded to this, which is more than any answer.
+/// Every request is padded to this, which is more than any answer. The size is the same in every
+/// version of the protocol, so that a client of another one can be told why it is refused.
 pub const REQUEST_BYTES: usize = 200;
 
 const UNKNOWN_SHARD: u16 = u16::MAX;
@@ -137,7 +138,7 @@ pub enum Answer {
     Challenge { shard: ShardId, cookie: Cookie },
     /// The login is saved. The stamp gives the [`connection_key`]. `follows_loss` is whether the
     /// player has crossed an accepted loss or a restore, and no client has shown that it knows.
-    /// `address` is where the request came from, unless the client is too old to be told.
+    /// `address` is where the request came from.
     /// A client that holds a state of an earlier era has lost progress if its tick is above
     /// `continues_from`.
     Welcome {
@@ -146,7 +147,7 @@ pub enum Answer {
         stamp: Stamp,
         route: Route,
         follows_loss: bool,
-        address: Option<AddressTag>,
+        address: AddressTag,
         continues_from: Tick,
     },
     /// Not now, for this reason.
@@ -350,15 +351,9 @@ impl Answer {
                     out.put_u16(slot.0);
                     stamp.write(out);
                     route.write(out);
-                    if *follows_loss || address.is_some() {
-                        out.put_u8((*follows_loss).into());
-                    }
-                    if let Some(AddressTag(tag)) = address {
-                        // Reserved.
-                        out.put_u8(0);
-                        out.put_u64(*tag);
-                        out.put_u64(continues_from.0);
-                    }
+                    out.put_u8((*follows_loss).into());
+                    out.put_u64(address.0);
+                    out.put_u64(continues_from.0);
                 }
                 Answer::Refused { why, retry_after } => {
                     out.put(&[4, *why as u8]);
@@ -381,9 +376,9 @@ impl Answer {
                 slot: Slot(body.u16()?),
                 stamp: Stamp::read(body)?,
                 route: Route::read(body)?,
-                follows_loss: body.u8() == Ok(1),
-                address: body.u8().and_then(|_reserved| body.u64()).ok().map(AddressTag),
-                continues_from: Tick(body.u64().unwrap_or(0)),
+                follows_loss: body.u8()? == 1,
+                address: AddressTag(body.u64()?),
+                continues_from: Tick(body.u64()?),
             },
             4 => Answer::Refused {
                 why: Refusal::read(body)?,

@@ -66,8 +66,7 @@ impl Notice {
         self.seal(key, entropy.bytes(), out);
     }
 
-    /// Appends the packet, as the answer to the client's with this number. That stands in the nonce,
-    /// which older clients do not read.
+    /// Appends the packet, as the answer to the client's with this number. That stands in the nonce.
     pub fn write_answer(&self, number: u32, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
         let mut unique = entropy.bytes();
         unique[..size_of::<u32>()].copy_from_slice(&number.to_le_bytes());
@@ -120,12 +119,6 @@ impl Reset {
     /// The answer to the packet with this header.
     pub fn answering(Header { shard, slot, number, .. }: Header) -> Reset {
         Reset { shard, slot, number }
-    }
-
-    /// Asks a client that takes no invitations to log in again. It names no packet, which older
-    /// clients overlook.
-    pub fn unasked(shard: ShardId, slot: Slot) -> Reset {
-        Reset { shard, slot, number: 0 }
     }
 
     /// Whether it names a packet that `uplink` has sent.

@@ -5,8 +5,8 @@
 use aegis::aegis128l::Aegis128L;
 use surefoot_game::Tick;
 
+use crate::Entropy;
 use crate::codec::{Reader, Rejected, Writer};
-use crate::{Entropy, Kind};
 
 /// The authentication tag that ends every sealed packet.
 pub const TAG_BYTES: usize = 16;
@@ -124,11 +124,11 @@ fn nonce(kind: u8, unique: [u8; RANDOM_NONCE_BYTES]) -> [u8; 16] {
 
 /// The nonce of a numbered packet. Each owner counts from 0 again, but in an epoch of its own.
 #[inline]
-pub(crate) fn numbered_nonce(kind: Kind, epoch: u32, number: u32) -> [u8; 16] {
+pub(crate) fn numbered_nonce(kind: u8, epoch: u32, number: u32) -> [u8; 16] {
     let mut unique = [0; RANDOM_NONCE_BYTES];
     unique[..4].copy_from_slice(&epoch.to_le_bytes());
     unique[4..8].copy_from_slice(&number.to_le_bytes());
-    nonce(kind as u8, unique)
+    nonce(kind, unique)
 }
 
 /// The nonce of a packet with a short header. It holds in full what the header only hints at, so a

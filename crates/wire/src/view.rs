@@ -9,7 +9,7 @@ use surefoot_game::{Appearance, MAX_VIEW_RANGE_MM, Presence, SessionId};
 
 use crate::codec::{Reader, Rejected, Writer};
 use crate::secret::prefix;
-use crate::{Entropy, Key, TAG_BYTES};
+use crate::{Entropy, Key, TAG_BYTES, assert_fits};
 
 /// The most players in one view. So many always fit a datagram.
 pub const MAX_NEIGHBOURS: usize = 40;
@@ -21,6 +21,9 @@ const REFERRAL: u8 = 14;
 const HEADER_BYTES: usize = 9;
 /// A [`Watch`] is padded to this, which is more than any answer to an unproven address.
 const WATCH_BYTES: usize = 72;
+/// A neighbour's offset has this many bits for each axis, which reach 1,048 m either way.
+const OFFSET_BITS: usize = 21;
+const OFFSET_BIAS: i64 = 1 << (OFFSET_BITS - 1);
 
 /// The key of a connection's views. A view server that holds it cannot forge an input.
 pub fn view_key(connection: &Key) -> Key {
@@ -215,6 +218,7 @@ impl Answer {
                 }
             }
         });
+        assert_fits(&out[start..]);
     }
 
     /// Decrypts the packet in place.
@@ -235,22 +239,22 @@ impl Answer {
 impl View {
     fn write(&self, out: &mut Vec<u8>) {
         out.put_varint(self.tick);
-        put_position(out, self.position_mm, [0; 3]);
+        put_position(out, self.position_mm);
         out.put_list(&self.neighbours, |out, it| {
             out.put_u64(it.session.0);
-            out.put_varint(it.tick);
-            put_position(out, it.position_mm, self.position_mm);
+            out.put_u32(it.tick);
+            out.put_u64(pack_offset(it.position_mm, self.position_mm));
             out.put(&it.appearance);
         });
     }
 
     fn read(body: &mut Reader) -> Result<View, Rejected> {
-        let (tick, position_mm) = (body.varint()?, read_position(body, [0; 3])?);
+        let (tick, position_mm) = (body.varint()?, read_position(body)?);
         let neighbours = body.list(|it| {
             Ok(Sighting {
                 session: SessionId(it.u64()?),
-                tick: it.varint()?,
-                position_mm: read_position(it, position_mm)?,
+                tick: it.u32()?,
+                position_mm: unpack_offset(it.u64()?, position_mm),
                 appearance: it.array()?,
             })
         })?;
@@ -258,23 +262,35 @@ impl View {
     }
 }
 
-/// Writes a position as its offsets from `origin`, each a zigzag varint.
+/// `position` must be within [`Range::leave_mm`] of `origin`.
 #[inline]
-pub fn put_position(out: &mut Vec<u8>, position: [i64; 3], origin: [i64; 3]) {
-    for axis in 0..3 {
-        let offset = position[axis].wrapping_sub(origin[axis]);
-        out.put_varint(((offset << 1) ^ (offset >> 63)).cast_unsigned());
+fn pack_offset(position: [i64; 3], origin: [i64; 3]) -> u64 {
+    let biased = |axis: usize| position[axis].wrapping_sub(origin[axis]).wrapping_add(OFFSET_BIAS);
+    let field = |axis| biased(axis).cast_unsigned() % (1 << OFFSET_BITS);
+    (0..3).fold(0, |packed, axis| packed | field(axis) << (axis * OFFSET_BITS))
+}
+
+#[inline]
+fn unpack_offset(packed: u64, origin: [i64; 3]) -> [i64; 3] {
+    std::array::from_fn(|axis| {
+        let field = (packed >> (axis * OFFSET_BITS)) % (1 << OFFSET_BITS);
+        origin[axis].wrapping_add(field.cast_signed() - OFFSET_BIAS)
+    })
+}
+
+/// Writes a position as three zigzag varints.
+#[inline]
+pub fn put_position(out: &mut Vec<u8>, position: [i64; 3]) {
+    for along in position {
+        out.put_varint(((along << 1) ^ (along >> 63)).cast_unsigned());
     }
 }
 
 /// Reads what [`put_position`] wrote.
 #[inline]
-pub fn read_position(reader: &mut Reader, mut origin: [i64; 3]) -> Result<[i64; 3], Rejected> {
-    for along in &mut origin {
-        let zigzag: u64 = reader.varint()?;
-        *along = along.wrapping_add(((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()).cast_signed());
-    }
-    Ok(origin)
+pub fn read_position(reader: &mut Reader) -> Result<[i64; 3], Rejected> {
+    let zigzags: [u64; 3] = [reader.varint()?, reader.varint()?, reader.varint()?];
+    Ok(zigzags.map(|zigzag| ((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()).cast_signed()))
 }
 
 /// Returns where the packet starts.
@@ -298,8 +314,9 @@ mod tests {
 
     #[test]
     fn the_largest_view_fits_a_datagram_and_reads_back() {
-        let origin = i64::MAX;
-        let position_mm = [origin - Range::new(u32::MAX).leave_mm() as i64; 3];
+        let reach = Range::new(u32::MAX).leave_mm() as i64;
+        let origin = i64::MAX - reach;
+        let position_mm = [origin - reach, origin + reach, origin - 1];
         let (session, key, tick) = (SessionId(u64::MAX), Key([1; 16]), u32::MAX);
         let far = Sighting { session, tick, position_mm, appearance: [9; 8] };
         let view = View { tick, position_mm: [origin; 3], neighbours: vec![far; MAX_NEIGHBOURS] };

@@ -114,3 +114,22 @@ fn a_client_recovers_from_an_outage_longer_than_its_buffer() {
         event = [{ at_s = 2, action = "client_outage", fraction = 0.3, for_s = 7 }]"#;
     assert_eq!(trial("", scenario).get("/seconds/12/sessions"), 60.0);
 }
+
+/// Half of the players come back to whole states that list commands and fillers.
+#[test]
+fn players_behind_a_small_mtu_play_and_come_back_even_across_a_kill() {
+    let scenario = r#"
+        duration_s = 9
+        event = [{ at_s = 2.5, action = "command", count = 6 }]
+        fault = [{ at_s = 6, action = "kill" }]
+        [[population]]
+        share = 0.5
+        [[population]]
+        share = 0.5
+        silent_windows_s = [2, 4]
+        forget_everything_at_s = 3.5
+        rejoin_after_s = 1"#;
+    let report = trial("--mtu 1280 --saved disk", scenario);
+    report.assert_nothing_lost();
+    assert_eq!(report.get("/datagrams_too_large"), 0.0);
+}

@@ -52,6 +52,21 @@ fn sealed(key: &Key, header: &[u8], unique: &[u8], body: &[&[u8]]) -> Vec<u8> {
     packet
 }
 
+/// The highest values of `choice` put a packet of any kind into Parts, and choose their number and
+/// which of them arrive.
+fn perhaps_in_parts(key: &Key, packet: Vec<u8>, choice: u8) -> Vec<Vec<u8>> {
+    let Some(choice) = choice.checked_sub(208) else { return vec![packet] };
+    let (number, (first, second)) = (choice / 4, packet.split_at(packet.len() / 2));
+    let [first, second] = [(15, first), (16, second)]
+        .map(|(kind, half)| sealed(key, &[kind, 0, number], &[0, 0, 0, 0, number], &[half]));
+    match choice % 4 {
+        0 => vec![first],
+        1 => vec![second],
+        2 => vec![first, second],
+        _ => vec![second, first],
+    }
+}
+
 fn token(relayed: bool) -> Token {
     Token {
         session: SessionId(1),
@@ -118,7 +133,9 @@ pub fn client(bytes: &[u8]) {
             Move::NewToken => client.set_token(now, token.clone()),
             Move::Leave => client.leave(),
         }
-        let _ = client.handle_datagram(now, endpoint(from), &mut packet, |_| {});
+        for mut packet in perhaps_in_parts(&key, packet, from) {
+            let _ = client.handle_datagram(now, endpoint(from), &mut packet, |_| {});
+        }
         let _ = (client.status(now), client.drawn_position_mm(now), client.endpoint());
         if let (Some((confirmed, _)), Some((predicted, _))) =
             (client.confirmed(), client.predicted())

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 use surefoot_game::fixed::Rng;
+use surefoot_wire::parts::Reassembly;
 
 use crate::NEVER;
 use crate::scenario::{Network, Span, seconds, unit};
@@ -46,6 +47,8 @@ pub(crate) struct Link {
     in_flight: BinaryHeap<Reverse<Parcel>>,
     entered: u64,
     spare: Vec<Vec<u8>>,
+    /// For the meter, which notes each State as it enters the link.
+    pub reassembly: Reassembly,
 }
 
 impl Link {
@@ -67,6 +70,7 @@ impl Link {
             in_flight: BinaryHeap::new(),
             entered: 0,
             spare: Vec::new(),
+            reassembly: Reassembly::default(),
         }
     }
 

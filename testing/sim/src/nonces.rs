@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use surefoot_wire::codec::Reader;
+use surefoot_wire::state::Form;
 use surefoot_wire::{Kind, Rejected};
 
 /// What names a peer datagram's key and sender. A number of six bytes follows.
@@ -14,8 +15,9 @@ type Sender = [u8; 9];
 #[derive(Default)]
 pub(crate) struct Nonces {
     peers: BTreeMap<Sender, u64>,
-    /// The last state's number, by the player's address and the epoch, whichever worker sent it.
-    states: BTreeMap<SocketAddr, BTreeMap<u32, u64>>,
+    /// The last number of a State or a Part, whichever worker sent it. They are kept by the player's
+    /// address, and then by the packet's first byte and its epoch.
+    states: BTreeMap<SocketAddr, BTreeMap<(u8, u32), u64>>,
     /// The same for the ticks of short headers, as far as they show them.
     ticks: BTreeMap<(SocketAddr, u16), u16>,
 }
@@ -31,7 +33,7 @@ impl Nonces {
     pub fn is_fresh_for_player(&mut self, to: SocketAddr, packet: &[u8]) -> Result<bool, Rejected> {
         match Kind::of(packet)? {
             // A short header has the lowest two bits of the epoch and ten of the tick.
-            Kind::State if packet[0] != Kind::State as u8 => {
+            Kind::State if Form::of_short(packet).is_some() => {
                 let header = u16::from_be_bytes(Reader::new(packet).array()?);
                 let last = self.ticks.insert((to, header >> 10 & 3), header % 1024);
                 return Ok(
@@ -41,7 +43,7 @@ impl Nonces {
             Kind::State => {
                 let mut header = Reader::new(&packet[1..]);
                 let (epochs, epoch) = (self.states.entry(to).or_default(), header.varint()?);
-                let last = epochs.entry(epoch).or_default();
+                let last = epochs.entry((packet[0], epoch)).or_default();
                 // There may be any number of ticks between two runs of short headers.
                 self.ticks.remove(&(to, epoch as u16 & 3));
                 let number = header.varint()?;

@@ -19,23 +19,14 @@ pub(crate) struct Login {
     pub from: PlayerAddress,
     pub claims: Claims,
     pub echo: Echo,
-    /// The version that its client speaks.
-    pub protocol: u16,
     pub cookie: Option<Cookie>,
     /// The stamp of the client's last welcome, if it is logging in again by itself.
     pub resumes: Option<Stamp>,
     /// See [`surefoot_wire::join::Body::unanswered_route`].
     pub unanswered_route: Option<u8>,
-    /// Whether this worker has answered the same packet before, so that anyone may have sent it.
-    pub is_repeat: bool,
 }
 
 impl Login {
-    /// Whether its client has not asked for its carrier, and so must take that for the leader.
-    pub fn is_carried_unasked(&self) -> bool {
-        self.from.carrier.is_some() && self.unanswered_route.is_none()
-    }
-
     pub fn answer<G: Game>(&self, cx: &mut Context<G>, answer: &Answer, out: &mut Outbox) {
         let write =
             |out: &mut _| answer.write(self.echo, &self.claims.key, &mut cx.io.entropy, out);
@@ -51,7 +42,6 @@ impl Login {
     pub(super) fn cookie_for<G: Game>(&self, cx: &Context<G>, stamp: Stamp) -> Cookie {
         let mac = cx.env.mac((
             self.from.via(None),
-            self.is_carried_unasked(),
             self.claims.key.0,
             self.echo.attempt.0,
             stamp.epoch,

@@ -12,7 +12,7 @@ use std::time::Duration;
 use surefoot_game::Game;
 use surefoot_wire::address::Likeness;
 use surefoot_wire::input::{Header, Report};
-use surefoot_wire::notice::{Notice, Reset};
+use surefoot_wire::notice::Notice;
 use surefoot_wire::state::{Downlink, PathChallenge};
 use surefoot_wire::{Key, Slot};
 
@@ -31,10 +31,6 @@ const WATCH_AFTER_RETURN: Duration = Duration::from_secs(2);
 /// The first round of probes may only mark the end of a gap in the player's own link. This is less
 /// than the time to the second.
 const DETOUR_AFTER: Duration = Duration::from_millis(40);
-/// A client that takes invitations has answered one by now, even on a long path.
-const RESET_AFTER: Duration = Duration::from_millis(600);
-/// A client of the oldest protocol takes none, and needs four more round trips after this.
-const RESET_OLDER_AFTER: Duration = Duration::from_millis(300);
 /// A carrier that is no follower is told this often that its guest is still there.
 pub const VOUCH_EVERY: Duration = Duration::from_millis(500);
 /// An original trails its copy by fewer packets than this. Any older duplicate is a replay.
@@ -46,8 +42,7 @@ pub(super) fn proof<G: Game>(serving: &Serving<G>, address: PlayerAddress, key: 
 }
 
 /// A follower says that this session's client cannot hear us. If that goes on, a challenge by way
-/// of that follower, to `detour`, shows the client a path that works. One that takes no such
-/// invitation is told to log in there: see [`crate::redirected`].
+/// of that follower, to `detour`, shows the client a path that works.
 pub fn handle_complaint<G: Game>(
     serving: &mut Serving<G>,
     slot: Slot,
@@ -60,11 +55,6 @@ pub fn handle_complaint<G: Game>(
     let lasted = serving.local(slot).note_complaint(now);
     let Some(detour) = detour.filter(|_| lasted >= DETOUR_AFTER) else { return };
     invite(serving, slot, detour, &connection.key);
-    let patience = if serving.local(slot).is_older { RESET_OLDER_AFTER } else { RESET_AFTER };
-    if lasted >= patience && !serving.is_stalled() {
-        let reset = Reset::unasked(serving.shard, slot);
-        serving.out.to_players.push(detour, |out| reset.write(out));
-    }
 }
 
 fn invite<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress, key: &Key) {
@@ -191,7 +181,6 @@ fn take_invitation<G: Game>(
     let is_proven =
         connection.is_some_and(|it| report.path_proof == Some(proof(serving, from, &it.key)));
     let local = serving.local(header.slot);
-    local.knows_tags |= report.wanted_address.is_some();
     let may_move = is_proven
         // This may be a late copy, so it counts only while the client is asking for help.
         && local.has_complained(now)
@@ -237,7 +226,6 @@ fn move_to<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress
     serving.change(slot, Change::Move(address));
     vouch(serving, slot);
     if let Some(connection) = serving.session(slot).connection
-        && serving.local(slot).knows_tags
         && let Some(number) = serving.local(slot).next_packet_number()
     {
         let notice = Notice::Moved(address.tag(&connection.key), (serving.epoch, number));

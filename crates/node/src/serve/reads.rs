@@ -106,10 +106,6 @@ impl Reads {
         self.writing.contains_key(&id)
     }
 
-    pub fn awaits_store_for(&self, id: SessionId) -> bool {
-        self.fetching.contains_key(&id) || self.awaits_write_of(id)
-    }
-
     pub fn take_awaiting_write(&mut self, id: SessionId) -> Vec<PendingOperation> {
         self.writing.remove(&id).map(|(_, operations)| operations).unwrap_or_default()
     }

@@ -1,8 +1,6 @@
 //! Players' packets that go by way of a follower. See [`crate::carrier`].
 
 use surefoot_game::Game;
-use surefoot_wire::Kind;
-use surefoot_wire::notice::Reset;
 
 use super::Worker;
 use crate::context::Context;
@@ -17,12 +15,6 @@ impl<G: Game> Worker<G> {
                 self.handle_player(self.cx.env.now, player, &mut packet, out);
             }
             Some(Parcel::ForPlayer(player, mut packet)) => {
-                if Kind::of(&packet) == Ok(Kind::Reset)
-                    && let Ok(reset) = Reset::read(&packet)
-                    && let Some(shard) = self.shards.get_mut(usize::from(reset.shard.0))
-                {
-                    shard.note_carried_reset(self.cx.env.now, reset.slot);
-                }
                 let player = player.via(Some(self.id()));
                 out.to_players.push(player, |out| out.append(&mut packet));
             }

@@ -15,15 +15,17 @@ pub use bundler::Bundler;
 pub use label::{CONNECTION_ID_LIMIT, LABEL_BYTES, SHORT_ID_LIMIT};
 pub use unbundler::{Contents, Unbundler, Unopened};
 
-use crate::{Keyring, Kind, MAX_PACKET_BYTES, Secret, TAG_BYTES};
+use crate::{Keyring, Kind, Secret, TAG_BYTES};
 
 /// No bundle is larger.
 pub const MAX_BUNDLE_BYTES: usize = 65_000;
 /// The size that follows from an MTU stops here. A datagram's fixed cost is by then spread over
 /// hundreds of inputs, and a larger one would only lose more at once.
 pub const LARGEST_USEFUL_BYTES: u16 = 16_000;
-/// The headers of IPv4 and UDP.
-const IP_AND_UDP_BYTES: u16 = 28;
+/// The MTU that relays and servers assume of the network between them. Some clouds have no more.
+pub const DEFAULT_MTU: u16 = 1_460;
+/// The headers of IPv6 and UDP. Those of IPv4 are smaller.
+const IP_AND_UDP_BYTES: u16 = 48;
 /// What a bundle adds to a small packet that travels alone.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + SHAPE_BYTES + LABEL_BYTES + TAG_BYTES;
 
@@ -54,7 +56,7 @@ pub struct Shape {
 
 impl Default for Shape {
     fn default() -> Shape {
-        Shape { bytes: MAX_PACKET_BYTES as u16, wait_us: 1_000 }
+        Shape::for_mtu(DEFAULT_MTU)
     }
 }
 
@@ -62,7 +64,7 @@ impl Shape {
     /// The default, for a network that carries IP packets of `mtu` bytes whole.
     pub fn for_mtu(mtu: u16) -> Shape {
         let bytes = mtu.saturating_sub(IP_AND_UDP_BYTES).min(LARGEST_USEFUL_BYTES);
-        Shape { bytes, ..Shape::default() }
+        Shape { bytes, wait_us: 1_000 }
     }
 
     /// Says what is wrong, if anything.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use surefoot_client::{Client, Ending, Event, Refusal};
 use surefoot_game::{Playtest, Time};
 use surefoot_wire::notice::Notice;
+use surefoot_wire::parts::is_part;
 use surefoot_wire::{Key, Kind};
 
 use super::device::{Answered, Device, Purpose, Session};
@@ -37,6 +38,13 @@ impl<G: Playtest> Device<G> {
         };
         let exits = link.enter(now, Way::Down, from, packet);
         self.joining.iter_mut().for_each(|joining| joining.passed(now, Way::Down, exits));
+        let key = self.client.as_mut().and_then(Client::uplink).map(|uplink| uplink.key);
+        let joined = key.filter(|_| is_part(packet)).map(|key| link.reassembly.add(packet, &key));
+        let packet = match joined {
+            None => packet,
+            Some(Ok(Some(state))) => &mut { state },
+            Some(_) => return,
+        };
         if Kind::of(packet) == Ok(Kind::State)
             && let Some(Ok(reply)) = self.client.as_ref().map(|client| client.open_reply(packet))
         {
@@ -65,6 +73,10 @@ impl<G: Playtest> Device<G> {
         // A packet that does not open is an old connection's, or a stray.
         _ = client.handle_datagram(self.rhythm.local(now), from, packet, |event| {
             session.checker.client_event(&mut stage.audit, now, id, from, &event);
+            // Each connection numbers its Parts afresh.
+            if let (Event::Joined, Some(link)) = (&event, &mut self.link) {
+                link.reassembly = Default::default();
+            }
             match event {
                 Event::Heard(reply, _) => meter.heard(now, reply, &mut stage.books),
                 Event::Confirmed { corrected, .. } => {

@@ -14,6 +14,8 @@ const KILL: &str = "duration_s = 9\nmeasure_from_s = 2\n[fault]\nat_s = 3\nactio
 const HOME: &str = "[defaults]\nnetwork = 'home'\n[network.home]\nrtt_ms = 100\n\
     jitter_mean_ms = 8\nloss = 0.05\nloss_burst_packets = 4\nduplicate = 0.02\n\
     duplicate_delay_ms = [1, 500]\n";
+/// A State that travels in Parts is counted by its first.
+const SECOND_PART: u8 = 16;
 
 fn during(passing: &Passing, from_s: f64, until_s: f64) -> bool {
     (from_s..until_s).contains(&passing.at_s)
@@ -34,7 +36,7 @@ fn steady_play_passes_with_every_input_counted() {
             seen.set((
                 inputs + u64::from(is_input),
                 measured + u64::from(is_input && passing.at_s > 2.0),
-                states + u64::from(is_state(passing)),
+                states + u64::from(is_state(passing) && passing.bytes[0] != SECOND_PART),
             ));
             Some(0)
         }

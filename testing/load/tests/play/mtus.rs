@@ -1,9 +1,13 @@
 //! Networks that limit the size of a packet.
 
-use surefoot_load::Scenario;
-use surefoot_load::scenario::Mtu;
+use std::cell::Cell;
+use std::rc::Rc;
 
-use crate::rig::Rig;
+use surefoot_load::scenario::Mtu;
+use surefoot_load::{Report, Scenario};
+use surefoot_wire::parts::is_part;
+
+use crate::rig::{Passing, Rig};
 
 const STEADY: &str = "duration_s = 4\nmeasure_from_s = 2\n";
 
@@ -44,4 +48,39 @@ fn an_impossible_mtu_is_refused_with_its_line() {
         let error = error.to_string();
         assert!(error.contains("line 2") && error.contains("from 68 to 65535"), "{error}");
     }
+}
+
+/// Plays `rig`, and says how many Parts the servers sent.
+fn play_counting_parts(rig: Rig) -> (Report, u64) {
+    let parts = Rc::new(Cell::new(0));
+    let counter = parts.clone();
+    let count = move |passing: &Passing| {
+        counter.set(counter.get() + u64::from(passing.to_player && is_part(passing.bytes)));
+        Some(0)
+    };
+    (rig.meddling(count).play().report, parts.get())
+}
+
+/// Players come back to whole states that list commands and fillers.
+const RETURNS: &str = "duration_s = 14\nmeasure_from_s = 2\n\
+    event = [{ at_s = 5, action = 'command', count = 6 }]\n\
+    [defaults]\nnetwork = 'vpn'\nsilent_windows_s = [4, 6]\n\
+    forget_everything_at_s = [[5.5], [9]]\nrejoin_after_s = 1\n";
+
+/// Over IPv4 this MTU leaves 1,200 bytes, which is less than 1,280 does over IPv6.
+#[test]
+fn whole_states_with_marks_fit_a_small_mtu() {
+    let (report, parts) =
+        play_counting_parts(Rig::new(&format!("{RETURNS}[network.vpn]\nmtu = 1228")));
+    assert!(report.passed && report.datagrams_too_large == 0);
+    assert!(parts >= 2 * 2 * 24, "only {parts} Parts");
+}
+
+#[test]
+fn parts_get_through_a_link_that_loses_reorders_and_duplicates() {
+    let network = "mtu = 1228\nrtt_ms = 60\njitter_mean_ms = 20\nloss = 0.3\nduplicate = 0.1";
+    let (report, parts) =
+        play_counting_parts(Rig::new(&format!("{RETURNS}[network.vpn]\n{network}")));
+    assert!(report.passed && report.datagrams_too_large == 0);
+    assert!(parts >= 2 * 2 * 24, "only {parts} Parts");
 }

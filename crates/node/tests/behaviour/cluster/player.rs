@@ -6,10 +6,8 @@ use std::time::Duration;
 use surefoot_check::{Audit, Checker, ClientId, Profile, Sent};
 use surefoot_client::{Client, Event};
 use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_wire::join::{Answer, Attempt, Request};
-use surefoot_wire::notice::{Notice, Route};
 use surefoot_wire::state::Form;
-use surefoot_wire::{Claims, Entropy, Key, Keyring, Kind, OLDEST_PROTOCOL_VERSION, Token};
+use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
 
 use super::toy::{DRIFTS, TOY, Toy};
 use super::{SECRET, SERVERS, UNIX_MS, ports};
@@ -21,16 +19,6 @@ pub struct Player {
     pub audit: Audit<Toy>,
     /// Whether the client's steps come out wrong.
     pub drifts: bool,
-    /// Whether its Joins name the oldest version of the protocol.
-    pub is_older: bool,
-    /// Whether it knows nothing of carrying: it sends its Inputs only to the first endpoint of its
-    /// route, takes that for the leader, takes challenges only from there, asks nobody to carry a Join,
-    /// sends none for a connection that it has, and heeds any Reset.
-    pub is_uncarried: bool,
-    /// By the last Welcome, or a later route.
-    route: Route,
-    /// Of the last Welcome.
-    attempt: Option<Attempt>,
     /// If set, it sends this for every tick.
     pub input: Option<[u8; 3]>,
     /// If set, what it is sent is kept here, and not heard.
@@ -49,7 +37,6 @@ pub struct Player {
     pub clock_lag: Duration,
     checker: Checker<Toy>,
     id: ClientId,
-    entropy: Entropy,
 }
 
 impl Player {
@@ -71,10 +58,6 @@ impl Player {
             client,
             audit,
             drifts: false,
-            is_older: false,
-            is_uncarried: false,
-            route: Route::default(),
-            attempt: None,
             input: None,
             held: None,
             deaf_to: Vec::new(),
@@ -85,7 +68,6 @@ impl Player {
             clock_lag: Duration::ZERO,
             checker,
             id: 0,
-            entropy: Entropy::new([!number; 32]),
         }
     }
 
@@ -114,60 +96,8 @@ impl Player {
         DRIFTS.set(false);
         let mut packet = Vec::new();
         while let Some(to) = self.client.poll_transmit(now, &mut packet) {
-            let kind = Kind::of(&packet).unwrap();
-            let takes_part = || match kind {
-                Kind::Input => Some(&to) != self.route.endpoints.first(),
-                Kind::Join => Some(Request::read(&packet).unwrap().echo.attempt) == self.attempt,
-                _ => false,
-            };
-            if self.is_uncarried && takes_part() {
-                packet.clear();
-                continue;
-            }
-            if (self.is_older || self.is_uncarried) && kind == Kind::Join {
-                let mut request = Request::read(&packet).unwrap();
-                let mut body = Request::open(&mut packet, &self.token.key).unwrap();
-                if self.is_older {
-                    request.protocol = OLDEST_PROTOCOL_VERSION;
-                }
-                body.unanswered_route.take_if(|_| self.is_uncarried);
-                packet.clear();
-                request.write(body, &self.token.key, &mut self.entropy, &mut packet);
-            }
             send(to, std::mem::take(&mut packet));
         }
-    }
-
-    /// What the client must hear of `packet` to act as this player would.
-    fn as_understood(&mut self, from: SocketAddr, packet: &[u8]) -> Option<Vec<u8>> {
-        let (mut packet, mut copy) = (packet.to_vec(), packet.to_vec());
-        match Kind::of(&packet).ok().filter(|_| self.is_uncarried) {
-            Some(Kind::PathChallenge) if Some(&from) != self.route.endpoints.first() => {
-                return None;
-            }
-            Some(Kind::Reset) => packet[5] |= u8::from(copy[5..] == [0; 4]),
-            Some(Kind::JoinAnswer) => {
-                let (echo, mut answer) = Answer::open(&mut copy, &self.token.key).ok()?;
-                if let Answer::Welcome { route, .. } = &mut answer {
-                    (self.route, self.attempt) = (route.clone(), Some(echo.attempt));
-                    let first = route.endpoints[0];
-                    route.endpoints.retain(|it| *it != first);
-                    route.endpoints.insert(0, first);
-                }
-                packet.clear();
-                answer.write(echo, &self.token.key, &mut self.entropy, &mut packet);
-            }
-            Some(Kind::Notice) => {
-                if let Ok(Notice::Route(route)) =
-                    Notice::open(&mut copy, &self.client.uplink()?.key)
-                    && route.version > self.route.version
-                {
-                    self.route = route;
-                }
-            }
-            _ => {}
-        }
-        Some(packet)
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
@@ -179,7 +109,6 @@ impl Player {
             return held.push(packet.to_vec());
         }
         self.heard = packet.to_vec();
-        let Some(packet) = &self.as_understood(from, packet) else { return };
         self.told_by = self.client.open_reply(&mut packet.to_vec()).ok().map(|it| it.form);
         DRIFTS.set(self.drifts);
         let _ = self.client.handle_datagram(now, from, &mut packet.to_vec(), |event| {

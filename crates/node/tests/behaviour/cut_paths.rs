@@ -1,0 +1,78 @@
+//! Cuts between a player and its leader that come at an awkward moment, or on a long path.
+
+use surefoot_node::counters::Count;
+use surefoot_wire::join::Answer;
+
+use crate::carrying::{WAYS, assert_short, warmed_up};
+use crate::cluster::player::Player;
+use crate::cluster::{Cluster, Datagram, ports};
+use crate::lasting_faults::{SECOND, longest_pause, members};
+use crate::strangers::play;
+
+#[test]
+fn replays_of_a_join_that_does_not_ask_for_it_are_not_carried() {
+    let mut cluster = warmed_up();
+    let (mut player, mut bytes) = (Player::new(cluster.now, 10), Vec::new());
+    player.play(cluster.now, |_, it| bytes = it);
+    let join = Datagram { from: player.address, to: ports(members(&cluster)[1]).players, bytes };
+    longest_pause(&mut cluster, SECOND, |it| it.from_players.push(join.clone()));
+    assert!(cluster.to_strangers.len() > 50 && cluster.count(Count::Carried) == 0);
+}
+
+/// The first player's Challenge comes straight from the leader, and then the cut begins.
+fn log_in_across_a_cut(cluster: &mut Cluster, way: (bool, bool)) {
+    let leader = [cluster.leader()];
+    cluster.players[0].log_in_again(cluster.now);
+    let (key, mut is_challenged) = (cluster.players[0].token.key, false);
+    while !is_challenged {
+        play(cluster, 1, (&[], way), |_, arrived| {
+            let open = |it: &Datagram| Answer::open(&mut it.bytes.clone(), &key);
+            let mut answers = arrived.iter().flat_map(open);
+            is_challenged = answers.any(|(_, it)| matches!(it, Answer::Challenge { .. }));
+        });
+    }
+    assert_short(play(cluster, 8 * SECOND, (&leader, way), |_, _| {}));
+}
+
+#[test]
+fn a_cut_in_the_middle_of_a_login_does_not_keep_its_player_out() {
+    WAYS.into_iter().for_each(|way| log_in_across_a_cut(&mut warmed_up(), way));
+}
+
+/// The player is in memory, so its login needs no store.
+#[test]
+fn a_cut_in_the_middle_of_a_login_does_not_keep_its_player_out_while_the_store_fails() {
+    for way in WAYS {
+        let mut cluster = warmed_up();
+        cluster.store.is_away_for = [true; _];
+        cluster.run(100);
+        log_in_across_a_cut(&mut cluster, way);
+    }
+}
+
+#[test]
+fn clients_with_round_trips_of_200_to_400_ms_are_carried_in_time() {
+    for (way, lag) in WAYS.into_iter().flat_map(|way| [18, 28, 38].map(|it| (way, it))) {
+        let (mut cluster, mut late) = (warmed_up(), vec![Vec::new(); lag]);
+        let mut delay = |sent: &mut Vec<Datagram>, _: &mut Vec<Datagram>| {
+            late.push(std::mem::take(sent));
+            *sent = late.remove(0);
+        };
+        let leader = [cluster.leader()];
+        play(&mut cluster, 3 * SECOND, (&[], way), &mut delay);
+        assert_short(play(&mut cluster, 6 * SECOND, (&leader, way), &mut delay));
+    }
+}
+
+#[test]
+fn a_crash_while_a_client_looks_for_a_carrier_costs_it_one_more_pause_at_most() {
+    for (nth, after) in (0..3).flat_map(|nth| (10..30).step_by(2).map(move |it| (nth, it))) {
+        let mut cluster = warmed_up();
+        let members = members(&cluster);
+        let cut = (&members[..1], (true, true));
+        play(&mut cluster, after, cut, |_, _| {});
+        cluster.servers[members[nth]].worker = None;
+        let pause = play(&mut cluster, 4 * SECOND, cut, |_, _| {});
+        assert!(pause <= 2 * SECOND, "{pause} passes with {nth} and {after}");
+    }
+}
