@@ -11,14 +11,15 @@
 mod certificate;
 mod connection_slots;
 mod quota;
-mod tcp;
 mod websocket;
 mod webtransport;
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use surefoot_http::{Limits, Listener};
+use surefoot_service::tls;
 use wtransport::Endpoint;
 use wtransport::endpoint::endpoint_side::Server;
 
@@ -26,11 +27,9 @@ pub use certificate::Certificate;
 use certificate::Credentials;
 use connection_slots::ConnectionSlots;
 pub use connection_slots::Counters;
-use quota::Quota;
-use tcp::Acceptor;
 
 /// Beside its WebSocket, a browser may keep this many connections open to ask for the certificate.
-const HTTP_CONNECTIONS: u32 = 6;
+const HTTP_CONNECTIONS: usize = 6;
 
 /// What a gateway needs to start.
 #[derive(Clone, Debug)]
@@ -50,8 +49,8 @@ pub struct Setup {
 /// Both transports, bound and ready to serve.
 pub struct Gateway {
     quic: Endpoint<Server>,
-    tcp: TcpListener,
-    acceptor: Acceptor,
+    tcp: Listener,
+    limits: Limits,
     credentials: Arc<Credentials>,
     connection_slots: Arc<ConnectionSlots>,
 }
@@ -60,20 +59,22 @@ impl Gateway {
     /// Reads or makes the certificate, and binds both ports.
     pub async fn bind(setup: Setup) -> Result<Gateway> {
         let address = setup.address;
-        let (credentials, identity) = Credentials::load(setup.certificate).await?;
-        let tcp = TcpListener::bind(address).with_context(|| format!("cannot bind {address}"))?;
-        tcp.set_nonblocking(true)?;
-        let quic = Endpoint::server(webtransport::config(tcp.local_addr()?, identity));
+        let credentials = Arc::new(Credentials::load(setup.certificate)?);
+        let tls = tls::server(credentials.clone());
+        let is_trusted = matches!(*credentials, Credentials::Files(_));
+        let tcp = Listener::bind(address, is_trusted.then(|| tls.clone()))?;
+        let quic = Endpoint::server(webtransport::config(tcp.local_addr()?, tls));
         let per_address = setup.max_browsers_per_address;
         let connection_slots =
             ConnectionSlots::new(setup.endpoints, setup.max_browsers, per_address)?;
+        // The browsers' own sockets and the admin port need file descriptors too.
+        let connections = || (Limits::default().connections)() / 2;
+        let idle_per_machine = 2 * per_address as usize + HTTP_CONNECTIONS;
         Ok(Gateway {
             quic: quic.with_context(|| format!("cannot bind UDP {address}"))?,
             tcp,
-            acceptor: Acceptor(Quota::new(
-                per_address.saturating_mul(2).saturating_add(HTTP_CONNECTIONS),
-            )),
-            credentials: Arc::new(credentials),
+            limits: Limits { connections, idle_per_machine, ..Limits::default() },
+            credentials,
             connection_slots: Arc::new(connection_slots),
         })
     }
@@ -85,11 +86,11 @@ impl Gateway {
 
     /// Returns only if it fails.
     pub async fn serve(self) -> Result<()> {
-        let Gateway { quic, tcp, acceptor, credentials, connection_slots } = self;
+        let Gateway { quic, tcp, limits, credentials, connection_slots } = self;
+        let routes = websocket::routes(connection_slots.clone(), credentials);
         tokio::select! {
-            failed = websocket::serve(tcp, acceptor, connection_slots.clone(), credentials.clone()) => failed,
+            failed = tcp.serve(routes, limits) => failed,
             () = webtransport::serve(&quic, &connection_slots) => Ok(()),
-            () = credentials.keep_fresh(&quic) => Ok(()),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 #[derive(Clone)]
@@ -23,11 +23,7 @@ impl Quota {
     }
 
     pub fn take(&self, address: IpAddr) -> Option<Permit> {
-        let holder = match address.to_canonical() {
-            // One machine may use any address of its /64.
-            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into(),
-            v4 => v4,
-        };
+        let holder = surefoot_http::machine_of(address);
         let mut held = self.held();
         let count = held.get(&holder).map_or(1, |count| count + 1);
         (count <= self.limit).then(|| {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use surefoot_service::tls::rustls;
 use surefoot_wire::MAX_PACKET_BYTES;
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
@@ -15,7 +16,7 @@ use wtransport::endpoint::IncomingSession;
 use wtransport::endpoint::endpoint_side::Server;
 use wtransport::error::SendDatagramError;
 use wtransport::quinn::TransportConfig;
-use wtransport::{Connection, Endpoint, Identity, ServerConfig};
+use wtransport::{Connection, Endpoint, ServerConfig};
 
 use crate::connection_slots::{ConnectionSlot, ConnectionSlots, PATIENCE};
 
@@ -24,7 +25,8 @@ const BUFFER_BYTES: u32 = 32 << 10;
 /// A packet that its stream has not carried by then is not worth holding others up for.
 const STREAM_WITHIN: Duration = Duration::from_millis(500);
 
-pub(crate) fn config(address: SocketAddr, identity: Identity) -> ServerConfig {
+pub(crate) fn config(address: SocketAddr, mut tls: rustls::ServerConfig) -> ServerConfig {
+    tls.alpn_protocols = vec![wtransport::tls::WEBTRANSPORT_ALPN.into()];
     let mut transport = TransportConfig::default();
     transport
         .datagram_receive_buffer_size(Some(BUFFER_BYTES as usize))
@@ -32,9 +34,11 @@ pub(crate) fn config(address: SocketAddr, identity: Identity) -> ServerConfig {
         .receive_window((2 * BUFFER_BYTES).into())
         .send_window(BUFFER_BYTES.into())
         .max_concurrent_bidi_streams(2u8.into())
+        // QUIC then stays at 1,200 bytes, which every path carries.
+        .mtu_discovery_config(None)
         .max_idle_timeout(PATIENCE.try_into().ok());
     let builder = ServerConfig::builder().with_bind_address(address);
-    builder.with_custom_transport(identity, transport).build()
+    builder.with_custom_tls_and_transport(tls, transport).build()
 }
 
 pub(crate) async fn serve(endpoint: &Endpoint<Server>, connection_slots: &Arc<ConnectionSlots>) {

@@ -2,12 +2,13 @@
 
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use reqwest::blocking::{Client, RequestBuilder, Response};
-use reqwest::{Certificate, Method, StatusCode};
+use reqwest::blocking::{Client, ClientBuilder, RequestBuilder, Response};
+use reqwest::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use surefoot_game::SessionId;
@@ -38,6 +39,9 @@ pub enum AdminError {
     /// No server answered.
     #[error("cannot reach the cluster")]
     Unreachable(#[from] reqwest::Error),
+    /// The file of certificates to trust is unusable.
+    #[error("{0:#}")]
+    BadAuthorities(anyhow::Error),
     /// A server said no, with this HTTP status and reason.
     #[error("{1} ({0})")]
     Refused(StatusCode, String),
@@ -73,19 +77,18 @@ impl AdminClient {
         AdminClient::connect(servers.iter().map(ToString::to_string), token, None)
     }
 
-    /// A client for servers given as `host:port`. With `ca_pem`, it speaks HTTPS and trusts that
-    /// certificate. Panics if there are no servers.
+    /// A client for servers given as `host:port`. With `ca`, it speaks HTTPS and trusts the
+    /// certificates in that PEM file. Panics if there are no servers.
     pub fn connect(
         servers: impl IntoIterator<Item = String>,
         token: &Secret,
-        ca_pem: Option<&[u8]>,
+        ca: Option<&Path>,
     ) -> Result<AdminClient, AdminError> {
-        let mut builder = Client::builder().no_proxy().connect_timeout(QUICK).timeout(PATIENT);
-        if let Some(pem) = ca_pem {
-            builder = builder.add_root_certificate(Certificate::from_pem(pem)?);
-        }
-        let scheme = if ca_pem.is_some() { "https" } else { "http" };
-        let urls: Vec<_> = servers.into_iter().map(|at| format!("{scheme}://{at}")).collect();
+        let builder = crate::http::client(ca).map_err(AdminError::BadAuthorities)?;
+        let builder = ClientBuilder::from(builder).timeout(PATIENT);
+        let scheme = if ca.is_some() { "https" } else { "http" };
+        let urls: Vec<_> =
+            servers.into_iter().map(|at| format!("{scheme}://{}", at.trim())).collect();
         assert!(!urls.is_empty(), "a client needs a server");
         let (token, preferred) = (token.clone(), Arc::default());
         Ok(AdminClient {

@@ -88,7 +88,7 @@ impl Secrets {
 
     fn read(file: &Path) -> Result<Secrets> {
         let name = file.display();
-        let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+        let text = surefoot_service::file::read_text(file)?;
         // The parser's own message would quote the line.
         toml::from_str(&text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();

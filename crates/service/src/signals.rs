@@ -4,13 +4,17 @@
 //! handle them even to die.
 
 use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use nix::sys::signal::{SigSet, Signal};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::{emulate_default_handler, exit};
 use tokio::sync::watch;
+
+const HANDLED: [Signal; 3] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGTERM];
 
 static IS_HANDLING: AtomicBool = AtomicBool::new(false);
 static IS_SERVICE: AtomicBool = AtomicBool::new(false);
@@ -23,18 +27,24 @@ pub fn handle() -> io::Result<()> {
     if IS_HANDLING.swap(true, SeqCst) {
         return Ok(());
     }
-    let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+    let mut signals = Signals::new(HANDLED.map(|it| it as i32))?;
+    SigSet::from_iter(HANDLED).thread_unblock()?;
     let run = move || signals.forever().for_each(act_on);
     std::thread::Builder::new().name("signals".into()).spawn(run).map(drop)
 }
 
-/// Says that this program runs until it is told to stop, so that being told is a success.
+/// Replaces the process with `command`. Signals wait until the new program has called [`handle`].
+pub fn exec(command: &mut Command) -> io::Error {
+    SigSet::from_iter(HANDLED).thread_block().map_or_else(Into::into, |()| command.exec())
+}
+
+/// Says that this program has nothing to do before it ends, so that a stop at any moment exits with 0.
 pub fn exit_cleanly() {
     IS_SERVICE.store(true, SeqCst);
 }
 
 fn act_on(signal: i32) {
-    if signal == SIGHUP {
+    if signal == Signal::SIGHUP as i32 {
         crate::reload::reread_now();
     } else if REQUESTS.receiver_count() > 0 {
         REQUESTS.send_modify(|count| *count += 1);

@@ -207,9 +207,8 @@ impl Rig {
     /// A client of that server alone.
     pub fn admin(&self, server: usize) -> AdminClient {
         let Config { admin, tls, .. } = &self.configs[server];
-        let ca = tls.as_ref().map(|tls| fs::read(&tls.ca).unwrap());
-        AdminClient::connect([admin.bind.to_string()], &self.secrets.admin[0], ca.as_deref())
-            .unwrap()
+        let ca = tls.as_ref().map(|tls| &*tls.ca);
+        AdminClient::connect([admin.bind.to_string()], &self.secrets.admin[0], ca).unwrap()
     }
 
     /// Runs a command against whichever server answers.

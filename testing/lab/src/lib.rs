@@ -25,6 +25,7 @@ use anyhow::Result;
 use clap::Parser;
 use surefoot_game::Playtest;
 use surefoot_server::config::read_world;
+use surefoot_service::signals;
 
 use cli::Command;
 use rig::Sandbox;
@@ -38,7 +39,7 @@ pub use mimalloc::MiMalloc as Allocator;
 
 /// Runs the command line. The exit code is 0 for passed, 1 for failed, 2 for could not run.
 pub fn main<G: Playtest>() -> ExitCode {
-    match run::<G>(Command::parse()) {
+    match signals::handle().map_err(Into::into).and_then(|()| run::<G>(Command::parse())) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::from(1),
         Err(error) => {

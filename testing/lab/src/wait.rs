@@ -1,20 +1,23 @@
 //! Waiting that Ctrl-C can end.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use surefoot_service::signals::Stop;
 
-static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+static INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
 /// From now on, a first request to end is noted for [`interrupted`], and a second is obeyed.
 pub fn catch_signals() -> Result<()> {
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
-        signal_hook::flag::register_conditional_shutdown(signal, 2, INTERRUPTED.clone())?;
-        signal_hook::flag::register(signal, INTERRUPTED.clone())?;
-    }
+    let (mut stop, runtime) =
+        (Stop::in_good_order(), tokio::runtime::Builder::new_current_thread().build()?);
+    std::thread::Builder::new().name("stop".into()).spawn(move || {
+        runtime.block_on(stop.next());
+        INTERRUPTED.store(true, Ordering::Relaxed);
+        runtime.block_on(stop.next());
+        std::process::exit(2)
+    })?;
     Ok(())
 }
 

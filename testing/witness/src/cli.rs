@@ -72,6 +72,7 @@ struct Check {
 
 /// The whole of `surefoot-witness`, for one game.
 pub fn main<G: Playtest>() -> ExitCode {
+    surefoot_service::signals::handle().expect("a new process can handle signals");
     let outcome = match Cli::parse() {
         Cli::Campaign(campaign) => campaign.run::<G>(),
         Cli::Record(recording) => recording.run::<G>().map(|()| true),

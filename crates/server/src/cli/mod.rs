@@ -15,15 +15,15 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Parser};
-use rustix::process::{Signal, set_parent_process_death_signal};
 use surefoot_game::SessionId;
 use surefoot_node::map::ServerId;
+use surefoot_service::signals;
 
 use self::remote::Remote;
 use crate::api::{IssuedToken, Release, TokenRequest};
 use crate::parser;
 use crate::serve::PlayersLeftBehind;
-use crate::serve::process::Seccomp;
+use crate::serve::process::{Parent, Seccomp};
 use crate::{Config, Secrets, Served, build, relay, serve, view};
 
 /// Runs the authoritative movement of every player in one world, and keeps it through crashes.
@@ -181,9 +181,8 @@ struct Serve {
     set: Vec<String>,
     #[command(flatten)]
     seccomp: Seccomp,
-    /// Stop in good order when the thread that started this process ends
-    #[arg(long)]
-    stop_with_parent: bool,
+    #[command(flatten)]
+    parent: Parent,
 }
 
 /// `status` reached the cluster, and found shards stalled or for long without service.
@@ -198,7 +197,7 @@ impl Unserved {
 
 /// The whole of a game's server program: `fn main() -> ExitCode { surefoot_server::main::<G>() }`.
 pub fn main<G: Served>() -> ExitCode {
-    match run::<G>(Command::parse()) {
+    match signals::handle().map_err(Into::into).and_then(|()| run::<G>(Command::parse())) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -268,9 +267,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
 
 impl Serve {
     fn run<G: Served>(self) -> Result<()> {
-        if self.stop_with_parent {
-            set_parent_process_death_signal(Some(Signal::TERM))?;
-        }
+        self.parent.watch()?;
         self.seccomp.check()?;
         let short_forms = [
             self.id.map(|id| format!("id={id}")),

@@ -1,17 +1,16 @@
 //! `surefoot store`: the store of offline players for a cluster on one machine.
 
 use std::net::{SocketAddr, TcpListener};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use rustix::process::{Signal, set_parent_process_death_signal};
+use surefoot_service::{Reloaded, signals};
 use surefoot_store::embedded::Server;
 
 use crate::Secrets;
 use crate::config::Log;
-use crate::serve::REREAD_SECRETS_EVERY;
-use crate::serve::process::start_logging;
+use crate::serve::process::{self, start_logging};
 
 #[derive(Args)]
 pub struct Store {
@@ -27,38 +26,24 @@ pub struct Store {
     /// What to log. `debug` names each connection that is refused
     #[arg(long, default_value = "info", value_name = "FILTER")]
     log_filter: String,
-    /// Stop when the thread that started this process ends
-    #[arg(long)]
-    stop_with_parent: bool,
+    #[command(flatten)]
+    parent: process::Parent,
 }
 
 impl Store {
     pub fn run(self) -> Result<()> {
-        if self.stop_with_parent {
-            // Whatever it has confirmed is on its disk, so it has nothing to do before it ends.
-            set_parent_process_death_signal(Some(Signal::TERM))?;
-        }
+        // Whatever it has confirmed is on its disk, so it has nothing to do before it ends.
+        signals::exit_cleanly();
+        self.parent.watch()?;
         let _logging = start_logging(&Log { filter: self.log_filter, json: false })?;
         let secrets = Secrets::load_any(self.secrets.as_deref())?;
         let server = Server::open(&self.data, &secrets.peers)?;
         let listener =
             TcpListener::bind(self.bind).with_context(|| format!("cannot bind {}", self.bind))?;
         tracing::info!(address = %self.bind, "serving one copy, which is not for production");
-        let follower = server.clone();
-        std::thread::spawn(move || follow_secrets(&follower, self.secrets.as_deref()));
+        let (load, follower) = (move || Secrets::load_any(self.secrets.as_deref()), server.clone());
+        let apply = move |fresh: &Secrets| follower.set_secrets(&fresh.peers);
+        let _secrets = Reloaded::applying("secrets", secrets, load, apply)?;
         server.serve(listener)
-    }
-}
-
-/// A file that does not read leaves the old secrets in force.
-fn follow_secrets(server: &Server, file: Option<&Path>) {
-    let mut failing = false;
-    loop {
-        std::thread::sleep(REREAD_SECRETS_EVERY);
-        let outcome = Secrets::load_any(file).and_then(|it| server.set_secrets(&it.peers));
-        if let (Err(error), false) = (&outcome, failing) {
-            tracing::error!("keeping the old secrets: {error:#}");
-        }
-        failing = outcome.is_err();
     }
 }

@@ -13,30 +13,25 @@ mod quarantine;
 mod store_loss;
 pub mod view_feed;
 
-use std::future::ready;
-use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use axum::Json;
 use axum::body::{Body, Bytes};
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::header::AUTHORIZATION;
+use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
-use axum::middleware::{Next, from_fn_with_state, map_response};
+use axum::middleware::{Next, from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Extension, Json};
-use axum_server::accept::NoDelayAcceptor;
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use futures::stream;
-use rustix::process::{Resource, getrlimit};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use surefoot_http::{Limits, Listener};
+use surefoot_service::file::decode_text;
+use surefoot_service::tls::{self, Authorities, Identity};
 use tokio::time::timeout;
-use tower::{Layer, service_fn};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
@@ -45,7 +40,6 @@ use utoipa_axum::routes;
 pub use self::feed::point;
 pub use self::metrics::Scrape;
 use self::problem::{Answer, Refusal};
-use crate::config::Tls;
 use crate::hub::Hub;
 use crate::{Config, api, route};
 
@@ -113,7 +107,8 @@ pub fn openapi() -> String {
 }
 
 pub fn bearer(headers: &HeaderMap) -> Option<&str> {
-    headers.get(AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 fn is_admitted(hub: &Hub, headers: &HeaderMap) -> bool {
@@ -132,6 +127,20 @@ async fn authorize(State(hub): Shared, request: Request, next: Next) -> Answer<R
         return Err(Refusal::new(StatusCode::UNAUTHORIZED, "the admin token is missing or wrong"));
     }
     Ok(next.run(request).await)
+}
+
+/// Takes a JSON body as editors and shells save it, with or without a byte order mark.
+pub async fn decode_json(request: Request) -> Answer<Request> {
+    let kind = request.headers().get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
+    if !kind.is_some_and(|kind| kind.to_ascii_lowercase().contains("json")) {
+        return Ok(request);
+    }
+    let (head, body) = request.into_parts();
+    let bytes = Bytes::from_request(Request::from_parts(head.clone(), body), &()).await;
+    let bytes = bytes.map_err(|why| Refusal::new(why.status(), why.body_text()))?;
+    let text =
+        decode_text(&bytes).map_err(|why| Refusal::bad_request(format!("the body: {why}")))?;
+    Ok(Request::from_parts(head, text.into_owned().into()))
 }
 
 async fn forwarded_requests(State(hub): Shared, headers: HeaderMap, body: Bytes) -> Answer<Body> {
@@ -161,74 +170,34 @@ async fn leaders(State(hub): Shared) -> Json<route::Leaders> {
 }
 
 /// The API's port, bound early so that a mistake shows before the server joins the cluster.
-pub struct Listener {
-    socket: TcpListener,
-    tls: Option<RustlsConfig>,
+pub fn bind(config: &Config) -> Result<Listener> {
+    let identity = config.tls.as_ref().map(|it| Identity::follow(&it.cert, &it.key));
+    let identity = identity.transpose().context("bad tls.cert or tls.key")?;
+    Listener::bind(config.admin.bind, identity.map(|it| tls::server(it)))
 }
 
-impl Listener {
-    pub fn bind(config: &Config) -> Result<Listener> {
-        let address = config.admin.bind;
-        let socket =
-            TcpListener::bind(address).with_context(|| format!("cannot bind {address}"))?;
-        socket.set_nonblocking(true)?;
-        let tls = config.tls.as_ref().map(server_tls).transpose();
-        Ok(Listener { socket, tls: tls.context("bad tls.cert or tls.key")? })
-    }
-
-    pub async fn serve(self, hub: Arc<Hub>) -> Result<()> {
-        let guarded = guarded_routes().route_layer(from_fn_with_state(hub.clone(), authorize));
-        let for_views = axum::Router::new()
-            .route(view_feed::FRAME_PATH, get(view_feed::frame))
-            .route(view_feed::GAME_PATH, get(view_feed::game))
-            .route_layer(from_fn_with_state(hub.clone(), authorize_view));
-        let app = axum::Router::from(open_routes().merge(guarded))
-            .merge(for_views)
-            .merge(dashboard::page())
-            .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-            .layer(map_response(problem::as_json))
-            .with_state(hub);
-        // Each connection holds a clone, so that they can be counted.
-        let open = Arc::new(());
-        let app = service_fn(move |_: SocketAddr| {
-            let has_room = Arc::strong_count(&open) as u64 <= most_connections();
-            let service = has_room.then(|| Extension(open.clone()).layer(app.clone()));
-            ready(service.ok_or("too many connections"))
-        });
-        let server = axum_server::from_tcp(self.socket)?;
-        let ended = match self.tls.map(RustlsAcceptor::new) {
-            Some(tls) => server.acceptor(tls.acceptor(NoDelayAcceptor)).serve(app).await,
-            None => server.acceptor(NoDelayAcceptor).serve(app).await,
-        };
-        ended.context("the HTTP API failed")
-    }
+pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
+    let guarded = guarded_routes()
+        .route_layer(map_request(decode_json))
+        .route_layer(from_fn_with_state(hub.clone(), authorize));
+    let for_views = axum::Router::new()
+        .route(view_feed::FRAME_PATH, get(view_feed::frame))
+        .route(view_feed::GAME_PATH, get(view_feed::game))
+        .route_layer(from_fn_with_state(hub.clone(), authorize_view));
+    let app = axum::Router::from(open_routes().merge(guarded))
+        .merge(for_views)
+        .merge(dashboard::page())
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(map_response(problem::as_json))
+        .with_state(hub);
+    listener.serve(app, Limits::default()).await.context("the HTTP API failed")
 }
 
-/// Anyone can connect and say nothing. If that used up the process's file descriptors, every disk
-/// would fail at its next segment.
-fn most_connections() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2
-}
-
-fn server_tls(tls: &Tls) -> Result<RustlsConfig> {
-    let chain = CertificateDer::pem_slice_iter(&read(&tls.cert)?).collect::<Result<_, _>>()?;
-    let key = PrivateKeyDer::from_pem_slice(&read(&tls.key)?)?;
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with cc alone")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let builder = rustls::ServerConfig::builder_with_provider(provider);
-    let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
-    Ok(RustlsConfig::from_config(Arc::new(builder.with_single_cert(chain, key)?)))
-}
-
-/// For calls to the other servers.
-pub fn client(config: &Config) -> Result<reqwest::Client> {
-    let mut builder = reqwest::Client::builder().no_proxy().tls_built_in_root_certs(false);
-    if let Some(tls) = &config.tls {
-        builder = builder.add_root_certificate(reqwest::Certificate::from_pem(&read(&tls.ca)?)?);
-    }
-    builder.connect_timeout(Duration::from_secs(1)).build().context("bad tls.ca")
-}
-
-fn read(file: &Path) -> Result<Vec<u8>> {
-    std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))
+/// How every client of the API connects. With `ca`, it trusts that file's authorities and no others.
+pub fn client(ca: Option<&Path>) -> Result<reqwest::ClientBuilder> {
+    let builder = reqwest::Client::builder().no_proxy().connect_timeout(Duration::from_secs(1));
+    // A client gives an idle connection up first, so that no request meets one that is closing.
+    let builder = builder.pool_idle_timeout(Limits::default().keep_alive / 2);
+    let Some(ca) = ca else { return Ok(builder) };
+    Ok(builder.use_preconfigured_tls(tls::client(Authorities::follow(ca)?, None)))
 }

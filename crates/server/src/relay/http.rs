@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use tokio::net::TcpListener;
+use surefoot_http::{Limits, Listener};
 
 use super::pass::{Board, Report};
 use crate::http::Scrape;
@@ -24,13 +24,11 @@ type Browsers = Option<Arc<surefoot_gateway::Counters>>;
 type Trouble = (StatusCode, &'static str);
 
 pub async fn serve(address: SocketAddr, boards: Boards, browsers: Browsers) -> Result<()> {
-    let listener = TcpListener::bind(address).await;
-    let listener = listener.with_context(|| format!("cannot bind TCP {address}"))?;
     let routes = Router::new()
         .route("/healthz", get(healthz))
         .route("/readyz", get(readyz))
         .route("/metrics", get(move |boards| metrics(boards, browsers)));
-    Ok(axum::serve(listener, routes.with_state(boards)).await?)
+    Listener::bind(address, None)?.serve(routes.with_state(boards), Limits::default()).await
 }
 
 fn reports(boards: &Boards) -> Result<Vec<Report>, Trouble> {

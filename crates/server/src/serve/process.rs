@@ -2,17 +2,19 @@
 
 use std::cell::{Cell, OnceCell};
 use std::io::{self, IsTerminal};
-use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use surefoot_net::thread::{allowed_cores, pin_to_cores, trap_exits, unpin};
 use surefoot_node::guard::Guard;
+use surefoot_service::signals;
 use tokio::runtime::{Builder, Runtime};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
 use super::devices::OPENING_THREAD;
 use crate::config::Log;
@@ -57,10 +59,43 @@ impl Seccomp {
     }
 }
 
+/// For a command that runs until it is stopped.
+#[derive(clap::Args)]
+pub struct Parent {
+    /// Stop, as on SIGTERM, when the thread that started this process ends
+    #[arg(long)]
+    stop_with_parent: bool,
+}
+
+impl Parent {
+    pub fn watch(&self) -> io::Result<()> {
+        if self.stop_with_parent {
+            set_parent_process_death_signal(Some(Signal::TERM))?;
+        }
+        Ok(())
+    }
+}
+
+/// `tracing` takes a bare word that is no level for a module's name, and then logs nothing else.
+/// Without any bare level it does the same, so `warn` is the level unless one is given.
+fn read_filter(text: &str) -> Result<EnvFilter> {
+    let directives = Vec::from_iter(text.split(',').map(str::trim).filter(|it| !it.is_empty()));
+    for word in directives.iter().filter(|it| !it.contains(['=', '[', ']'])) {
+        ensure!(
+            word.parse::<LevelFilter>().is_ok()
+                || word.starts_with("surefoot")
+                || word.contains("::"),
+            "`{word}` is not a level: use off, error, warn, info, debug or trace, or MODULE=LEVEL"
+        );
+    }
+    let directives = directives.iter().map(|it| it.replace(" =", "=").replace("= ", "="));
+    Ok(EnvFilter::try_new(directives.fold("warn".to_owned(), |all, it| all + "," + &it))?)
+}
+
 /// Lines are written by a thread of their own, and dropped if it falls far behind, so that a full
 /// pipe or a stalled disk never holds up a worker. Dropping the guard flushes them.
 pub fn start_logging(log: &Log) -> Result<WorkerGuard> {
-    let filter = EnvFilter::try_new(&log.filter).context("bad log.filter")?;
+    let filter = read_filter(&log.filter).context("bad log.filter")?;
     let queue = NonBlockingBuilder::default().buffered_lines_limit(8_192).thread_name("log");
     let (writer, guard) = queue.finish(io::stderr());
     let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
@@ -108,7 +143,7 @@ pub fn start_afresh(variables: &[(&str, String)]) {
     std::thread::sleep(LAST_WORDS);
     let run = |program| {
         let mut command = std::process::Command::new(program);
-        command.args(std::env::args_os().skip(1)).envs(variables.iter().cloned()).exec()
+        signals::exec(command.args(std::env::args_os().skip(1)).envs(variables.iter().cloned()))
     };
     // The new run would inherit this thread's cores, which leave out those of the workers.
     let error = unpin().and_then(|()| std::env::current_exe()).map_or_else(|error| error, run);

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use surefoot_game::Time;
+use surefoot_service::Reloaded;
 use surefoot_view::{Counters, Snapshot, ViewServer};
 
 use super::bars::Bars;
@@ -13,7 +14,7 @@ use crate::Secrets;
 
 pub struct Board {
     pub me: ViewServer,
-    pub secrets: RwLock<Secrets>,
+    pub secrets: Reloaded<Secrets>,
     /// The latest. Readers clone the pointer, and let go of the lock.
     pub snapshot: Mutex<Arc<Snapshot>>,
     pub report: Mutex<Report>,
@@ -32,10 +33,10 @@ pub struct Report {
 }
 
 impl Board {
-    pub fn new(me: ViewServer, secrets: Secrets) -> Board {
+    pub fn new(me: ViewServer, secrets: Reloaded<Secrets>) -> Board {
         Board {
             me,
-            secrets: secrets.into(),
+            secrets,
             snapshot: Mutex::default(),
             report: Mutex::default(),
             bars: Bars::inherited().into(),

@@ -8,8 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use reqwest::{Certificate, Client, RequestBuilder, StatusCode};
+use reqwest::{Client, RequestBuilder, StatusCode};
 use surefoot_game::Time;
+use surefoot_service::Failures;
 use surefoot_view::{Frame, ViewServer, World};
 use tokio::sync::mpsc::{Sender, channel};
 use tokio::task::{JoinHandle, block_in_place};
@@ -37,26 +38,24 @@ pub struct Feed {
 
 impl Feed {
     pub fn new(board: Arc<Board>, seeds: Vec<String>, ca: Option<&Path>) -> Result<Feed> {
-        let mut builder = Client::builder().no_proxy().timeout(PATIENCE);
-        if let Some(file) = ca {
-            let pem = std::fs::read(file).context("cannot read --ca")?;
-            builder = builder.add_root_certificate(Certificate::from_pem(&pem)?);
-        }
+        let builder = crate::http::client(ca).context("bad --ca")?.timeout(PATIENCE);
         let scheme = if ca.is_some() { "https" } else { "http" };
         Ok(Feed { board, seeds, http: builder.build()?, scheme })
     }
 
     /// Waits for any server to answer. Fails if one refuses the secret.
     pub async fn served_game(&self) -> Result<ServedGame> {
-        for (attempt, seed) in self.seeds.iter().cycle().enumerate() {
+        let mut failures = Failures::default();
+        for seed in self.seeds.iter().cycle() {
             let asked = async { self.get(seed, GAME_PATH).send().await?.error_for_status() };
             match async { asked.await?.json().await }.await {
                 Ok(game) => return Ok(game),
                 Err(error) => {
                     let is_refused = error.status() == Some(StatusCode::UNAUTHORIZED);
                     ensure!(!is_refused, "{seed} does not have this `views` secret");
-                    if attempt < self.seeds.len() {
-                        tracing::warn!(seed, "waiting for the cluster: {error}");
+                    let error = anyhow::Error::from(error);
+                    if failures.is_new(&error) {
+                        tracing::warn!(seed, "waiting for the cluster: {error:#}");
                     }
                 }
             }
@@ -95,14 +94,15 @@ impl Feed {
     }
 
     async fn keep_asking(self, server: SocketAddr, frames: Sender<(Time, Frame)>) {
-        let (server, mut failing) = (server.to_string(), false);
+        let (server, mut failures) = (server.to_string(), Failures::default());
         while !frames.is_closed() {
-            let answer = self.ask(&server).await;
-            let was_failing = std::mem::replace(&mut failing, answer.is_err());
-            match answer {
-                Ok(frame) => drop(frames.send(frame).await),
+            match self.ask(&server).await {
+                Ok(frame) => {
+                    failures.clear();
+                    frames.send(frame).await.ok();
+                }
                 Err(error) => {
-                    if !was_failing {
+                    if failures.is_new(&error) {
                         tracing::warn!(server, "no frames: {error:#}");
                     }
                     sleep(RETRY_AFTER).await;
@@ -116,13 +116,14 @@ impl Feed {
         let (ViewServer { players, admin }, asked_at) = (self.board.me, self.board.now());
         let barred = self.board.bars.lock().players();
         let request = self.get(server, FRAME_PATH).query(&Asker { players, admin, barred });
-        let bytes = request.send().await?.error_for_status()?.bytes().await?;
+        let answer = async { request.send().await?.error_for_status()?.bytes().await };
+        let bytes = answer.await.map_err(reqwest::Error::without_url)?;
         self.board.feed_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok((asked_at, Frame::read(&bytes).context("the frame cannot be read")?))
     }
 
     fn get(&self, server: &str, path: &str) -> RequestBuilder {
-        let secret = self.board.secrets.read().views[0].reveal();
-        self.http.get(format!("{}://{server}{path}", self.scheme)).bearer_auth(secret)
+        let secret = self.board.secrets.get().views[0].reveal();
+        self.http.get(format!("{}://{}{path}", self.scheme, server.trim())).bearer_auth(secret)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::middleware::map_response;
@@ -13,8 +13,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use surefoot_game::Presence;
+use surefoot_http::{Limits, Listener};
 use surefoot_wire::view::Range;
-use tokio::net::TcpListener;
 
 use super::board::Board;
 use crate::http::problem::{self, Answer, Refusal};
@@ -46,9 +46,7 @@ struct Nearby {
 }
 
 pub async fn serve(board: Arc<Board>, range: Range) -> Result<()> {
-    let address = board.me.admin;
-    let listener = TcpListener::bind(address).await;
-    let listener = listener.with_context(|| format!("cannot bind TCP {address}"))?;
+    let listener = Listener::bind(board.me.admin, None)?;
     let near = move |board, uri, headers, asked| near(range, board, uri, headers, asked);
     let routes = Router::new()
         .route("/v1/near", get(near))
@@ -56,7 +54,7 @@ pub async fn serve(board: Arc<Board>, range: Range) -> Result<()> {
         .route("/readyz", get(readyz))
         .route("/metrics", get(metrics))
         .layer(map_response(problem::as_json));
-    Ok(axum::serve(listener, routes.with_state(board)).await?)
+    listener.serve(routes.with_state(board), Limits::default()).await
 }
 
 /// The game hides nobody from a gameplay server.
@@ -67,7 +65,7 @@ async fn near(
     headers: HeaderMap,
     Query(asked): Query<Near>,
 ) -> Answer<Response> {
-    if !bearer(&headers).is_some_and(|bearer| board.secrets.read().admits_view(bearer)) {
+    if !bearer(&headers).is_some_and(|bearer| board.secrets.get().admits_view(bearer)) {
         return Err(Refusal::new(StatusCode::UNAUTHORIZED, "the view secret is missing or wrong"));
     }
     let at = point(&asked.at_mm)?;

@@ -7,5 +7,7 @@ use surefoot::lab::main as run;
 static ALLOCATOR: surefoot::lab::Allocator = surefoot::lab::Allocator;
 
 fn main() -> std::process::ExitCode {
+    // A large library can take a while to load.
+    surefoot_service::signals::handle().expect("a new process can handle signals");
     host(Hosted::ByLab, run::<Foreign<SMALL_INPUT>>, run::<Foreign<ANY_INPUT>>)
 }

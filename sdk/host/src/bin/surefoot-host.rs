@@ -4,5 +4,7 @@ use surefoot::c::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};
 use surefoot::server::main as run;
 
 fn main() -> std::process::ExitCode {
+    // A large library can take a while to load.
+    surefoot_service::signals::handle().expect("a new process can handle signals");
     host(Hosted::ByServer, run::<Foreign<SMALL_INPUT>>, run::<Foreign<ANY_INPUT>>)
 }

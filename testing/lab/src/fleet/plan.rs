@@ -1,6 +1,5 @@
 //! The plan: a list of runs, which every machine reads from its own copy of one file.
 
-use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 
@@ -13,6 +12,7 @@ use surefoot_node::settings::Replies;
 use surefoot_relay::Shape;
 use surefoot_server::Config;
 use surefoot_server::config::CoordinatorConfig;
+use surefoot_service::file::read_text;
 use toml::{Table, Value};
 
 use crate::cli::{FleetPlan, Io, Route, StoreKind};
@@ -127,7 +127,7 @@ impl Default for Keys {
 impl Plan {
     /// Reads the file and its scenarios. Every mistake that can be found before a run is found here.
     pub fn read(options: &FleetPlan) -> Result<Plan> {
-        let mut common: Table = read(&options.plan)?.parse()?;
+        let mut common: Table = read_text(&options.plan)?.parse()?;
         let Some(Value::Array(tables)) = common.remove("run") else { bail!("it has no [[run]]") };
         let overrides: Table = options.set.iter().map(|it| key_value(it)).collect::<Result<_>>()?;
         let directory = options.plan.parent().unwrap_or(Path::new(""));
@@ -160,7 +160,7 @@ impl Run {
         keys.check()?;
         let file = directory.join(&keys.scenario);
         let mut scenario: Scenario =
-            read(&file)?.parse().with_context(|| file.display().to_string())?;
+            read_text(&file)?.parse().with_context(|| file.display().to_string())?;
         scenario.seed = keys.seed.unwrap_or(scenario.seed);
         ensure!(scenario.measure_from() < scenario.duration(), "its scenario times nothing");
         scenario.faults.iter().try_for_each(|fault| check_fault(fault, keys.store))?;
@@ -252,10 +252,6 @@ fn check_fault(fault: &Fault, store: StoreKind) -> Result<()> {
         "fault `{id}`: a fleet's targets are busiest, random, all, store and same:ID"
     );
     Ok(())
-}
-
-fn read(file: &Path) -> Result<String> {
-    fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
 /// A value that is not TOML is taken as a string, so that a shell needs no quotes.

@@ -1,22 +1,22 @@
 //! `up` as the studio's backend: it serves the game's page, and uses the admin token on the
 //! page's behalf. It takes any player's word for who they are, so it listens only on loopback.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::Path as FilePath;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use axum::extract::{Path, Request, State};
 use axum::http::header::{CACHE_CONTROL, HOST, ORIGIN, X_FRAME_OPTIONS};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
-use axum::middleware::{Next, from_fn, map_response};
+use axum::middleware::{Next, from_fn, map_request, map_response};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use axum_server::accept::NoDelayAcceptor;
 use serde_json::{Value, json};
 use surefoot_game::SessionId;
+use surefoot_http::{Limits, Listener};
 use surefoot_node::map::ServerId;
 use surefoot_node::status::Condition;
 use surefoot_wire::Token;
@@ -24,8 +24,8 @@ use tokio::time::{Instant, sleep};
 use tower_http::services::ServeDir;
 
 use crate::api::{ClusterStatus, CommandRequest, Commanded, Location, TokenRequest};
-use crate::http::dashboard;
 use crate::http::problem::{self, Answer, Refusal};
+use crate::http::{dashboard, decode_json};
 use crate::serve::process;
 use crate::{AdminClient, AdminError};
 
@@ -52,6 +52,7 @@ impl Backend {
             .route("/play/{session}/command", post(command))
             .route("/play/{session}/kill-owner", post(kill_owner))
             .route(dashboard::FIGURES_PATH, get(figures))
+            .layer(map_request(decode_json))
             .layer(map_response(problem::as_json))
             .merge(dashboard::page());
         let app = match page {
@@ -62,14 +63,8 @@ impl Backend {
             None => api.route("/", get(Redirect::temporary("/dashboard"))),
         };
         let app = app.layer(from_fn(keep_other_sites_out)).with_state(Arc::new(self));
-        let socket =
-            TcpListener::bind(address).with_context(|| format!("cannot bind {address}"))?;
-        socket.set_nonblocking(true)?;
+        let serve = Listener::bind(address, None)?.serve(app, Limits::default());
         let runtime = process::runtime()?;
-        let serve = async {
-            let server = axum_server::from_tcp(socket)?.acceptor(NoDelayAcceptor);
-            server.serve(app.into_make_service()).await
-        };
         std::thread::spawn(move || runtime.block_on(serve));
         Ok(())
     }

@@ -8,14 +8,13 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use surefoot_node::map::ServerId;
+use surefoot_service::signals::Stop;
 
 use self::backend::Backend;
 use self::children::{Bots, Relay, Server, Store, View};
@@ -62,10 +61,7 @@ pub struct Up {
 
 impl Up {
     pub fn run(self, build: &str) -> Result<()> {
-        let interrupted = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
-            signal_hook::flag::register(signal, interrupted.clone())?;
-        }
+        let stop = Stop::in_good_order();
         let dir = std::path::absolute(&self.dir)?;
         let _lock = self.prepare(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
         let mut configs = self.configs(&dir)?;
@@ -95,7 +91,7 @@ impl Up {
         let mut relay = Relay::start(&dir, endpoint, gateway, &configs, &secrets)?;
         let mut view = View::start(&dir, view, &listed, self.world.as_deref(), &secrets)?;
         let mut screen = Screen::new(&self.dir, site, self.page.is_some())?;
-        while !interrupted.load(Relaxed) {
+        while !stop.is_requested() {
             servers.iter_mut().try_for_each(Server::supervise)?;
             relay.supervise()?;
             view.supervise()?;
@@ -104,13 +100,14 @@ impl Up {
                 if status.is_served() {
                     bots.supervise()?;
                 }
-                screen.show(&status, &servers)?;
+                // Its terminal may have closed, and the cluster runs on.
+                screen.show(&status, &servers).ok();
             }
             if let Ok(id) = doomed.recv_timeout(Duration::from_millis(250)) {
                 servers.iter_mut().filter(|it| it.id == id).try_for_each(Server::kill)?;
             }
         }
-        say("\nStopping.")?;
+        say("\nStopping.").ok();
         drop((bots, relay, view));
         servers.iter_mut().for_each(Server::ask_to_stop);
         let stopped = Vec::from_iter(servers.iter_mut().map(Server::wait));
