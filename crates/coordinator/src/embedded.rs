@@ -199,11 +199,10 @@ fn generations(dir: &Path) -> Result<Vec<u64>> {
 
 /// Makes a generation appear whole, unless another process has, with the same contents.
 fn create(dir: &Path, generation: u64, entries: Vec<Entry>) -> Result<()> {
-    let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+    let mut draft = surefoot_service::file::Draft::of(&path(dir, generation))?;
     draft.write_all(&encode(&Line::Snapshot(entries))?)?;
-    draft.as_file().sync_all()?;
-    match draft.persist_noclobber(path(dir, generation)) {
-        Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => Err(failed.error.into()),
+    match draft.create() {
+        Err(failed) if failed.kind() != ErrorKind::AlreadyExists => Err(failed.into()),
         _ => Ok(()),
     }
 }

@@ -1,6 +1,6 @@
 //! One logged-in connection to one etcd member, and the calls that we make on it.
 
-use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -8,12 +8,15 @@ use anyhow::{Context, Result, anyhow};
 use futures::stream::{self, StreamExt};
 use hyper_util::rt::TokioIo;
 use prost::Message;
+use surefoot_service::tls::{self, Authorities, Identity};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Streaming};
 use tonic_prost::ProstCodec;
 
@@ -31,7 +34,8 @@ pub const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct Dialer {
     pub url: String,
-    config: Config,
+    prefix: String,
+    tls: Option<TlsConnector>,
     login: Option<AuthenticateRequest>,
 }
 
@@ -55,7 +59,8 @@ impl Dialer {
             (Some(_), None) => return Err(anyhow!("coordinator.user needs the etcd_password")),
             (None, _) => None,
         };
-        let dialer = Dialer { url: url.into(), config: config.clone(), login };
+        let tls = tls_connector(config).context("bad TLS files for etcd")?;
+        let dialer = Dialer { url: url.into(), prefix: config.prefix.clone(), tls, login };
         dialer.endpoint().map(|_| dialer)
     }
 
@@ -64,44 +69,53 @@ impl Dialer {
         Dialer { url: url.into(), ..self.clone() }
     }
 
-    /// Reads the TLS files each time, since they may have been renewed.
     fn endpoint(&self) -> Result<Endpoint> {
-        let read = |file: &Path| {
-            std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))
-        };
-        let Dialer { url, config, .. } = self;
-        let endpoint =
-            Endpoint::from_shared(url.clone()).with_context(|| format!("`{url}` is not a URL"))?;
-        let Some(ca) = &config.ca else { return Ok(endpoint) };
-        let mut tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(read(ca)?));
-        if let (Some(cert), Some(key)) = (&config.cert, &config.key) {
-            tls = tls.identity(Identity::from_pem(read(cert)?, read(key)?));
-        }
-        endpoint.tls_config(tls).context("bad TLS files for etcd")
+        Endpoint::from_shared(self.url.clone())
+            .with_context(|| format!("`{}` is not a URL", self.url))
     }
 
     pub async fn connect(&self) -> Result<Connection> {
         let endpoint = self.endpoint()?;
-        let (uri, usual_port) = (endpoint.uri(), if self.config.ca.is_some() { 443 } else { 80 });
+        let (uri, usual_port) = (endpoint.uri(), if self.tls.is_some() { 443 } else { 80 });
         let host = uri.host().unwrap_or_default();
         let dial = TcpStream::connect(format!("{host}:{}", uri.port_u16().unwrap_or(usual_port)));
         let stream = timeout(CONNECT_WITHIN, dial).await.context("it did not answer")??;
         stream.set_nodelay(true)?;
-        // Left to itself, tonic would dial again, and send a write to an etcd that has been restored.
-        let mut stream = Some(TokioIo::new(stream));
-        let only_once = tower::service_fn(move |_| {
-            std::future::ready(stream.take().ok_or(io::Error::from(io::ErrorKind::NotConnected)))
+        let channel = timeout(ANSWER_WITHIN, async {
+            let Some(tls) = &self.tls else { return channel_over(&endpoint, stream).await };
+            let name = host.trim_matches(['[', ']']).to_owned().try_into()?;
+            channel_over(&endpoint, tls.connect(name, stream).await?).await
         });
-        let channel = timeout(ANSWER_WITHIN, endpoint.connect_with_connector(only_once));
         let grpc = Grpc::new(channel.await.context("it did not answer")??);
         let grpc = grpc.max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let mut connection = Connection { grpc, token: None, prefix: self.config.prefix.clone() };
+        let mut connection = Connection { grpc, token: None, prefix: self.prefix.clone() };
         if let Some(login) = self.login.clone() {
             let granted: AuthenticateResponse = connection.call(AUTHENTICATE, login).await?;
             connection.token = Some(granted.token.parse()?);
         }
         Ok(connection)
     }
+}
+
+fn tls_connector(config: &Config) -> Result<Option<TlsConnector>> {
+    let Some(ca) = &config.ca else { return Ok(None) };
+    let pair = config.cert.as_ref().zip(config.key.as_ref());
+    let identity = pair.map(|(cert, key)| Identity::follow(cert, key)).transpose()?;
+    let mut settings = tls::client(Authorities::follow(ca)?, identity);
+    settings.alpn_protocols = vec![b"h2".into()];
+    Ok(Some(Arc::new(settings).into()))
+}
+
+/// Left to itself, tonic would dial again, and send a write to an etcd that has been restored.
+async fn channel_over<S>(endpoint: &Endpoint, stream: S) -> Result<Channel>
+where
+    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+{
+    let mut stream = Some(TokioIo::new(stream));
+    let only_once = tower::service_fn(move |_| {
+        std::future::ready(stream.take().ok_or(io::Error::from(io::ErrorKind::NotConnected)))
+    });
+    Ok(endpoint.connect_with_connector(only_once).await?)
 }
 
 impl Connection {
