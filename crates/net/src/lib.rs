@@ -27,6 +27,7 @@ mod endpoint;
 pub mod heap;
 mod inbox;
 mod socket;
+mod sources;
 #[allow(unsafe_code, reason = "system calls and shared rings that no safe wrapper offers")]
 mod sys;
 pub mod thread;

@@ -4,8 +4,10 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
-use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
+use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 
+use crate::sources::Sources;
 use crate::sys::{self, Receiver, Sender};
 use crate::{Counters, DEFAULT_DATAGRAM_BYTES, Endpoint, Inbox, MAX_DATAGRAM_BYTES};
 
@@ -19,9 +21,9 @@ pub struct SocketOptions {
     /// Fill in [`Datagram::to`](crate::Datagram::to). Bound to `0.0.0.0` with this set, one socket
     /// receives on, and can [`send_from`](Endpoint::send_from), every address in `127.0.0.0/8`.
     pub report_destination: bool,
-    /// Refuse, rather than fragment, an IPv4 datagram that is too large for the interface. The
-    /// kernel then has no need to draw an ID for each packet, which saves about 5% of its time.
-    /// Right for a players' port, whose datagrams fit any link.
+    /// Refuse, rather than fragment, a datagram that is too large for the interface. The kernel
+    /// then has no need to draw an ID for each IPv4 packet, which saves about 5% of its time.
+    /// Right for a players' port, whose datagrams fit an MTU of 1,280.
     pub dont_fragment: bool,
     /// AF_XDP only: frames of 2 KiB for receiving, divided among the endpoint's queues. At 3,000
     /// sessions the default lasts 13 ms. More slow every packet a little: the rings go through them
@@ -46,22 +48,23 @@ pub struct UdpEndpoint {
     socket: UdpSocket,
     local_addr: SocketAddr,
     max_datagram_bytes: usize,
+    /// Only for a wildcard socket that [serves](UdpEndpoint::serve_at).
+    sources: Option<Sources>,
     receiver: Receiver,
     sender: Sender,
     counters: Counters,
 }
 
 impl UdpEndpoint {
-    /// Binds a socket. Port 0 picks a free one.
+    /// Binds a socket. Port 0 picks a free one, and `[::]` takes IPv4 too.
     pub fn bind(address: SocketAddr, options: SocketOptions) -> io::Result<Self> {
         if options.max_datagram_bytes > MAX_DATAGRAM_BYTES {
             let message = format!("a datagram can be at most {MAX_DATAGRAM_BYTES} bytes");
             return Err(io::Error::new(ErrorKind::InvalidInput, message));
         }
-        let socket = UdpSocket::bind(address).map_err(|error| {
+        let socket = open(address).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot bind UDP {address}: {error}"))
         })?;
-        socket.set_nonblocking(true)?;
         let size = options.buffer_bytes;
         sockopt::set_socket_recv_buffer_size_force(&socket, size)
             .or_else(|_| sockopt::set_socket_recv_buffer_size(&socket, size))?;
@@ -73,15 +76,29 @@ impl UdpEndpoint {
         if options.dont_fragment {
             // PROBE rather than DO, so that a forged ICMP message cannot shrink what we may send.
             sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE)?;
+            if address.is_ipv6() {
+                sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::PROBE)?;
+            }
         }
         Ok(Self {
             local_addr: socket.local_addr()?,
             socket,
             max_datagram_bytes: options.max_datagram_bytes,
+            sources: None,
             receiver: Receiver::new(),
             sender: Sender::new(options.max_datagram_bytes),
             counters: Counters::default(),
         })
+    }
+
+    /// Makes a wildcard socket answer each peer from the address that the peer asked, and speak
+    /// first from one of those that are `advertised`. A socket with one address is left as it is.
+    pub fn serve_at(&mut self, advertised: &[SocketAddr]) -> io::Result<()> {
+        if self.local_addr.ip().is_unspecified() {
+            sys::report_destination(self.socket.as_fd(), self.local_addr.is_ipv6())?;
+            self.sources = Some(Sources::new(advertised.iter().map(SocketAddr::ip)));
+        }
+        Ok(())
     }
 
     /// The receive queue that the kernel granted, to warn of a low `net.core.rmem_max`.
@@ -99,6 +116,10 @@ impl UdpEndpoint {
                 return 0;
             }
         };
+        if let Some(sources) = &mut self.sources {
+            let asked = envelopes.iter().flatten().filter_map(|it| Some((it.from, it.to?)));
+            asked.for_each(|(peer, asked)| sources.note(peer, asked));
+        }
         let mut count = 0;
         for &envelope in envelopes {
             match envelope {
@@ -126,6 +147,18 @@ impl UdpEndpoint {
     }
 }
 
+fn open(address: SocketAddr) -> io::Result<UdpSocket> {
+    let family = if address.is_ipv6() { AddressFamily::INET6 } else { AddressFamily::INET };
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let socket = rustix::net::socket_with(family, SocketType::DGRAM, flags, None)?;
+    if address.is_ipv6() {
+        // The default depends on `net.ipv6.bindv6only`.
+        sockopt::set_ipv6_v6only(&socket, false)?;
+    }
+    rustix::net::bind(&socket, &address)?;
+    Ok(socket.into())
+}
+
 impl Endpoint for UdpEndpoint {
     fn local_addr(&self) -> SocketAddr {
         self.local_addr
@@ -137,7 +170,7 @@ impl Endpoint for UdpEndpoint {
     }
 
     fn send(&mut self, to: SocketAddr, bytes: &[u8]) {
-        self.queue(None, to, bytes);
+        self.queue(self.sources.as_ref().and_then(|it| it.towards(to)), to, bytes);
     }
 
     fn send_from(&mut self, from: IpAddr, to: SocketAddr, bytes: &[u8]) {

@@ -104,6 +104,31 @@ fn an_ipv6_socket_serves_both_families() {
 }
 
 #[test]
+fn a_wildcard_socket_answers_from_the_address_that_was_asked_and_else_from_the_advertised_one() {
+    let has_ipv6 = std::net::UdpSocket::bind("[::1]:0").is_ok();
+    for wildcard in ["0.0.0.0:0"].into_iter().chain(has_ipv6.then_some("[::]:0")) {
+        let mut server = bind(wildcard, SocketOptions::default());
+        let port = server.local_addr().port();
+        let at = |host| SocketAddr::from(([127, 0, 0, host], port));
+        server.serve_at(&[at(9), ([192, 0, 2, 1], port).into()]).unwrap();
+        let mut clients = [plain(), plain(), plain()];
+        // The last client asks nothing, as one does whose shard has a new leader.
+        for asked in [[7, 9], [9, 8]] {
+            for (client, host) in clients.iter_mut().zip(asked) {
+                client.send(at(host), b"ping");
+                client.flush();
+            }
+            assert_eq!(drain(&mut server, Inbox::default()).len(), 2);
+            for (client, host) in clients.iter_mut().zip([asked[0], asked[1], 9]) {
+                server.send(client.local_addr(), b"pong");
+                server.flush();
+                assert_eq!(drain(client, Inbox::default())[0].0, at(host));
+            }
+        }
+    }
+}
+
+#[test]
 fn the_largest_datagram_arrives() {
     let options = SocketOptions { max_datagram_bytes: MAX_DATAGRAM_BYTES, ..Default::default() };
     let mut endpoint = bind("127.0.0.1:0", options);

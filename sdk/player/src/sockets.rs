@@ -17,7 +17,7 @@ pub struct Sockets {
 
 impl Sockets {
     /// Sends what `poll` writes, to where it says, until it gives `None`. This fails only if the
-    /// system refuses a socket. A datagram that cannot leave is as good as lost.
+    /// system refuses sockets of both versions. A datagram that cannot leave is as good as lost.
     pub fn send(
         &mut self,
         mut poll: impl FnMut(&mut Vec<u8>) -> Option<SocketAddr>,
@@ -25,11 +25,13 @@ impl Sockets {
         loop {
             self.outgoing.clear();
             let Some(to) = poll(&mut self.outgoing) else { return Ok(()) };
-            let socket = match &mut self.by_version[usize::from(to.is_ipv6())] {
-                Some(socket) => socket,
-                closed => closed.insert(open(to)?),
-            };
-            let _ = socket.send_to(&self.outgoing, to);
+            let version = usize::from(to.is_ipv6());
+            match self.open(version) {
+                Ok(()) => self.by_version[version]
+                    .iter()
+                    .for_each(|it| _ = it.send_to(&self.outgoing, to)),
+                Err(refusal) => self.open(1 - version).map_err(|_| refusal)?,
+            }
         }
     }
 
@@ -48,14 +50,14 @@ impl Sockets {
             }
         }
     }
-}
 
-fn open(towards: SocketAddr) -> io::Result<UdpSocket> {
-    let any: IpAddr = match towards {
-        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    let socket = UdpSocket::bind((any, 0))?;
-    socket.set_nonblocking(true)?;
-    Ok(socket)
+    fn open(&mut self, version: usize) -> io::Result<()> {
+        if self.by_version[version].is_none() {
+            let any: [IpAddr; 2] = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()];
+            let socket = UdpSocket::bind((any[version], 0))?;
+            socket.set_nonblocking(true)?;
+            self.by_version[version] = Some(socket);
+        }
+        Ok(())
+    }
 }

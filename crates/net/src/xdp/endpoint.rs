@@ -66,6 +66,11 @@ impl XdpEndpoint {
         })
     }
 
+    /// See [`UdpEndpoint::serve_at`]. This is for the kernel socket: the lanes always answer so.
+    pub fn serve_at(&mut self, advertised: &[SocketAddr]) -> std::io::Result<()> {
+        self.kernel.serve_at(advertised)
+    }
+
     fn receive_lane(&mut self, lane: usize, inbox: &mut Inbox) -> usize {
         let Self { lanes, hops, counters, report_destination, .. } = self;
         let before = counters.received;
