@@ -1,11 +1,12 @@
 //! What the status says of a shard, held against what one more crash would do to it.
 
+use surefoot_node::map::Peer;
 use surefoot_node::settings::Settings;
 use surefoot_node::status::{Exposure, ShardHealth};
 
 use crate::cluster::{Cluster, SERVERS, ports};
 use crate::disks::fail_disk;
-use crate::lasting_faults::members;
+use crate::lasting_faults::{SECOND, longest_pause, members};
 
 #[track_caller]
 fn assert_all_say(cluster: &Cluster, health: ShardHealth, exposure: Option<Exposure>) {
@@ -105,4 +106,38 @@ fn an_only_follower_protects_nothing_if_it_or_its_leader_hears_no_third_server()
         run_seconds(&mut cluster, 1);
         assert_all_say(&cluster, ShardHealth::Protected, None);
     }
+}
+
+/// Six servers in three zones, and which of them are in the leader's.
+fn three_zones() -> (Cluster<6>, [bool; 6]) {
+    let mut cluster = Cluster::<6>::in_zones(3, Settings::default());
+    cluster.run(200);
+    let leader = cluster.leader();
+    (cluster, std::array::from_fn(|server| server % 3 == leader % 3))
+}
+
+/// The zone has etcd's leader too, so only its own proposals land until etcd has elected another.
+#[test]
+fn a_leader_that_can_send_but_not_hear_keeps_a_follower_in_another_zone() {
+    let (mut cluster, is_deaf) = three_zones();
+    let is_inside = |address| (0..6).any(|it| is_deaf[it] && ports(it).players.ip() == address);
+    let deafen = |cluster: &mut Cluster<6>| {
+        cluster.to_peers.retain(|it| is_inside(it.from.ip()) || !is_inside(it.to.ip()));
+    };
+    (cluster.lacks_coordinator, cluster.proposes_in_vain) = (is_deaf, is_deaf.map(|it| !it));
+    longest_pause(&mut cluster, 70, deafen);
+    let replicas = Vec::from_iter(cluster.placement.1.active.iter().flat_map(|it| it.members()));
+    let is_outside = |it: &Peer| !is_deaf[usize::from(it.worker.server.0)];
+    assert!(replicas.iter().any(is_outside), "all are in one zone");
+
+    cluster.proposes_in_vain = is_deaf;
+    (0..6).filter(|it| is_deaf[*it]).for_each(|it| cluster.servers[it].worker = None);
+    assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < 2 * SECOND);
+}
+
+#[test]
+fn a_leader_that_hears_the_coordinator_goes_on_within_its_zone_when_the_others_die() {
+    let (mut cluster, survives) = three_zones();
+    (0..6).filter(|it| !survives[*it]).for_each(|it| cluster.servers[it].worker = None);
+    assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < SECOND);
 }
