@@ -7,7 +7,13 @@ mod builds;
 mod carrying;
 mod commands;
 mod crowd;
+#[path = "../../../crates/store/tests/stores/database.rs"]
+#[allow(dead_code, reason = "the store's own tests use the rest")]
+mod database;
 mod eras;
+#[path = "../../../crates/coordinator/tests/kv/etcd_cluster.rs"]
+#[allow(dead_code, reason = "the coordinator's own tests use the rest")]
+mod etcd_cluster;
 mod going_back;
 mod known_issues;
 mod lifecycle;
@@ -21,6 +27,7 @@ mod rig;
 mod routing;
 mod stopping;
 mod store;
+mod stored_data;
 mod successors;
 mod views;
 
@@ -31,5 +38,12 @@ fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// What `database.rs` takes from the store's tests.
+mod subject {
+    pub fn wait_for(what: &str, mut look: impl FnMut() -> Option<()>) {
+        crate::wait_until(what, || look().is_some());
     }
 }

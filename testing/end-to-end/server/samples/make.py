@@ -1,0 +1,166 @@
+#!/usr/bin/env python3
+"""Has a build of Surefoot write the stored data that `stored_data.rs` opens.
+
+Usage, as root: make.py FOLDER_WITH_SUREFOOT_AND_SUREFOOT_LAB NAME
+It writes NAME-embedded.tar.gz and NAME-etcd-postgres.tar.gz beside itself.
+"""
+
+import base64
+import json
+import shutil
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+import tomllib
+import urllib.request
+from contextlib import ExitStack
+from pathlib import Path
+from subprocess import DEVNULL
+from typing import Any
+
+HOST = "127.0.118.100"
+SERVERS = range(3)
+SHARDS = 4
+EARLY, LATE = list(range(100, 112)), list(range(106, 118))
+DELETED, KICKED, ONLY_COMMANDED = 100, 200, 201
+POSTGRES = max(Path("/usr/lib/postgresql").glob("*/bin"))
+AS_POSTGRES = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"]
+SCENARIO = """name = "visit"
+duration_s = 4
+measure_from_s = 1
+[[population]]
+name = "players"
+share = 1.0
+join_s = [0, 0.2]
+ids = "sequential"
+id_start = {}
+"""
+
+
+class World:
+    """Three servers of one build, and the commands that they have confirmed."""
+
+    def __init__(self, programs: Path, folder: Path, cleanup: ExitStack) -> None:
+        self.surefoot, self.lab = str(programs / "surefoot"), str(programs / "surefoot-lab")
+        self.folder, self.cleanup = folder, cleanup
+        self.servers: list[subprocess.Popen[bytes]] = []
+        self.commands: list[dict[str, Any]] = []
+        self.run(self.surefoot, "secrets", "secrets.toml")
+        self.bearer = tomllib.loads((folder / "secrets.toml").read_text())["admin"][0]
+        self.access = ["--cluster=127.0.118.1:27600", "--secrets=secrets.toml"]
+
+    def run(self, *command: str) -> str:
+        return subprocess.check_output(command, cwd=self.folder, text=True)
+
+    def start(self, *command: str) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen(command, cwd=self.folder, stdout=DEVNULL, stderr=DEVNULL)
+        self.cleanup.callback(process.wait)
+        self.cleanup.callback(process.terminate)
+        return process
+
+    def serve(self, *settings: str) -> None:
+        time.sleep(3)
+        for server in SERVERS:
+            ports = {"players": 27000, "peers": 27300, "admin": 27600}
+            binds = [f"{name}.bind=127.0.118.{server + 1}:{port}" for name, port in ports.items()]
+            flags = [f"--set={it}" for it in [*binds, f"cluster.shards={SHARDS}", *settings]]
+            flags += [f"--id={server}", f"--data=data-{server}", "--secrets=secrets.toml"]
+            self.servers.append(self.start(self.surefoot, "serve", "--workers=2", *flags))
+        time.sleep(6)
+
+    def call(self, method: str, path: str, body: object = None) -> Any:
+        headers = {"Authorization": f"Bearer {self.bearer}", "Content-Type": "application/json"}
+        data = None if body is None else json.dumps(body).encode()
+        url = f"http://127.0.118.1:27600/v1/{path}"
+        with urllib.request.urlopen(urllib.request.Request(url, data, headers, method=method)) as it:
+            return json.loads(it.read() or "null")
+
+    def teleport(self, sessions: list[int], key: str) -> None:
+        for session in sessions:
+            body = {"key": key, "command": {"teleport": {"x": session, "y": 300, "z": 0}}}
+            receipt = self.call("POST", f"players/{session}/commands", body)
+            self.commands.append({"session": str(session), "key": key, "receipt": receipt})
+
+    def visit(self, sessions: list[int]) -> subprocess.Popen[bytes]:
+        """The lab's verdict is of no use here: it did not send the commands that its players see."""
+        (self.folder / "visit.toml").write_text(SCENARIO.format(sessions[0]))
+        flags = [f"--sessions={len(sessions)}", "--rigour=safety", "--quiet", *self.access]
+        return self.start(self.lab, "load", "visit.toml", *flags)
+
+    def read(self, sessions: list[int]) -> dict[str, Any]:
+        return {it["session"]: it for it in self.call("POST", "read", {"sessions": sessions})}
+
+    def live(self) -> dict[str, Any]:
+        """Goes through a restore, visits, commands, a deletion and a kick. Returns the players."""
+        self.run(self.surefoot, "backup", "backup.jsonl", *self.access)
+        self.run(self.surefoot, "restore", "backup.jsonl", *self.access)
+        self.teleport(EARLY, "applied")
+        self.visit(EARLY).wait()
+        time.sleep(3)
+        self.teleport([*EARLY[1:4], ONLY_COMMANDED], "pending")
+        self.call("DELETE", f"players/{DELETED}?key=ticket")
+        self.call("POST", f"players/{KICKED}/kick")
+        time.sleep(3)
+        return self.read([*EARLY, ONLY_COMMANDED])
+
+    def stop(self, players: dict[str, Any]) -> None:
+        for server in self.servers:
+            server.terminate()
+        for server in self.servers:
+            server.wait()
+        expected = {"players": list(players.values()), "commands": self.commands}
+        (self.folder / "expected.json").write_text(json.dumps(expected))
+
+
+def embedded(world: World) -> list[str]:
+    """The store is killed during the last visits, so those are only on the sealed disks."""
+    flags = [f"--bind={HOST}:27800", "--data=store", "--secrets=secrets.toml"]
+    store = world.start(world.surefoot, "store", *flags)
+    world.serve("coordinator.dir=coordinator", f"store.url=surefoot://{HOST}:27800", "node.saved=disk")
+    players = world.live()
+    world.run(world.surefoot, "backup", "backup.jsonl", *world.access)
+    lab = world.visit(LATE)
+    time.sleep(2.5)
+    store.kill()
+    world.teleport(LATE, "only on the disks")
+    lab.wait()
+    time.sleep(8)
+    world.stop(players | world.read(LATE))
+    return ["coordinator", "store", "backup.jsonl"]
+
+
+def etcd_postgres(world: World) -> list[str]:
+    etcd = f"http://{HOST}:23790"
+    flags = [f"--listen-client-urls={etcd}", f"--advertise-client-urls={etcd}"]
+    world.start("etcd", "--data-dir=etcd", f"--listen-peer-urls=http://{HOST}:23792", *flags)
+    shutil.chown(world.folder, "postgres")
+    world.run(*AS_POSTGRES, str(POSTGRES / "initdb"), "--auth=trust", "--username=surefoot", "pg")
+    world.start(*AS_POSTGRES, str(POSTGRES / "postgres"), "-D", "pg", "-h", HOST, "-k", "")
+    url = f"postgres://surefoot@{HOST}/postgres?sslmode=disable"
+    world.serve(f'coordinator.etcd=["{etcd}"]', f"store.url={url}")
+    world.stop(world.live())
+    world.run(str(POSTGRES / "pg_dump"), "--no-owner", "--file=store.sql", url)
+    found = world.run("etcdctl", f"--endpoints={etcd}", "get", "--prefix", "", "--write-out=json")
+    keys = [
+        {name: base64.b64decode(it[name]).decode() for name in ("key", "value")}
+        | {"version": it["version"]}
+        for it in json.loads(found)["kvs"]
+    ]
+    (world.folder / "etcd.json").write_text(json.dumps(keys, indent=1))
+    return ["etcd.json", "store.sql"]
+
+
+def main() -> None:
+    programs, name = Path(sys.argv[1]).resolve(), sys.argv[2]
+    for kind, make in [("embedded", embedded), ("etcd-postgres", etcd_postgres)]:
+        with tempfile.TemporaryDirectory() as folder, ExitStack() as cleanup:
+            parts = make(World(programs, Path(folder), cleanup))
+            with tarfile.open(Path(__file__).with_name(f"{name}-{kind}.tar.gz"), "w:gz") as sample:
+                for part in [*parts, *(f"data-{it}" for it in SERVERS), "expected.json"]:
+                    sample.add(Path(folder) / part, part)
+
+
+if __name__ == "__main__":
+    main()

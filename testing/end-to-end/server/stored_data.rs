@@ -1,0 +1,174 @@
+//! What earlier builds stored opens whole: their disks, stores, coordinators and backups.
+//!
+//! `samples/make.py` has a build write such samples. Add a pair whenever a format changes.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde::Deserialize;
+use surefoot_client::Status;
+use surefoot_coordinator::{Kv, Write};
+use surefoot_game::SessionId;
+use surefoot_server::api::{self, CommandOutcome, Commands, ConfirmedCommand, hash_key};
+
+use crate::api::teleport;
+use crate::database::{Database, PASSWORD};
+use crate::etcd_cluster::EtcdCluster;
+use crate::player::Player;
+use crate::rig::{Rig, run};
+
+const SAMPLES: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../testing/end-to-end/server/samples");
+const DELETED: SessionId = SessionId(100);
+const KICKED: SessionId = SessionId(200);
+
+/// What the earlier build's API said last.
+#[derive(Deserialize)]
+struct Expected {
+    players: Vec<api::Player>,
+    commands: Vec<ConfirmedCommand>,
+}
+
+#[derive(Deserialize)]
+struct EtcdKey {
+    key: String,
+    value: String,
+    version: u32,
+}
+
+/// A cluster that is not started, with the sample's files in place of its own.
+fn unpacked(sample: &str) -> Rig {
+    let mut rig = Rig::new(3);
+    rig.kill_store();
+    _ = fs::remove_dir_all(rig.file("store"));
+    let archive = Path::new(SAMPLES).join(format!("{sample}.tar.gz"));
+    let mut tar = Command::new("tar");
+    run(tar.args(["--no-same-owner", "-xzf"]).arg(archive).arg("-C").arg(rig.file(""))).unwrap();
+    let build = rig.cli(&["build"]).unwrap();
+    for config in &mut rig.configs {
+        (config.cluster.shards, config.admit_build) = (4, Some(build.trim().into()));
+    }
+    rig
+}
+
+/// The keys of the applied commands, and the pending commands.
+fn commands_of(player: &api::Player) -> (Vec<[u8; 16]>, Vec<api::PendingCommand>) {
+    let Commands { applied, pending, .. } = player.commands.clone().unwrap_or_default();
+    (applied.iter().map(|it| it.key_hash).collect(), pending)
+}
+
+fn assert_has(rig: &Rig, players: &[api::Player]) {
+    assert!(players.len() >= 12, "the sample has {} players", players.len());
+    for stored in players {
+        let found = rig.admin(0).player(stored.session).unwrap().expect("the player is there");
+        assert!(found.state == stored.state, "player {} has another state", stored.session);
+        assert!(found.tick >= stored.tick && !found.quarantined);
+        assert_eq!(commands_of(&found), commands_of(stored));
+    }
+    assert_eq!(rig.admin(0).players(&[DELETED, KICKED]).unwrap(), []);
+}
+
+/// No operator is asked, nobody is told of a loss, and the new build's own data opens afterwards.
+fn assert_opens_whole(rig: &mut Rig) {
+    let Expected { players, commands } =
+        serde_json::from_slice(&fs::read(rig.file("expected.json")).unwrap()).unwrap();
+    for _ in ["as the earlier build left it", "as this build left it"] {
+        rig.start_all();
+        assert_has(rig, &players);
+        let outcomes = rig.admin(1).command_outcomes(&commands).unwrap();
+        for (command, outcome) in commands.iter().zip(outcomes) {
+            let key = hash_key(&command.key).to_le_bytes();
+            let own = players.iter().filter(|it| it.session == command.session);
+            let is_pending = own.flat_map(|it| commands_of(it).1).any(|it| it.key_hash == key);
+            let right = if is_pending { CommandOutcome::Pending } else { CommandOutcome::Applied };
+            assert_eq!(outcome, right, "{command:?}");
+        }
+        rig.stop_all();
+    }
+    rig.start_all();
+    rig.admin(2).send_command(DELETED, &teleport("applied", 0.0)).unwrap();
+    assert_eq!(rig.admin(2).player(DELETED).unwrap(), None);
+    for stored in &players {
+        let seen = Player::playing(&rig.admin(2), stored.session).seen();
+        assert!(seen.status == Status::Playing && seen.tick > stored.tick);
+        // One of them has never played, and nothing says that its account is new.
+        let has_played = !commands_of(stored).0.is_empty();
+        assert!(!(has_played && seen.told_of_loss), "player {} is told of a loss", stored.session);
+    }
+}
+
+/// Twelve players' last visits are only on the disks.
+fn disks_and_embedded_stores_open(build: &str) {
+    let mut rig = unpacked(&format!("{build}-embedded"));
+    rig.start_store();
+    assert_opens_whole(&mut rig);
+}
+
+fn etcd_and_postgres_open(build: &str) {
+    let mut rig = unpacked(&format!("{build}-etcd-postgres"));
+    let (etcd, database) = (EtcdCluster::start(1), Database::start());
+    let keys: Vec<EtcdKey> =
+        serde_json::from_slice(&fs::read(rig.file("etcd.json")).unwrap()).unwrap();
+    let kv = Kv::connect(&etcd.config(0), None).unwrap();
+    for EtcdKey { key, value, version } in keys {
+        // A key's version counts its writes, and the disks remember it.
+        for expected in 0..version {
+            let key = key.strip_prefix("surefoot/").unwrap().into();
+            kv.settle(&Write { key, expected, value: value.clone() }).unwrap();
+        }
+    }
+    drop(kv);
+    let mut psql = database.connected("psql");
+    psql.args(["-Xq", "-v", "ON_ERROR_STOP=1", "-d", "surefoot", "-c", "set role surefoot", "-f-"]);
+    run(psql.stdin(fs::File::open(rig.file("store.sql")).unwrap())).unwrap();
+
+    for config in &mut rig.configs {
+        (config.coordinator, config.store) = (etcd.config(0), database.config(&[&database]));
+    }
+    rig.secrets.store_password = Some(PASSWORD.into());
+    rig.write_secrets();
+    assert_opens_whole(&mut rig);
+}
+
+fn backup_restores(build: &str) {
+    let sample = unpacked(&format!("{build}-embedded"));
+    let backup = fs::read_to_string(sample.file("backup.jsonl")).unwrap();
+    drop(sample);
+    let rig = Rig::started(2);
+    fs::write(rig.file("backup.jsonl"), &backup).unwrap();
+    rig.cli(&["restore", "backup.jsonl"]).unwrap();
+    let players =
+        backup.lines().filter_map(|it| it.strip_prefix(r#"{"player":"#)?.strip_suffix('}'));
+    assert_has(&rig, &Vec::from_iter(players.map(|it| serde_json::from_str(it).unwrap())));
+}
+
+#[test]
+fn the_disks_and_embedded_stores_of_9de5545_open() {
+    disks_and_embedded_stores_open("9de5545");
+}
+
+#[test]
+fn the_disks_and_embedded_stores_of_f130a716_open() {
+    disks_and_embedded_stores_open("f130a716");
+}
+
+#[test]
+fn the_etcd_and_postgres_of_9de5545_open() {
+    etcd_and_postgres_open("9de5545");
+}
+
+#[test]
+fn the_etcd_and_postgres_of_f130a716_open() {
+    etcd_and_postgres_open("f130a716");
+}
+
+#[test]
+fn a_backup_of_9de5545_restores() {
+    backup_restores("9de5545");
+}
+
+#[test]
+fn a_backup_of_f130a716_restores() {
+    backup_restores("f130a716");
+}
