@@ -27,6 +27,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Identity](identity.md) | Refusing other rules, layouts and worlds; never deleting what cannot be read |
 | [The cipher](cipher.md) | AEGIS-128L against AES-GCM and ChaCha20 |
 | [Deltas](deltas.md) | Deltas that need no old states |
+| [Packets of 1,200 bytes](parts.md) | Why a large State is sealed, cut in two and sealed again, and how views and C games came to fit |
 | [Skyreach](skyreach.md) | A step worth measuring |
 
 | Speed | |
@@ -102,6 +103,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twenty-third check](replaced-tests-twenty-third-check.md) | Two changes to the judge of the promises, of which one excused too much, and the tests that changed with the attacks on salvaged rows and recorded writes |
 | [A twenty-fourth check](replaced-tests-twenty-fourth-check.md) | The narrowed judge of O1, the model of commands, the test of a salvaged player's later row, and the generator's coordinator |
 | [A twenty-fifth check](replaced-tests-twenty-fifth-check.md) | The simulator's referee of flapping, which excused too much, the test of floating point in C, the tests of older clients' logins, and the check of the promises |
+| [Protocol 6](replaced-tests-protocol-6.md) | The tests of older clients, and those that the limit of 1,200 bytes changed |
 | [Tests of the API](replaced-tests-api.md) | Those that changed with tombstones in backups, kicks and `only-visit` |
 
 | For studios | |

@@ -14,7 +14,7 @@ Such a client sends its Inputs only to the leader, so only a handover helped it.
 ## Fix
 
 The follower poses as the leader. It cannot do so in a Notice, since the client takes only a route with a higher version, and would then ignore the true ones. But it takes any route from a Welcome.
-So the leader [tells it to log in](../docs/protocol.md#without-taking-part), with a Reset by way of the follower. The follower carries that login unasked, and the Welcome names it first, under the true version. From there on it is carried like any other, and the leader is the only judge.
+So the leader tells it to log in (until [protocol 6](parts.md), which deleted this), with a Reset by way of the follower. The follower carries that login unasked, and the Welcome names it first, under the true version. From there on it is carried like any other, and the leader is the only judge.
 
 S8 holds as before. The cookie proves the address, a Welcome has at most five endpoints and is smaller than a Join, and a Probe of 96 bytes earns 9 more. Anyone could already forge a Reset.
 

@@ -156,7 +156,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`no-replica-in-reach`](bug-no-replica-in-reach.md) | Mended |
 | [`unnamed-server`](bug-unnamed-server.md) | Open |
 | [`uncarried-minority`](bug-uncarried-minority.md) | Mended |
-| [`older-client-waits`](bug-older-client-waits.md) | Partly mended |
+| [`older-client-waits`](bug-older-client-waits.md) | Gone with the clients that had it |
+| [`small-mtu`](bug-small-mtu.md) | Mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |
 | [`two-lossy-servers`](bug-two-lossy-servers.md) | Mended |
