@@ -16,8 +16,6 @@ use crate::hub::Hub;
 
 /// Where servers take [`ForwardedRequest`]s from each other. It is not part of the public API.
 pub const FORWARDED_REQUESTS_PATH: &str = "/internal/v1/forwarded_requests";
-/// The header with which a server says that it takes [`PROGRESS`]. Older builds do not.
-pub const TAKES_PROGRESS: &str = "surefoot-takes-progress";
 /// Precedes the responses once for each second in which some of them were made. No list that has
 /// any begins with it.
 pub const PROGRESS: u8 = 0;
@@ -199,7 +197,6 @@ impl Hub {
         }
         let call = self
             .call(reqwest::Method::POST, server, FORWARDED_REQUESTS_PATH)?
-            .header(TAKES_PROGRESS, "1")
             .body(postcard::to_stdvec(&forwarded_requests).ok()?);
         // An answer that is longer than this holds more than requests to ask again.
         let busy = vec![Response::Failed(Failure::Busy); forwarded_requests.len()];

@@ -143,13 +143,12 @@ pub async fn decode_json(request: Request) -> Answer<Request> {
     Ok(Request::from_parts(head, text.into_owned().into()))
 }
 
-async fn forwarded_requests(State(hub): Shared, headers: HeaderMap, body: Bytes) -> Answer<Body> {
+async fn forwarded_requests(State(hub): Shared, body: Bytes) -> Answer<Body> {
     let forwarded_requests = postcard::from_bytes(&body).map_err(Refusal::bad_request)?;
-    let takes_progress = headers.contains_key(route::TAKES_PROGRESS);
     let has_news = Arc::new(AtomicBool::new(false));
     let news = has_news.clone();
     let run = Box::pin(async move {
-        let note = || news.store(takes_progress, Relaxed);
+        let note = || news.store(true, Relaxed);
         postcard::to_stdvec(&hub.run_forwarded_requests(forwarded_requests, note).await)
     });
     let pieces = stream::unfold(Some((run, has_news)), async |running| {
