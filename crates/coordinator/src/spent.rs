@@ -12,7 +12,7 @@ use crate::Entry;
 pub(crate) fn is_spent(key: &str, get: impl Fn(&str) -> Option<Entry>) -> bool {
     match key.split_once('/') {
         // Earlier releases wrote these.
-        Some(("floor" | "floors", _)) => true,
+        Some(("floor" | "floors" | "writes" | "written", _)) => true,
         Some(("barrier" | "bookmark" | "moved" | "objection" | "question", owner)) => {
             let server = owner.split_once('.').map_or(owner, |(server, _worker)| server);
             let member = get(&format!("member/{server}"));

@@ -11,8 +11,6 @@ use surefoot_coordinator::Coordinator;
 use surefoot_net::thread::BootInstant;
 use surefoot_node::map::{Cluster, Member, ServerId};
 use surefoot_node::status::{ServerStatus, Status};
-use surefoot_node::store::Serial;
-use surefoot_wire::ShardId;
 use tokio::sync::Mutex;
 
 use crate::failovers::Failovers;
@@ -77,12 +75,6 @@ impl Hub {
     /// Every worker's figures, unless one is stuck or has stopped.
     pub async fn reports(&self) -> Option<Vec<Report>> {
         join_all(self.workers.iter().map(Handle::report)).await.into_iter().collect()
-    }
-
-    /// The last write to the player store of each shard that is led by a worker that answers.
-    pub async fn last_writes(&self) -> Vec<(ShardId, Serial)> {
-        let reports = join_all(self.workers.iter().map(Handle::report)).await;
-        reports.into_iter().flatten().flat_map(|it| it.last_writes).collect()
     }
 
     pub fn drain(&self) {

@@ -1,16 +1,15 @@
 //! A server's handle on the store, and each worker's port to it.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
-use surefoot_game::SessionId;
 use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request};
-use surefoot_wire::ShardId;
 use tokio::runtime::{Builder, Handle};
 
 use crate::connection::{Connector, within};
 use crate::lane::{Debt, Lane, Queue, READ_LIMIT, WRITE_LIMIT};
-use crate::merge::{LaterShard, copy_shard, players_ahead};
+use crate::merge::{LaterShard, copy_shard};
 use crate::{Config, Credentials, UnsafeCommits};
 
 /// A handle on the store. Its clones share one thread, which ends with the last of them.
@@ -20,6 +19,7 @@ pub struct Client {
     runtime: Handle,
     reads: Queue,
     writes: Queue,
+    is_disowned: Arc<AtomicBool>,
 }
 
 /// One worker's requests and their answers. Only [`Port::wait`] waits for the store.
@@ -48,7 +48,7 @@ impl Client {
             move || runtime.block_on(async { _ = tokio::join!(read_lane.run(), write_lane.run()) });
         let thread = std::thread::Builder::new().name("store".into());
         thread.spawn(run).context("cannot start the store's client")?;
-        Ok(Client { connector, runtime: handle, reads, writes })
+        Ok(Client { connector, runtime: handle, reads, writes, is_disowned: Arc::default() })
     }
 
     /// Whether the store is a `surefoot store`, which is one copy.
@@ -59,6 +59,12 @@ impl Client {
     /// Uses these for every later connection.
     pub fn set_credentials(&self, credentials: Credentials) {
         *self.connector.credentials.lock() = credentials;
+    }
+
+    /// While this is set, every request is answered [`Failure::Foreign`]. It is for a clone's store,
+    /// which has our cluster's ID, and so cannot tell that by itself.
+    pub fn set_disowned(&self, is_disowned: bool) {
+        self.is_disowned.store(is_disowned, Relaxed);
     }
 
     /// A new port, for one worker.
@@ -123,21 +129,6 @@ impl Client {
         })
     }
 
-    /// The players of one shard of whom this store has a later row than `other`, another copy of it,
-    /// or the only one. It blocks until it has read the shard in both.
-    pub fn players_ahead_of(
-        &self,
-        other: &Client,
-        cluster: u64,
-        shard: ShardId,
-    ) -> Result<Vec<SessionId>, Error> {
-        let (ours, theirs) = (self.connector.clone(), other.connector.clone());
-        self.wait_for(async move {
-            let (mut ours, mut theirs) = (ours.connect().await?, theirs.connect().await?);
-            players_ahead(&mut ours, &mut theirs, cluster, shard).await
-        })
-    }
-
     /// These calls are rare, so each has a connection of its own and holds up no lane.
     fn wait_for<T: Send + 'static>(
         &self,
@@ -156,6 +147,9 @@ impl Port {
     /// Queues a request, which will get exactly one answer.
     pub fn submit(&self, request: Request) {
         let debt = Debt::new(&request, self.answers.0.clone());
+        if self.client.is_disowned.load(Relaxed) {
+            return debt.pay(Err(Failure::Foreign));
+        }
         let is_write = matches!(request.op, Op::Write(_));
         let queue = if is_write { &self.client.writes } else { &self.client.reads };
         // A full queue drops the debt, and that answers the request.

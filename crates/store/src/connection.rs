@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use surefoot_node::store::{Assignment, Description, Failure, Request};
 use tokio::time::timeout;
 
+use crate::lane::READ_LIMIT;
 use crate::postgres::UnsafeCommits;
 use crate::rules::{Outcome, Replacement};
 use crate::{Config, Credentials, embedded, postgres};
@@ -64,7 +65,9 @@ impl Connector {
             }
             Target::Postgres(hosts) => {
                 let primary = hosts.find_primary(password.as_deref()).await?;
-                Ok(Connection::Postgres(postgres::Connection::new(primary).into()))
+                Ok(Connection::Postgres(
+                    within(READ_LIMIT, postgres::Connection::open(primary)).await?.into(),
+                ))
             }
         }
     }

@@ -67,6 +67,10 @@ impl Debt {
         let Request { shard, serial, .. } = *request;
         Debt { shard, serial, outcome: Err(Failure::Unavailable), to }
     }
+
+    pub fn pay(mut self, outcome: Outcome) {
+        self.outcome = outcome;
+    }
 }
 
 impl Drop for Debt {
@@ -114,7 +118,7 @@ impl Lane {
                 // Large rows may leave some reads unanswered, and those go in the next batch.
                 requests.drain(..outcomes.len());
                 let paid = debts.drain(..outcomes.len());
-                paid.zip(outcomes).for_each(|(mut debt, it)| debt.outcome = it);
+                paid.zip(outcomes).for_each(|(debt, it)| debt.pay(it));
                 continue;
             }
             if !keeps_connection {
@@ -152,15 +156,13 @@ impl Lane {
         !requests.is_empty()
     }
 
-    /// A deposed primary lacks the writes that its successor has confirmed. That is no loss, so
-    /// [`Failure::Behind`] is believed only of a primary that has just been looked for.
     async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
-        let mut is_fresh = self.connection.as_ref().is_none_or(|it| it.0.elapsed() < FRESH_FOR);
+        let mut is_fresh = self.is_fresh();
         loop {
             let outcomes = within(READ_LIMIT, self.connected().await?.read(requests)).await?;
             let fits = (1..=requests.len()).contains(&outcomes.len());
             ensure!(fits, "the answer does not fit the question");
-            if is_fresh || !outcomes.contains(&Err(Failure::Behind)) {
+            if is_fresh || !may_be_deposed(&outcomes) {
                 return Ok(outcomes);
             }
             (self.connection, is_fresh) = (None, true);
@@ -177,12 +179,19 @@ impl Lane {
             Ok(()) = reads_failed.changed() => return Err(anyhow!("reads have failed")),
         };
         ensure!(outcomes.len() == requests.len(), "the answer does not fit the question");
+        if may_be_deposed(&outcomes) && !self.is_fresh() {
+            self.connection = None;
+        }
         if started.elapsed() > WRITE_LIMIT / 4 {
             self.write_budget = PAGE_BYTES.max(self.write_budget / 2);
         } else if requests.iter().map(written_bytes).sum::<usize>() >= self.write_budget {
             self.write_budget = BATCH_BYTES.min(self.write_budget * 2);
         }
         Ok(outcomes)
+    }
+
+    fn is_fresh(&self) -> bool {
+        self.connection.as_ref().is_none_or(|it| it.0.elapsed() < FRESH_FOR)
     }
 
     async fn connected(&mut self) -> Result<&mut Connection> {
@@ -203,6 +212,12 @@ impl Lane {
             _ => {}
         }
     }
+}
+
+/// A deposed primary is in another run than its successor, and lacks the writes that the successor
+/// has confirmed. That is no loss, so the primary is looked for again.
+fn may_be_deposed(outcomes: &[Outcome]) -> bool {
+    outcomes.iter().any(|it| matches!(it, Err(Failure::Behind | Failure::Unlisted)))
 }
 
 fn written_bytes(request: &Request) -> usize {

@@ -3,15 +3,12 @@
 //! A copy takes a shard's write only if it has all that the shard relies on. So however the servers
 //! have gone back and forth between two copies, each shard is whole in the one where its serial is
 //! higher. It is taken whole from there: a row that only the other copy has was either never relied
-//! on, or was given up by an operator, and must not come back. Only a new era that began on
-//! an old copy which nobody noticed breaks that rule, so [`players_ahead`] looks for what it left out.
-
-use std::collections::BTreeMap;
+//! on, or was given up by an operator, and must not come back.
 
 use anyhow::{Context, Result, anyhow};
-use surefoot_game::{Era, SessionId};
-use surefoot_node::store::{Description, Op, Request, Row, Serial};
-use surefoot_wire::{Epoch, ShardId};
+use surefoot_game::SessionId;
+use surefoot_node::store::{Description, ListedRun, Op, Request, Row, Run, Serial};
+use surefoot_wire::ShardId;
 
 use crate::connection::{Connection, within};
 use crate::lane::WRITE_LIMIT;
@@ -28,12 +25,16 @@ pub struct LaterShard {
     pub ours: Serial,
     /// Its serial in the other copy.
     pub theirs: Serial,
+    /// The run of the other copy.
+    pub their_run: Run,
 }
 
 /// The shards that `theirs` has a later write of than `ours`.
 pub fn later_shards(ours: &Description, theirs: &Description) -> Vec<LaterShard> {
     let serials = (0..=u16::MAX).map(ShardId).zip(ours.serials.iter().zip(&theirs.serials));
-    let all = serials.map(|(shard, (&ours, &theirs))| LaterShard { shard, ours, theirs });
+    let their_run = theirs.run;
+    let all =
+        serials.map(|(shard, (&ours, &theirs))| LaterShard { shard, ours, theirs, their_run });
     all.filter(|it| it.theirs > it.ours).collect()
 }
 
@@ -45,11 +46,14 @@ pub async fn copy_shard(
     from: &mut Connection,
     to: &mut Connection,
     cluster: u64,
-    LaterShard { shard, ours, theirs }: LaterShard,
+    LaterShard { shard, ours, theirs, their_run }: LaterShard,
 ) -> Result<bool> {
     let mut after: Option<SessionId> = None;
+    let probe =
+        Request::probe(cluster, shard, ListedRun { run: their_run, ..ListedRun::default() });
     loop {
-        let rows = read_page(from, (cluster, shard), theirs, after).await?;
+        let op = Op::Scan { after, limit: PAGE_ROWS };
+        let rows = read_page(from, Request { after: theirs, op, ..probe.clone() }).await?;
         let first = after.map_or(0, |it| it.0 + 1);
         let last = rows.last().map_or(u64::MAX, |row| row.session.0);
         let serial = if last == u64::MAX { theirs } else { ours };
@@ -62,52 +66,7 @@ pub async fn copy_shard(
     }
 }
 
-/// The players of `shard` whom `ours` has a later row of than `theirs`, or the only one.
-pub async fn players_ahead(
-    ours: &mut Connection,
-    theirs: &mut Connection,
-    cluster: u64,
-    shard: ShardId,
-) -> Result<Vec<SessionId>> {
-    let mut ahead = BTreeMap::new();
-    for_each_row(ours, (cluster, shard), |row| {
-        ahead.insert(row.session, Row { state: None, rest: Vec::new(), ..row });
-    })
-    .await?;
-    for_each_row(theirs, (cluster, shard), |row| {
-        if ahead.get(&row.session).is_some_and(|it| !it.supersedes(&row)) {
-            ahead.remove(&row.session);
-        }
-    })
-    .await?;
-    Ok(ahead.into_keys().collect())
-}
-
-async fn for_each_row(
-    copy: &mut Connection,
-    of: (u64, ShardId),
-    mut take: impl FnMut(Row),
-) -> Result<()> {
-    let mut after = None;
-    loop {
-        let rows = read_page(copy, of, Serial::default(), after).await?;
-        let Some(last) = rows.last() else { return Ok(()) };
-        after = Some(last.session);
-        rows.into_iter().for_each(&mut take);
-    }
-}
-
-/// The copy must have the write `relied_on`.
-async fn read_page(
-    copy: &mut Connection,
-    (cluster, shard): (u64, ShardId),
-    relied_on: Serial,
-    after: Option<SessionId>,
-) -> Result<Vec<Row>> {
-    // No leader's serial is later, so the reads are never taken for a deposed one's.
-    let serial = Serial { era: Era(u32::MAX), epoch: Epoch(u32::MAX), number: 0 };
-    let op = Op::Scan { after, limit: PAGE_ROWS };
-    let scan = [Request { cluster, shard, serial, after: relied_on, op }];
-    let outcome = within(WRITE_LIMIT, copy.read(&scan)).await?.pop().context("no answer")?;
-    outcome.map_err(|it| anyhow!("a copy refuses to be read: {it:?}"))
+async fn read_page(copy: &mut Connection, request: Request) -> Result<Vec<Row>> {
+    let outcome = within(WRITE_LIMIT, copy.read(&[request])).await?.pop().context("no answer")?;
+    outcome.map_err(|it| anyhow!("the other copy refuses to be read: {it:?}"))
 }

@@ -1,22 +1,21 @@
-//! When a store refuses a request. `postgres/schema.sql` says the same of writes, in SQL.
+//! When a store refuses a request. `postgres/procedures.sql` says the same of writes, in SQL.
 
 use serde::{Deserialize, Serialize};
-use surefoot_node::store::{Failure, Op, Request, Row, Serial};
+use surefoot_node::store::{Failure, Op, Request, Row, Run, RunMark, Serial};
 use surefoot_wire::ShardId;
 
 /// What came of one request.
 pub type Outcome = Result<Vec<Row>, Failure>;
 
-/// Checks a request against the ID of the store's cluster and the serial of the request's shard.
-pub fn admit(request: &Request, owner: Option<u64>, last: Option<Serial>) -> Result<(), Failure> {
+/// Checks a request against the store's cluster and run, and its shard's serial and mark.
+pub fn admit(
+    request: &Request,
+    (owner, run): (Option<u64>, Run),
+    shard: Option<(Serial, RunMark)>,
+) -> Result<(), Failure> {
     check_owner(Some(request.cluster), owner)?;
-    let (last, serial) = (last.ok_or(Failure::Empty)?, request.serial);
-    match request.op {
-        _ if last < request.after => Err(Failure::Behind),
-        _ if (last.era, last.epoch) > (serial.era, serial.epoch) => Err(Failure::Superseded),
-        Op::Write(_) if last >= serial => Err(Failure::Superseded),
-        _ => Ok(()),
-    }
+    let (last, mark) = shard.ok_or(Failure::Empty)?;
+    request.check(run, last, mark)
 }
 
 pub fn check_owner(expected: Option<u64>, owner: Option<u64>) -> Result<(), Failure> {

@@ -27,6 +27,7 @@ mod rig;
 mod routing;
 mod stopping;
 mod store;
+mod store_runs;
 mod stored_data;
 mod successors;
 mod views;

@@ -4,7 +4,6 @@ mod contract;
 mod embedded;
 mod etcd;
 mod etcd_cluster;
-mod growth;
 mod vouching;
 
 use std::time::{Duration, Instant};

@@ -57,18 +57,12 @@ impl StoreSearch {
         self.asked = missing.into_iter().take(if has_gained { MAX_FETCHES } else { 1 }).collect();
         (self.awaited, self.since) = (self.asked.len(), Some(now));
         // A store that lacks this write is an old copy, and may lack players whom we have evicted.
-        let after = replica.sessions.stored.max(cx.vitals.store.known_write(core.id));
+        let (after, salvaged_in) = (replica.sessions.stored, core.placement.salvaged_in);
+        let probe = Request::probe(cx.env.cluster.id, core.id, cx.vitals.store.listed);
         for id in &self.asked {
             self.last_request += 1;
-            let (era, epoch, number) = (Era(u32::MAX), Epoch(u32::MAX), self.last_request);
-            let (cluster, serial) = (cx.env.cluster.id, Serial { era, epoch, number });
-            out.to_store.push(Request {
-                cluster,
-                shard: core.id,
-                serial,
-                after,
-                op: Op::Fetch(*id),
-            });
+            let serial = Serial { number: self.last_request, ..probe.serial };
+            out.to_store.push(Request { serial, after, salvaged_in, op: Op::Fetch(*id), ..probe });
         }
     }
 

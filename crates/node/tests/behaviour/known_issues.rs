@@ -12,19 +12,10 @@ use crate::cluster::{Cluster, SERVERS, ports, record};
 use crate::damage::answer;
 use crate::detours::servers;
 use crate::lasting_faults::{SECOND, members};
-use crate::losses::accept_loss;
-use crate::offline::{after_a_disaster_in_an_outage, read};
 use crate::outrunning::PLAIN;
-use crate::salvage::keeps_its_later_row;
-use crate::store::{assign, begin_era, command, commands, salvage};
+use crate::store::{assign, begin_era, salvage};
+use crate::store_runs::restore_store;
 use crate::strangers::play;
-
-#[test]
-#[should_panic(expected = "just-left")]
-fn no_crashes_touch_a_player_who_has_left_while_the_store_is_away() {
-    let player = read(&mut after_a_disaster_in_an_outage(), SessionId(0));
-    assert_eq!(player.state[9], 0xff, "just-left: its visit is lost");
-}
 
 /// Every replica is lost as well, so nothing is left that names the player.
 #[test]
@@ -34,7 +25,7 @@ fn a_player_whose_only_visit_is_lost_by_the_store_and_every_replica_is_told() {
     cluster.run(100);
     let mut visitor = cluster.players.remove(0);
     visitor.client.leave();
-    cluster.store.contents = MemoryStore::founded_by(&record());
+    restore_store(&mut cluster, MemoryStore::founded_by(&record()));
     salvage(&mut cluster, Default::default());
     let era = begin_era(&mut cluster);
     assign(&mut cluster, era);
@@ -46,40 +37,6 @@ fn a_player_whose_only_visit_is_lost_by_the_store_and_every_replica_is_told() {
     cluster.run(100);
     assert_eq!(cluster.confirmed(0).unwrap().era(), era);
     assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
-}
-
-/// The second command reaches the store while the coordinator is away, and no server survives.
-#[test]
-#[should_panic(expected = "unrecorded-write")]
-fn a_lost_write_is_noticed_though_neither_a_replica_nor_the_coordinator_remembers_it() {
-    let mut cluster = Cluster::playing();
-    command(&mut cluster, 1);
-    cluster.run(250);
-    let dump = cluster.store.contents.clone();
-    let recorded = cluster.servers[cluster.leader()].worker.as_ref().unwrap().last_writes();
-    cluster.coordinator_is_down = true;
-    command(&mut cluster, 2);
-    cluster.run(250);
-    assert_eq!(commands(&mut cluster), Some(2));
-
-    (cluster.store.contents, cluster.coordinator_is_down) = (dump, false);
-    for server in 0..SERVERS {
-        cluster.servers[server].disk = Default::default();
-        cluster.start(server);
-        cluster.servers[server].worker.as_mut().unwrap().handle_last_writes(&recorded);
-    }
-    accept_loss(&mut cluster);
-    cluster.run_until(|it| !it.placement.1.loss_accepted);
-    cluster.run(100);
-    assert_ne!(commands(&mut cluster), Some(1), "unrecorded-write: the old copy is believed");
-}
-
-/// Each of two histories then has a confirmed command that the other lacks.
-#[test]
-#[should_panic(expected = "unrecorded-write")]
-fn a_player_who_goes_on_from_an_unnoticed_old_copy_loses_nothing_when_the_latest_is_put_back() {
-    let is_kept = keeps_its_later_row(|cluster| command(cluster, 3));
-    assert!(is_kept, "unrecorded-write: its row in the latest copy is replaced");
 }
 
 #[test]

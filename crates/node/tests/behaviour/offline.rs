@@ -3,9 +3,6 @@
 use surefoot_game::{Era, SessionId};
 use surefoot_node::MemoryStore;
 use surefoot_node::admin::{self, Request, Response};
-use surefoot_node::commands::Outcome;
-use surefoot_node::counters::Count;
-use surefoot_node::store::{Row, Serial};
 use surefoot_wire::ShardId;
 
 use crate::cluster::player::Player;
@@ -14,7 +11,6 @@ use crate::damage::answer;
 use crate::lasting_faults::{SECOND, members};
 use crate::losses::accept_loss;
 use crate::missed_news::renew;
-use crate::restores::outcome;
 use crate::store::{OFFLINE, assign, begin_era, command, salvage};
 
 /// The first player marks a byte that no filler touches, and leaves. Then so many passes go by.
@@ -35,7 +31,7 @@ pub fn read(cluster: &mut Cluster, session: SessionId) -> admin::Player {
 }
 
 /// The store is away from before the first player leaves until every replica has been lost.
-pub fn after_a_disaster_in_an_outage() -> Cluster {
+fn after_a_disaster_in_an_outage() -> Cluster {
     let mut cluster = Cluster::playing();
     cluster.store.is_away_for = [true; _];
     mark_and_leave(&mut cluster, 10 * SECOND);
@@ -117,9 +113,11 @@ fn a_player_who_has_left_is_online_until_the_store_takes_it() {
     }
 }
 
+/// Every copy of its visit is destroyed, which is a limit of any system.
 #[test]
 fn a_player_who_has_left_while_the_store_is_away_is_told_if_every_replica_is_lost() {
     let mut cluster = after_a_disaster_in_an_outage();
+    assert_ne!(read(&mut cluster, SessionId(0)).state[9], 0xff, "a copy of its visit was left");
     cluster.players[0] = Player::new(cluster.now, 0);
     cluster.run(100);
     assert_eq!(cluster.players[0].losses, 1);
@@ -226,48 +224,4 @@ fn a_first_visit_begins_only_once_the_store_knows_of_it() {
         cluster.run(100);
         assert_eq!(cluster.players[2].losses, 1);
     }
-}
-
-/// Returns what is left of a cluster that lost every disk, after a second command while the
-/// coordinator was away. Either the store never took that command, or it has gone back to a dump.
-fn left_of_a_disaster(is_written: bool) -> (Cluster, impl PartialEq + std::fmt::Debug) {
-    let mut cluster = Cluster::playing();
-    command(&mut cluster, 1);
-    cluster.run(250);
-    let dump = cluster.store.contents.clone();
-    let recorded: Vec<(ShardId, Serial)> =
-        cluster.servers[cluster.leader()].worker.as_ref().unwrap().last_writes();
-    let writes = cluster.count(Count::StoreWrites);
-    (cluster.coordinator_is_down, cluster.store.takes_no_writes) = (true, !is_written);
-    let second = Request::Command { session: OFFLINE, key: 2, bytes: [0; _] };
-    let Response::Commanded(receipt, lineage) = answer(&mut cluster, second) else { panic!() };
-    cluster.run(250);
-    assert_eq!(cluster.count(Count::StoreWrites) > writes, is_written);
-    if is_written {
-        cluster.store.contents = dump;
-    }
-    let rows: Vec<Row> = cluster.store.contents.rows().map(|it| it.clone()).collect();
-    let left = (cluster.store.contents.describe(), rows, cluster.placement.clone());
-
-    (cluster.coordinator_is_down, cluster.store.takes_no_writes) = (false, false);
-    for server in 0..SERVERS {
-        cluster.servers[server].disk = Default::default();
-        cluster.start(server);
-        cluster.servers[server].worker.as_mut().unwrap().handle_last_writes(&recorded);
-    }
-    accept_loss(&mut cluster);
-    cluster.run_until(|it| !it.placement.1.loss_accepted);
-    cluster.run(100);
-    assert_eq!(outcome(&mut cluster, (2, receipt, lineage)), Outcome::Lost);
-    (cluster, (left, recorded))
-}
-
-/// The two histories of `journal/bug-unrecorded-write.md`.
-#[test]
-fn a_write_that_nobody_remembers_leaves_no_trace_but_its_loss_is_told() {
-    let [(_, sound), (mut cluster, old)] = [false, true].map(left_of_a_disaster);
-    assert_eq!(sound, old);
-    cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
-    cluster.run(100);
-    assert_eq!(cluster.players[2].losses, 1);
 }

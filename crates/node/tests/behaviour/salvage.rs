@@ -240,8 +240,8 @@ fn it_lists_none_if_the_store_had_a_later_state_than_the_one_that_they_followed(
     assert_eq!(incident_after_a_salvage(true).0.inputs, []);
 }
 
-/// The loss is accepted on an old copy of the store, which this shard cannot tell from the latest:
-/// the coordinator was away for the last writes.
+/// The loss is accepted on an old copy of the store which is still in the same run, as if its machine
+/// had been put back with its memory. So this shard cannot tell it from the latest.
 #[test]
 fn a_salvaged_player_that_nobody_asked_for_does_not_replace_its_row_in_a_later_copy_of_the_store() {
     assert!(keeps_its_later_row(|_| {}));
@@ -370,7 +370,7 @@ fn nor_does_a_command_or_a_login_for_which_the_game_cannot_start_a_deleted_playe
 }
 
 /// Whether the player is as the latest copy has it, once that is back. `meanwhile` has the old one.
-pub fn keeps_its_later_row(meanwhile: impl FnOnce(&mut Cluster)) -> bool {
+fn keeps_its_later_row(meanwhile: impl FnOnce(&mut Cluster)) -> bool {
     let mut cluster = Cluster::playing();
     let (disks, _) = depose(&mut cluster, 10);
     let old_copy = cluster.store.contents.clone();

@@ -2,9 +2,10 @@
 
 use surefoot_game::fixed::Rng;
 use surefoot_game::{Era, SessionId, Tick};
+use surefoot_node::MemoryStore;
 use surefoot_node::rescue::Rescue;
 use surefoot_node::settings::{Saved, Settings};
-use surefoot_node::store::{Row, Serial};
+use surefoot_node::store::{self, Op, Row, Serial};
 use surefoot_wire::ShardId;
 
 use crate::cluster::player::Player;
@@ -288,13 +289,19 @@ fn a_replica_that_hears_no_leader_counts_a_player_whose_row_is_older_or_of_anoth
 fn a_replica_that_hears_no_leader_counts_everybody_while_the_store_is_away_or_lacks_a_write() {
     for is_away in [true, false] {
         let (mut cluster, unheard) = saved_without(2);
-        let last = cluster.store.contents.describe().unwrap().serials[0];
-        let worker = cluster.servers[unheard].worker.as_mut().unwrap();
-        match is_away {
-            true => cluster.store.is_away_for[unheard] = true,
-            false => {
-                worker.handle_last_writes(&[(ShardId(0), Serial { number: u64::MAX, ..last })])
-            }
+        if is_away {
+            cluster.store.is_away_for[unheard] = true;
+        } else {
+            // It has every row, but not the serial of the last write that the replica knows of.
+            let rows = cluster.store.contents.rows().map(|it| it.clone()).collect();
+            let probe = store::Request::probe(record().id, ShardId(0), Default::default());
+            let serial = Serial { number: 1, ..Serial::default() };
+            cluster.store.contents = MemoryStore::founded_by(&record());
+            cluster
+                .store
+                .contents
+                .apply(store::Request { serial, op: Op::Write(rows), ..probe })
+                .unwrap();
         }
         close(&mut cluster, unheard);
         run_without(&mut cluster, unheard);

@@ -11,8 +11,8 @@ use utoipa::ToSchema;
 pub struct StoreStatus {
     /// Whether it is `surefoot store`, which is one copy and not for production.
     pub embedded: bool,
-    /// The worst that any worker finds: `ready`, `not_saving`, `unavailable`, `behind`, `empty` or
-    /// `foreign`.
+    /// The worst that any worker finds: `ready`, `not_saving`, `unavailable`, `behind`,
+    /// `superseded`, `empty` or `foreign`.
     #[schema(value_type = String)]
     pub health: StoreHealth,
     /// The servers that find it so, unless it is ready.
@@ -27,7 +27,7 @@ pub struct StoreStatus {
 /// The shards of which the player store has lost writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StoreLoss {
-    /// Those that rely on a write which the store lacks.
+    /// Those that rely on a write which the store lacks, or have lost the replicas that could tell.
     #[schema(value_type = Vec<u16>)]
     pub behind: Vec<ShardId>,
     /// Those that could not be judged, because no leader answered.

@@ -14,7 +14,8 @@ use surefoot_node::store::{Assignment, Description};
 use surefoot_wire::ShardId;
 
 use super::say;
-use crate::{Config, Secrets, random, unix_ms};
+use crate::founding::load_game;
+use crate::{Config, Secrets, Served, random, unix_ms};
 
 const WRITTEN_WITHIN: Duration = Duration::from_secs(60);
 /// A running server is connected again within 2 s of a store's return, and then at one look or another.
@@ -44,7 +45,12 @@ pub struct Adopt {
 }
 
 impl Adopt {
-    pub fn run(self) -> Result<()> {
+    pub fn run<G: Served>(self) -> Result<()> {
+        self.run_if(|config, cluster| load_game::<G>(config, cluster).map(drop))
+    }
+
+    /// The store keeps its game's identity, so only servers of that build could open the new cluster.
+    fn run_if(self, check_build: fn(&Config, &Cluster) -> Result<()>) -> Result<()> {
         let config = Config::load(self.config.as_deref(), &self.set)?;
         let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
         let password = secrets.etcd_password.as_deref();
@@ -55,8 +61,10 @@ impl Adopt {
             coordinator.objectors().is_empty(),
             "this coordinator has lost writes: use an empty one, or another `coordinator.prefix`"
         );
+        let is_a_clones =
+            |it: &Description| coordinator.read(|map| it.has_unlisted_mark(&map.store_runs));
         let ours = match (coordinator.read(|map| map.cluster.clone()), &found) {
-            (Some(ours), Some(found)) if ours.id == found.cluster.id => {
+            (Some(ours), Some(found)) if ours.id == found.cluster.id && !is_a_clones(found) => {
                 return say("The player store is this cluster's already. Nothing was done.");
             }
             (None, None) => {
@@ -73,6 +81,7 @@ impl Adopt {
             }
         };
         check_fit(&ours, found.as_ref())?;
+        check_build(&config, &ours).context("nothing was done")?;
         found.iter().try_for_each(|found| check_unused(&store, found.cluster.id))?;
         say(match found {
             Some(_) => {

@@ -17,6 +17,7 @@ use anyhow::Result;
 use clap::{Args, Parser};
 use surefoot_game::SessionId;
 use surefoot_node::map::ServerId;
+use surefoot_node::status::StoreHealth;
 use surefoot_service::signals;
 
 use self::remote::Remote;
@@ -40,7 +41,8 @@ enum Command {
     View(view::View),
     /// Run a store of offline players. It is one copy, so production needs PostgreSQL
     Store(store::Store),
-    /// Show the servers and shards. Exits with 3 if any shard is stalled, or stays unserved
+    /// Show the servers and shards. Exits with 3 if any shard is stalled or stays unserved, and
+    /// otherwise with 5 unless the player store is ready
     Status {
         /// Print JSON in place of a table
         #[arg(long)]
@@ -195,6 +197,15 @@ impl Unserved {
     const EXIT_CODE: u8 = 3;
 }
 
+/// `status` found every shard served, but the player store not ready.
+#[derive(Debug, thiserror::Error)]
+#[error("the player store is not ready, so players who leave are not saved")]
+struct NotSaving;
+
+impl NotSaving {
+    const EXIT_CODE: u8 = 5;
+}
+
 /// The whole of a game's server program: `fn main() -> ExitCode { surefoot_server::main::<G>() }`.
 pub fn main<G: Served>() -> ExitCode {
     match signals::handle().map_err(Into::into).and_then(|()| run::<G>(Command::parse())) {
@@ -203,6 +214,7 @@ pub fn main<G: Served>() -> ExitCode {
             eprintln!("error: {error:#}");
             match error {
                 _ if error.is::<Unserved>() => Unserved::EXIT_CODE.into(),
+                _ if error.is::<NotSaving>() => NotSaving::EXIT_CODE.into(),
                 _ if error.is::<PlayersLeftBehind>() => PlayersLeftBehind::EXIT_CODE.into(),
                 _ => ExitCode::FAILURE,
             }
@@ -224,7 +236,11 @@ fn run<G: Served>(command: Command) -> Result<()> {
                 true => serde_json::to_string_pretty(&status)?,
                 false => summary::describe(&status),
             })?;
-            if is_served { Ok(()) } else { Err(Unserved.into()) }
+            match status.store.health {
+                _ if !is_served => Err(Unserved.into()),
+                StoreHealth::Ready => Ok(()),
+                _ => Err(NotSaving.into()),
+            }
         }
         Command::Token { session, valid_s, relayed, env, remote } => {
             let request =
@@ -251,7 +267,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
             remote::accept_store_loss(&remote.client()?, yes)
         }
         Command::MergeStore(merge) => merge.run(),
-        Command::AdoptStore(adopt) => adopt.run(),
+        Command::AdoptStore(adopt) => adopt.run::<G>(),
         Command::SaveDisks(save) => save.run::<G>(),
         Command::Backup { file, skip_unreadable, remote } => {
             backup::backup(&remote.client()?, &file, skip_unreadable)

@@ -7,8 +7,8 @@
 //! It wants every disk in one run. A deposed leader's disk can have higher versions, never committed,
 //! than its successor's, and the store would not let a second run replace those.
 //!
-//! The disks remember the store's last writes, so it notices an old copy of the store. Its own
-//! writes go into the new coordinator, so that the new cluster notices if the store loses them.
+//! The disks remember the store's last writes, so it notices an old copy of the store. No log
+//! remembers its own writes, so the new cluster takes those shards for salvaged ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -17,15 +17,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
-use surefoot_game::{Era, Loaded};
-use surefoot_node::map::{Cluster, ServerId};
+use surefoot_game::Era;
+use surefoot_node::map::{Cluster, Placement, Proposal, ServerId};
 use surefoot_node::rescue::{Rescue, Rescued, lift};
-use surefoot_node::store::{Description, Failure, Op, Request, Row, Serial, take_page};
+use surefoot_node::store::{Description, Failure, ListedRun, Op, Request, Row, Serial, take_page};
 use surefoot_store::Port;
 use surefoot_wire::{Epoch, ShardId};
 
 use super::say;
-use crate::config::read_world;
+use crate::founding::load_game;
 use crate::serve::devices::{cluster_id, of_cluster, server_id};
 use crate::serve::seen;
 use crate::{Config, Secrets, Served};
@@ -71,11 +71,7 @@ impl SaveDisks {
         let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
         let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
         let found = store.describe()?.context("the player store is empty: correct `store.url`")?;
-        let world = read_world(config.world.as_deref())?;
-        let game = Loaded::<G>::load(found.cluster.world_seed, &world)
-            .map_err(|why| anyhow!("cannot load the world file: {why}"))?;
-        let same_game = game.identity().check(&found.cluster.game);
-        same_game.context("this build does not match the player store")?;
+        let game = load_game::<G>(&config, &found.cluster)?;
 
         let (rescue, old, given) = read_disks::<G>(&self.disks, &found.cluster)?;
         let shards = rescue.finish(&game.shared(), &old);
@@ -91,8 +87,9 @@ impl SaveDisks {
         check_fit(&shards, &found)?;
         let password = secrets.etcd_password.as_deref();
         let coordinator = Coordinator::connect(&config.coordinator, password)?;
+        let (ours, runs) = coordinator.read(|map| (map.cluster.clone(), map.store_runs.clone()));
         ensure!(
-            coordinator.read(|map| map.cluster.as_ref().map(|it| it.id)) == Some(found.cluster.id),
+            ours.is_some_and(|it| it.id == found.cluster.id) && !found.has_unlisted_mark(&runs),
             "nothing was done: give this the `coordinator` that `adopt-store` was given"
         );
         if !self.accept_store_loss {
@@ -107,23 +104,17 @@ impl SaveDisks {
             check_complete(&self.disks, old.id, &given, missing)?;
         }
         let (port, mut written, mut left_out) = (store.port(), 0, Vec::new());
-        let (recorded, mut writes) = (coordinator.read(|map| map.last_writes.clone()), Vec::new());
+        let listed = coordinator.list_store_run(&runs, found.run)?;
+        let with_players = shards.iter().filter(|it| it.rows.len() + it.rewound.len() > 0);
+        note_salvage(&coordinator, &found, with_players.map(|it| it.shard).collect())?;
         for Rescued { shard, mut rows, rewound, .. } in shards {
             match self.accept_loss {
                 true => rows.extend(rewound),
                 false => left_out.extend(rewound.iter().map(|row| row.session.0.to_string())),
             }
             written += rows.len();
-            let serial = write_shard::<G>(&port, &found, &old, shard, rows)?;
-            // The store has lost an earlier run's writes, which this one has now made up for.
-            if let Some(&earlier) = recorded.get(&shard).filter(|it| serial < **it) {
-                skip_to(&port, (found.cluster.id, shard), serial, earlier)?;
-            }
-            writes.push((shard, serial));
+            write_shard::<G>(&port, (&found, listed), &old, shard, rows)?;
         }
-        coordinator
-            .record_rescue(writes)
-            .context("the coordinator lacks the writes: run this again")?;
         say(&format!(
             "The store has the {written} players of these disks, or later states of them."
         ))?;
@@ -142,41 +133,55 @@ impl SaveDisks {
     }
 }
 
-/// Writes those of `old`'s `rows` that are later than the store's. Returns the shard's serial.
+/// Writes those of `old`'s `rows` that are later than the store's.
 fn write_shard<G: Served>(
     port: &Port,
-    found: &Description,
+    (found, listed): (&Description, ListedRun),
     old: &Cluster,
     shard: ShardId,
     rows: Vec<Row>,
-) -> Result<Serial> {
+) -> Result<()> {
+    let probe = Request::probe(found.cluster.id, shard, listed);
     let mut serial = found.serials[usize::from(shard.0)];
     let mut rows = rows.into_iter();
     while rows.len() > 0 {
         let page = take_page(rows.by_ref().take(ROWS_PER_WRITE));
         let fetches = Vec::from_iter(page.iter().map(|row| Op::Fetch(row.session)));
-        let held = ask(port, (found.cluster.id, shard), &mut serial, &fetches)?;
+        let held = ask(port, &probe, &mut serial, &fetches)?;
         let held = BTreeMap::from_iter(held.iter().map(|row| (row.session, row)));
         let mut later = Vec::new();
         for row in &page {
             let lifted = lift::<G>(row, held.get(&row.session).copied(), old, serial.era);
             later.extend(lifted.map_err(|_| anyhow!("cannot read player {}", row.session.0))?);
         }
-        ask(port, (found.cluster.id, shard), &mut serial, &[Op::Write(later)])?;
+        ask(port, &probe, &mut serial, &[Op::Write(later)])?;
     }
-    Ok(serial)
+    Ok(())
 }
 
-/// Raises a shard's serial from `after` to that of an earlier run's last write.
-fn skip_to(
-    port: &Port,
-    (cluster, shard): (u64, ShardId),
-    after: Serial,
-    serial: Serial,
+/// Has the first leaders of `shards` believe the store only if it is still in the run that we write to.
+fn note_salvage(
+    coordinator: &Coordinator,
+    store: &Description,
+    mut shards: Vec<ShardId>,
 ) -> Result<()> {
-    ensure!(serial.epoch == Epoch(0), TOO_LATE);
-    port.submit(Request { cluster, shard, serial, after, op: Op::Write(Vec::new()) });
-    port.wait().outcome.map(drop).map_err(refused)
+    let deadline = Instant::now() + ANSWERED_WITHIN;
+    while !shards.is_empty() {
+        ensure!(Instant::now() < deadline, "the coordinator takes no writes: run this again");
+        shards.retain(|&shard| {
+            let salvaged_in = store.serials[usize::from(shard.0)].era;
+            let held = coordinator.read(|map| map.placements.get(&shard).cloned());
+            let (expected, held) = held.unwrap_or_default();
+            let is_due = held.salvaged_in < salvaged_in;
+            if is_due {
+                let placement = Placement { salvaged_in, ..held };
+                coordinator.propose(&Proposal { shard, expected, placement });
+            }
+            is_due
+        });
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
 }
 
 /// Also returns the cluster that wrote them, which is `new` or left it its store, and whose they are.
@@ -272,17 +277,12 @@ fn check_fit(shards: &[Rescued], store: &Description) -> Result<()> {
 }
 
 /// Makes some reads at once, or one write. `last` is the shard's last serial, and becomes a write's.
-fn ask(
-    port: &Port,
-    (cluster, shard): (u64, ShardId),
-    last: &mut Serial,
-    ops: &[Op],
-) -> Result<Vec<Row>> {
+fn ask(port: &Port, probe: &Request, last: &mut Serial, ops: &[Op]) -> Result<Vec<Row>> {
     let (deadline, mut serial) = (Instant::now() + ANSWERED_WITHIN, *last);
     loop {
         for op in ops {
             serial.number += 1;
-            port.submit(Request { cluster, shard, serial, after: *last, op: op.clone() });
+            port.submit(Request { serial, after: *last, op: op.clone(), ..*probe });
         }
         let outcomes = Vec::from_iter(ops.iter().map(|_| port.wait().outcome));
         match outcomes.into_iter().collect::<Result<Vec<_>, _>>() {

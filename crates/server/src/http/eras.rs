@@ -131,7 +131,7 @@ async fn enter_era(hub: &Hub, shards: &[ShardId], era: Era) -> Answer<()> {
     }
 }
 
-async fn end_stalls(hub: &Hub, word: Word, absent: AbsentServers) -> Answer<Vec<ShardId>> {
+async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer<Vec<ShardId>> {
     let AbsentServers { absent_are_stopped, absent_are_not_paused } = absent;
     let deadline = Instant::now() + PATIENCE;
     // The decision is final, and is carried out by whichever servers are up first. Written while
@@ -145,8 +145,9 @@ async fn end_stalls(hub: &Hub, word: Word, absent: AbsentServers) -> Answer<Vec<
         }
         sleep(CHECK_EVERY).await;
     }
-    if !absent_are_stopped {
-        refuse_if_absent_may_confirm(hub).await?;
+    match absent_are_stopped {
+        true => store_loss::refuse_if_absent_hold_store(hub).await?,
+        false => refuse_if_absent_may_confirm(hub).await?,
     }
     let mut judged = status(hub).await?;
     let gaps = match word {

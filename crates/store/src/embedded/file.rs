@@ -1,4 +1,4 @@
-//! The one file of `surefoot store`: a redb database with three tables.
+//! The one file of `surefoot store`: a redb database with four tables.
 
 use std::fs;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
@@ -8,7 +8,9 @@ use anyhow::{Context, Result, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
 use surefoot_game::Era;
 use surefoot_node::map::Cluster;
-use surefoot_node::store::{Assignment, Description, Failure, PAGE_BYTES, Request, Row, Serial};
+use surefoot_node::store::{
+    Assignment, Description, Failure, PAGE_BYTES, Request, Row, Run, RunMark, Serial,
+};
 use surefoot_wire::Epoch;
 
 use crate::rules::{Outcome, Replacement, Span, admit, check_owner, written};
@@ -21,17 +23,25 @@ const CACHE_BYTES: usize = 64 << 20;
 const CLUSTER: TableDefinition<u32, &str> = TableDefinition::new("cluster");
 /// Each shard, to the era, epoch and number of its serial.
 const SHARDS: TableDefinition<u16, (u32, u32, u64)> = TableDefinition::new("shards");
+/// Each shard that has a mark, to that. A file that lacks the table gets it when it is opened.
+const MARKS: TableDefinition<u16, u64> = TableDefinition::new("marks");
 /// A shard and an ID, to a row and its checksum. The library checks its own checksums only on
 /// opening, so ours guards against a page that goes bad afterwards.
 const PLAYERS: TableDefinition<(u16, u64), &[u8]> = TableDefinition::new("players");
 
-pub struct File(Database);
+pub struct File {
+    database: Database,
+    /// Drawn each time that the file is opened.
+    run: Run,
+}
 
 /// The tables, inside a transaction that changes them.
 pub struct Changes<'a> {
     cluster: Table<'a, u32, &'static str>,
     shards: Table<'a, u16, (u32, u32, u64)>,
+    marks: Table<'a, u16, u64>,
     players: Table<'a, (u16, u64), &'static [u8]>,
+    run: Run,
 }
 
 impl File {
@@ -41,7 +51,8 @@ impl File {
         make_private(&dir.join(FILE_NAME))?;
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let file = File(builder.create(dir.join(FILE_NAME))?);
+        let file =
+            File { database: builder.create(dir.join(FILE_NAME))?, run: Run(getrandom::u64()?) };
         file.change(|tables| read_cluster(&tables.cluster))?;
         fs::File::open(dir)?.sync_all()?;
         Ok(file)
@@ -49,19 +60,22 @@ impl File {
 
     /// Runs `work` in one transaction, and returns once that is durable. No reader sees it sooner.
     pub fn change<T>(&self, work: impl FnOnce(&mut Changes) -> Result<T>) -> Result<T> {
-        let transaction = self.0.begin_write()?;
-        let outcome = work(&mut Changes::open(&transaction)?)?;
+        let transaction = self.database.begin_write()?;
+        let outcome = work(&mut Changes::open(&transaction, self.run)?)?;
         transaction.commit()?;
         Ok(outcome)
     }
 
     pub fn read(&self, requests: &[Request]) -> Result<Vec<Outcome>> {
-        let snapshot = self.0.begin_read()?;
+        let snapshot = self.database.begin_read()?;
         let owner = read_cluster(&snapshot.open_table(CLUSTER)?)?.map(|cluster| cluster.id);
-        let (shards, players) = (snapshot.open_table(SHARDS)?, snapshot.open_table(PLAYERS)?);
+        let (shards, marks) = (snapshot.open_table(SHARDS)?, snapshot.open_table(MARKS)?);
+        let players = snapshot.open_table(PLAYERS)?;
         let read = |request: &Request| -> Result<Outcome> {
             let (shard, span) = (request.shard.0, Span::of(&request.op));
-            if let Err(failure) = admit(request, owner, read_serial(&shards, shard)?) {
+            if let Err(failure) =
+                admit(request, (owner, self.run), read_shard(&shards, &marks, shard)?)
+            {
                 return Ok(Err(failure));
             }
             let (mut rows, mut bytes) = (Vec::new(), 0);
@@ -91,12 +105,12 @@ impl File {
     }
 
     pub fn describe(&self) -> Result<Option<Description>> {
-        let snapshot = self.0.begin_read()?;
+        let snapshot = self.database.begin_read()?;
         let Some(cluster) = read_cluster(&snapshot.open_table(CLUSTER)?)? else { return Ok(None) };
-        let shards = snapshot.open_table(SHARDS)?;
-        let serial = |shard| read_serial(&shards, shard)?.context("a shard has no serial");
-        let serials = (0..cluster.shards).map(serial).collect::<Result<_>>()?;
-        Ok(Some(Description { cluster, serials }))
+        let (shards, marks) = (snapshot.open_table(SHARDS)?, snapshot.open_table(MARKS)?);
+        let read = |shard| read_shard(&shards, &marks, shard)?.context("a shard has no serial");
+        let (serials, marks) = (0..cluster.shards).map(read).collect::<Result<_>>()?;
+        Ok(Some(Description { cluster, serials, marks, run: self.run }))
     }
 }
 
@@ -110,11 +124,13 @@ fn make_private(path: &Path) -> Result<()> {
 }
 
 impl<'a> Changes<'a> {
-    fn open(transaction: &'a WriteTransaction) -> Result<Self> {
+    fn open(transaction: &'a WriteTransaction, run: Run) -> Result<Self> {
         Ok(Changes {
             cluster: transaction.open_table(CLUSTER)?,
             shards: transaction.open_table(SHARDS)?,
+            marks: transaction.open_table(MARKS)?,
             players: transaction.open_table(PLAYERS)?,
+            run,
         })
     }
 
@@ -122,10 +138,12 @@ impl<'a> Changes<'a> {
         let owner = read_cluster(&self.cluster)?.map(|cluster| cluster.id);
         let write = |request: &Request| {
             let shard = request.shard.0;
-            if let Err(failure) = admit(request, owner, read_serial(&self.shards, shard)?) {
+            let held = read_shard(&self.shards, &self.marks, shard)?;
+            if let Err(failure) = admit(request, (owner, self.run), held) {
                 return Ok(Err(failure));
             }
             self.set_serial(shard, request.serial)?;
+            self.marks.insert(shard, request.listed.mark.0)?;
             for row in written(request) {
                 let key = (shard, row.session.0);
                 let held = self.players.get(key)?.map(|it| decode(key, it.value()));
@@ -150,8 +168,9 @@ impl<'a> Changes<'a> {
             (0..to.shards).try_for_each(|shard| self.set_serial(shard, Serial::default()))?;
         }
         for shard in shards {
-            if let Some(last) = read_serial(&self.shards, shard.0)? {
-                self.set_serial(shard.0, last.max(Serial::first_of(*era)))?;
+            if read_serial(&self.shards, shard.0)?.is_some_and(|last| last.era < *era) {
+                self.set_serial(shard.0, Serial::first_of(*era))?;
+                self.marks.remove(shard.0)?;
             }
         }
         Ok(Ok(()))
@@ -188,6 +207,15 @@ fn read_serial(
 ) -> Result<Option<Serial>> {
     let serial = |(era, epoch, number)| Serial { era: Era(era), epoch: Epoch(epoch), number };
     Ok(shards.get(shard)?.map(|it| serial(it.value())))
+}
+
+fn read_shard(
+    shards: &impl ReadableTable<u16, (u32, u32, u64)>,
+    marks: &impl ReadableTable<u16, u64>,
+    shard: u16,
+) -> Result<Option<(Serial, RunMark)>> {
+    let mark = RunMark(marks.get(shard)?.map_or(0, |it| it.value()));
+    Ok(read_serial(shards, shard)?.map(|serial| (serial, mark)))
 }
 
 fn encode(row: &Row) -> Result<Vec<u8>> {

@@ -1,6 +1,7 @@
-//! The store in PostgreSQL. `schema.sql` has its tables, and the procedures that change them.
+//! The store in PostgreSQL. `schema.sql` has its tables, and `procedures.sql` what changes them.
 
 mod primary;
+mod schema;
 mod statements;
 mod tls;
 mod url;

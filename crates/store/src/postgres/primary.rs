@@ -24,7 +24,6 @@ use super::url::Url;
 use crate::Config;
 use crate::connection::CONNECT_LIMIT;
 
-const SCHEMA_VERSION: i32 = 2;
 const ASK_STANDBY_EVERY: Duration = Duration::from_millis(50);
 /// Once one host says that it is the primary, the others have this long to say so too.
 const WAIT_FOR_RIVALS: Duration = Duration::from_millis(30);
@@ -159,7 +158,6 @@ impl Hosts {
         loop {
             let role = session.client.query_typed_one(ASK_ROLE, &[]).await?;
             if let Some(timeline) = role.try_get(0)? {
-                session.check_schema().await?;
                 return Ok(Primary { timeline, session });
             }
             sleep(ASK_STANDBY_EVERY).await;
@@ -210,20 +208,6 @@ impl Session {
             (_, false) => Some(UnsafeCommits("has no synchronous standby")),
             (true, true) => None,
         })
-    }
-
-    /// A database with no schema passes: it is an empty store.
-    async fn check_schema(&self) -> Result<()> {
-        let found = self.client.query_typed("select version from surefoot.schema", &[]).await;
-        let Some(row) = unless_missing(found)?.and_then(|mut rows| rows.pop()) else {
-            return Ok(());
-        };
-        let version: i32 = row.try_get(0)?;
-        ensure!(
-            version == SCHEMA_VERSION,
-            "its schema has version {version}, and this build needs version {SCHEMA_VERSION}"
-        );
-        Ok(())
     }
 }
 

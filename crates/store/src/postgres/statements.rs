@@ -4,24 +4,24 @@ use anyhow::{Context, Result, bail, ensure};
 use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::map::Cluster;
 use surefoot_node::store::{
-    Assignment, Description, Failure, PAGE_BYTES, Request, Row, Serial, Term,
+    Assignment, Description, Failure, PAGE_BYTES, Request, Row, Run, RunMark, Serial, Term,
 };
 use surefoot_wire::Epoch;
-use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Row as Record, Statement};
 
 use super::primary::{Session, unless_missing};
+use super::schema::{self, run};
 use crate::rules::{Outcome, Replacement, Span, admit, written};
 
 /// One statement has one snapshot, so each row is as new as the serial that it is checked by.
 /// `pg_restore` makes the index after it has loaded the rows, so while the index is missing, a player
 /// that has no row may not be new. A request is cut short once its own rows have `$5` bytes, and left
 /// out once those of earlier requests have. Any other gets one record at least.
-const READ: &str = "select * from (
+const READ: &str = concat!("select * from (
     select asked.n, (select id from surefoot.cluster) as owner, era, epoch, number,
         id::text, tick, revision, game_version, x_mm, y_mm, z_mm, state, rest, term,
-        coalesce(own_before, 0) as own_before,
+        mark, (select ", run!(), ") as run, coalesce(own_before, 0) as own_before,
         coalesce(sum(bytes) over (order by asked.n groups between unbounded preceding and 1 preceding), 0)
             as others_before
     from unnest($1::integer[], $2::bigint[], $3::bigint[], $4::bigint[])
@@ -37,14 +37,16 @@ const READ: &str = "select * from (
         ) as spanned
     ) as found on true
     where 'surefoot.players_pkey'::regclass is not null
-    ) as answers where own_before < $5::bigint and others_before < $5::bigint";
+    ) as answers where own_before < $5::bigint and others_before < $5::bigint");
 
+/// The procedure of version 2, which a restored dump may bring back, has no `verdicts`.
 const WRITE: &str = "call surefoot.write($1, $2, $3, $4, $5, $6, $7, $8, $9, $10,
-    $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, null)";
+    $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, verdicts => null)";
 
-const DESCRIBE: &str = "select (select record::text from surefoot.cluster),
-    array_agg(era order by shard), array_agg(epoch order by shard), array_agg(number order by shard)
-    from surefoot.shards where 'surefoot.players_pkey'::regclass is not null";
+const DESCRIBE: &str = concat!("select (select record::text from surefoot.cluster),
+    array_agg(era order by shard), array_agg(epoch order by shard), array_agg(number order by shard),
+    array_agg(mark order by shard), ", run!(), "
+    from surefoot.shards where 'surefoot.players_pkey'::regclass is not null");
 
 const ASSIGN: &str = "call surefoot.assign($1, $2, $3, $4, $5, $6, null)";
 
@@ -56,8 +58,8 @@ const COUNT_READERS: &str = "select count(*) from pg_locks
     where locktype = 'advisory' and objsubid = 1 and (classid::bigint << 32 | objid::bigint) = $1
         and database = (select oid from pg_database where datname = current_database())";
 
-/// It is no procedure, so that it works on the schemas that exist already. A writer that the lock
-/// has waited for has changed the serial, so the statement never acts on an outdated snapshot.
+/// A writer that the lock has waited for has changed the serial, so the statement never acts on an
+/// outdated snapshot.
 const REPLACE: &str = "with allowed as (
         select shard from surefoot.shards
         where shard = $2 and (era, epoch, number) = ($3, $4, $5)
@@ -98,8 +100,9 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(session: Session) -> Connection {
-        Connection { session, prepared: Vec::new(), is_announced: false }
+    pub async fn open(session: Session) -> Result<Connection> {
+        schema::upgrade(&session).await?;
+        Ok(Connection { session, prepared: Vec::new(), is_announced: false })
     }
 
     pub async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
@@ -125,7 +128,9 @@ impl Connection {
             let request = requests.get(index).context("a record answers no request")?;
             let owner = record.try_get::<_, Option<i64>>(1)?.map(i64::cast_unsigned);
             let last = optional_triple(record, 2)?.map(serial).transpose()?;
-            let admitted = || admit(request, owner, last).map(|()| Vec::new());
+            let mark = record.try_get::<_, Option<i64>>(15)?.map(|it| RunMark(it.cast_unsigned()));
+            let run = Run(record.try_get::<_, i64>(16)?.cast_unsigned());
+            let admitted = || admit(request, (owner, run), last.zip(mark)).map(|()| Vec::new());
             let outcome = outcomes[index].get_or_insert_with(admitted);
             match (&mut *outcome, player(record)) {
                 (Ok(rows), Ok(row)) => rows.extend(row),
@@ -149,8 +154,11 @@ impl Connection {
             rows.extend(written(request));
             lasts.push(i32::try_from(rows.len())?);
         }
+        let senders = column(requests, |it| {
+            [it.cluster, it.listed.run.0, it.listed.mark.0, it.salvaged_in.0.into()]
+        });
         let head: [&(dyn ToSql + Sync); 10] = [
-            &column(requests, |it| it.cluster.cast_signed()),
+            &column(senders.as_flattened(), |it| it.cast_signed()),
             &column(requests, |it| i32::from(it.shard.0)),
             &column(requests, |it| i64::from(it.serial.era.0)),
             &column(requests, |it| i64::from(it.serial.epoch.0)),
@@ -179,7 +187,9 @@ impl Connection {
         let serials = serials.collect::<Result<Vec<_>>>()?;
         let (found, needed) = (serials.len(), usize::from(cluster.shards));
         ensure!(found == needed, "surefoot.shards has {found} rows, and should have {needed}");
-        Ok(Some(Description { cluster, serials }))
+        let marks = column(&part(4)?, |it| RunMark(it.cast_unsigned()));
+        let run = Run(record.try_get::<_, i64>(5)?.cast_unsigned());
+        Ok(Some(Description { cluster, serials, marks, run }))
     }
 
     pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {
@@ -190,11 +200,7 @@ impl Connection {
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
         let Assignment { from, to, shards, era } = assignment;
         if from.is_none() {
-            self.session.unsafe_commits().await?.map_or(Ok(()), Err)?;
-            match self.session.client.batch_execute(include_str!("schema.sql")).await {
-                Err(error) if error.code() == Some(&SqlState::DUPLICATE_TABLE) => {}
-                created => created.context("cannot create the schema")?,
-            }
+            schema::create(&self.session).await?;
         }
         let parameters: [&(dyn ToSql + Sync); 6] = [
             &from.map(u64::cast_signed),
@@ -293,6 +299,7 @@ fn verdict(word: &str) -> Result<Result<(), Failure>> {
         "empty" => Err(Failure::Empty),
         "foreign" => Err(Failure::Foreign),
         "behind" => Err(Failure::Behind),
+        "unlisted" => Err(Failure::Unlisted),
         "superseded" => Err(Failure::Superseded),
         _ => bail!("a procedure gave the outcome `{word}`"),
     })

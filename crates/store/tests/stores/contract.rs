@@ -7,8 +7,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::MemoryStore;
-use surefoot_node::store::Failure::{Behind, Empty, Foreign, Superseded};
-use surefoot_node::store::{Assignment, Op, PAGE_BYTES, Request, Row, Serial, Term};
+use surefoot_node::store::Failure::{Behind, Empty, Foreign, Superseded, Unlisted};
+use surefoot_node::store::{
+    Assignment, ListedRun, Op, PAGE_BYTES, Request, Row, Run, RunMark, Serial, Term,
+};
 use surefoot_wire::ShardId;
 
 use crate::database::Database;
@@ -44,6 +46,8 @@ on_every_store! {
     an_empty_or_foreign_store_refuses_everything,
     rows_come_back_whole_and_only_newer_ones_replace_them,
     serials_fence_old_leaders_and_reveal_lost_writes,
+    only_the_listed_run_takes_writes_and_each_leaves_its_mark,
+    a_salvaged_shard_is_served_only_if_it_was_marked_in_this_very_run,
     an_assignment_raises_serials_and_keeps_every_row,
     large_rows_end_a_page_early_and_many_reads_of_them_are_all_answered,
     one_of_twenty_founders_wins,
@@ -116,6 +120,48 @@ fn serials_fence_old_leaders_and_reveal_lost_writes(store: &impl Subject) {
     }
     assert_eq!(store.ask(Request { after: last, ..request(serial(9, 9, 9), read()) }), DONE);
     assert_eq!(store.describe().unwrap().serials[..2], [last, Serial::default()]);
+}
+
+fn ask_as(store: &impl Subject, listed: ListedRun, request: Request) -> Outcome {
+    store.ask_exactly(vec![Request { listed, ..request }]).remove(0)
+}
+
+fn only_the_listed_run_takes_writes_and_each_leaves_its_mark(store: &impl Subject) {
+    store.found();
+    let ended = ListedRun { run: Run(store.listed().run.0 ^ 1), mark: MARK };
+    let requests = || [write(2, &[row(1, 2)]), request(serial(0, 1, 0), Op::PROBE), fetch(1)];
+    assert_eq!(requests().map(|it| ask_as(store, ended, it)), [const { Err(Unlisted) }; 3]);
+    assert_eq!(store.ask(write(1, &[row(1, 1)])), DONE);
+    let none = RunMark::default();
+    assert_eq!(store.describe().unwrap().marks, [MARK, none, none, none]);
+    let expected = [Err(Unlisted), Err(Unlisted), Ok(vec![row(1, 1)])];
+    assert_eq!(requests().map(|it| ask_as(store, ended, it)), expected);
+}
+
+fn a_salvaged_shard_is_served_only_if_it_was_marked_in_this_very_run(store: &impl Subject) {
+    store.found();
+    assert_eq!(store.ask(write(1, &[row(1, 1)])), DONE);
+    let ask = |listed, era, op| {
+        ask_as(store, listed, Request { salvaged_in: Era(era), ..request(serial(era, 2, 1), op) })
+    };
+    let listed = store.listed();
+    let restarted = ListedRun { run: Run(listed.run.0 ^ 1), ..listed };
+    let listed_again = ListedRun { mark: RunMark(7), ..listed };
+    for op in [Op::Fetch(SessionId(1)), Op::Write(Vec::new())] {
+        assert_eq!(ask(restarted, 1, op.clone()), Err(Behind));
+        assert_eq!(ask(listed_again, 1, op.clone()), Err(Behind));
+        assert!(ask(listed, 1, op).is_ok());
+    }
+    assert!(ask(listed_again, 1, Op::PROBE).is_ok(), "the new log knows of the last write");
+
+    // An assignment is the operator's word only if it begins a later era than the salvage.
+    for (era, expected) in [(2, Err(Behind)), (3, DONE)] {
+        let (from, shards) = (Some(CLUSTER), vec![ShardId(0)]);
+        store.assign(&Assignment { from, shards, era: Era(era), ..founding(CLUSTER) }).unwrap();
+        let write = request(serial(era, 2, 1), Op::Write(Vec::new()));
+        assert_eq!(store.describe().unwrap().marks[0], RunMark::default());
+        assert_eq!(store.ask(Request { salvaged_in: Era(2), ..write }), expected);
+    }
 }
 
 fn an_assignment_raises_serials_and_keeps_every_row(store: &impl Subject) {
@@ -193,11 +239,11 @@ fn random_requests_get_the_answers_of_the_model(store: &impl Subject) {
                 shard: ShardId(rng.random_range(0..=SHARDS)),
                 serial: serial(0, own, rng.random_range(0..4) * 100 + place),
                 after: serial(0, after, 0),
-                op,
+                ..request(Serial::default(), op)
             }
         };
         let requests: Vec<_> = (0..24).map(&mut draw).collect();
         assert_eq!(store.ask_all(requests.clone()), model.ask_all(requests), "round {round}");
     }
-    assert_eq!(store.describe(), model.describe());
+    assert_eq!(contents(store), contents(&model));
 }

@@ -59,13 +59,22 @@ impl Database {
 
     fn run_in(dir: TempDir) -> Database {
         let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-        let mut command = tool("postgres", dir.path());
-        command.args(["-D", "data", "-h", "127.0.0.1", "-l", "-p", &port.to_string(), "-k"]);
-        let server = command.arg(dir.path()).stderr(Stdio::null()).spawn().unwrap();
-        let database = Database { port, server, dir };
-        let is_ready = || database.connected("pg_isready").output().unwrap().status.success();
-        wait_for("PostgreSQL", || is_ready().then_some(()));
+        let database = Database { port, server: spawn(dir.path(), port), dir };
+        database.await_readiness();
         database
+    }
+
+    /// Crashes it, and starts it again on the same files and port.
+    pub fn restart(&mut self) {
+        kill_process(Pid::from_child(&self.server), Signal::QUIT).unwrap();
+        self.server.wait().unwrap();
+        self.server = spawn(self.dir.path(), self.port);
+        self.await_readiness();
+    }
+
+    fn await_readiness(&self) {
+        let is_ready = || self.connected("pg_isready").output().unwrap().status.success();
+        wait_for("PostgreSQL", || is_ready().then_some(()));
     }
 
     /// For a client of `hosts`, which must have this one's certificate.
@@ -88,7 +97,7 @@ impl Database {
         self.sql_in("surefoot", statements)
     }
 
-    fn sql_in(&self, database: &str, statements: &str) -> String {
+    pub fn sql_in(&self, database: &str, statements: &str) -> String {
         run(self.connected("psql").args(["-XqAt", "-d", database, "-c", statements]))
     }
 
@@ -125,6 +134,12 @@ impl Drop for Database {
         kill_process(Pid::from_child(&self.server), Signal::QUIT).unwrap();
         self.server.wait().unwrap();
     }
+}
+
+fn spawn(dir: &Path, port: u16) -> Child {
+    let mut command = tool("postgres", dir);
+    command.args(["-D", "data", "-h", "127.0.0.1", "-l", "-p", &port.to_string(), "-k"]);
+    command.arg(dir).stderr(Stdio::null()).spawn().unwrap()
 }
 
 pub fn client(config: &Config, password: &str) -> Client {

@@ -134,6 +134,27 @@ fn a_crash_loses_nothing_and_damage_never_gives_a_wrong_answer() {
 }
 
 #[test]
+fn each_start_is_another_run_and_a_file_without_marks_opens_whole() {
+    let store = Embedded::start();
+    store.client().found();
+    store.client().ask(write(1, &[row(1, 1)])).unwrap();
+    let restarted = store.reopen(|_| {}).unwrap().client().describe().unwrap().unwrap();
+    assert!(restarted.run != store.client().listed().run && restarted.marks[0] == MARK);
+
+    let dir = TempDir::new().unwrap();
+    let file = dir.path().join("players.redb");
+    std::fs::copy(store.dir.path().join("players.redb"), &file).unwrap();
+    let database = redb::Database::open(file).unwrap();
+    let transaction = database.begin_write().unwrap();
+    assert!(transaction.delete_table(redb::TableDefinition::<u16, u64>::new("marks")).unwrap());
+    transaction.commit().unwrap();
+    drop(database);
+    let earlier = Embedded::open(dir).unwrap();
+    assert_eq!(earlier.client().ask(fetch(1)), Ok(vec![row(1, 1)]));
+    assert_eq!(earlier.client().describe().unwrap().unwrap().marks[0], Default::default());
+}
+
+#[test]
 fn a_silent_store_never_blocks_a_worker_and_each_request_is_answered_once() {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let (port, started) = (client_of(silent.local_addr().unwrap(), SECRET).port(), Instant::now());

@@ -59,7 +59,7 @@ fn each_shard_is_taken_whole_from_the_copy_that_has_its_last_write(ours: &Client
     assert!(ours.ask(relies_on_theirs).is_ok());
     for (store, model) in [ours, theirs].into_iter().zip(&models) {
         assert!(everything(store) == everything(model));
-        assert_eq!(Subject::describe(store), model.describe());
+        assert_eq!(contents(store), contents(model));
     }
 
     write_to(ours, 2, 3, rows([1, 4], 11));
@@ -84,21 +84,6 @@ fn the_embedded_store_takes_the_later_shards_of_another_copy() {
         &ours.client(),
         &theirs.client(),
     );
-}
-
-#[test]
-fn the_players_whom_a_merge_would_take_back_are_found() {
-    let (database, embedded) = (Database::start(), Embedded::start());
-    let (ours, theirs) = (database.client(), embedded.client());
-    fork(&ours, &theirs);
-    let ahead = |copy: &Client, other, shard| {
-        let players = copy.players_ahead_of(other, CLUSTER, ShardId(shard)).unwrap();
-        Vec::from_iter(players.into_iter().map(|it| it.0))
-    };
-    assert_eq!(ahead(&ours, &theirs, 0), [0, 1, 3, 5_001, 9_000]);
-    assert_eq!(ahead(&theirs, &ours, 0).len(), 3_000);
-    assert_eq!([ahead(&ours, &theirs, 2), ahead(&theirs, &ours, 2)], [[u64::MAX], [1]]);
-    assert!(ahead(&ours, &ours, 0).is_empty());
 }
 
 fn readers_are_counted_by_cluster_until_they_hang_up(connect: impl Fn() -> Client) {

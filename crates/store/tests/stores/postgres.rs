@@ -1,11 +1,12 @@
 //! What can go wrong only with PostgreSQL.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use surefoot_node::store::Failure::{Behind, Empty, Foreign, Superseded, Unavailable};
-use surefoot_node::store::Request;
+use surefoot_node::store::Failure::{Behind, Empty, Foreign, Superseded, Unavailable, Unlisted};
+use surefoot_node::store::{ListedRun, Request, RunMark};
 use surefoot_store::{Client, Config, Credentials};
 
 use crate::database::{Database, PASSWORD, client, run};
@@ -144,8 +145,8 @@ fn a_database_that_could_lose_a_commit_confirms_none_unless_that_is_allowed() {
 
     // PostgreSQL lets a commit that waits go, with no warning, once it has no standby to wait for.
     standby.set_frozen(true);
-    let port = store.port();
-    port.submit(write(2, &[row(1, 2)]));
+    let (port, listed) = (store.port(), store.listed());
+    port.submit(Request { listed, ..write(2, &[row(1, 2)]) });
     until_one_waits(&primary, "SyncRep");
     primary.set("synchronous_standby_names", "");
     assert_eq!(next_answer(&port).outcome, Err(Unavailable));
@@ -202,6 +203,80 @@ fn a_dump_that_is_old_or_half_restored_is_never_believed() {
     assert!(store.assign(&founding(1)).unwrap_err().to_string().contains("restore all the tables"));
 }
 
+fn restore(database: &Database, dump: &str) {
+    let flags = "--single-transaction --clean --if-exists -d surefoot";
+    run(database.connected("pg_restore").args(flags.split(' ')).arg(dump));
+}
+
+#[test]
+fn a_restart_a_restore_and_a_copy_each_begin_another_run() {
+    let mut database = Database::start();
+    let store = database.client();
+    store.found();
+    store.ask(write(1, &[row(1, 1)])).unwrap();
+    let first = store.listed();
+    database.sql("vacuum analyze");
+    run(database.connected("pg_dump").args(["-Fc", "-n", "surefoot", "-f", "dump", "surefoot"]));
+    assert_eq!(database.client().listed(), first);
+
+    restore(&database, "dump");
+    let late = Request { listed: first, ..write(2, &[row(1, 2)]) };
+    assert_eq!(store.ask_exactly(vec![late]), [Err(Unlisted)], "on a connection that was open");
+    let restored = store.listed();
+    drop(store);
+    database.restart();
+    let restarted = database.client().listed();
+    database.sql_in("postgres", "create database copy template surefoot");
+    let config = database.config(&[&database]);
+    let copy = client(&Config { url: format!("{}?dbname=copy", config.url), ..config }, PASSWORD);
+    let runs = BTreeSet::from([first, restored, restarted, copy.listed()].map(|it| it.run.0));
+    assert!(runs.len() == 4 && !runs.contains(&0));
+}
+
+/// `schema-2.sql` is the schema of every build before the marks.
+#[test]
+fn the_schema_without_marks_is_upgraded_even_if_its_dump_is_restored_under_a_running_server() {
+    let database = Database::start();
+    let (schema, record) = (include_str!("schema-2.sql"), serde_json::to_string(&cluster(CLUSTER)));
+    let (id, record) = (CLUSTER.cast_signed(), record.unwrap());
+    database.sql(&format!("set role surefoot; {schema}"));
+    database
+        .sql(&format!("call surefoot.assign(null, {id}, '{record}', {SHARDS}, '{{}}', 0, null)"));
+    let old_write = format!(
+        "call surefoot.write('{{{id}}}', '{{0}}', '{{0}}', '{{1}}', '{{1}}', '{{0}}', '{{0}}', '{{0}}',
+        '{{1}}', '{{1}}', '{{1}}', '{{1}}', '{{0}}', '{{-1}}', '{{1}}', '{{3}}', '{{3}}',
+        array[decode(repeat('01', 1200), 'hex')], array[decode('0100000000000000', 'hex')], '{{5}}', null)"
+    );
+    database.sql(&old_write);
+    run(database.connected("pg_dump").args(["-Fc", "-n", "surefoot", "-f", "dump", "surefoot"]));
+
+    let servers = [(); 4].map(|()| database.client());
+    let everyone = Request { after: serial(0, 1, 1), ..scan(None, 9) };
+    for _ in 0..2 {
+        std::thread::scope(|scope| {
+            for server in &servers {
+                scope.spawn(|| assert_eq!(insist(server, &everyone), Ok(vec![row(1, 1)])));
+            }
+        });
+        assert_eq!(
+            servers[0].describe().unwrap().unwrap().marks,
+            [RunMark::default(); SHARDS as usize]
+        );
+        assert_eq!(insist(&servers[0], &write(2, &[row(2, 1)])), Ok(Vec::new()));
+        let mut old_build = database.connected("psql");
+        let said = old_build.args(["-X", "surefoot", "-c", &old_write]).output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&said).contains("earlier build"));
+
+        restore(&database, "dump");
+        let unlisted = Request { listed: ListedRun::default(), ..write(3, &[row(3, 1)]) };
+        assert_eq!(
+            servers[0].ask_exactly(vec![unlisted]),
+            [Err(Empty)],
+            "the old procedure took it"
+        );
+    }
+}
+
 /// The write's statement begins before the other transaction commits, and must still see it.
 #[test]
 fn a_write_that_waited_for_a_fence_or_an_assignment_is_refused() {
@@ -209,7 +284,7 @@ fn a_write_that_waited_for_a_fence_or_an_assignment_is_refused() {
     let (store, lock) = (database.client(), "update surefoot.shards set epoch = epoch + 2;");
     store.found();
     for (change, failure) in [("", Superseded), ("update surefoot.cluster set id = 1;", Foreign)] {
-        let mut rival = database.connected("psql");
+        let (listed, mut rival) = (store.listed(), database.connected("psql"));
         let mut rival = rival.args(["-Xq", "surefoot"]).stdin(Stdio::piped()).spawn().unwrap();
         let mut orders = rival.stdin.take().unwrap();
         writeln!(orders, "begin; {lock} {change}").unwrap();
@@ -217,7 +292,7 @@ fn a_write_that_waited_for_a_fence_or_an_assignment_is_refused() {
             where state = 'idle in transaction' and backend_xid is not null";
         wait_for("the lock", || (database.sql(holders) == "1").then_some(()));
         let port = store.port();
-        port.submit(write(1, &[row(1, 1)]));
+        port.submit(Request { listed, ..write(1, &[row(1, 1)]) });
         until_one_waits(&database, "transactionid");
         writeln!(orders, "commit;").unwrap();
         drop(orders);
@@ -237,8 +312,8 @@ fn no_write_is_confirmed_without_the_standby() {
     store.found();
     standby.set_frozen(true);
 
-    let port = store.port();
-    port.submit(write(1, &[row(1, 1)]));
+    let (port, listed) = (store.port(), store.listed());
+    port.submit(Request { listed, ..write(1, &[row(1, 1)]) });
     until_one_waits(&primary, "SyncRep");
     assert_eq!(store.ask(fetch(1)), Ok(Vec::new()));
     primary.sql(&format!("select pg_cancel_backend(pid) {waiting}"));
@@ -262,9 +337,11 @@ fn a_frozen_primary_is_left_for_its_successor_and_not_believed_when_it_wakes() {
     busy.ask(write(1, &[row(1, 1)])).unwrap();
     assert_eq!([&busy, &idle].map(|it| it.ask(fetch(1)).unwrap()), [[row(1, 1)], [row(1, 1)]]);
 
+    let listed = busy.listed();
     old.set_frozen(true);
     let frozen = Instant::now();
-    let outcomes = busy.ask_all(vec![fetch(1), write(2, &[row(1, 2)])]);
+    let outcomes = busy
+        .ask_exactly([fetch(1), write(2, &[row(1, 2)])].map(|it| Request { listed, ..it }).into());
     assert_eq!(outcomes, [Err(Unavailable), Err(Unavailable)]);
     assert!(frozen.elapsed() < Duration::from_secs(2));
     new.sql("select pg_promote()");
@@ -272,6 +349,8 @@ fn a_frozen_primary_is_left_for_its_successor_and_not_believed_when_it_wakes() {
     assert_eq!(insist(&busy, &fetch(1)), Ok(vec![row(1, 1)]));
     assert_eq!(insist(&busy, &write(3, &[row(1, 3)])), Ok(Vec::new()));
     assert!(promoted.elapsed() < Duration::from_secs(2));
+
+    assert_ne!(busy.listed().run, listed.run);
 
     // Now both call themselves the primary, and the idle client is still connected to the old one.
     old.set_frozen(false);

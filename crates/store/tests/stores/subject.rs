@@ -7,21 +7,36 @@ use surefoot_game::{Era, Identity, SessionId, Tick};
 use surefoot_node::MemoryStore;
 use surefoot_node::map::Cluster;
 use surefoot_node::store::{
-    Answer, Assignment, Description, Failure, Op, Request, Row, Serial, Term,
+    Answer, Assignment, Description, Failure, ListedRun, Op, Request, Row, Run, RunMark, Serial,
+    Term,
 };
 use surefoot_store::{Client, Port};
 use surefoot_wire::{Epoch, ShardId};
 
 pub const CLUSTER: u64 = u64::MAX - 6;
+pub const MARK: RunMark = RunMark(u64::MAX - 2);
 pub const SHARDS: u16 = 4;
 
 pub type Outcome = Result<Vec<Row>, Failure>;
 
 pub trait Subject: Sync {
     /// Sends the requests all at once, and gives their outcomes in order.
-    fn ask_all(&self, requests: Vec<Request>) -> Vec<Outcome>;
+    fn ask_exactly(&self, requests: Vec<Request>) -> Vec<Outcome>;
+    /// `None` if the store is away or empty.
+    fn run(&self) -> Option<Run>;
     fn describe(&self) -> Option<Description>;
     fn assign(&self, assignment: &Assignment) -> Result<(), Failure>;
+
+    /// The store's present run, as a coordinator would list it.
+    fn listed(&self) -> ListedRun {
+        ListedRun { run: self.run().unwrap_or_default(), mark: MARK }
+    }
+
+    /// The same, for a cluster that has listed the store's present run.
+    fn ask_all(&self, requests: Vec<Request>) -> Vec<Outcome> {
+        let listed = self.listed();
+        self.ask_exactly(requests.into_iter().map(|it| Request { listed, ..it }).collect())
+    }
 
     fn ask(&self, request: Request) -> Outcome {
         self.ask_all(vec![request]).remove(0)
@@ -33,7 +48,11 @@ pub trait Subject: Sync {
 }
 
 impl Subject for Mutex<MemoryStore> {
-    fn ask_all(&self, requests: Vec<Request>) -> Vec<Outcome> {
+    fn run(&self) -> Option<Run> {
+        Some(self.lock().unwrap().run)
+    }
+
+    fn ask_exactly(&self, requests: Vec<Request>) -> Vec<Outcome> {
         requests.into_iter().map(|request| self.lock().unwrap().apply(request)).collect()
     }
 
@@ -47,8 +66,12 @@ impl Subject for Mutex<MemoryStore> {
 }
 
 impl Subject for Client {
+    fn run(&self) -> Option<Run> {
+        Some(Client::describe(self).ok()??.run)
+    }
+
     /// No two of the requests may have the same shard and serial.
-    fn ask_all(&self, requests: Vec<Request>) -> Vec<Outcome> {
+    fn ask_exactly(&self, requests: Vec<Request>) -> Vec<Outcome> {
         let port = self.port();
         requests.iter().for_each(|request| port.submit(request.clone()));
         let mut answers: Vec<_> = requests.iter().map(|_| next_answer(&port)).collect();
@@ -90,6 +113,11 @@ pub fn insist(store: &impl Subject, request: &Request) -> Outcome {
     wait_for("the store", || Some(store.ask(request.clone())).filter(answered))
 }
 
+/// What two stores with the same contents agree on.
+pub fn contents(store: &impl Subject) -> Option<Description> {
+    store.describe().map(|it| Description { run: Run(0), ..it })
+}
+
 pub fn cluster(id: u64) -> Cluster {
     let (game, world_seed) = (Identity::default(), u64::MAX - 1);
     Cluster { id, shards: SHARDS, shard_key: [id as u8; 16], game, world_seed }
@@ -105,7 +133,11 @@ pub fn serial(era: u32, epoch: u32, number: u64) -> Serial {
 
 /// A request of our cluster's about shard 0, which relies on no earlier write.
 pub fn request(serial: Serial, op: Op) -> Request {
-    Request { cluster: CLUSTER, shard: ShardId(0), serial, after: Serial::default(), op }
+    Request {
+        serial,
+        op,
+        ..Request::probe(CLUSTER, ShardId(0), ListedRun { run: Run(0), mark: MARK })
+    }
 }
 
 /// The `number`th request of shard 0's first leader.

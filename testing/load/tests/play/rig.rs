@@ -309,11 +309,6 @@ impl World {
             for request in std::mem::take(&mut server.out.to_store) {
                 server.worker.handle_store(now, self.store.answer(request), &mut server.out);
             }
-            // The coordinator records them at once. No worker here needs to hear of another's.
-            if std::mem::take(&mut server.out.needs_last_writes) {
-                let writes = Vec::from_iter(server.worker.last_writes());
-                server.worker.handle_last_writes(&writes);
-            }
             datagrams.push(std::mem::take(&mut server.out.to_peers));
             proposals.append(&mut server.out.proposals);
         }

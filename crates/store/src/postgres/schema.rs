@@ -1,0 +1,53 @@
+//! Creating the schema `surefoot`, and bringing an earlier version of it up to date.
+
+use anyhow::{Context, Result, ensure};
+use tokio_postgres::error::SqlState;
+
+use super::primary::{Session, unless_missing};
+
+const VERSION: i32 = 3;
+const EARLIER_VERSION: i32 = 2;
+
+/// The SQL for the store's present run. Files that are put back, and a standby that is promoted,
+/// have another start time. A dump that is restored, and a copy in a second database, have other paths.
+macro_rules! run {
+    () => {
+        "hashtextextended(concat_ws(' ', extract(epoch from pg_postmaster_start_time()),
+            pg_relation_filepath('surefoot.shards'), pg_relation_filepath('surefoot.players')), 0)"
+    };
+}
+pub(super) use run;
+
+/// Does nothing if the tables exist.
+pub async fn create(session: &Session) -> Result<()> {
+    let script = with_procedures(include_str!("schema.sql"));
+    let create = async {
+        match session.client.batch_execute(&script).await {
+            Err(error) if error.code() == Some(&SqlState::DUPLICATE_TABLE) => Ok(()),
+            created => created.context("cannot create the schema"),
+        }
+    };
+    session.commit(create).await
+}
+
+/// Each new session calls this, since an earlier dump may be restored at any time. A database with
+/// no schema passes: it is an empty store.
+pub async fn upgrade(session: &Session) -> Result<()> {
+    let found = session.client.query_typed("select version from surefoot.schema", &[]).await;
+    let Some(row) = unless_missing(found)?.and_then(|mut rows| rows.pop()) else { return Ok(()) };
+    let version: i32 = row.try_get(0)?;
+    if version == EARLIER_VERSION {
+        // It needs no standby: if it is lost, it is made again.
+        let script = with_procedures(include_str!("upgrade.sql"));
+        let script = format!("set local synchronous_commit = local; {script}");
+        session.client.batch_execute(&script).await.context("cannot upgrade the schema")?;
+        tracing::info!("the player store's schema now has version {VERSION}");
+        return Ok(());
+    }
+    ensure!(version == VERSION, "its schema has version {version}, and this build needs {VERSION}");
+    Ok(())
+}
+
+fn with_procedures(script: &str) -> String {
+    format!("{script}{}", include_str!("procedures.sql").replace(":run", run!()))
+}
