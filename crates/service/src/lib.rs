@@ -5,7 +5,7 @@
 //! | [`signals`] | SIGHUP rereads files. SIGTERM and SIGINT stop the program |
 //! | [`Reloaded`] | keeps a value as fresh as the files that it is made from |
 //! | [`tls`] | PEM files, and rustls settings that follow their renewal |
-//! | [`file`] | reads text as editors save it, and replaces a file atomically |
+//! | [`file`](mod@file) | reads text as editors save it, and replaces a file atomically |
 //! | [`Failures`] | says which of a repeated task's failures are worth a line in the log |
 
 mod failures;
