@@ -2,11 +2,11 @@
 // `cargo xtask test` has run the first four in $STUDIO, so that no compiler starves another test.
 
 import assert from 'node:assert/strict';
-import { copyFileSync, readFileSync } from 'node:fs';
+import { copyFileSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
 
-import { joinIn, openTab, pressKill, root, sh, startBrowser, startCluster } from './rig.js';
+import { firstPort, joinIn, openTab, pressKill, root, sh, startBrowser, startCluster } from './rig.js';
 
 test('from nothing to a game in a browser, with a second player in sight', async (t) => {
   let cluster, browser;
@@ -15,8 +15,10 @@ test('from nothing to a game in a browser, with a second player in sight', async
   const game = join(home, 'my-game');
   const env = { ...process.env, PATH: `${home}/bin:${process.env.PATH}` };
   delete env.CARGO_TARGET_DIR;
+  delete env.CARGO_INCREMENTAL;
+  const world = join(home, 'world');
 
-  cluster = await startCluster(['cargo', 'surefoot', 'play'], { cwd: game, env });
+  cluster = await startCluster(['cargo', 'surefoot', 'play'], { cwd: game, env, world });
   browser = await startBrowser();
 
   await t.test('two tabs see each other and the bots, and one plays through a kill', async (t) => {
@@ -42,5 +44,14 @@ test('from nothing to a game in a browser, with a second player in sight', async
   await t.test('TypeScript finds the types of the installed package', async () => {
     copyFileSync(join(root, 'sdk/tests/types.ts'), join(game, 'web/types.ts'));
     await sh(`'${root}/sdk/tests/node_modules/.bin/tsc' --noEmit --strict --module nodenext --target es2022 web/types.ts`, { cwd: game });
+  });
+
+  await t.test('changed rules are refused the saved world, and play in a fresh one', async () => {
+    await cluster.stop();
+    const rules = join(game, 'src/lib.rs');
+    writeFileSync(rules, readFileSync(rules, 'utf8').replace('FULL_THRUST: i64 = 8', 'FULL_THRUST: i64 = 7'));
+    await assert.rejects(sh(`cargo surefoot play --dir '${world}' --port ${firstPort()}`, { cwd: game, env }), /the rules differ/);
+    cluster = await startCluster(['cargo', 'surefoot', 'play', '--fresh'], { cwd: game, env, world });
+    await cluster.whole();
   });
 });

@@ -30,9 +30,9 @@ export async function until(what, ask, withinMs = 30_000) {
 
 const SKYREACH = [built('surefoot'), 'up', '--page', fileURLToPath(new URL('..', import.meta.url)), '--bots', `${BOTS}`];
 
-/** Runs `up`, or a command that ends by becoming it. `options` are those of `spawn`. */
-export async function startCluster([program, ...flags] = SKYREACH, options = {}) {
-  const dir = mkdtempSync(join(tmpdir(), 'surefoot-web-'));
+/** Runs `up`, or a command that ends by becoming it. `options` are those of `spawn`, and `world`: a directory that outlives the cluster. */
+export async function startCluster([program, ...flags] = SKYREACH, { world, ...options } = {}) {
+  const dir = world ?? mkdtempSync(join(tmpdir(), 'surefoot-web-'));
   flags.push('--dir', dir, '--port', firstPort());
   const up = spawn(program, flags, { stdio: ['ignore', 'pipe', 'inherit'], ...options });
   const exited = once(up, 'exit');
@@ -54,7 +54,7 @@ export async function startCluster([program, ...flags] = SKYREACH, options = {})
     async stop() {
       up.kill('SIGINT');
       await exited;
-      rmSync(dir, { recursive: true });
+      if (!world) rmSync(dir, { recursive: true });
     },
   };
 }
