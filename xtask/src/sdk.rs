@@ -45,7 +45,7 @@ pub const BUILDS_WITH_PACKAGES: [(&str, &str); 5] = [
 /// A new user's first commands, of which `new-game.test.js` runs the last. The program is installed
 /// in `$STUDIO`, and not in the home of whoever runs the tests.
 const NEW_GAME: &str = r#"$XTASK package $STUDIO/surefoot-sdk > $STUDIO/printed
-    unset CARGO_TARGET_DIR
+    unset CARGO_TARGET_DIR CARGO_INCREMENTAL
     export CARGO_INSTALL_ROOT=$STUDIO PATH=$STUDIO/bin:$PATH
     cd $STUDIO
     sh -e -c "$(grep 'cargo install ' printed)"
