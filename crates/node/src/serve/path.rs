@@ -67,6 +67,13 @@ fn invite<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress,
     }
 }
 
+/// Whether a client whose replies go through a relay, to `home`, is heard through another.
+pub(super) fn is_other_relay(from: PlayerAddress, home: PlayerAddress) -> bool {
+    from.connection_id.and(home.connection_id).is_some()
+        && from.socket != home.socket
+        && from.carrier.is_none()
+}
+
 /// A new packet has come from elsewhere than `home`, where the replies go. Moves them if the
 /// challenge has been answered and nothing speaks against it.
 pub(super) fn handle_stray<G: Game>(
@@ -107,15 +114,23 @@ pub(super) fn handle_duplicate<G: Game>(
     let watched = local.validation.as_ref().filter(|it| now < it.until).map(|it| it.home);
     let is_recent = connection.number_seen - header.number < MOST_OUTRUN;
     let may_be_wanted = is_recent && from != connection.address && local.has_complained(now);
-    if !may_be_wanted && (header.probe || !is_detour && watched.is_none()) {
+    // The Probes of one round go by different relays, so they overtake each other.
+    let seeks_relay = is_recent && header.probe && is_other_relay(from, connection.address);
+    if !may_be_wanted && !seeks_relay && (header.probe || !is_detour && watched.is_none()) {
         return Err(Dropped::Replayed);
     }
     let opened = header.open(packet, &connection.key, size_of::<G::Input>());
     let report = opened.map_err(|_| Dropped::Replayed)?.report;
     if header.probe {
-        if from.likeness_to_wanted(&connection.key, &report) == Likeness::Same
-            && serving.local(header.slot).invite_timer.fire(now, NOTIFY_EVERY)
-        {
+        let local = serving.local(header.slot);
+        let may_invite = match seeks_relay {
+            true => local.probe_answers.take(now, NOTIFY_EVERY),
+            false => {
+                from.likeness_to_wanted(&connection.key, &report) == Likeness::Same
+                    && local.invite_timer.fire(now, NOTIFY_EVERY)
+            }
+        };
+        if may_invite {
             invite(serving, header.slot, from, &connection.key);
         }
         return Err(Dropped::Replayed);

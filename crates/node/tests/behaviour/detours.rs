@@ -1,6 +1,7 @@
 //! Relays that cannot reach a leader, followers that have missed a change, and carriers that are no
 //! followers.
 
+use std::cell::RefCell;
 use std::net::SocketAddr;
 
 use surefoot_node::counters::Count;
@@ -14,12 +15,15 @@ use crate::cluster::{Cluster, Datagram, SERVERS, ports, relay_keys};
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::strangers::{begins_login, is_welcome, play};
 
-/// Puts a new player first, and returns its relay.
-fn add_relayed_player(cluster: &mut Cluster) -> std::cell::RefCell<Relay<()>> {
+fn new_relay(cluster: &Cluster, seed: u8) -> Relay<()> {
     let seeds = (0..SERVERS).map(|it| ports(it).players).collect();
     let (limits, shape) = (Limits::default(), Shape::default());
-    let setup = Setup { keys: relay_keys(), seeds, limits, shape };
-    let relay = std::cell::RefCell::new(Relay::new(cluster.now, setup, [9; 32]));
+    Relay::new(cluster.now, Setup { keys: relay_keys(), seeds, limits, shape }, [seed; 32])
+}
+
+/// Puts a new player first, and returns its relay.
+fn add_relayed_player(cluster: &mut Cluster) -> RefCell<Relay<()>> {
+    let relay = RefCell::new(new_relay(cluster, 9));
     let mut player = Player::new(cluster.now, 2);
     (player.token.relayed, player.token.endpoints) = (true, vec![([192, 0, 2, 9], 1).into()]);
     player.log_in_again(cluster.now);
@@ -237,5 +241,74 @@ fn a_login_begins_with_the_server_that_was_about_to_carry_its_connection() {
             arrived.retain(|it| has_begun || !is_welcome(it, &key));
         });
         assert!(has_begun && pause <= 2 * SECOND, "{pause} passes with {way:?} and {nth}");
+    }
+}
+
+/// What becomes of packets through one of a token's relays.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    Works,
+    Unreachable,
+    /// It passes the player's packets on, but no answer comes back.
+    OneWay,
+}
+
+fn address_of(relay: usize) -> SocketAddr {
+    ([192, 0, 2, 9], relay as u16).into()
+}
+
+/// A pass in which the first player's packets go through the relays that they are sent to.
+fn pass_through(cluster: &mut Cluster, relays: &mut [Relay<()>], ways: &[Way]) {
+    let (now, player) = (cluster.now, &mut cluster.players[0]);
+    let sent = Vec::from_iter(cluster.from_players.extract_if(.., |it| it.from == player.address));
+    for (index, (relay, way)) in relays.iter_mut().zip(ways).enumerate() {
+        let address = address_of(index);
+        for mut bundle in cluster.to_strangers.extract_if(.., |it| it.to == address) {
+            relay.handle_server(now, bundle.from, &mut bundle.bytes, |(), packet| {
+                if *way == Way::Works {
+                    player.hear(now, address, packet);
+                }
+            });
+        }
+        let mut send = |to, bytes: &[u8]| {
+            cluster.from_players.push(Datagram { from: address, to, bytes: bytes.into() });
+        };
+        for packet in sent.iter().filter(|it| it.to == address && *way != Way::Unreachable) {
+            relay.handle_player(now, (), &packet.bytes, &mut send);
+        }
+        relay.end_pass(now, send);
+    }
+}
+
+#[test]
+fn when_its_relay_dies_a_player_finds_the_one_that_works_among_any_that_do_not() {
+    let cases = [Way::Unreachable, Way::OneWay].into_iter().flat_map(|way| [(way, 4), (way, 8)]);
+    for (unusable, count, survivor) in
+        cases.flat_map(|(way, count)| (1..count).map(move |it| (way, count, it)))
+    {
+        let (mut cluster, mut ways) = (warmed_up(), vec![unusable; count]);
+        (ways[0], ways[survivor]) = (Way::Works, Way::Works);
+        let relays = Vec::from_iter((0..count).map(|it| new_relay(&cluster, it as u8)));
+        let relays = RefCell::new(relays);
+        let play = |cluster: &mut Cluster, ways: &[Way]| {
+            longest_pause(cluster, 3 * SECOND, |it| {
+                pass_through(it, &mut relays.borrow_mut(), ways)
+            })
+        };
+        // The relays learn the map.
+        play(&mut cluster, &ways);
+        let mut player = Player::new(cluster.now, 2);
+        player.token.relayed = true;
+        player.token.endpoints = (0..count).map(address_of).collect();
+        player.log_in_again(cluster.now);
+        cluster.players.insert(0, player);
+        play(&mut cluster, &ways);
+        let logins = cluster.count(Count::Logins);
+
+        assert_eq!(cluster.players[0].client.endpoint(), Some(address_of(0)));
+        ways[0] = Way::Unreachable;
+        let pause = play(&mut cluster, &ways);
+        assert!(pause <= SECOND / 4, "a pause of {pause} passes among {ways:?}");
+        assert_eq!((cluster.count(Count::Logins), cluster.players[0].corrections), (logins, 0));
     }
 }
