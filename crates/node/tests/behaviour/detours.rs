@@ -250,7 +250,7 @@ enum Way {
     Works,
     Unreachable,
     /// It passes the player's packets on, but no answer comes back.
-    OneWay,
+    Mute,
 }
 
 fn address_of(relay: usize) -> SocketAddr {
@@ -282,7 +282,7 @@ fn pass_through(cluster: &mut Cluster, relays: &mut [Relay<()>], ways: &[Way]) {
 
 #[test]
 fn when_its_relay_dies_a_player_finds_the_one_that_works_among_any_that_do_not() {
-    let cases = [Way::Unreachable, Way::OneWay].into_iter().flat_map(|way| [(way, 4), (way, 8)]);
+    let cases = [Way::Unreachable, Way::Mute].into_iter().flat_map(|way| [(way, 4), (way, 8)]);
     for (unusable, count, survivor) in
         cases.flat_map(|(way, count)| (1..count).map(move |it| (way, count, it)))
     {
