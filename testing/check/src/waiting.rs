@@ -49,7 +49,8 @@ impl<G: Playtest> Checker<G> {
         if let Some((receipt, ..)) = strayed.find(is_false) {
             audit.judge(self.session(), self.chain.tick, false_receipt(receipt));
         }
-        let lossless = self.chain.commands.as_ref().filter(|_| audit.has_only_restarts());
+        let lossless =
+            self.chain.commands.as_ref().filter(|_| audit.has_only_restarts(self.session()));
         let excess = lossless.and_then(|it| it.find_excess());
         if let Some(tick) = self.chain.find_repeat(&audit.game).or(excess) {
             audit.judge(self.session(), tick, shown_again(tick));

@@ -6,10 +6,11 @@ use std::ops::Range;
 
 use surefoot_game::{Era, MAX_COMMAND_BYTES, Playtest, SessionId, Time};
 use surefoot_node::admin::{Failure, Player, Request, RequestId, Response};
-use surefoot_node::map::{Placement, Proposal, ReplicaSet, ServerId, WorkerId};
+use surefoot_node::map::{Incarnation, Peer, Placement, Proposal, ReplicaSet, ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
 use crate::fault::Fault;
+use crate::plan::Story;
 use crate::world::World;
 
 /// The crowd has none of these. They all fit in one page of an export.
@@ -17,6 +18,10 @@ pub(crate) const OFFLINE_IDS: Range<u64> = 0x0ff1 << 48..(0x0ff1 << 48) + 100;
 
 #[derive(Default)]
 pub(crate) struct Losses {
+    /// The last incarnation of each server that ended without a seal.
+    pub unsealed_through: BTreeMap<ServerId, Incarnation>,
+    /// The last incarnation of each server whose disks were then replaced by old copies.
+    pub put_back_through: BTreeMap<ServerId, Incarnation>,
     created: u64,
     /// The reads, exports, creations, deletions and imports that are under way, and when each was sent.
     asked: BTreeMap<RequestId, (Time, Request)>,
@@ -37,6 +42,10 @@ pub(crate) struct Losses {
 /// A command is the cheapest way to make a player that has never played. It is never applied.
 pub(crate) fn creation_of(session: SessionId) -> Request {
     Request::Command { session, key: session.0.into(), bytes: [0; MAX_COMMAND_BYTES] }
+}
+
+fn covers(through: &BTreeMap<ServerId, Incarnation>, member: Peer) -> bool {
+    through.get(&member.worker.server) >= Some(&member.incarnation)
 }
 
 impl Losses {
@@ -138,16 +147,61 @@ impl<G: Playtest> World<G> {
         }
     }
 
+    /// Whether the replica set has lost nothing and sealed all that ended, or has lost only one
+    /// member beside others that never stopped.
+    pub fn proof_exists(&self, set: &ReplicaSet) -> bool {
+        let is_sealed = |it| self.has_kept_all(it) && !covers(&self.losses.unsealed_through, it);
+        set.members().all(is_sealed)
+            || set.members().filter(|it| !self.is_running(*it)).count() <= 1
+    }
+
+    /// Whether an operator can truly say that the disks are the latest, and they have no gaps.
+    pub fn may_resume(&self, set: &ReplicaSet) -> bool {
+        set.is_covered_by(|it| self.has_kept_all(it))
+            && !set.members().any(|it| covers(&self.losses.put_back_through, it))
+    }
+
+    fn has_kept_all(&self, member: Peer) -> bool {
+        self.servers[usize::from(member.worker.server.0)].lossy_through < member.incarnation
+    }
+
+    pub fn with_loss_accepted(&self, placement: &Placement) -> Placement {
+        placement.with_loss_accepted(self.unix_ms() / 1_000, self.may_be_unaware(placement))
+    }
+
+    /// Judges the eras of a write that has just landed, and tells the checker which are no loss.
+    pub fn judge_change_of_era(&mut self, shard: ShardId, before: &Placement) {
+        let after = self.coordinator.placement(shard).clone();
+        let is_by_server = after.active != before.active;
+        let has_restarted =
+            before.active.iter().flat_map(ReplicaSet::members).any(|it| !self.is_running(it));
+        if is_by_server && after.last_loss != before.last_loss {
+            self.breach("S1", format!("a server of shard {} changed its last loss", shard.0));
+        } else if is_by_server && after.era > before.era {
+            self.outcome.starts_from_seals += 1;
+            if self.plan.story == Story::Within || !has_restarted {
+                self.breach("needless era", format!("a server of shard {} began one", shard.0));
+            }
+        }
+        let has_loss = |it: &ShardId| self.coordinator.placement(*it).last_loss > Era(0);
+        let lost = self.coordinator.shards().filter(has_loss).collect();
+        if let Some(players) = self.players.as_mut().filter(|_| after.era > before.era) {
+            players.crowd.audit().confine_losses(&self.cluster, lost);
+            if after.last_loss < after.era {
+                players.crowd.audit().expect_restarts();
+            }
+        }
+    }
+
     /// The operator vouches only for a leader that has really stopped. Otherwise it goes by the
     /// status of some server, and writes even where the real command would refuse: safety must rest
     /// on the takeover's own wait.
-    pub fn with_loss_accepted(&self, placement: &Placement) -> Placement {
+    pub fn may_be_unaware(&self, placement: &Placement) -> u16 {
         let leader =
             placement.active.as_ref().map(|it| it.leader).filter(|it| self.is_running(*it));
-        let may_be_unaware = leader.map_or(Placement::ABSENT_ARE_STOPPED, |_| {
+        leader.map_or(Placement::ABSENT_ARE_STOPPED, |_| {
             self.any_status().and_then(|it| it.too_few_for_any_lease(placement)).unwrap_or(1)
-        });
-        placement.with_loss_accepted(self.unix_ms() / 1_000, may_be_unaware)
+        })
     }
 
     fn begin_eras(&mut self, shards: Vec<ShardId>, change: fn(&Self, &Placement) -> Placement) {

@@ -39,6 +39,6 @@ pub(crate) fn describe(placement: &Placement) -> String {
         format!("epoch {} has {}", replica_set.epoch.0, members.join(" "))
     });
     let claim = placement.claim.map(|it| format!("{} claims epoch {}", name(it.by), it.epoch.0));
-    let loss = placement.loss_accepted.then(|| "a loss is accepted".into());
+    let loss = placement.loss_accepted.then(|| "an operator has ended its stall".into());
     replica_set.chain(claim).chain(loss).collect::<Vec<_>>().join("; ")
 }

@@ -22,7 +22,8 @@ impl<G: Playtest> Checker<G> {
         now: Time,
         (account, state): (&Account, &G::State),
     ) -> Verdict {
-        let (era, head, losses) = (account.tick.era(), self.chain.tick, audit.losses_accepted);
+        let (era, head, losses) =
+            (account.tick.era(), self.chain.tick, audit.losses_of(self.session));
         // A loss that was felt in this era excuses all that is read of it before its first reply.
         let may_continue = audit.expects_restarts && !self.is_unknown() && self.last_break < era;
         let is_excused = self.presence.can_feel_another(losses);
