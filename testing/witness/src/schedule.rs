@@ -78,6 +78,8 @@ pub enum Action {
     FreezeLeader,
     FreezeEtcd,
     ThawEtcd,
+    /// Says that the disks of the shards that are stalled are the latest.
+    Resume,
     /// Gives up on the shards that are stalled.
     AcceptLoss,
 }

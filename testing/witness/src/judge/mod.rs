@@ -1,5 +1,6 @@
 //! Judges a record against each promise of `docs/promises.md`.
 
+mod eras;
 mod history;
 mod order;
 mod payload;
@@ -38,7 +39,7 @@ pub enum Promise {
     S9,
     /// A command is applied exactly once, at the tick that the backend was told.
     C1,
-    /// No loss but one that an operator accepts, and then each client is told.
+    /// No loss but one that an operator accepts, and then each client is told. None is told otherwise.
     L1,
     /// 20 ms.
     T1,
@@ -75,8 +76,9 @@ pub fn judge<G: Playtest>(record: &Record, path_us: u64) -> Verdict {
     for (&session, events) in &record.sessions {
         verdict.session = Some(session);
         let history = History::of(events, &mut verdict);
-        replay::check(&game, session, &history, &mut verdict);
-        order::check(record, &history, &mut verdict);
+        let seen = replay::check(&game, session, &history, &mut verdict);
+        let breaks = eras::check(&game, (record, &history), &seen, &mut verdict);
+        order::check(record, &history, &breaks, &mut verdict);
         verdict.timing.add(record, session, &history, path_us);
     }
     verdict.session = None;

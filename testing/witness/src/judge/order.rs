@@ -1,6 +1,6 @@
 //! The safety promises that need no replay: those about order, time, commands and strangers.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::history::{History, era, era_start};
 use super::{Promise, Verdict};
@@ -10,11 +10,12 @@ const TICK_US: u64 = 10 * MS;
 const GRACE_US: u64 = 250 * MS;
 const BANK_US: u64 = 2500 * MS;
 
-pub fn check(record: &Record, history: &History, verdict: &mut Verdict) {
+/// `breaks` are the eras that did not continue the one before.
+pub fn check(record: &Record, history: &History, breaks: &BTreeSet<u64>, verdict: &mut Verdict) {
     saved_stays_saved(record, history, verdict);
     no_extra_time(history, verdict);
-    clients_move_on(history, verdict);
-    commands_apply_once(history, verdict);
+    clients_move_on(record, history, breaks, verdict);
+    commands_apply_once(history, breaks, verdict);
     for event in history.events {
         if let Event::Stranger { sent_bytes, received_bytes, states } = *event {
             verdict.expect(Promise::S8, states == 0 && received_bytes <= sent_bytes, || {
@@ -32,9 +33,6 @@ fn saved_stays_saved(record: &Record, history: &History, verdict: &mut Verdict) 
             verdict.expect(Promise::S1, state.asked_us <= earliest_higher.0, || {
                 format!("tick {} was found after {} had arrived", state.tick, earliest_higher.1)
             });
-            let accepted = record.loss_accepted_us.is_some_and(|at_us| at_us <= state.at_us);
-            let breach = || format!("tick {} is in an era that nobody accepted", state.tick);
-            verdict.expect(Promise::L1, era(state.tick) == 0 || accepted, breach);
         }
         earliest_higher = earliest_higher.min((same_tick[0].at_us, same_tick[0].tick));
     }
@@ -92,7 +90,12 @@ fn no_extra_time(history: &History, verdict: &mut Verdict) {
     }
 }
 
-fn clients_move_on(history: &History, verdict: &mut Verdict) {
+fn clients_move_on(
+    record: &Record,
+    history: &History,
+    breaks: &BTreeSet<u64>,
+    verdict: &mut Verdict,
+) {
     let (mut cheats, mut told, mut last) = (HashSet::new(), HashSet::new(), HashMap::new());
     for event in history.events {
         match *event {
@@ -108,8 +111,13 @@ fn clients_move_on(history: &History, verdict: &mut Verdict) {
         };
         verdict.expect(Promise::S3, tick > before, || format!("adopted {tick} after {before}"));
         if era(tick) != era(before) {
+            let is_told = told.contains(&(client, tick));
+            let is_loss = breaks.iter().any(|it| era(before) < *it && *it <= era(tick));
             let breach = || format!("client {client} was not told of the loss at {tick}");
-            verdict.expect(Promise::L1, told.contains(&(client, tick)), breach);
+            verdict.expect(Promise::L1, is_told || !is_loss, breach);
+            let breach =
+                || format!("client {client} was told of a loss at {tick}, and none was accepted");
+            verdict.expect(Promise::L1, !is_told || record.loss_accepted_us.is_some(), breach);
         } else if !cheats.contains(&client) {
             let holds =
                 predicted >= predicted_before && (!corrected || history.is_marked(before, tick));
@@ -118,12 +126,12 @@ fn clients_move_on(history: &History, verdict: &mut Verdict) {
     }
 }
 
-fn commands_apply_once(history: &History, verdict: &mut Verdict) {
+fn commands_apply_once(history: &History, breaks: &BTreeSet<u64>, verdict: &mut Verdict) {
     let mut sent = HashSet::new();
     for event in history.events {
         let Event::Command { bytes, saved_at_tick, .. } = event else { continue };
         sent.insert(&bytes[..]);
-        // What was saved just before an accepted loss may never have reached a client.
+        // What was saved just before an era ended may never have reached a client.
         let was_lost = |tick| {
             history.last_heard(tick).is_none_or(|heard| heard < tick)
                 && history.states.last().is_some_and(|last| era(last.tick) > era(tick))
@@ -139,7 +147,7 @@ fn commands_apply_once(history: &History, verdict: &mut Verdict) {
     for (tick, command) in commands.flat_map(|(tick, all)| all.iter().map(move |it| (tick, it))) {
         let was_sent = sent.iter().any(|bytes| command.starts_with(bytes));
         verdict.expect(Promise::S6, was_sent, || format!("nobody sent the command at {tick}"));
-        let is_first = applied.insert((era(*tick), command));
+        let is_first = applied.insert((breaks.range(..=era(*tick)).next_back(), command));
         verdict.expect(Promise::C1, is_first, || format!("applied again at {tick}"));
     }
 }

@@ -90,7 +90,8 @@ pub fn run<G: Playtest>(
         from_us: start_us + from * MS,
         to_us: start_us + to * MS,
     }));
-    Ok(Record { faults, loss_accepted_us, ..record })
+    let restarts_from_us = schedule.beyond_ms.first().map(|(from, _)| start_us + from * MS);
+    Ok(Record { faults, loss_accepted_us, restarts_from_us, ..record })
 }
 
 /// Carries out the steps, and returns a record of those that excuse something.
@@ -122,6 +123,7 @@ fn strike(
             Action::FreezeLeader => cluster.signal_etcd(true, Signal::STOP)?,
             Action::FreezeEtcd => cluster.signal_etcd(false, Signal::STOP)?,
             Action::ThawEtcd => cluster.signal_etcd(false, Signal::CONT)?,
+            Action::Resume => _ = api.insist("resume", Some(&json!({})), now_us() + 5 * SECOND)?,
             Action::AcceptLoss => {
                 done.loss_accepted_us.get_or_insert(now_us());
                 api.insist(
