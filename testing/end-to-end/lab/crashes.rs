@@ -162,8 +162,16 @@ fn killing_every_server_never_rolls_back() {
 }
 
 #[test]
-fn killing_every_server_loses_nothing_when_saved_means_disk() {
-    trial("--saved disk", ALL_KILLED).assert_nothing_lost();
+fn killing_every_server_loses_nothing_when_saved_means_disk_and_an_operator_resumes() {
+    let scenario = r#"
+        duration_s = 14
+        fault = [
+            { at_s = 3, action = "kill", target = "all", for_s = 1 },
+            { at_s = 7, action = "resume" },
+        ]"#;
+    let report = trial("--saved disk", scenario);
+    report.assert_nothing_lost();
+    assert_eq!(report.get("/seconds/6/inputs_applied"), 0.0, "it went on unasked");
 }
 
 #[test]
