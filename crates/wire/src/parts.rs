@@ -6,7 +6,7 @@
 
 use crate::codec::{Rejected, Writer};
 use crate::state::Downlink;
-use crate::{Epoch, FIRST_PART, Key, MAX_PACKET_BYTES, SECOND_PART, assert_fits};
+use crate::{Epoch, FIRST_PART, Key, MAX_PACKET_BYTES, SECOND_PART};
 
 /// A link that reorders mixes the Parts of several States, so so many may wait for their partners.
 const MAX_WAITING: usize = 8;
@@ -32,24 +32,20 @@ pub fn is_part(packet: &[u8]) -> bool {
     matches!(packet.first(), Some(&(FIRST_PART | SECOND_PART)))
 }
 
-/// Makes the State that is `out[start..]` fit a packet. If it is too large, its first Part takes its
-/// place, and the second is returned. No other State may be cut under `downlink`'s number.
-#[inline]
-#[must_use]
-pub fn split_if_large(downlink: Downlink, out: &mut Vec<u8>, start: usize) -> Option<Vec<u8>> {
-    (out.len() - start > MAX_PACKET_BYTES).then(|| split(downlink, out, start))
+/// The packets in which a sealed State travels: itself, or its Parts if it is too large.
+pub fn packets_for(state: Vec<u8>, downlink: Downlink) -> Vec<Vec<u8>> {
+    if state.len() <= MAX_PACKET_BYTES { vec![state] } else { split(&state, downlink).into() }
 }
 
-/// The same, whatever the size. The halves are equal, so that each also fits a QUIC datagram on its
-/// way to a browser.
-#[cold]
-pub fn split(downlink: Downlink, out: &mut Vec<u8>, start: usize) -> Vec<u8> {
-    let (state, mut second_part) = (out.split_off(start), Vec::new());
+/// The Parts of a sealed State. No other may be cut under `downlink`'s number. The halves are equal,
+/// so that each also fits a QUIC datagram on its way to a browser.
+pub fn split(state: &[u8], downlink: Downlink) -> [Vec<u8>; 2] {
     let (first, second) = state.split_at(state.len().div_ceil(2));
-    downlink.write(FIRST_PART, out, |out| out.put(first));
-    downlink.write(SECOND_PART, &mut second_part, |out| out.put(second));
-    assert_fits(&out[start..]);
-    second_part
+    [(FIRST_PART, first), (SECOND_PART, second)].map(|(kind, half)| {
+        let mut part = Vec::new();
+        downlink.write(kind, &mut part, |out| out.put(half));
+        part
+    })
 }
 
 impl Reassembly {
@@ -91,11 +87,12 @@ mod tests {
         Vec::from_iter((0..=MAX_PACKET_BYTES).map(|at| (at as u32 * number) as u8))
     }
 
+    fn downlink(number: u32) -> Downlink<'static> {
+        Downlink { key: &KEY, epoch: Epoch(3), number }
+    }
+
     fn parts(number: u32) -> [Vec<u8>; 2] {
-        let (downlink, mut first) =
-            (Downlink { key: &KEY, epoch: Epoch(3), number }, state(number));
-        let second = split_if_large(downlink, &mut first, 0).unwrap();
-        [first, second]
+        packets_for(state(number), downlink(number)).try_into().unwrap()
     }
 
     fn add(reassembly: &mut Reassembly, number: u32, nth: usize) -> Option<Vec<u8>> {
@@ -104,8 +101,8 @@ mod tests {
 
     #[test]
     fn a_state_that_fits_is_left_alone() {
-        let (downlink, mut out) = (Downlink { key: &KEY, epoch: Epoch(3), number: 1 }, state(1));
-        assert_eq!((split_if_large(downlink, &mut out, 1), out), (None, state(1)));
+        let largest = vec![1; MAX_PACKET_BYTES];
+        assert_eq!(packets_for(largest.clone(), downlink(1)), [largest]);
     }
 
     #[test]
@@ -147,10 +144,8 @@ mod tests {
     /// Equal plaintexts would give equal ciphertexts under one nonce.
     #[test]
     fn each_part_has_a_nonce_of_its_own() {
-        let (downlink, mut first) = (Downlink { key: &KEY, epoch: Epoch(3), number: 1 }, state(0));
-        let second = split_if_large(downlink, &mut first, 0).unwrap();
-        let mut plain = Vec::new();
-        downlink.write(crate::Kind::State as u8, &mut plain, |out| out.put(&state(0)));
+        let ([first, second], mut plain) = (parts(0), Vec::new());
+        downlink(0).write(crate::Kind::State as u8, &mut plain, |out| out.put(&state(0)));
         let [first, second, plain] = [&first, &second, &plain].map(|packet| &packet[3..19]);
         assert!(first != second && first != plain && second != plain);
     }

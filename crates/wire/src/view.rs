@@ -218,7 +218,7 @@ impl Answer {
                 }
             }
         });
-        assert_fits(&out[start..]);
+        assert_fits(out.len() - start);
     }
 
     /// Decrypts the packet in place.

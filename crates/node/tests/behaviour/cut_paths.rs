@@ -50,6 +50,18 @@ fn a_cut_in_the_middle_of_a_login_does_not_keep_its_player_out_while_the_store_f
     }
 }
 
+/// The carrier goes out of reach, and the leader or the other follower or both are left.
+#[test]
+fn a_client_leaves_a_carrier_that_it_can_reach_no_longer() {
+    for (way, also) in WAYS.into_iter().flat_map(|way| [0, 1, 2].map(|it| (way, it))) {
+        let mut cluster = warmed_up();
+        let set @ [leader, carrier, other] = members(&cluster);
+        assert_short(play(&mut cluster, 3 * SECOND, (&[leader, other], way), |_, _| {}));
+        let pause = play(&mut cluster, 6 * SECOND, (&[carrier, set[also]], way), |_, _| {});
+        assert!(pause <= 2 * SECOND, "{pause} passes with {way:?} and {also}");
+    }
+}
+
 #[test]
 fn clients_with_round_trips_of_200_to_400_ms_are_carried_in_time() {
     for (way, lag) in WAYS.into_iter().flat_map(|way| [18, 28, 38].map(|it| (way, it))) {
