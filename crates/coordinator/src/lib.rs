@@ -19,6 +19,3 @@ pub use history::Versions;
 pub use kv::{Entry, Kv, Write};
 pub use records::{Coordinator, Map, Record};
 pub use vouching::OpenDoubt;
-
-/// How long a feed waits for a shard with `Saved::Disk`, beyond the usual.
-pub const LONGEST_RECORD_GAP: std::time::Duration = std::time::Duration::from_millis(200);

@@ -10,8 +10,17 @@ use surefoot_wire::view::Tile;
 pub struct ViewServer {
     /// For clients, by UDP.
     pub players: SocketAddr,
+    /// For clients that come by IPv6, if `players` is IPv4.
+    pub players_ipv6: Option<SocketAddr>,
     /// For gameplay servers, by HTTP.
     pub admin: SocketAddr,
+}
+
+impl ViewServer {
+    /// Its address for a client at `client`: of the same family, if it has one.
+    pub fn players_for(&self, client: SocketAddr) -> SocketAddr {
+        self.players_ipv6.filter(|_| client.is_ipv6()).unwrap_or(self.players)
+    }
 }
 
 /// The index of the server that has `tile`, unless there are none.

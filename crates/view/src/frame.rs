@@ -11,7 +11,7 @@ use surefoot_wire::{Key, Rejected, ShardId};
 use crate::{ViewServer, home_of};
 
 /// Raised whenever a frame's layout changes.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// An online player, as a view server knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +81,7 @@ impl Frame {
         out.put_list(&self.servers, Writer::put_address);
         out.put_list(&self.views, |out, view| {
             out.put_address(&view.players);
+            out.put_option(view.players_ipv6.as_ref(), Writer::put_address);
             out.put_address(&view.admin);
         });
         out.put_list(&self.parts, |out, part| {
@@ -115,8 +116,13 @@ impl Frame {
         };
         Ok(Frame {
             servers: reader.list(Reader::address)?,
-            views: reader
-                .list(|it| Ok(ViewServer { players: it.address()?, admin: it.address()? }))?,
+            views: reader.list(|it| {
+                Ok(ViewServer {
+                    players: it.address()?,
+                    players_ipv6: it.option(Reader::address)?,
+                    admin: it.address()?,
+                })
+            })?,
             parts: reader
                 .list(|it| Ok(Part { shard: ShardId(it.u16()?), members: it.list(member)? }))?,
         })

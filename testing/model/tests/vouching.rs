@@ -200,7 +200,7 @@ const USED_GRANT: Write = Write::Grant { by: usize::MAX };
 
 fn member(id: ServerId, incarnation: Incarnation) -> Member {
     let address = ([127, 0, 0, 1], 1).into();
-    let workers = vec![Ports { players: address, peers: address }];
+    let workers = vec![Ports { players: address, players_ipv6: None, peers: address }];
     Member { id, incarnation, zone: String::new(), admin: address, workers }
 }
 

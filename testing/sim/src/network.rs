@@ -103,7 +103,7 @@ pub(crate) fn ports_of(worker: WorkerId) -> Ports {
     let [high, low] = worker.server.0.to_be_bytes();
     let ip = Ipv4Addr::new(SERVER_NET[0], SERVER_NET[1], high, low);
     let at = |first_port: u16| SocketAddr::new(ip.into(), first_port + u16::from(worker.index));
-    Ports { players: at(PLAYER_PORTS), peers: at(PEER_PORTS) }
+    Ports { players: at(PLAYER_PORTS), players_ipv6: None, peers: at(PEER_PORTS) }
 }
 
 /// The worker that has either of its ports at `address`.

@@ -18,7 +18,7 @@ fn member(id: u16) -> Member {
         incarnation: Incarnation(0),
         zone: String::new(),
         admin: at(1),
-        workers: vec![Ports { players: at(2), peers: at(3) }],
+        workers: vec![Ports { players: at(2), players_ipv6: None, peers: at(3) }],
     }
 }
 

@@ -13,9 +13,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::{StreamExt, TryStreamExt, stream};
-use surefoot_coordinator::LONGEST_RECORD_GAP;
 use surefoot_node::admin::{Player, Request, Response};
-use surefoot_node::settings::Saved;
 use surefoot_wire::ShardId;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
@@ -25,13 +23,8 @@ use crate::hub::Hub;
 use crate::translator::Calls;
 use crate::unix_ms;
 
-/// A frame goes without the shards that take longer than this. With `Saved::Disk` each also waits
-/// for its server's next record in the coordinator.
-pub(super) fn patience(hub: &Hub) -> Duration {
-    let record =
-        if hub.config.node.saved == Saved::Disk { LONGEST_RECORD_GAP } else { Duration::ZERO };
-    Duration::from_millis(250) + record
-}
+/// A frame goes without the shards that take longer than this.
+pub(super) const PATIENCE: Duration = Duration::from_millis(250);
 
 struct Subscriber {
     hub: Arc<Hub>,
@@ -100,7 +93,7 @@ impl Subscriber {
         let mut players = std::mem::take(&mut self.frame.players);
         players.clear();
         let mut frame = Frame { unix_ms: unix_ms(), players, missing_shards: vec![] };
-        let responses = self.hub.ask(&requests, patience(&self.hub)).await;
+        let responses = self.hub.ask(&requests, PATIENCE).await;
         for (shard, response) in shards.into_iter().zip(responses) {
             match response {
                 Response::Players(players) => match self.sightings(players).await {

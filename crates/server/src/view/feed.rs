@@ -113,9 +113,11 @@ impl Feed {
 
     /// One frame, and when it was asked for.
     async fn ask(&self, server: &str) -> Result<(Time, Frame)> {
-        let (ViewServer { players, admin }, asked_at) = (self.board.me, self.board.now());
+        let (ViewServer { players, players_ipv6, admin }, asked_at) =
+            (self.board.me, self.board.now());
         let barred = self.board.bars.lock().players();
-        let request = self.get(server, FRAME_PATH).query(&Asker { players, admin, barred });
+        let request =
+            self.get(server, FRAME_PATH).query(&Asker { players, players_ipv6, admin, barred });
         let answer = async { request.send().await?.error_for_status()?.bytes().await };
         let bytes = answer.await.map_err(reqwest::Error::without_url)?;
         self.board.feed_bytes.fetch_add(bytes.len() as u64, Relaxed);

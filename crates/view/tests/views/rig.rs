@@ -124,7 +124,7 @@ impl Server {
         let interval = Duration::from_millis(100);
         let settings = Settings { address, range: range(), nearest: 32, interval };
         Server {
-            name: ViewServer { players: address, admin: address },
+            name: ViewServer { players: address, players_ipv6: None, admin: address },
             world: World::default(),
             snapshot: Snapshot::default(),
             watchers: Watchers::new(settings, [number as u8; 32]),

@@ -276,7 +276,8 @@ impl World {
             let mut worker =
                 Worker::new(Time(0), Arc::new(Rules(**game, planted)), setup, Vec::new());
             for id in 0..SERVERS {
-                let workers = vec![Ports { players: endpoint(id), peers: endpoint(id) }];
+                let workers =
+                    vec![Ports { players: endpoint(id), players_ipv6: None, peers: endpoint(id) }];
                 let (admin, id, zone) = (endpoint(id), ServerId(id), String::new());
                 worker.handle_member(Time(0), Member { id, incarnation, zone, admin, workers });
             }
