@@ -20,6 +20,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Quarantine](quarantine.md) | A bug in the game costs one player, and one server at most |
 | [Checked replays](checked-replays.md) | A digest with every step, so that a build with other rules cannot change history |
 | [Sealed disks](sealed-disks.md) | Why a server that the game ends no longer jumps out of the call, and why its restart is proof |
+| [One rule for going on](one-rule.md) | Why an unsealed disk is never proof, what `resume` says, and how an era can be no loss. [The tests that it replaced](replaced-tests-eras.md) |
 | [The lease](lease.md) | How servers that are cut off together stop before a new era begins |
 | [Long links](long-links.md) | Why a player 400 ms away lost its first inputs |
 | [The coordinator](coordinator.md) | etcd, and a file that needs no lock |

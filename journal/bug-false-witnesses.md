@@ -1,6 +1,7 @@
 # `false-witnesses`: two lying accounts stall a shard that recovers from its disks
 
-Partly mended. It is gone with `node.believe_older_clients = false`. Otherwise two cheats can still pose as clients of protocol 4, in a shard where they are most of those who wait.
+Mended: since [an unsealed disk is never proof](one-rule.md), no server asks a client how far a shard had got. The test is `disks::no_word_of_a_cheat_keeps_a_shard_from_being_resumed`.
+The rest of this page describes the witnesses that are gone.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # `two-old-disks`: old copies of disks were believed together
 
-Partly mended. Disks that go back by less than about a second are still believed if no client is waiting and neither the API nor a view has confirmed or shown a state since. No takeover can tell that case from a plain crash.
+Mended: [an unsealed disk is never proof](one-rule.md), so every such takeover stalls. `disks::disks_that_go_back_by_less_than_a_second_stall_the_shard_though_no_client_comes_back` is the test that used to fail.
+The rest of this page describes floors, proofs and witnesses, which that rule replaced, and our wrong belief that no fix was left.
 
 ## How it showed
 

@@ -11,7 +11,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`restore-online`](bug-restore-online.md) | Mended |
 | [`old-etcd`](bug-old-etcd.md) | Mended |
 | [`old-etcd-fork`](bug-old-etcd-fork.md) | Mended |
-| [`two-old-disks`](bug-two-old-disks.md) | Partly mended |
+| [`two-old-disks`](bug-two-old-disks.md) | Mended |
+| [`whole-site`](bug-whole-site.md) | Mended |
 | [`merged-clone`](bug-merged-clone.md) | Partly mended |
 | [`later-copy`](bug-later-copy.md) | Mended |
 | [`large-batch`](bug-large-batch.md) | Mended |
@@ -135,7 +136,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`verdict-told-once`](bug-verdict-told-once.md) | Mended |
 | [`late-replies-move-shards`](bug-late-replies-move-shards.md) | Mended |
 | [`turned-out-in-turn`](bug-turned-out-in-turn.md) | Mended |
-| [`false-witnesses`](bug-false-witnesses.md) | Partly mended |
+| [`false-witnesses`](bug-false-witnesses.md) | Mended |
 | [`light-loss`](bug-light-loss.md) | Mended |
 | [`all-links-cut`](bug-all-links-cut.md) | Partly mended |
 | [`shortage-without-queue`](bug-shortage-without-queue.md) | Partly mended |

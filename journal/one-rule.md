@@ -59,5 +59,3 @@ so the search tries runs of the inputs that were sent and runs of fillers, those
 The simulator also says which shards have had a loss, so that another shard's excuses nothing.
 
 The node's toy game repeats its states after 256 steps. A first test went back by 30, and the checker rightly found that 226 unconfirmed inputs led to the same bytes.
-
-RESULTS
