@@ -48,6 +48,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Trade-offs](trade-offs.md) | Snapshots or replay, one follower or two, deltas, how long to gather |
 | [One core or two](one-core-or-two.md) | A separate core for I/O lost |
 | [Sockets](sockets.md), [AF_XDP](xdp.md) | The kernel's share |
+| [Signals, files and connections](hosts.md) | One copy of the plumbing for every program: renewals, PID 1, and idle connections |
 | [Memory](memory.md) | Where a session's bytes go |
 | [Fewer bytes](fewer-bytes.md), [digests](digests.md) | Short headers, and replies that carry only the errors of a guess, or only a hash |
 | [Bytes at a distance](bytes-at-a-distance.md) | Replies that tell only the news, inputs that go four times, and a send rate |

@@ -158,6 +158,13 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`unnamed-server`](bug-unnamed-server.md) | Open |
 | [`uncarried-minority`](bug-uncarried-minority.md) | Mended |
 | [`older-client-waits`](bug-older-client-waits.md) | Gone with the clients that had it |
+| [`renewed-certificates`](bug-renewed-certificates.md) | Mended |
+| [`second-address`](bug-second-address.md) | Mended |
+| [`unusable-relay`](bug-unusable-relay.md) | Mended |
+| [`one-family`](bug-one-family.md) | Mended |
+| [`silent-connections`](bug-silent-connections.md) | Mended |
+| [`signals`](bug-signals.md) | Mended |
+| [`typed-input`](bug-typed-input.md) | Mended |
 | [`small-mtu`](bug-small-mtu.md) | Mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |
