@@ -58,4 +58,5 @@ The checkers took an era's first state on trust, which would have made every res
 so the search tries runs of the inputs that were sent and runs of fillers, those with the fewest changes first. Where a loss would excuse the era anyway, it gives up after 5,000 steps.
 The simulator also says which shards have had a loss, so that another shard's excuses nothing.
 
-The node's toy game repeats its states after 256 steps. A first test went back by 30, and the checker rightly found that 226 unconfirmed inputs led to the same bytes.
+The node's toy game has few states. A test there expected the checker to catch a false `resume`, and it did not: some run of the 235 unconfirmed inputs and fillers led to the same bytes as the old disks held.
+So the checker's own tests of this use Skyreach, and the node's tests also rely on the client's comparison of ticks.

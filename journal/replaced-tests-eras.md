@@ -21,6 +21,13 @@ Names without a place are in `crates/node/tests/behaviour`.
 | The scenario `fleet-blackout`, the witness's `h-everyone-dies` | The same faults at the same times, each followed by `resume` | The witness's time limits now begin after the last `resume`. Its safety checks span both eras |
 | The simulator's story `blackout` | The same, with `resume` after a crash | A stall is still a failure unless the word is needed, and no loss may be accepted |
 
+## They expected a restart of everything to keep its era
+
+| Test | Change | Why it is as strict |
+| --- | --- | --- |
+| The end-to-end `lifecycle::stopping_and_starting_the_whole_cluster_loses_nothing` | Offline players are expected at the first tick of their era, with no fillers | Every other field must be as before. It also waits for the online player to enter the new era before it asks whether that was told |
+| The end-to-end `brittle_game::commands_that_crash_every_parser_at_once_…` | "The era is the same" became "no client was told of a loss" | A client is told if the era is a loss, or goes on from less than it was confirmed |
+
 ## They expected old disks to be noticed, or to go unnoticed
 
 Every such fault now stalls the shard, whoever waits and whatever was recorded.

@@ -416,7 +416,6 @@ fn commands_that_crash_every_parser_at_once_cost_a_server_each_at_most_and_no_mo
     let confirmed = |crowd: &Crowd| {
         Vec::from_iter(crowd.members.iter().map(|it| it.player.client().confirmed().unwrap().0))
     };
-    let before = confirmed(&crowd);
     let senders = [0, 1, 2, 3].map(|server| {
         let admin = rig.admin(server.into());
         std::thread::spawn(move || {
@@ -424,7 +423,7 @@ fn commands_that_crash_every_parser_at_once_cost_a_server_each_at_most_and_no_mo
         })
     });
     let mut ends = 0;
-    wait_until("all play on in the same era, with no operator", || {
+    wait_until("all play on, with no operator", || {
         let earlier = confirmed(&crowd);
         crowd.play(1, |_| {});
         let has_ended_before = ends > 0;
@@ -433,7 +432,10 @@ fn commands_that_crash_every_parser_at_once_cost_a_server_each_at_most_and_no_mo
             && senders.iter().all(|it| it.is_finished())
             && confirmed(&crowd).iter().zip(earlier).all(|(now, earlier)| *now > earlier)
     });
-    assert!(confirmed(&crowd).iter().zip(before).all(|(now, before)| now.era() == before.era()));
+    // If every server of a shard has ended, it goes on in a new era, which is no loss.
+    assert!(
+        crowd.members.iter().all(|it| it.player.tally(surefoot_game::Time(0)).progress_losses == 0)
+    );
     assert!(senders.into_iter().all(|it| it.join().unwrap().is_err()));
     assert!(ends <= 4, "{ends} servers have ended");
 }

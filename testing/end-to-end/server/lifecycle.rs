@@ -55,7 +55,14 @@ fn stopping_and_starting_the_whole_cluster_loses_nothing() {
         let confirmed = online.seen().tick;
         rig.start_all();
         assert!(rig.admin(1).player(SessionId(100)).unwrap().unwrap().tick >= confirmed);
-        assert_eq!(rig.admin(2).players(&sessions(8)).unwrap(), offline);
+        let found = rig.admin(2).players(&sessions(8)).unwrap();
+        let lifted = offline.iter().zip(&found).map(|(before, now)| api::Player {
+            tick: now.tick.era().first_tick(),
+            fillers: 0,
+            ..before.clone()
+        });
+        assert_eq!((found.len(), &found), (offline.len(), &Vec::from_iter(lifted)));
+        wait_until("it is in the next era", || online.seen().tick.era() > confirmed.era());
         online.plays_on();
         assert!(!online.seen().told_of_loss);
         assert!(rig.admin(0).status().unwrap().failovers.is_empty());
