@@ -51,8 +51,6 @@ spec:
             - --election-timeout=300
             - --pre-vote=true
             - --auto-compaction-retention=1h
-            # For patroni: see ../postgres/patroni.yml.
-            - --enable-v2=true
           env:
             - name: POD_NAME
               valueFrom:

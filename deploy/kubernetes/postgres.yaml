@@ -48,7 +48,7 @@ spec:
                 fieldRef: { fieldPath: metadata.name }
             - { name: PATRONI_POSTGRESQL_CONNECT_ADDRESS, value: "$(PATRONI_NAME).postgres:5432" }
             - { name: PATRONI_RESTAPI_CONNECT_ADDRESS, value: "$(PATRONI_NAME).postgres:8008" }
-            - { name: PATRONI_ETCD_HOSTS, value: "etcd-0.etcd:2379,etcd-1.etcd:2379,etcd-2.etcd:2379" }
+            - { name: PATRONI_ETCD3_HOSTS, value: "etcd-0.etcd:2379,etcd-1.etcd:2379,etcd-2.etcd:2379" }
           ports:
             - { name: postgres, containerPort: 5432 }
             - { name: patroni, containerPort: 8008 }

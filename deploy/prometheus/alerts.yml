@@ -64,11 +64,11 @@ groups:
           runbook: docs/runbook.md#surefootstoreaway
 
       - alert: SurefootStoreRefused
-        expr: surefoot_store_health{health=~"behind|empty|foreign"} == 1
+        expr: surefoot_store_health{health=~"behind|superseded|empty|foreign"} == 1
         for: 15s
         labels: { severity: critical }
         annotations:
-          summary: The player store has lost writes, is empty, or is another cluster's.
+          summary: The player store has lost writes, knows later leaders, is empty, or is another cluster's.
           description: It will not be used until an operator acts. `surefoot status` names the remedy.
           runbook: docs/runbook.md#surefootstorerefused
 

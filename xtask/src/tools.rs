@@ -4,12 +4,10 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Debian packages, each with a shell test for whether the machine has what it provides.
-const PACKAGES: [(&str, &str); 26] = [
+const PACKAGES: [(&str, &str); 25] = [
     ("etcd-server", "command -v etcd"),
     ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
-    ("patroni", "command -v patroni"),
-    // Patroni needs this library for etcd, but its package accepts that of any coordinator.
-    ("python3-etcd", "/usr/bin/python3 -c 'import etcd'"),
+    ("python3-psycopg2", "/usr/bin/python3 -c 'import psycopg2'"),
     ("nftables", "command -v nft"),
     ("iproute2", "command -v ip"),
     ("util-linux", "command -v unshare && command -v setpriv && command -v fsfreeze"),
@@ -49,6 +47,13 @@ pub const CHECK_LICENCES: &str = "unset CARGO_TARGET_DIR
         cargo install --quiet --locked --debug cargo-deny@0.22.3
     cargo deny check licenses sources";
 
+/// Debian 12's patroni loses commits on etcd's v3 API. This release does not, and is the last to take
+/// a lease of under 20 s, which the lab's trials of a failover need.
+const HAS_PATRONI: &str = "patroni --version | grep -x 'patroni 3.1.2'";
+const INSTALL_PATRONI: &str = "/usr/bin/python3 -m venv --system-site-packages /opt/surefoot-patroni
+    /opt/surefoot-patroni/bin/pip install --quiet 'patroni[etcd3]==3.1.2'
+    ln -sf /opt/surefoot-patroni/bin/patroni /usr/local/bin/";
+
 /// Installs whatever `cargo nextest run` lacks.
 pub fn install(shell: &Shell) -> Result<()> {
     install_rust_parts(shell)?;
@@ -57,7 +62,12 @@ pub fn install(shell: &Shell) -> Result<()> {
 }
 
 pub fn install_system_parts(shell: &Shell) -> Result<()> {
-    install_missing(shell, &PACKAGES)
+    install_missing(shell, &PACKAGES)?;
+    if !passes(shell, HAS_PATRONI) {
+        let runner = as_root(shell, INSTALL_PATRONI)?;
+        cmd!(shell, "{runner} sh -e -c {INSTALL_PATRONI}").quiet().run()?;
+    }
+    Ok(())
 }
 
 pub fn install_missing(shell: &Shell, packages: &[(&str, &str)]) -> Result<()> {
@@ -78,18 +88,23 @@ pub fn install_rust_parts(shell: &Shell) -> Result<()> {
 pub fn install_packages(shell: &Shell, packages: &[&str]) -> Result<()> {
     let names = packages.join(" ");
     ensure!(passes(shell, "command -v apt-get"), "install your system's equivalents of: {names}");
-    let is_root = passes(shell, "test $(id -u) = 0");
-    if !is_root {
-        eprintln!("Installing needs root: apt-get install {names}");
-        ensure!(passes(shell, "command -v sudo"), "run that as root, then try again");
-    }
-    let runner = if is_root { "env" } else { "sudo" };
+    let runner = as_root(shell, &format!("apt-get install {names}"))?;
     let apt = ["DEBIAN_FRONTEND=noninteractive", "apt-get", "--yes", "--quiet=2"];
     cmd!(shell, "{runner} {apt...} update").run()?;
     cmd!(shell, "{runner} {apt...} install --no-install-recommends {packages...}")
         .ignore_stdout()
         .run()?;
     Ok(())
+}
+
+/// The program that runs a command as root. `what` is shown if that may ask for a password.
+fn as_root(shell: &Shell, what: &str) -> Result<&'static str> {
+    if passes(shell, "test $(id -u) = 0") {
+        return Ok("env");
+    }
+    eprintln!("Installing needs root: {what}");
+    ensure!(passes(shell, "command -v sudo"), "run that as root, then try again");
+    Ok("sudo")
 }
 
 pub fn passes(shell: &Shell, test: &str) -> bool {

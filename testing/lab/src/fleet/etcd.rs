@@ -27,8 +27,6 @@ pub fn start(
 ) -> Result<Process> {
     let everyone: Vec<_> = all.iter().map(|it| format!("{it}=http://{it}:{PEER_PORT}")).collect();
     let mut command = Process::command(program, &allowed_cores()?);
-    // For patroni. As a flag, it would stop a version of etcd that no longer has this API.
-    command.env("ETCD_ENABLE_V2", "true");
     command
         .args(ETCD_TUNING)
         .args(["--name", &own.to_string(), "--initial-cluster", &everyone.join(",")])

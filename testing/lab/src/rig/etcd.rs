@@ -54,8 +54,6 @@ impl Etcd {
         }
         let name = format!("etcd-{member}");
         let mut command = Process::command("etcd", &self.cores);
-        // For patroni. As a flag, it would stop a version of etcd that no longer has this API.
-        command.env("ETCD_ENABLE_V2", "true");
         command
             .args(TUNING)
             .args(["--name", &name, "--initial-cluster", &everyone.join(",")])

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use surefoot_server::config::StoreConfig;
 
-use crate::rig::process::{Process, run_tool};
+use crate::rig::process::Process;
 
 /// No store takes longer to start, or to change its primary, than PostgreSQL under patroni may.
 pub const READY_LIMIT: Duration = Duration::from_secs(90);
@@ -52,8 +52,7 @@ impl Patroni {
 
     /// Writes its settings beside `data`.
     pub(super) fn command(&self, data: &Path, cores: &[usize]) -> Result<Command> {
-        let installed = run_tool(Command::new("patroni").arg("--version"), "").is_ok();
-        ensure!(installed, "patroni is not installed: `cargo xtask install` gets it");
+        check_version()?;
         let (file, script) = (data.with_file_name("patroni.yml"), data.with_file_name("found.sh"));
         let role = format!("create role surefoot login password '{}'", self.password);
         let database = "create database surefoot owner surefoot";
@@ -79,7 +78,7 @@ impl Patroni {
                 "listen": at(self.listen, self.ports.1),
                 "connect_address": at(self.host, self.ports.1),
             },
-            "etcd": { "hosts": etcd, "use_proxies": true },
+            "etcd3": { "hosts": etcd, "use_proxies": true },
             "watchdog": { "mode": "off" },
             "bootstrap": {
                 "dcs": {
@@ -147,6 +146,15 @@ impl Patroni {
         config.host(self.host.to_string()).port(self.ports.0);
         config.user("postgres").password(&self.password).clone()
     }
+}
+
+/// With `etcd3`, patroni 3.0.2 lets a frozen primary take the lead back when it wakes.
+fn check_version() -> Result<()> {
+    let said = Command::new("patroni").arg("--version").output().map(|it| it.stdout);
+    let said = String::from_utf8(said.unwrap_or_default())?;
+    let version = Vec::<u32>::from_iter(said.split([' ', '.', '\n']).flat_map(str::parse));
+    ensure!(version >= vec![3, 1, 2], "patroni 3.1.2 or later is needed: `cargo xtask install` gets it");
+    Ok(())
 }
 
 fn http() -> Result<reqwest::blocking::Client> {
