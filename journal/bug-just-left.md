@@ -1,6 +1,7 @@
 # `just-left`: two crashes cost an offline player its last moves
 
-Partly mended. A player who leaves is written at once, and nothing calls it offline until the store has it. One who leaves while the store is away can still lose its visit.
+Mended as far as it can be, and now listed among the limits. A player who leaves is written at once, and nothing calls it offline until the store has it. One who leaves while the store is away can still lose its visit, if every copy is destroyed, and is told.
+Online players are now [written every five minutes](store-runs.md#online-players) by default, which bounds that loss by five minutes before the outage began.
 
 ## How it showed
 
@@ -32,7 +33,7 @@ In the node's `offline.rs`, the first four. They replace two that were expected 
 ## What is left
 
 A player leaves while the store takes no writes, and its replicas are lost before that ends. It loses what it lost before the fix. But no read has called it offline, and it is told at its next login.
-The node's `known_issues::no_crashes_touch_a_player_who_has_left_while_the_store_is_away` is expected to fail.
+The node's `offline::a_player_who_has_left_while_the_store_is_away_is_told_if_every_replica_is_lost` asserts just that.
 
 No cure is whole. Only the store and etcd outlast the loss of every server, players must be able to play while both are away, and nothing can keep a client from going.
 So there are only four places for such a player, and none is a cure for a part either:

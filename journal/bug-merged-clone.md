@@ -1,6 +1,9 @@
 # A merge from a clone's store replaced a healthy store
 
-Partly mended. `merge-store` changes only shards of which the coordinator knows a missing write, and refuses a copy that an unknown leader has written to.
+Mended, by [a mark on each shard](store-runs.md). A clone lists its own runs in its own etcd, so its writes bear marks that ours lacks. `merge-store` refuses such a copy, and in the store's place it is `foreign`.
+The test that was expected to fail is now the end-to-end `store::a_shard_that_is_behind_takes_no_copy_from_a_clone_and_nor_is_the_clones_store_used`.
+
+The rest of this page is the first fix, whose guesses are deleted.
 
 ## How it showed
 

@@ -1,6 +1,9 @@
 # `unrecorded-write`: an old copy of the store is believed if nobody remembers what it lacks
 
-Partly mended. A write counts only once the coordinator has recorded it, or in an outage, once every other server has been sent it. Its loss still goes unnoticed if the coordinator is away and every server that heard of it is lost with its disk. No cure for that keeps the other promises.
+Mended, by [knowing the store's run](store-runs.md). A shard that has lost its log believes only a store that has not restarted since the shard was marked.
+The node's `store_runs` and the end-to-end `store_runs` test that, and the simulator's `store-11` bugs are caught. The two tests that were expected to fail are now `an_old_copy_is_refused_though_no_replica_survives_and_the_latest_loses_nothing`.
+
+The rest of this page is the first fix, which is deleted, and a proof that no other existed. The proof is wrong where it says that the store is the same in both histories: only one of them was restored.
 
 ## How it shows
 

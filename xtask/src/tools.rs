@@ -50,7 +50,8 @@ pub const CHECK_LICENCES: &str = "unset CARGO_TARGET_DIR
 /// Debian 12's patroni loses commits on etcd's v3 API. This release does not, and is the last to take
 /// a lease of under 20 s, which the lab's trials of a failover need.
 const HAS_PATRONI: &str = "patroni --version | grep -x 'patroni 3.1.2'";
-const INSTALL_PATRONI: &str = "/usr/bin/python3 -m venv --system-site-packages /opt/surefoot-patroni
+const INSTALL_PATRONI: &str =
+    "/usr/bin/python3 -m venv --system-site-packages /opt/surefoot-patroni
     /opt/surefoot-patroni/bin/pip install --quiet 'patroni[etcd3]==3.1.2'
     ln -sf /opt/surefoot-patroni/bin/patroni /usr/local/bin/";
 

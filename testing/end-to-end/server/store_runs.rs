@@ -1,20 +1,22 @@
 //! Shards that have lost every replica, and a player store that has or has not restarted.
 
 use std::fs;
+use std::process::Command;
 
 use rustix::process::Signal;
 use surefoot_coordinator::Coordinator;
 use surefoot_game::SessionId;
 use surefoot_node::status::{ShardHealth, ShardStatus, StoreHealth};
 use surefoot_node::store::{ListedRun, Request};
+use surefoot_server::config::CoordinatorConfig;
 use surefoot_store::Client;
 use surefoot_wire::ShardId;
 
 use crate::player::Player;
-use crate::rig::Rig;
+use crate::rig::{Rig, run};
 use crate::store::{
-    change, copy_dir, pending_commands, run_with_config, swap_store, wait_for_health,
-    with_an_old_copy,
+    VOUCHED, adopt, change, copy_dir, pending_commands, run_with_config, swap_store,
+    wait_for_health, with_an_old_copy,
 };
 use crate::wait_until;
 
@@ -147,4 +149,39 @@ fn the_word_that_absent_servers_have_stopped_is_refused_while_one_holds_the_stor
     }
     drop((other, port));
     rig.cli(&["accept-loss", "--yes", "--absent-are-stopped"]).unwrap();
+}
+
+#[test]
+fn a_build_of_other_rules_adopts_nothing() {
+    let mut rig = Rig::started(2);
+    rig.stop_all();
+    let owner = |rig: &Rig| store(rig).describe().unwrap().unwrap().cluster.id;
+    let before = owner(&rig);
+    rig.configs[0].coordinator = CoordinatorConfig::embedded(rig.file("new-coordinator"));
+    let brittle = env!("CARGO_BIN_EXE_surefoot-brittle");
+    rig.configs[0].write(&rig.file("operator.toml")).unwrap();
+    let mut command = Command::new(brittle);
+    command.args(["adopt-store", "--config"]).arg(rig.file("operator.toml")).args(VOUCHED);
+    assert!(run(&mut command).unwrap_err().contains("this build does not match the player store"));
+    assert_eq!(owner(&rig), before);
+    adopt(&rig, 0, VOUCHED).unwrap();
+    assert_ne!(owner(&rig), before);
+}
+
+/// To the store's marks, a coordinator that has forgotten a run looks like the original of a clone.
+#[test]
+fn a_store_with_marks_that_the_coordinator_has_forgotten_can_be_adopted() {
+    let mut rig = Rig::started(3);
+    let session = change(&rig, 0..1, "before")[0];
+    copy_dir(&rig, "coordinator", "old-coordinator");
+    swap_store(&mut rig, |_| {});
+    change(&rig, 0..1, "in the next run");
+    lose_every_server(&mut rig);
+    copy_dir(&rig, "old-coordinator", "coordinator");
+    assert!(run(&mut rig.serve(0)).unwrap_err().contains("adopt-store"));
+    adopt(&rig, 0, VOUCHED).unwrap();
+    start_stalled(&mut rig);
+    rig.cli(&["accept-loss", "--yes"]).unwrap();
+    rig.cli(&["accept-store-loss", "--yes"]).unwrap();
+    assert_eq!(pending_commands(&rig, session), 2);
 }

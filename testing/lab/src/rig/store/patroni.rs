@@ -153,7 +153,10 @@ fn check_version() -> Result<()> {
     let said = Command::new("patroni").arg("--version").output().map(|it| it.stdout);
     let said = String::from_utf8(said.unwrap_or_default())?;
     let version = Vec::<u32>::from_iter(said.split([' ', '.', '\n']).flat_map(str::parse));
-    ensure!(version >= vec![3, 1, 2], "patroni 3.1.2 or later is needed: `cargo xtask install` gets it");
+    ensure!(
+        version >= vec![3, 1, 2],
+        "patroni 3.1.2 or later is needed: `cargo xtask install` gets it"
+    );
     Ok(())
 }
 
