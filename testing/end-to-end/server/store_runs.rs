@@ -12,6 +12,7 @@ use surefoot_server::config::CoordinatorConfig;
 use surefoot_store::Client;
 use surefoot_wire::ShardId;
 
+use crate::etcd_cluster::EtcdCluster;
 use crate::player::Player;
 use crate::rig::{Rig, run};
 use crate::store::{
@@ -120,13 +121,15 @@ fn a_store_that_has_run_on_since_its_last_restart_needs_no_second_word() {
 
 #[test]
 fn a_store_that_restarts_while_the_coordinator_is_away_loses_nothing() {
-    let mut rig = Rig::started(3);
+    let (mut rig, etcd) = (Rig::new(3), EtcdCluster::start(1));
+    rig.configs.iter_mut().for_each(|config| config.coordinator = etcd.config(0));
+    rig.start_all();
     let session = change(&rig, 0..1, "before")[0];
-    fs::rename(rig.file("coordinator"), rig.file("away")).unwrap();
+    etcd.signal(0, Signal::STOP);
     swap_store(&mut rig, |_| {});
     rig.admin(0).send_command(session, &crate::api::teleport("meanwhile", 0.0)).unwrap();
     wait_for_health(&rig, StoreHealth::NotSaving);
-    fs::rename(rig.file("away"), rig.file("coordinator")).unwrap();
+    etcd.signal(0, Signal::CONT);
     let is_saved = || rig.admin(0).status().is_ok_and(|it| it.store.unsaved == 0);
     wait_until("it is saved", is_saved);
     wait_for_health(&rig, StoreHealth::Ready);
