@@ -13,6 +13,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Accepting a loss](accepting-a-loss.md) | Each history of a shard has its own vault, so that old copies cannot leak into new ones. Until `34221ac` |
 | [One shared store](shared-store.md) | Offline players move to a database, and our own replicated copy of them goes. Its ten rules, and the ways back from a disaster |
 | [The two stores](store-backends.md) | How PostgreSQL and `surefoot store` keep the contract, and the ways in which a commit can seem safe and not be |
+| [The store's run](store-runs.md) | How a shard that has lost its log notices an old store, or a clone's, without a record of each write. Also unsafe commits, the saves of online players, and patroni on etcd's v3 API. [The tests that changed](replaced-tests-store.md) |
 | [Placement without a planner](no-planner.md) | Gossip, circles of followers, and the receiver's last word |
 | [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
 | [overload.md](overload.md) | One controller in place of 35 mechanisms. It replaces limping and shedding |

@@ -13,7 +13,10 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`old-etcd-fork`](bug-old-etcd-fork.md) | Mended |
 | [`two-old-disks`](bug-two-old-disks.md) | Mended |
 | [`whole-site`](bug-whole-site.md) | Mended |
-| [`merged-clone`](bug-merged-clone.md) | Partly mended |
+| [`merged-clone`](bug-merged-clone.md) | Mended |
+| [`clone-on-live-store`](bug-clone-on-live-store.md) | Mended |
+| [`adopt-from-another-build`](bug-adopt-from-another-build.md) | Mended |
+| [`false-comfort-of-the-store`](bug-false-comfort-of-the-store.md) | Mended |
 | [`later-copy`](bug-later-copy.md) | Mended |
 | [`large-batch`](bug-large-batch.md) | Mended |
 | [`release-takes-others`](bug-release-takes-others.md) | Mended |
@@ -147,9 +150,9 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 
 | Bug | State |
 | --- | --- |
-| [`just-left`](bug-just-left.md) | Partly mended |
+| [`just-left`](bug-just-left.md) | A limit |
 | [`only-visit`](bug-only-visit.md) | Partly mended |
-| [`unrecorded-write`](bug-unrecorded-write.md) | Partly mended |
+| [`unrecorded-write`](bug-unrecorded-write.md) | Mended |
 | [`unseen-restore`](bug-unseen-restore.md) | Partly mended |
 | [`paused-client`](bug-paused-client.md) | Mended |
 | [`reused-address`](bug-reused-address.md) | Mended |
