@@ -17,7 +17,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use surefoot_game::Time;
+use surefoot_game::{Era, Time};
 use surefoot_node::map::{Incarnation, Member, Placement, ServerId};
 
 /// A server in doubt asks again this often, so that those who connected later hear from it too.
@@ -133,7 +133,7 @@ impl RollCall {
         }
     }
 
-    /// An operator vouches. Each shard that [`Doubt::exposes`] must be in a new era by now.
+    /// An operator vouches. All that [`Doubt::in_new_era`] gives must have been written.
     pub fn take_operators_word(&mut self) {
         self.become_sure();
     }
@@ -194,12 +194,22 @@ impl Doubt {
         !witnesses.is_empty() && [forgetful, absent, objectors].iter().all(|it| it.is_empty())
     }
 
-    /// Whether the shard may have gone on in a way that the coordinator has forgotten. Any one replica
-    /// may have led it, with others that could not reach the coordinator and so saw nothing there.
-    pub fn exposes(&self, placement: &Placement) -> bool {
-        let Some(replica_set) = &placement.active else { return true };
-        let mut involved = replica_set.members().chain(placement.claim.map(|claim| claim.by));
-        involved.any(|peer| !self.witnesses.contains(&peer.worker.server))
+    /// What an operator writes before vouching, if the shard may have gone on in a way that the
+    /// coordinator has forgotten, and is not in `era` yet.
+    ///
+    /// Any one replica may have led it, with others that could not reach the coordinator and so saw
+    /// nothing there. So only a shard whose replicas all vouch is spared.
+    pub fn in_new_era(&self, placement: &Placement, era: Era, is_loss: bool) -> Option<Placement> {
+        let is_spared = placement.active.as_ref().is_some_and(|replica_set| {
+            let mut involved = replica_set.members().chain(placement.claim.map(|claim| claim.by));
+            involved.all(|peer| self.witnesses.contains(&peer.worker.server))
+        });
+        let last_loss = if is_loss { era } else { placement.last_loss };
+        (!is_spared && placement.era < era).then(|| Placement {
+            era,
+            last_loss,
+            ..placement.clone()
+        })
     }
 }
 

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use surefoot_node::map::{Member, Placement, Proposal, ServerId, WorkerId};
+use surefoot_game::Era;
+use surefoot_node::map::{Member, Proposal, ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
 use crate::records::write;
@@ -107,31 +108,31 @@ impl Coordinator {
         self.kv.trouble().or_else(|| Some(self.doubt()?.doubt.to_string()))
     }
 
-    /// Acts on an operator's word that `doubt` is to end. `in_new_era` gives each shard's placement in
-    /// its new era, unless the shard is in that or needs none. Returns whether the doubt has ended.
-    /// Call it until then. It fails after a break, since the word was given for another coordinator.
-    pub fn take_operators_word(
-        &self,
-        doubt: &OpenDoubt,
-        in_new_era: impl Fn(ShardId, &Placement) -> Option<Placement>,
-    ) -> Result<bool> {
+    /// Proposes what [`Doubt::in_new_era`] gives, though the coordinator is not vouched for. Returns
+    /// whether nothing is left to propose.
+    pub fn propose_on_operators_word(&self, open: &OpenDoubt, era: Era, is_loss: bool) -> bool {
         let proposals = self.read(|map| {
             let shards = (0..map.cluster.as_ref().map_or(0, |it| it.shards)).map(ShardId);
             Vec::from_iter(shards.filter_map(|shard| {
                 let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
-                Some(Proposal { shard, expected, placement: in_new_era(shard, &placement)? })
+                let placement = open.doubt.in_new_era(&placement, era, is_loss)?;
+                Some(Proposal { shard, expected, placement })
             }))
         });
-        proposals.iter().for_each(|it| self.propose_before_break(doubt.breaks, it));
+        proposals.iter().for_each(|it| self.propose_before_break(open.breaks, it));
+        proposals.is_empty()
+    }
+
+    /// Ends the doubt, once nothing is left to propose. It fails after a break, since the word was
+    /// given for another coordinator.
+    pub fn take_operators_word(&self, open: &OpenDoubt) -> Result<()> {
         let shared = self.vouching.get().context("there is no roll call")?;
         let mut state = self.lock(shared);
-        ensure!(state.breaks == doubt.breaks, "the coordinator has been away meanwhile");
-        if proposals.is_empty() {
-            state.roll_call.take_operators_word();
-            shared.publish(&state);
-            shared.has_news.notify_one();
-        }
-        Ok(proposals.is_empty())
+        ensure!(state.breaks == open.breaks, "the coordinator has been away meanwhile: try again");
+        state.roll_call.take_operators_word();
+        shared.publish(&state);
+        shared.has_news.notify_one();
+        Ok(())
     }
 
     /// [`Coordinator::catch_up`], which succeeds only if the coordinator is vouched for throughout.

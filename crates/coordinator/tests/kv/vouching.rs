@@ -89,8 +89,9 @@ fn a_restored_etcd_grants_nothing_until_an_operator_has_begun_an_era() {
     assert!(servers[0].retire(&servers[0].read(|map| map.members[&ServerId(3)].clone())).is_err());
 
     let doubt = servers[1].doubt().unwrap();
-    let in_new_era = |_, it: &Placement| (it.era < Era(7)).then(|| it.in_era(Era(7)));
-    wait_until("it is done", || servers[1].take_operators_word(&doubt, in_new_era).unwrap());
+    wait_until("it is written", || servers[1].propose_on_operators_word(&doubt, Era(7), false));
+    assert!(!servers[1].is_reachable());
+    servers[1].take_operators_word(&doubt).unwrap();
     wait_until_vouched(&[servers[0].clone(), crashed.clone()]);
     assert_eq!(crashed.read(|map| map.highest_era()), Era(7));
 }
