@@ -1,6 +1,9 @@
 # `unseen-restore`: a restored coordinator is believed while all that knew better is absent
 
-Partly mended. The sealed disks of one side now wait for the store, and the store hears of each new leader. A failover of which it never heard can still be undone, where the result looks like a single crash.
+Mended, by [vouching](vouching.md): the coordinator counts as away until a server that stayed connected, every member, or an operator has vouched for it.
+The test that was expected to fail is now `going_back::a_restored_coordinator_shows_no_old_state_after_a_sole_follower_took_over_without_the_store`.
+
+The rest of this page is about the first fix, which is gone. Its last section was wrong: it took "the same bytes as after a single crash" for granted, but in a single crash the survivors keep their connections to etcd.
 
 ## How it showed
 
