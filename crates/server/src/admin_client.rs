@@ -234,12 +234,12 @@ impl AdminClient {
 
     /// Says that the stalled shards' disks are the latest, and returns the shards once they are served.
     pub fn resume(&self, absent: AbsentServers) -> Result<Vec<ShardId>, AdminError> {
-        Ok(self.post::<Resumed>("/v1/resume", &absent)?.shards)
+        Ok(self.give_word::<Resumed>("/v1/resume", &absent)?.shards)
     }
 
     /// Moves shards to a new era, and returns them.
     pub fn accept_loss(&self, which: AcceptLoss) -> Result<Vec<ShardId>, AdminError> {
-        Ok(self.post::<LossAccepted>("/v1/accept-loss", &which)?.shards)
+        Ok(self.give_word::<LossAccepted>("/v1/accept-loss", &which)?.shards)
     }
 
     /// The next page of a shard's players, in order of ID. An empty page is the end.
@@ -276,6 +276,15 @@ impl AdminClient {
         body: &impl Serialize,
     ) -> Result<T, AdminError> {
         Ok(self.send(Method::POST, path, |it| it.json(body))?.json()?)
+    }
+
+    /// A server may have to vouch for the coordinator before it ends a stall, and each takes its time.
+    fn give_word<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, AdminError> {
+        Ok(self.send(Method::POST, path, |it| it.json(body).timeout(2 * PATIENT))?.json()?)
     }
 
     fn post_in_bulk<T: DeserializeOwned>(

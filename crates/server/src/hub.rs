@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use parking_lot::RwLock;
 use reqwest::Method;
-use surefoot_coordinator::Coordinator;
+use surefoot_coordinator::{Coordinator, OpenDoubt};
 use surefoot_net::thread::BootInstant;
 use surefoot_node::map::{Cluster, Member, ServerId};
-use surefoot_node::status::{ServerStatus, Status};
+use surefoot_node::status::{ServerStatus, ShardHealth, Status};
 use tokio::sync::Mutex;
 
 use crate::failovers::Failovers;
@@ -46,7 +46,17 @@ pub struct Hub {
 impl Hub {
     /// The cluster as the first worker sees it, unless that worker is stuck or has stopped.
     pub async fn status(&self) -> Option<Status> {
-        self.workers[0].status().await
+        let mut status = self.workers[0].status().await?;
+        // A shard that would only be moving cannot move until the doubt ends.
+        if let Some(OpenDoubt { doubt, .. }) = self.coordinator.doubt() {
+            for shard in status.shards.iter_mut().filter(|it| !it.is_served()) {
+                shard.health = ShardHealth::Stalled(match &shard.health {
+                    ShardHealth::Stalled(why) => format!("{why}; {doubt}"),
+                    _ => doubt.to_string(),
+                });
+            }
+        }
+        Some(status)
     }
 
     /// The servers as they were a moment ago, so that a storm of logins costs the worker nothing.

@@ -10,8 +10,8 @@ use surefoot_wire::ShardId;
 use crate::hub::Hub;
 
 /// What an operator does about a stall. The dashboard says the same.
-pub const REMEDY: &str = "Bring those servers back, with their disks. If the shards are still \
-    stalled, run `surefoot resume` if those disks are the latest, or else `surefoot accept-loss`. \
+pub const REMEDY: &str = "Bring those servers back, with their disks. If that is not \
+    enough, run `surefoot resume` if those disks and the coordinator are the latest, or else `surefoot accept-loss`. \
     Neither changes anything without --yes.";
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -56,7 +56,9 @@ pub async fn log(hub: Arc<Hub>) {
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
         let Some(status) = hub.status().await else { continue };
-        let Some(headline) = headline(&status.shards) else {
+        let doubt =
+            || Some(format!("No shard can move: {}. {REMEDY}", hub.coordinator.doubt()?.doubt));
+        let Some(headline) = headline(&status.shards).or_else(doubt) else {
             if std::mem::take(&mut checks_stalled) >= CHECKS_BEFORE_LOGGING {
                 tracing::info!("no shard is stalled any more");
             }

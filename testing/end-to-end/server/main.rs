@@ -1,5 +1,6 @@
 //! The `surefoot` program from outside: real processes, a real client, HTTP and the command line.
 
+mod addresses;
 mod api;
 mod brittle;
 mod brittle_game;
@@ -15,7 +16,6 @@ mod eras;
 #[allow(dead_code, reason = "the coordinator's own tests use the rest")]
 mod etcd_cluster;
 mod going_back;
-mod known_issues;
 mod lifecycle;
 mod mistakes;
 mod operators_files;
@@ -33,6 +33,7 @@ mod store_runs;
 mod stored_data;
 mod successors;
 mod views;
+mod vouching;
 
 use std::time::{Duration, Instant};
 

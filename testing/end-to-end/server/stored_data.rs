@@ -17,6 +17,7 @@ use crate::database::{Database, PASSWORD};
 use crate::etcd_cluster::EtcdCluster;
 use crate::player::Player;
 use crate::rig::{Rig, run};
+use crate::wait_until;
 
 const SAMPLES: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../../testing/end-to-end/server/samples");
@@ -69,12 +70,20 @@ fn assert_has(rig: &Rig, players: &[api::Player]) {
     assert_eq!(rig.admin(0).players(&[DELETED, KICKED]).unwrap(), []);
 }
 
-/// No operator is asked, nobody is told of a loss, and the new build's own data opens afterwards.
-fn assert_opens_whole(rig: &mut Rig) {
+/// Nobody is told of a loss, and the new build's own data opens afterwards. No operator is asked,
+/// unless the earlier `build` kept no record of the coordinator, by which its servers could vouch.
+fn assert_opens_whole(rig: &mut Rig, build: &str) {
     let Expected { players, commands } =
         serde_json::from_slice(&fs::read(rig.file("expected.json")).unwrap()).unwrap();
-    for _ in ["as the earlier build left it", "as this build left it"] {
-        rig.start_all();
+    for needs_word in [build == "9de5545", false] {
+        if needs_word {
+            (0..3).for_each(|server| rig.start(server));
+            let is_up = |server| rig.admin(server).status().is_ok();
+            wait_until("all are up", || (0..3).all(is_up));
+            rig.cli(&["resume", "--yes", "--absent-are-not-paused"]).unwrap();
+        } else {
+            rig.start_all();
+        }
         assert_has(rig, &players);
         let outcomes = rig.admin(1).command_outcomes(&commands).unwrap();
         for (command, outcome) in commands.iter().zip(outcomes) {
@@ -102,7 +111,7 @@ fn assert_opens_whole(rig: &mut Rig) {
 fn disks_and_embedded_stores_open(build: &str) {
     let mut rig = unpacked(&format!("{build}-embedded"));
     rig.start_store();
-    assert_opens_whole(&mut rig);
+    assert_opens_whole(&mut rig, build);
 }
 
 fn etcd_and_postgres_open(build: &str) {
@@ -128,7 +137,7 @@ fn etcd_and_postgres_open(build: &str) {
     }
     rig.secrets.store_password = Some(PASSWORD.into());
     rig.write_secrets();
-    assert_opens_whole(&mut rig);
+    assert_opens_whole(&mut rig, build);
 }
 
 fn backup_restores(build: &str) {

@@ -19,6 +19,7 @@ pub fn describe(status: &ClusterStatus) -> String {
     if !status.coordinator_reachable {
         lines.push("The coordinator is out of reach: no shard can move, and play goes on only while most servers are up.".into());
     }
+    lines.extend(status.coordinator_trouble.iter().map(|why| format!("Because {why}.")));
     lines.extend(store(&status.store));
     if !status.is_served() {
         lines.push("Shards that are not served may hold more players whom the store lacks.".into());
@@ -28,7 +29,7 @@ pub fn describe(status: &ClusterStatus) -> String {
         let count = status.shards.iter().filter(|it| it.exposure == Some(exposure)).count();
         lines.push(format!("One crash could stop {count} shards: {}.", exposure.advice()));
     }
-    if status.is_stalled() {
+    if status.is_stalled() || status.coordinator_in_doubt {
         lines.extend(stalls::describe(&status.shards));
         lines.push(stalls::REMEDY.into());
     }

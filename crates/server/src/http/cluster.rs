@@ -55,6 +55,8 @@ pub async fn status(State(hub): Shared) -> Answer<Json<ClusterStatus>> {
         world_seed: hub.cluster.world_seed,
         seen_by: hub.me.id,
         coordinator_reachable: hub.coordinator.is_reachable(),
+        coordinator_trouble: hub.coordinator.trouble(),
+        coordinator_in_doubt: hub.coordinator.doubt().is_some(),
         store: StoreStatus::new(hub.store.is_embedded(), &seen.servers),
         servers: seen.servers,
         shards: seen.shards,

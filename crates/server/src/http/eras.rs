@@ -17,7 +17,7 @@ use surefoot_node::store::Assignment;
 use surefoot_wire::{Epoch, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::{Answer, Refusal, Shared, loss, store_loss};
+use super::{Answer, Refusal, Shared, loss, store_loss, vouching};
 use crate::api::{AbsentServers, AcceptLoss, LossAccepted, Resumed, StoreLoss};
 use crate::hub::Hub;
 use crate::route::PATIENCE;
@@ -133,6 +133,14 @@ async fn enter_era(hub: &Hub, shards: &[ShardId], era: Era) -> Answer<()> {
 
 async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer<Vec<ShardId>> {
     let AbsentServers { absent_are_stopped, absent_are_not_paused } = absent;
+    let mut moved = BTreeSet::new();
+    if let Some(doubt) = vouching::lasting_doubt(hub).await? {
+        refuse_if_absent_may_run(hub, absent_are_stopped).await?;
+        if !absent_are_stopped && !absent_are_not_paused {
+            refuse_if_a_leader_may_be_paused(hub, &status(hub).await?)?;
+        }
+        moved = vouching::vouch(hub, doubt, word == Word::AcceptLoss, absent_are_stopped).await?;
+    }
     let deadline = Instant::now() + PATIENCE;
     // The decision is final, and is carried out by whichever servers are up first. Written while
     // none could act on it, it would pass over the better replicas of those that start later.
@@ -145,10 +153,7 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         }
         sleep(CHECK_EVERY).await;
     }
-    match absent_are_stopped {
-        true => store_loss::refuse_if_absent_hold_store(hub).await?,
-        false => refuse_if_absent_may_confirm(hub).await?,
-    }
+    refuse_if_absent_may_run(hub, absent_are_stopped).await?;
     let mut judged = status(hub).await?;
     let gaps = match word {
         Word::Resume => loss::gaps(hub, stalled(&judged).map(|it| it.id)).await,
@@ -187,7 +192,7 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         });
         if waiting == 0 {
             return match gaps.is_empty() {
-                true => Ok(old_eras.into_keys().collect()),
+                true => Ok(Vec::from_iter(&moved | &old_eras.into_keys().collect())),
                 false => Err(refusal_for_gaps(old_eras.len(), &gaps)),
             };
         } else if Instant::now() > deadline {
@@ -196,6 +201,13 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
             )));
         }
         sleep(CHECK_EVERY).await;
+    }
+}
+
+async fn refuse_if_absent_may_run(hub: &Arc<Hub>, absent_are_stopped: bool) -> Answer<()> {
+    match absent_are_stopped {
+        true => store_loss::refuse_if_absent_hold_store(hub).await,
+        false => refuse_if_absent_may_confirm(hub).await,
     }
 }
 

@@ -12,6 +12,7 @@ pub mod problem;
 mod quarantine;
 mod store_loss;
 pub mod view_feed;
+mod vouching;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -1,0 +1,99 @@
+//! An operator's word for a coordinator that the servers cannot vouch for by themselves.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use surefoot_coordinator::roll_call::{ASK_EVERY, Doubt};
+use surefoot_coordinator::{Map, OpenDoubt};
+use surefoot_node::OUTLAST_LEASES;
+use surefoot_node::status::{ShardHealth, ShardStatus};
+use surefoot_wire::ShardId;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use super::{Answer, Refusal};
+use crate::founding::{OLD_COORDINATOR, forgotten_epoch};
+use crate::hub::Hub;
+use crate::route::PATIENCE;
+use crate::unix_ms;
+
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// Shards that have their proof are taken over within this.
+const RESUMED_WITHIN: Duration = Duration::from_secs(2);
+
+/// The doubt that is left once every server that runs has had time to speak.
+pub async fn lasting_doubt(hub: &Hub) -> Answer<Option<OpenDoubt>> {
+    let deadline = Instant::now() + 2 * ASK_EVERY;
+    loop {
+        let Some(open) = hub.coordinator.doubt() else { return Ok(None) };
+        let Doubt { witnesses, forgetful, absent, objectors } = &open.doubt;
+        if !objectors.is_empty() {
+            let why = format!("nothing was done: {}. {OLD_COORDINATOR}", open.doubt);
+            return Err(Refusal::new(StatusCode::CONFLICT, why));
+        } else if Instant::now() > deadline || absent.is_empty() && !forgetful.is_empty() {
+            let why = "nothing was done: at least two servers must be up";
+            let are_enough = witnesses.len() + forgetful.len() >= 2;
+            return are_enough.then_some(Some(open)).ok_or_else(|| Refusal::unavailable(why));
+        }
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+/// Moves each shard that may have gone on elsewhere to a new era, and then vouches. Returns those.
+pub async fn vouch(
+    hub: &Arc<Hub>,
+    mut open: OpenDoubt,
+    accepts_loss: bool,
+    absent_are_stopped: bool,
+) -> Answer<BTreeSet<ShardId>> {
+    let asking = hub.clone();
+    let stored =
+        spawn_blocking(move || asking.store.describe().ok().flatten()).await.ok().flatten();
+    let stored = stored.filter(|it| it.cluster.id == hub.cluster.id);
+    if let Some(ShardId(id)) = stored.as_ref().and_then(|it| forgotten_epoch(&hub.coordinator, it))
+    {
+        if !accepts_loss {
+            let why = format!(
+                "nothing was done: shard {id} has written to the player store in an epoch that the \
+                 coordinator lacks. Bring its latest data back, or run `surefoot accept-loss`"
+            );
+            return Err(Refusal::new(StatusCode::CONFLICT, why));
+        }
+        // It is an old copy for certain, so no shard is spared.
+        open.doubt.witnesses.clear();
+    }
+    let highest = stored.map(|it| it.highest_era()).unwrap_or_default();
+    let era = hub.coordinator.read(Map::highest_era).max(highest).next(unix_ms() / 1_000);
+    tracing::warn!(era = era.0, accepts_loss, "an operator is vouching, though {}", open.doubt);
+    let deadline = Instant::now() + PATIENCE;
+    while !hub.coordinator.propose_on_operators_word(&open, era, accepts_loss) {
+        if Instant::now() > deadline {
+            return Err(Refusal::unavailable("the coordinator has gone away: try again"));
+        }
+        sleep(CHECK_EVERY).await;
+    }
+    let moved: BTreeSet<_> = hub.coordinator.read(|map| {
+        map.placements.iter().filter(|(_, (_, it))| it.era == era).map(|(id, _)| *id).collect()
+    });
+    // An absent server may lead one of them in a history that the coordinator has lost.
+    if !absent_are_stopped && !open.doubt.absent.is_empty() && !moved.is_empty() {
+        sleep(OUTLAST_LEASES).await;
+    }
+    hub.coordinator
+        .take_operators_word(&open)
+        .map_err(|why| Refusal::unavailable(why.to_string()))?;
+
+    // Shards that lacked only the coordinator must not be taken for stalled.
+    let deadline = Instant::now() + RESUMED_WITHIN;
+    while let Some(status) = hub.status().await.filter(|_| Instant::now() < deadline) {
+        let is_stalled = |it: &ShardStatus| matches!(it.health, ShardHealth::Stalled(_));
+        if status.shards.iter().all(|it| it.is_served() || is_stalled(it) && moved.contains(&it.id))
+        {
+            break;
+        }
+        sleep(CHECK_EVERY).await;
+    }
+    Ok(moved)
+}
