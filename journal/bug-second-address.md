@@ -22,4 +22,4 @@ The kernel chose each source by its routes.
 
 ## Tests
 
-`a_wildcard_socket_answers_from_the_address_that_was_asked_and_else_from_the_advertised_one`, and `servers_relays_and_view_servers_on_a_wildcard_speak_from_the_advertised_address`, with real programs and a crash.
+`a_wildcard_socket_answers_from_the_address_that_was_asked_and_else_from_the_advertised_one`, and `servers_relays_and_view_servers_on_a_wildcard_speak_from_the_advertised_address`, with real programs, carried players and a crash.

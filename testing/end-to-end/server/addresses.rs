@@ -31,6 +31,7 @@ struct Home {
     asked: BTreeSet<SocketAddr>,
     /// Everyone who has sent to it, whether or not the firewall let that in.
     senders: BTreeSet<SocketAddr>,
+    unreachable: Option<SocketAddr>,
     client: Client<Skyreach>,
     watcher: Watcher,
     started: Instant,
@@ -52,6 +53,7 @@ impl Home {
             socket,
             asked: BTreeSet::new(),
             senders: BTreeSet::new(),
+            unreachable: None,
             client: Client::new(Time(0), &Loaded::new(token.world_seed), token, seed),
             watcher: Watcher::new(vec![view.unwrap()], seed),
             started: Instant::now(),
@@ -83,8 +85,11 @@ impl Home {
         while let Some(to) = (self.client.poll_transmit(now, &mut out))
             .or_else(|| self.watcher.poll_transmit(now, &self.client.view_pass()?, &mut out))
         {
-            self.asked.insert(to);
-            self.socket.send_to(&std::mem::take(&mut out), to).ok();
+            let packet = std::mem::take(&mut out);
+            if Some(to) != self.unreachable {
+                self.asked.insert(to);
+                self.socket.send_to(&packet, to).ok();
+            }
         }
     }
 }
@@ -104,7 +109,7 @@ fn wildcard(any: IpAddr) -> Listen {
     Listen { bind, advertise: Some((SECOND_ADDRESS, bind.port()).into()), advertise_ipv6 }
 }
 
-/// Four servers, a relay and two view servers, all bound to `any`, and a crash of one server.
+/// Four servers, a relay and two view servers, all bound to `any`, through a cut and a crash.
 fn play_through_a_crash(any: IpAddr, players: &[IpAddr]) {
     let (mut rig, relay) = (Rig::new(4), wildcard(any));
     for config in &mut rig.configs {
@@ -131,6 +136,13 @@ fn play_through_a_crash(any: IpAddr, players: &[IpAddr]) {
     let ips = (0..24).zip(players.iter().cycle());
     let mut homes = Vec::from_iter(ips.map(|(id, ip)| Home::new(&rig, id, *ip, id >= 16)));
     all_play_and_see(&mut homes);
+    // A follower must carry these two, one of each family.
+    for home in &mut homes[..2] {
+        home.unreachable = home.client.endpoint();
+        home.asked.retain(|it| Some(*it) != home.unreachable);
+    }
+    all_play_and_see(&mut homes);
+    homes.iter_mut().for_each(|home| home.unreachable = None);
     rig.kill(rig.owner(SessionId(0)));
     all_play_and_see(&mut homes);
     for home in homes {
