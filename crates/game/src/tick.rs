@@ -53,6 +53,9 @@ impl std::fmt::Display for Tick {
     }
 }
 
+/// In Unix time. The calendar's eras count the seconds since.
+const START_OF_2026: u64 = 1_767_225_600;
+
 impl Era {
     /// The tick at which every session enters this era.
     pub fn first_tick(self) -> Tick {
@@ -62,8 +65,12 @@ impl Era {
     /// A later era. It is taken from the calendar, because a cluster restored from a backup
     /// cannot know which eras were used after that backup was made.
     pub fn next(self, unix_s: u64) -> Era {
-        const START_OF_2026: u64 = 1_767_225_600;
         let by_calendar = unix_s.saturating_sub(START_OF_2026).min(1 << 29) as u32;
         Era(by_calendar.max(self.0 + 1))
+    }
+
+    /// Whether it surely began before this date, even by a clock that is a second ahead.
+    pub fn began_before(self, unix_ms: u64) -> bool {
+        START_OF_2026 + u64::from(self.0) + 2 <= unix_ms / 1_000
     }
 }

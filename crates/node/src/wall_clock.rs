@@ -6,8 +6,9 @@ use surefoot_game::{Era, Time};
 use surefoot_wire::Claims;
 use surefoot_wire::join::Refusal;
 
-/// How far the clock that dates tokens may be ahead of ours.
-const SKEW_MS: u64 = 1_000;
+use crate::admin::CLOCK_SKEW;
+
+const SKEW_MS: u64 = CLOCK_SKEW.as_millis() as u64;
 /// An era that is further ahead of the calendar was named by a wrong clock, and is not waited for.
 const MOST_ERA_LEAD_S: u64 = 3;
 /// Gossip that has waited in a queue has been replaced by news after this long.
@@ -87,6 +88,11 @@ impl WallClock {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The earliest date that no token can have yet, even from a clock that is ahead.
+    pub fn unissued_unix_ms(&self, now: Time) -> u64 {
+        self.unix_ms(now).saturating_add(SKEW_MS + 1)
     }
 
     /// Whether a token is older than the oldest that its session takes. A bar in the future counts

@@ -11,6 +11,8 @@ use crate::{Entropy, Key, Keyring};
 
 /// A zero that keeps these nonces apart from any packet's, then the key's ID.
 const HEADER_BYTES: usize = 3;
+/// The bit of the date of issue that holds [`Claims::is_new_account`].
+const NEW_ACCOUNT: u64 = 1 << 63;
 
 /// What a token says. Only the backend and the cluster can read or write it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +25,9 @@ pub struct Claims {
     pub expires_unix_ms: u64,
     /// Also given to the client. A token copied off the wire is useless without it.
     pub key: Key,
+    /// Whether the account is younger than every loss before this token. If not, and the cluster has
+    /// never heard of the player, a loss may have erased its visits.
+    pub is_new_account: bool,
 }
 
 /// [`Claims`], sealed.
@@ -60,7 +65,8 @@ impl Claims {
         let mut out = vec![0, id[0], id[1]];
         key.seal_at_random(entropy, &mut out, 0, |out| {
             out.put_u64(self.session.0);
-            out.put_u64(self.issued_unix_ms);
+            let flag = if self.is_new_account { NEW_ACCOUNT } else { 0 };
+            out.put_u64(self.issued_unix_ms.min(NEW_ACCOUNT - 1) | flag);
             out.put_u64(self.expires_unix_ms);
             out.put(&self.key.0);
         });
@@ -74,9 +80,11 @@ impl SealedToken {
     pub fn open(mut self, keys: &Keyring) -> Result<Claims, Rejected> {
         let key = keys.find([self.0[1], self.0[2]]).ok_or(Rejected::Forged)?;
         let mut body = key.open_at_random(&mut self.0, HEADER_BYTES)?;
+        let (session, issued) = (SessionId(body.u64()?), body.u64()?);
         Ok(Claims {
-            session: SessionId(body.u64()?),
-            issued_unix_ms: body.u64()?,
+            session,
+            issued_unix_ms: issued & !NEW_ACCOUNT,
+            is_new_account: issued & NEW_ACCOUNT != 0,
             expires_unix_ms: body.u64()?,
             key: Key(body.array()?),
         })

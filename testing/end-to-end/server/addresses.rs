@@ -129,7 +129,7 @@ fn play_through_a_crash(any: IpAddr, players: &[IpAddr]) {
         let ipv6 = at.advertise_ipv6.map_or(String::new(), |it| format!(" --advertise-ipv6={it}"));
         start(number, format!("view --players={} --advertise={}{ipv6}", at.bind, at.advertised()))
     });
-    let request = TokenRequest { session: SessionId(0), valid_s: None, relayed: false };
+    let request = TokenRequest::new(SessionId(0));
     let named = || rig.admin(0).token(&request).unwrap().views.len();
     wait_until("tokens name both view servers", || named() == 2 * players.len());
 
@@ -173,7 +173,7 @@ fn a_token_names_relays_of_both_families_in_turn_however_they_are_listed() {
     rig.configs[0].relays = relays.collect();
     rig.start_all();
     for session in (0..20).map(SessionId) {
-        let issued = rig.admin(0).token(&TokenRequest { session, valid_s: None, relayed: true });
+        let issued = rig.admin(0).token(&TokenRequest { relayed: true, ..TokenRequest::new(session) });
         let token: Token = issued.unwrap().token.parse().unwrap();
         let ips = Vec::from_iter(token.endpoints.iter().map(SocketAddr::ip));
         assert_eq!(ips, [IPV4, IPV6].repeat(4));

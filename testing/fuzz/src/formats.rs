@@ -18,8 +18,13 @@ pub fn token(bytes: &[u8]) {
     }
 
     let keys = Keyring::for_tokens(&[Secret([1; 32])]).expect("one secret is enough");
-    let claims =
-        Claims { session: SessionId(1), issued_unix_ms: 2, expires_unix_ms: 3, key: Key([4; 16]) };
+    let claims = Claims {
+        session: SessionId(1),
+        issued_unix_ms: 2,
+        expires_unix_ms: 3,
+        key: Key([4; 16]),
+        is_new_account: false,
+    };
     let real =
         claims.issue(&keys, &mut Entropy::new([5; 32]), 6, vec![([127, 0, 0, 1], 7).into()], false);
     let (mut text, mut sealed) = (real.reveal().into_bytes(), real.sealed.0.to_vec());

@@ -142,8 +142,13 @@ impl Fleet {
     pub fn token(&mut self, now: Time, session: SessionId, rng: &mut Rng) -> Token {
         let issued_unix_ms = self.unix_ms(now);
         let expires_unix_ms = issued_unix_ms + TOKEN_LIFE_MS;
-        let claims =
-            Claims { session, issued_unix_ms, expires_unix_ms, key: Key(self.entropy.bytes()) };
+        let claims = Claims {
+            session,
+            issued_unix_ms,
+            expires_unix_ms,
+            key: Key(self.entropy.bytes()),
+            is_new_account: false,
+        };
         let relayed = !self.relays.is_empty();
         let endpoints = match relayed {
             true => {

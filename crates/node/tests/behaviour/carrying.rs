@@ -350,7 +350,8 @@ fn expired_tokens_take_no_room_from_carried_logins() {
     let mut recorded = Vec::from_iter((2..251).map(|it| padded_join(&cluster, it, REQUEST_BYTES)));
     for nth in 0..100 {
         let (session, key) = (SessionId(1_000 + nth), Key([1; 16]));
-        let claims = Claims { session, issued_unix_ms: 0, expires_unix_ms: 1, key };
+        let claims =
+            Claims { session, issued_unix_ms: 0, expires_unix_ms: 1, key, is_new_account: false };
         let (mut entropy, mut bytes) = (Entropy::new([0; 32]), Vec::new());
         let token = claims.issue(&keys, &mut entropy, 0, Vec::new(), false);
         let echo = Echo { attempt: Attempt(1), sent_ms: 0 };

@@ -4,40 +4,16 @@
 use std::time::{Duration, Instant};
 
 use surefoot_game::{SessionId, Tick};
-use surefoot_node::MemoryStore;
 use surefoot_node::admin::Request;
 use surefoot_node::commands::{CommandLog, MAX_PENDING_COMMANDS};
 
-use crate::cluster::{Cluster, SERVERS, ports, record};
+use crate::cluster::{Cluster, SERVERS, ports};
 use crate::damage::answer;
 use crate::detours::servers;
 use crate::lasting_faults::{SECOND, members};
 use crate::outrunning::PLAIN;
-use crate::store::{assign, begin_era, salvage};
-use crate::store_runs::restore_store;
+use crate::store::begin_era;
 use crate::strangers::play;
-
-/// Every replica is lost as well, so nothing is left that names the player.
-#[test]
-#[should_panic(expected = "only-visit")]
-fn a_player_whose_only_visit_is_lost_by_the_store_and_every_replica_is_told() {
-    let mut cluster = Cluster::playing();
-    cluster.run(100);
-    let mut visitor = cluster.players.remove(0);
-    visitor.client.leave();
-    restore_store(&mut cluster, MemoryStore::founded_by(&record()));
-    salvage(&mut cluster, Default::default());
-    let era = begin_era(&mut cluster);
-    assign(&mut cluster, era);
-    cluster.run_until(|it| it.confirmed(0).is_some_and(|tick| tick.era() == era));
-    assert_eq!(cluster.players[0].losses, 1, "not even the player who stayed is told");
-
-    visitor.log_in_again(cluster.now);
-    cluster.players.insert(0, visitor);
-    cluster.run(100);
-    assert_eq!(cluster.confirmed(0).unwrap().era(), era);
-    assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
-}
 
 #[test]
 #[should_panic(expected = "outrun-behind-a-cut")]

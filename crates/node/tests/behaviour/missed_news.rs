@@ -27,7 +27,8 @@ pub fn renew(cluster: &mut Cluster, player: usize) {
 pub fn give_token(Player { token, client, .. }: &mut Player, now: Time, issued_at: Time) {
     let issued_unix_ms = UNIX_MS + issued_at.millis() - 1_000;
     let (session, key) = (token.session, Key([issued_unix_ms as u8; 16]));
-    let claims = Claims { session, issued_unix_ms, expires_unix_ms: u64::MAX, key };
+    let claims =
+        Claims { session, issued_unix_ms, expires_unix_ms: u64::MAX, key, is_new_account: false };
     let (keys, entropy) = (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([9; 32]));
     *token = claims.issue(&keys, entropy, 0, token.endpoints.clone(), false);
     client.set_token(now, token.clone());

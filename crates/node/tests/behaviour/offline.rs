@@ -3,15 +3,16 @@
 use surefoot_game::{Era, SessionId};
 use surefoot_node::MemoryStore;
 use surefoot_node::admin::{self, Request, Response};
-use surefoot_wire::ShardId;
+use surefoot_wire::{Claims, Entropy, Key, Keyring, ShardId};
 
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, SERVERS, record};
+use crate::cluster::{Cluster, SECRET, SERVERS, record};
 use crate::damage::answer;
 use crate::lasting_faults::{SECOND, members};
 use crate::losses::accept_loss;
 use crate::missed_news::renew;
 use crate::store::{OFFLINE, assign, begin_era, command, salvage};
+use crate::store_runs::restore_store;
 
 /// The first player marks a byte that no filler touches, and leaves. Then so many passes go by.
 fn mark_and_leave(cluster: &mut Cluster, passes: u32) {
@@ -168,9 +169,30 @@ fn a_player_whose_only_visit_is_lost_by_the_store_is_told() {
     assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
 }
 
-/// The list of recent newcomers goes through snapshots, and names nobody who has lost nothing.
+/// Every replica is lost as well, so nothing is left that names the player.
 #[test]
-fn of_those_whom_an_old_store_lacks_only_they_who_had_played_are_told() {
+fn a_player_whose_only_visit_is_lost_by_the_store_and_every_replica_is_told() {
+    let mut cluster = Cluster::playing();
+    cluster.run(100);
+    let mut visitor = cluster.players.remove(0);
+    visitor.client.leave();
+    restore_store(&mut cluster, MemoryStore::founded_by(&record()));
+    salvage(&mut cluster, Default::default());
+    let era = begin_era(&mut cluster);
+    assign(&mut cluster, era);
+    cluster.run_until(|it| it.confirmed(0).is_some_and(|tick| tick.era() == era));
+    assert_eq!(cluster.players[0].losses, 1, "not even the player who stayed is told");
+
+    visitor.log_in_again(cluster.now);
+    cluster.players.insert(0, visitor);
+    cluster.run(100);
+    assert_eq!(cluster.confirmed(0).unwrap().era(), era);
+    assert_eq!(cluster.players[0].losses, 1, "only-visit: it is taken for new");
+}
+
+/// The first two have played, and the second was deleted. The fourth's token predates the loss.
+#[test]
+fn of_those_whom_an_old_store_lacks_only_new_accounts_are_not_told() {
     let mut cluster = Cluster::playing();
     cluster.run(100);
     cluster.players.iter_mut().for_each(|it| it.client.leave());
@@ -187,10 +209,21 @@ fn of_those_whom_an_old_store_lacks_only_they_who_had_played_are_told() {
     cluster.run(100);
     answer(&mut cluster, Request::Command { session: SessionId(0), key: 1, bytes: [0; _] });
 
-    for losses in [[1, 0, 0], [0; 3]] {
-        cluster.players = Vec::from_iter((0..3).map(|number| Player::new(cluster.now, number)));
+    let date_of_loss = (1_767_225_600 + u64::from(era.0) + 2) * 1_000;
+    for losses in [[1, 1, 0, 1], [0; 4]] {
+        cluster.players = Vec::from_iter((0..4).map(|number| Player::new(cluster.now, number)));
+        for (player, issued_unix_ms) in [(2, date_of_loss), (3, date_of_loss - 1)] {
+            let Player { token, client, .. } = &mut cluster.players[player];
+            let (session, key, expires_unix_ms) = (token.session, Key([5; 16]), u64::MAX);
+            let claims =
+                Claims { session, issued_unix_ms, expires_unix_ms, key, is_new_account: true };
+            let (keys, entropy) =
+                (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([5; 32]));
+            *token = claims.issue(&keys, entropy, 0, token.endpoints.clone(), false);
+            client.set_token(cluster.now, token.clone());
+        }
         cluster.run(200);
-        assert!((0..3).all(|player| cluster.confirmed(player).is_some()));
+        assert!((0..4).all(|player| cluster.confirmed(player).is_some()));
         assert_eq!(Vec::from_iter(cluster.players.iter().map(|it| it.losses)), losses);
     }
 }

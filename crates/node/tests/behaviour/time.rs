@@ -104,7 +104,13 @@ fn log_in_dated(cluster: &mut Cluster, issued_unix_ms: u64) -> Status {
     let (player, keys) = (&mut cluster.players[0], Keyring::for_tokens(&[SECRET]).unwrap());
     let (session, key, endpoints) =
         (player.token.session, player.token.key, &player.token.endpoints);
-    let claims = Claims { session, issued_unix_ms, expires_unix_ms: issued_unix_ms + 60_000, key };
+    let claims = Claims {
+        session,
+        issued_unix_ms,
+        expires_unix_ms: issued_unix_ms + 60_000,
+        key,
+        is_new_account: false,
+    };
     player.token = claims.issue(&keys, &mut Entropy::new([1; 32]), 0, endpoints.clone(), false);
     player.log_in_again(cluster.now);
     cluster.run(50);

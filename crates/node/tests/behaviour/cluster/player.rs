@@ -42,7 +42,13 @@ pub struct Player {
 impl Player {
     pub fn new(now: Time, number: u8) -> Player {
         let (session, key) = (SessionId(number.into()), Key([number; 16]));
-        let claims = Claims { session, issued_unix_ms: UNIX_MS, expires_unix_ms: u64::MAX, key };
+        let claims = Claims {
+            session,
+            issued_unix_ms: UNIX_MS,
+            expires_unix_ms: u64::MAX,
+            key,
+            is_new_account: false,
+        };
         let keys = Keyring::for_tokens(&[SECRET]).expect("one secret is enough");
         let endpoints = (0..SERVERS).map(|server| ports(server).players).collect();
         let token = claims.issue(&keys, &mut Entropy::new([number; 32]), 0, endpoints, false);
