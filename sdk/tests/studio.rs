@@ -145,7 +145,7 @@ impl Drop for Studio {
 }
 
 pub fn token(admin: &AdminClient, session: SessionId) -> String {
-    admin.token(&TokenRequest { session, valid_s: None, relayed: false }).unwrap().token
+    admin.token(&TokenRequest::new(session)).unwrap().token
 }
 
 fn wait_until(what: &str, holds: impl Fn() -> bool) {

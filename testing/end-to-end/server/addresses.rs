@@ -42,7 +42,7 @@ struct Home {
 
 impl Home {
     fn new(rig: &Rig, session: u64, ip: IpAddr, relayed: bool) -> Home {
-        let request = TokenRequest { session: SessionId(session), valid_s: None, relayed };
+        let request = TokenRequest { relayed, ..TokenRequest::new(SessionId(session)) };
         let issued = rig.admin(0).token(&request).unwrap();
         let (token, seed): (Token, _) = (issued.token.parse().unwrap(), [session as u8; 32]);
         let socket = UdpSocket::bind((ip, 0)).unwrap();
@@ -173,7 +173,8 @@ fn a_token_names_relays_of_both_families_in_turn_however_they_are_listed() {
     rig.configs[0].relays = relays.collect();
     rig.start_all();
     for session in (0..20).map(SessionId) {
-        let issued = rig.admin(0).token(&TokenRequest { relayed: true, ..TokenRequest::new(session) });
+        let issued =
+            rig.admin(0).token(&TokenRequest { relayed: true, ..TokenRequest::new(session) });
         let token: Token = issued.unwrap().token.parse().unwrap();
         let ips = Vec::from_iter(token.endpoints.iter().map(SocketAddr::ip));
         assert_eq!(ips, [IPV4, IPV6].repeat(4));

@@ -2,15 +2,16 @@
 
 use std::io::Write;
 use std::net::TcpStream;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use reqwest::blocking::Client;
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde_json::{Value, json};
 use surefoot_client::{Ending, Refusal, Status};
-use surefoot_game::SessionId;
-use surefoot_server::api::{CommandRequest, Subscription};
+use surefoot_game::{Era, SessionId};
+use surefoot_server::api::{AcceptLoss, CommandRequest, Subscription, TokenRequest};
 use surefoot_server::config::Tls;
+use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
 use crate::player::{Player, token};
 use crate::rig::Rig;
@@ -208,6 +209,46 @@ fn a_kick_or_a_deletion_bars_a_token_of_a_moment_before_and_not_one_of_a_moment_
             assert_eq!(is_refused(), is_barred);
         }
     }
+}
+
+#[test]
+fn a_kick_or_a_deletion_bars_a_token_from_a_clock_that_is_ahead() {
+    let rig = Rig::started(3);
+    let (admin, keys) = (rig.admin(0), Keyring::for_tokens(&rig.secrets.tokens).unwrap());
+    for session in [ALICE, BOB] {
+        let usual = token(&admin, session);
+        let issued_unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 950;
+        let (expires_unix_ms, key) = (u64::MAX, Key([7; 16]));
+        let claims =
+            Claims { session, issued_unix_ms, expires_unix_ms, key, is_new_account: false };
+        let entropy = &mut Entropy::new([7; 32]);
+        let ahead = claims.issue(&keys, entropy, usual.world_seed, usual.endpoints, false);
+        if session == ALICE { admin.kick(session) } else { admin.delete(session, "ban") }.unwrap();
+        let player = Player::knocking(ahead);
+        let is_refused = || player.seen().status == Status::Refused(Refusal::Superseded);
+        wait_until("it is answered", || is_refused() || player.seen().logins > 0);
+        assert!(is_refused(), "player {session} got in");
+    }
+}
+
+#[test]
+fn after_a_loss_a_newcomer_is_told_unless_its_account_is_younger() {
+    let rig = Rig::started(2);
+    let (admin, unix_ms) = (rig.admin(0), || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    let is_told = |session, created_unix_ms| {
+        let request = TokenRequest { created_unix_ms, ..TokenRequest::new(SessionId(session)) };
+        let player = Player::knocking(admin.token(&request).unwrap().token.parse().unwrap());
+        wait_until("it has a state", || !player.seen().state.is_empty());
+        player.seen().told_of_loss
+    };
+    assert!(!is_told(1, None));
+    let before = unix_ms();
+    admin.accept_loss(AcceptLoss::All { after: Era(0) }).unwrap();
+    let era = admin.status().unwrap().shards[0].era;
+    wait_until("the loss is surely past", || era.began_before(unix_ms()));
+    assert!(is_told(2, None) && is_told(3, Some(before)));
+    assert!(is_told(4, Some(unix_ms() * 1_000)), "a date in microseconds is believed");
+    assert!(!is_told(5, Some(unix_ms())));
 }
 
 #[test]

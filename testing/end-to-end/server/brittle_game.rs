@@ -128,7 +128,7 @@ fn a_player_on_whom_may_see_crashes_costs_one_view_server() {
         Running(command.stderr(Stdio::null()).spawn().unwrap())
     };
     let mut views = [0, 1, 2].map(start);
-    let request = TokenRequest { session: SessionId(0), valid_s: None, relayed: false };
+    let request = TokenRequest::new(SessionId(0));
     wait_until("tokens name all", || rig.admin(0).token(&request).unwrap().views.len() == 3);
     let mut crowd = Crowd::playing(&rig.admin(0), 0..2);
     crowd.members[0].input = CRASHES_MAY_SEE;
@@ -204,7 +204,7 @@ fn only_the_player_on_whom_may_see_fails_is_barred_from_views_however_it_fails()
         Running(command.stderr(Stdio::null()).spawn().unwrap())
     };
     let mut views = [10, 11].map(start);
-    let request = TokenRequest { session: SessionId(0), valid_s: None, relayed: false };
+    let request = TokenRequest::new(SessionId(0));
     wait_until("tokens name all", || rig.admin(0).token(&request).unwrap().views.len() == 2);
     let traps = [CRASHES_MAY_SEE, CRASHES_AS_VIEWER, LOOPS_MAY_SEE, SLOWS_MAY_SEE];
     let players = traps.len() + 3;
@@ -271,7 +271,7 @@ fn players_who_crash_may_see_among_themselves_cost_one_fresh_start_each_at_most(
     let log = rig.file("view.log");
     let mut command = view_of(rig.program, &rig, 20, &rig.secrets.views[0]);
     let _view = Running(command.stderr(File::create(&log).unwrap()).spawn().unwrap());
-    let request = TokenRequest { session: SessionId(0), valid_s: None, relayed: false };
+    let request = TokenRequest::new(SessionId(0));
     wait_until("tokens name it", || rig.admin(0).token(&request).unwrap().views.len() == 1);
     let mut crowd = Crowd::playing(&rig.admin(0), 0..PLAYERS as u64);
     crowd.members.iter_mut().for_each(|it| it.input = CRASHES_MAY_SEE);
@@ -294,7 +294,7 @@ fn a_group_on_whom_may_see_is_slow_is_barred_although_nobody_else_is_near() {
     let log = rig.file("view.log");
     let mut command = view_of(rig.program, &rig, 21, &rig.secrets.views[0]);
     let _view = Running(command.stderr(File::create(&log).unwrap()).spawn().unwrap());
-    let request = TokenRequest { session: SessionId(0), valid_s: None, relayed: false };
+    let request = TokenRequest::new(SessionId(0));
     wait_until("tokens name it", || rig.admin(0).token(&request).unwrap().views.len() == 1);
     let mut crowd = Crowd::playing(&rig.admin(0), 0..SLOW as u64 + 2);
     let seen_by = |crowd: &mut Crowd, viewer: usize| {

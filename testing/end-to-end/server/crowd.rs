@@ -30,8 +30,7 @@ pub struct Member {
 impl Crowd {
     pub fn playing(admin: &AdminClient, sessions: Range<u64>) -> Crowd {
         let member = |session| {
-            let request =
-                TokenRequest { session: SessionId(session), valid_s: None, relayed: false };
+            let request = TokenRequest::new(SessionId(session));
             let issued = admin.token(&request).unwrap();
             let ticket = Ticket { token: issued.token.parse().unwrap(), views: issued.views };
             let game = Loaded::new(ticket.token.world_seed);

@@ -29,7 +29,7 @@ pub struct Seen {
 pub struct Player(Arc<Mutex<Seen>>);
 
 pub fn token(admin: &AdminClient, session: SessionId) -> Token {
-    let request = TokenRequest { session, valid_s: None, relayed: false };
+    let request = TokenRequest::new(session);
     admin.token(&request).unwrap().token.parse().unwrap()
 }
 

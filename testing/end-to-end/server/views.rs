@@ -52,7 +52,7 @@ fn any_view_server_leads_a_gameplay_server_to_those_near_a_point() {
     let _first = start(0);
     let _players = [1, 2, 3].map(|session| Player::playing(&admin, SessionId(session)));
     let _added = start(1);
-    let request = TokenRequest { session: SessionId(9), valid_s: None, relayed: false };
+    let request = TokenRequest::new(SessionId(9));
     wait_until("tokens name both", || admin.token(&request).unwrap().views.len() == 2);
 
     let http = Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
@@ -97,6 +97,6 @@ fn a_token_names_every_view_server() {
     let secret = &rig.secrets.views[0];
     let start = |number| Running(view(&rig, number, secret).stderr(Stdio::null()).spawn().unwrap());
     let _views = [0, 1, 2, 3, 4].map(start);
-    let request = TokenRequest { session: SessionId(9), valid_s: None, relayed: false };
+    let request = TokenRequest::new(SessionId(9));
     wait_until("tokens name all", || rig.admin(0).token(&request).unwrap().views.len() == 5);
 }

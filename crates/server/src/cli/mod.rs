@@ -243,8 +243,11 @@ fn run<G: Served>(command: Command) -> Result<()> {
             }
         }
         Command::Token { session, valid_s, relayed, env, remote } => {
-            let request =
-                TokenRequest { session: SessionId(session), valid_s: Some(valid_s), relayed };
+            let request = TokenRequest {
+                valid_s: Some(valid_s),
+                relayed,
+                ..TokenRequest::new(SessionId(session))
+            };
             let IssuedToken { token, views, .. } = remote.client()?.token(&request)?;
             let views = Vec::from_iter(views.iter().map(ToString::to_string)).join(",");
             say(&if env { format!("SUREFOOT_TOKEN={token} SUREFOOT_VIEWS={views}") } else { token })

@@ -102,7 +102,7 @@ async fn keep_other_sites_out(request: Request, next: Next) -> Response {
 }
 
 async fn ticket(State(backend): Shared, Path(session): Path<SessionId>) -> Answer<Json<Value>> {
-    let request = TokenRequest { session, valid_s: None, relayed: true };
+    let request = TokenRequest { relayed: true, ..TokenRequest::new(session) };
     let text = backend.ask(move |cluster| cluster.token(&request)).await?.token;
     let token: Token = text.parse().map_err(|_| Refusal::unavailable("the token is unreadable"))?;
     Ok(Json(json!({
