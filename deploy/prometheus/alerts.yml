@@ -11,7 +11,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Shards are stalled, and their players cannot move.
-          description: Bring back the servers that `surefoot status` names, or else run `surefoot accept-loss`.
+          description: Bring back the servers that `surefoot status` names, and then run `surefoot resume`, or else `surefoot accept-loss`.
           runbook: docs/runbook.md#surefootshardsstalled
 
       - alert: SurefootShardsUnserved
