@@ -64,6 +64,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | --- | --- |
 | [The checker](checker.md), [timing the players](crowd.md), [the lab](lab.md) | How a run is judged |
 | [Loud stalls, judged reads and throttles](stalls-reads-throttles.md) | What readiness means; what the checker did not see; how a server is kept short |
+| [A quick build, and one pool of tests](quick-build.md) | Why there is no link-time optimisation, how tests share the cores, and what a changed constant costs a studio |
 | [Full-size trials](trials.md) | What they broke |
 | [The simulator](simulator.md), [the model check](model-check.md), [fuzzing](fuzzing.md) | The bugs that each found |
 | [The node's structure, and our names](structure.md) | How a restructuring was shown to change nothing; the old words and the new |
