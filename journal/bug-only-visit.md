@@ -1,6 +1,6 @@
 # `only-visit`: a player of whom a loss leaves nothing is not told
 
-Partly mended. A player whose only visit `accept-loss` erases is now told. So is one whose only visit the store loses, unless its shard's replicas are lost too, or the shard has had 4,096 newcomers since.
+Mended. After a loss, whoever seems new is told, unless its token says that its account is younger. [The last section](#the-second-fix-tell-whoever-seems-new) has that fix. The others describe the first, of which only the first login's row is left.
 
 ## How it showed
 
@@ -65,3 +65,19 @@ None within the cluster: once the store and the replicas have both forgotten a p
 
 Only a backend that keeps its own record of who has played can tell. It can do that today: a read of such a player, before its token is issued, finds nobody.
 A field for that word in the request for a token would only move the same test into the cluster, so it has not been built.
+
+## The second fix: tell whoever seems new
+
+The argument above was wrong. `ProgressLost` says that the state *may* not follow from the last visit, and players who lost nothing get it already. So it is no false answer to tell a new player, only a needless one, and the backend can prevent that.
+
+In a shard that has had a loss, every first login since a spawn is told. The list of newcomers is deleted.
+`/v1/tokens` takes `created_unix_ms`, and sets a bit in the token if that is later than the shard's last loss. The leader believes the bit only if the token is later than that loss too, since a token can outlast a further loss.
+
+- **A bit, and not the date.** A date would have lengthened the token, and broken backends that make their own. The top bit of the date of issue was free: a token with it set was never valid.
+- **Eras are dates** by whole seconds, and clocks may differ by one, so "later" means by two seconds.
+- **A server that has no current map sets no bit.** Nor does a date in the future, which is what microseconds look like.
+- **A deleted player who starts anew is told too.** A first draft spared it. But an old store can hold the tombstone and lack the second life, and nothing shows that.
+
+`a_player_whose_only_visit_is_lost_by_the_store_and_every_replica_is_told` was expected to fail, and passes. `after_a_loss_a_newcomer_is_told_unless_its_account_is_younger` uses real servers.
+
+**Cost.** A studio that sends no date, and has once had a loss or a restore, tells every new player of it for ever.

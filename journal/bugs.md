@@ -151,7 +151,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | Bug | State |
 | --- | --- |
 | [`just-left`](bug-just-left.md) | A limit |
-| [`only-visit`](bug-only-visit.md) | Partly mended |
+| [`only-visit`](bug-only-visit.md) | Mended |
 | [`unrecorded-write`](bug-unrecorded-write.md) | Mended |
 | [`unseen-restore`](bug-unseen-restore.md) | Partly mended |
 | [`paused-client`](bug-paused-client.md) | Mended |
