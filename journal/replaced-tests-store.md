@@ -21,3 +21,5 @@
 | The coordinator's `growth::records_that_are_waited_for_do_not_fill_etcd` and `the_records_of_older_builds_still_count`, and `heard::no_flipped_bit_changes_a_serial` | Deleted | Those records and that file are gone. `store_runs` counts one write for each run |
 | The store's `embedded::what_is_overheard_shows_nothing_and_cannot_be_replayed` expected 16 bytes in answer to a replay | The same name | TLS answers a hello with more. It still asserts that the replay changes nothing. `embedded::tls` tests forged keys |
 | `embedded::rubbish_and_silence_cost_only_their_own_connections` | The same name | Its rubbish begins as TLS does |
+| The node's `store::nobody_is_saved_just_because_the_server_that_found_the_store_behind_has_fallen_silent` saved online players every 60 s, since a successor wrote them all at once | The same name, with 1 s | A successor now waits for each player's turn. With 1 s it again wants to write at once, and still must not |
+| `store::large_players_are_written_and_exported_a_page_at_a_time_and_none_is_skipped` asserted that a page is not full without its first row | The same name, without its last row | That is the contract, and the same for rows of one size. A small online player's turn now falls in that page |

@@ -50,6 +50,9 @@ etcd gets one write for each start of the store, where it got up to 100 a second
 - Each shard makes one empty write for each run and each leader.
 - Servers with different values of `store.url` list their runs in turn, each once in 5 s at most, until that is corrected. The list is never trimmed, since any old dump may bear any mark.
 
+**The simulator found one more cost,** in seed 7300992 of `--story within --store outages`. One server was cut off from etcd for good, and the store restarted. That server never heard of the new run, so its shards saved nobody, for ever. We had counted `Unlisted` as an answer, and so as health.
+It is now a failure of its own, `unlisted`, so the rule for a server that alone lacks the store moves its shards. To pass the run on by gossip would have been quicker, but would let a deposed leader hear of a mark before it heard of its successor.
+
 **What is left.** A machine that is put back with its memory keeps its run. With etcd and every disk gone, an old copy is what the latest once was, and `adopt-store` is the word for that. A clone that only ever ran a build without marks shows only by its epochs.
 
 ## The schema
@@ -76,7 +79,7 @@ Any warning used to fail a commit. The one that matters has no code of its own a
 ## Online players
 
 `node.store_online_every_ms` is now five minutes by default. As it was written, a crowd that had logged in together was written together, and each new leader wrote all of its players at once, since it could not know whose turn had been near.
-Now a player's turn follows from its ID and the date, which all leaders agree on. A new leader makes up only the turns since the last write in its log. One that has just loaded a snapshot, and seen no write since, still writes everybody.
+Now a player's turn follows from its ID and the shard's clock, which is in the log. A new leader makes up only the turns since the last write in its log. One that has just loaded a snapshot, and seen no write since, still writes everybody.
 A fixed margin of 10 s would have needed nothing from the log, but would have skipped the turns that fell in an outage of the store.
 
 ## Patroni on the v3 API

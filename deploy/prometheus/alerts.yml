@@ -55,7 +55,7 @@ groups:
           runbook: docs/runbook.md#surefootcoordinatorunreachable
 
       - alert: SurefootStoreAway
-        expr: surefoot_store_health{health=~"unavailable|not_saving"} == 1
+        expr: surefoot_store_health{health=~"unavailable|unlisted|not_saving"} == 1
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -128,7 +128,7 @@ fn a_store_that_restarts_while_the_coordinator_is_away_loses_nothing() {
     etcd.signal(0, Signal::STOP);
     swap_store(&mut rig, |_| {});
     rig.admin(0).send_command(session, &crate::api::teleport("meanwhile", 0.0)).unwrap();
-    wait_for_health(&rig, StoreHealth::NotSaving);
+    wait_for_health(&rig, StoreHealth::Unlisted);
     etcd.signal(0, Signal::CONT);
     let is_saved = || rig.admin(0).status().is_ok_and(|it| it.store.unsaved == 0);
     wait_until("it is saved", is_saved);

@@ -4,7 +4,7 @@
 use surefoot_game::SessionId;
 use surefoot_node::MemoryStore;
 use surefoot_node::admin::{Request, Response};
-use surefoot_node::status::StoreHealth::{self, Behind, NotSaving, Ready, Superseded};
+use surefoot_node::status::StoreHealth::{self, Behind, Ready, Superseded, Unlisted};
 use surefoot_node::store::{self, Op, Run, Serial};
 use surefoot_wire::{Epoch, ShardId};
 
@@ -165,7 +165,7 @@ fn a_store_that_restarts_without_the_coordinator_is_read_and_is_written_once_tha
     let before = cluster.store.contents.describe();
     command(&mut cluster, 2);
     (0..3).for_each(|_| cluster.run(200));
-    assert_eq!((commands(&mut cluster), health(&cluster)), (Some(2), NotSaving));
+    assert_eq!((commands(&mut cluster), health(&cluster)), (Some(2), Unlisted));
     assert_eq!(cluster.store.contents.describe(), before);
 
     cluster.coordinator_is_down = false;
@@ -173,6 +173,20 @@ fn a_store_that_restarts_without_the_coordinator_is_read_and_is_written_once_tha
     assert_eq!(health(&cluster), Ready);
     lose_every_replica(&mut cluster);
     assert_eq!(commands(&mut cluster), Some(2));
+}
+
+#[test]
+fn a_leader_that_alone_cannot_hear_of_the_stores_new_run_gives_its_shard_away() {
+    let mut cluster = Cluster::playing();
+    let deaf = cluster.leader();
+    (cluster.lacks_coordinator[deaf], cluster.proposes_in_vain[deaf]) = (true, true);
+    cluster.store.is_away_for = [true; _];
+    cluster.run(250);
+    restart_store(&mut cluster);
+    cluster.store.is_away_for = [false; _];
+    cluster.players.push(Player::new(cluster.now, 2));
+    cluster.run(2 * SECOND as u8);
+    assert!(cluster.leader() != deaf && cluster.confirmed(2).is_some(), "a newcomer still waits");
 }
 
 #[test]

@@ -11,8 +11,8 @@ use utoipa::ToSchema;
 pub struct StoreStatus {
     /// Whether it is `surefoot store`, which is one copy and not for production.
     pub embedded: bool,
-    /// The worst that any worker finds: `ready`, `not_saving`, `unavailable`, `behind`,
-    /// `superseded`, `empty` or `foreign`.
+    /// The worst that any worker finds: `ready`, `not_saving`, `unlisted`, `unavailable`,
+    /// `behind`, `superseded`, `empty` or `foreign`.
     #[schema(value_type = String)]
     pub health: StoreHealth,
     /// The servers that find it so, unless it is ready.
