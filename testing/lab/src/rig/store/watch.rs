@@ -33,15 +33,16 @@ struct Seen {
 }
 
 impl Watch {
-    /// `surefoot store` works if it hangs up on a stranger. The kernel alone would not.
+    /// `surefoot store` works if it refuses a stranger, with an alert of TLS or by hanging up. The
+    /// kernel alone would do neither.
     pub fn embedded(address: SocketAddr) -> Result<Watch> {
-        let hangs_up = move || async move {
+        let refuses = move || async move {
             let mut stream = TcpStream::connect(address).await.ok()?;
             stream.write_all(b"stranger").await.ok()?;
             stream.read(&mut [0]).await.ok()
         };
         Watch::start(async move |seen| {
-            let look = async || matches!(timeout(CONNECT_LIMIT, hangs_up()).await, Ok(Some(0)));
+            let look = async || matches!(timeout(CONNECT_LIMIT, refuses()).await, Ok(Some(_)));
             keep_looking(seen, 0, look).await;
         })
     }
