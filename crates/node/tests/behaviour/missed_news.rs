@@ -34,6 +34,16 @@ pub fn give_token(Player { token, client, .. }: &mut Player, now: Time, issued_a
     client.set_token(now, token.clone());
 }
 
+/// Gives the client a token which says that its account is younger than every loss.
+pub fn renew_as_new_account(cluster: &mut Cluster, player: usize, issued_unix_ms: u64) {
+    let Player { token, client, .. } = &mut cluster.players[player];
+    let (session, key, expires_unix_ms) = (token.session, Key([5; 16]), u64::MAX);
+    let claims = Claims { session, issued_unix_ms, expires_unix_ms, key, is_new_account: true };
+    let (keys, entropy) = (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([5; 32]));
+    *token = claims.issue(&keys, entropy, 0, token.endpoints.clone(), false);
+    client.set_token(cluster.now, token.clone());
+}
+
 /// The first player's device sleeps through `meanwhile`, and wakes with a fresh token.
 fn status_after_sleeping(seconds: u32, meanwhile: impl FnOnce(&mut Cluster)) -> Status {
     let mut cluster = Cluster::playing();
@@ -146,6 +156,7 @@ fn after_a_loss_while_away() -> Cluster {
 fn a_player_who_was_away_during_a_loss_is_told_once_and_a_new_one_never() {
     let mut cluster = after_a_loss_while_away();
     cluster.players.push(Player::new(cluster.now, 2));
+    renew_as_new_account(&mut cluster, 2, UNIX_MS);
     for _ in 0..2 {
         cluster.players[0].log_in_again(cluster.now);
         cluster.run(100);

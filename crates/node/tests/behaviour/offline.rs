@@ -3,14 +3,14 @@
 use surefoot_game::{Era, SessionId};
 use surefoot_node::MemoryStore;
 use surefoot_node::admin::{self, Request, Response};
-use surefoot_wire::{Claims, Entropy, Key, Keyring, ShardId};
+use surefoot_wire::ShardId;
 
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, SECRET, SERVERS, record};
+use crate::cluster::{Cluster, SERVERS, record};
 use crate::damage::answer;
 use crate::lasting_faults::{SECOND, members};
 use crate::losses::accept_loss;
-use crate::missed_news::renew;
+use crate::missed_news::{renew, renew_as_new_account};
 use crate::store::{OFFLINE, assign, begin_era, command, salvage};
 use crate::store_runs::restore_store;
 
@@ -212,16 +212,8 @@ fn of_those_whom_an_old_store_lacks_only_new_accounts_are_not_told() {
     let date_of_loss = (1_767_225_600 + u64::from(era.0) + 2) * 1_000;
     for losses in [[1, 1, 0, 1], [0; 4]] {
         cluster.players = Vec::from_iter((0..4).map(|number| Player::new(cluster.now, number)));
-        for (player, issued_unix_ms) in [(2, date_of_loss), (3, date_of_loss - 1)] {
-            let Player { token, client, .. } = &mut cluster.players[player];
-            let (session, key, expires_unix_ms) = (token.session, Key([5; 16]), u64::MAX);
-            let claims =
-                Claims { session, issued_unix_ms, expires_unix_ms, key, is_new_account: true };
-            let (keys, entropy) =
-                (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([5; 32]));
-            *token = claims.issue(&keys, entropy, 0, token.endpoints.clone(), false);
-            client.set_token(cluster.now, token.clone());
-        }
+        renew_as_new_account(&mut cluster, 2, date_of_loss);
+        renew_as_new_account(&mut cluster, 3, date_of_loss - 1);
         cluster.run(200);
         assert!((0..4).all(|player| cluster.confirmed(player).is_some()));
         assert_eq!(Vec::from_iter(cluster.players.iter().map(|it| it.losses)), losses);
