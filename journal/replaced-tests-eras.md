@@ -27,6 +27,7 @@ Names without a place are in `crates/node/tests/behaviour`.
 | --- | --- | --- |
 | The end-to-end `lifecycle::stopping_and_starting_the_whole_cluster_loses_nothing` | Offline players are expected at the first tick of their era, with no fillers | Every other field must be as before. It also waits for the online player to enter the new era before it asks whether that was told |
 | The end-to-end `brittle_game::commands_that_crash_every_parser_at_once_…` | "The era is the same" became "no client was told of a loss" | A client is told if the era is a loss, or goes on from less than it was confirmed |
+| Two of the end-to-end `eras::resume` | A shard that `resume` refuses is expected to stay stalled, not to keep its era | The word also vouches for the coordinator, which begins an era that nothing is served in |
 
 ## They expected old disks to be noticed, or to go unnoticed
 

@@ -26,12 +26,16 @@ fn crash_all(rig: &mut Rig) {
     (0..rig.configs.len()).for_each(|server| rig.kill(server));
 }
 
+fn is_stalled(shard: &ShardStatus) -> bool {
+    matches!(shard.health, ShardHealth::Stalled(_))
+}
+
 fn start_and_stall(rig: &mut Rig) {
     (0..rig.configs.len()).for_each(|server| rig.start(server));
-    let is_stalled =
+    let is_back =
         |it: &ShardStatus| matches!(&it.health, ShardHealth::Stalled(why) if !why.contains("down"));
     wait_until("every shard stalls", || {
-        rig.admin(0).status().is_ok_and(|it| it.shards.iter().all(is_stalled))
+        rig.admin(0).status().is_ok_and(|it| it.shards.iter().all(is_back))
     });
 }
 
@@ -77,7 +81,7 @@ fn disks_that_were_not_synced_cannot_be_resumed_and_their_loss_can_be_accepted()
     start_and_stall(&mut rig);
     let said = rig.cli(&["resume", "--yes"]).unwrap_err();
     assert!(said.contains("0 shards have resumed") && said.contains("node.saved"), "{said}");
-    assert!(rig.admin(0).status().unwrap().shards.iter().all(|it| it.era == Era(0)));
+    assert!(rig.admin(0).status().unwrap().shards.iter().all(is_stalled));
 
     rig.cli(&["accept-loss", "--yes"]).unwrap();
     play_in_next_era(&player, Era(0));
@@ -95,7 +99,7 @@ fn a_resume_takes_the_shards_that_it_can_and_names_the_emptied_disks_of_the_othe
     let said = rig.cli(&["resume", "--yes"]).unwrap_err();
     assert!(said.contains("has no copy") && said.contains("accept-loss"), "{said}");
     for (before, after) in before.iter().zip(rig.admin(0).status().unwrap().shards) {
-        assert_eq!(after.era > Era(0), before.leader.unwrap().server == kept, "{said}");
+        assert_eq!(!is_stalled(&after), before.leader.unwrap().server == kept, "{said}");
     }
 }
 

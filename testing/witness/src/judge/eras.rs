@@ -21,14 +21,15 @@ pub fn check<G: Playtest>(
     verdict: &mut Verdict,
 ) -> BTreeSet<u64> {
     let mut breaks = BTreeSet::new();
-    for (last, first) in seen.iter().zip(seen.iter().skip(1)).filter(|(a, b)| era(*a.0) < era(*b.0))
-    {
+    for (last, first) in seen.iter().zip(seen.iter().skip(1)) {
         let (from, tick) = (*last.0, *first.0);
-        let in_era = history.states.iter().filter(|it| era(it.tick) == era(tick));
-        let seen_us = in_era.map(|it| it.at_us).min().unwrap_or(0);
-        let has_begun = |from_us: Option<u64>| from_us.is_some_and(|it| it <= seen_us);
-        let may_continue = has_begun(record.restarts_from_us);
-        let continues = may_continue && leads_to(game, history, last, first);
+        let has_begun = |from_us: Option<u64>| {
+            let mut in_era = history.states.iter().filter(|it| era(it.tick) == era(tick));
+            from_us.is_some_and(|from_us| in_era.all(|it| from_us <= it.at_us))
+        };
+        let is_new = era(from) < era(tick);
+        let may_continue = is_new && has_begun(record.restarts_from_us);
+        let continues = !is_new || (may_continue && leads_to(game, history, last, first));
         if !continues {
             breaks.insert(era(tick));
         }
