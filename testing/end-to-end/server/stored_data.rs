@@ -80,7 +80,8 @@ fn assert_opens_whole(rig: &mut Rig, build: &str) {
             (0..3).for_each(|server| rig.start(server));
             let is_up = |server| rig.admin(server).status().is_ok();
             wait_until("all are up", || (0..3).all(is_up));
-            rig.cli(&["resume", "--yes", "--absent-are-not-paused"]).unwrap();
+            // The sample's servers had other addresses, so their processes might still run there.
+            rig.cli(&["resume", "--yes", "--absent-are-stopped"]).unwrap();
         } else {
             rig.start_all();
         }
