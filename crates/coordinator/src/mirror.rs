@@ -23,16 +23,15 @@ pub(crate) struct Mirror {
 struct Contents {
     entries: BTreeMap<String, Entry>,
     listeners: Vec<Listener>,
-    is_frozen: bool,
+    /// Only keys that begin so are followed.
+    followed: &'static str,
 }
 
 impl Mirror {
     pub fn publish(&self, entries: impl IntoIterator<Item = Entry>) {
         let mut contents = self.contents.lock();
-        if contents.is_frozen {
-            return;
-        }
-        for entry in entries {
+        let followed = contents.followed;
+        for entry in entries.into_iter().filter(|it| it.key.starts_with(followed)) {
             if contents.entries.get(&entry.key).is_none_or(|known| known.version < entry.version) {
                 contents.listeners.iter_mut().for_each(|listener| listener(&entry));
                 contents.entries.insert(entry.key.clone(), entry);
@@ -45,9 +44,8 @@ impl Mirror {
         self.contents.lock().entries.remove(key);
     }
 
-    /// From now on, this process learns of no write.
-    pub fn freeze(&self) {
-        self.contents.lock().is_frozen = true;
+    pub fn follow_only(&self, prefix: &'static str) {
+        self.contents.lock().followed = prefix;
     }
 
     pub fn subscribe(&self, mut listener: Listener) {

@@ -148,10 +148,10 @@ impl Coordinator {
         self.vouching.get().is_some_and(|it| it.vouched_at.load(SeqCst) != NEVER)
     }
 
-    /// For a process that is ending. It learns of no further write, so [`Versions`] that are taken
-    /// after this are all that it has seen. Returns whether it remembers what its server saw before.
+    /// For a process that is ending. It can still report a crash, but learns of no other write, so the
+    /// versions are all that it will have seen. Also says whether it remembers what came before it.
     pub fn stop_following(&self, me: ServerId) -> (Versions, bool) {
-        self.kv.freeze();
+        self.kv.follow_only("crash/");
         let remembers = self.vouching.get().is_some_and(|it| it.state.lock().roll_call.remembers());
         (self.versions_for(me), remembers)
     }
