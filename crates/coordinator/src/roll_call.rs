@@ -18,10 +18,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Era, Time};
-use surefoot_node::map::{Incarnation, Member, Placement, ServerId};
+use surefoot_node::map::{Claim, Incarnation, Member, Peer, Placement, ServerId, WorkerId};
+use surefoot_wire::Epoch;
 
 /// A server in doubt asks again this often, so that those who connected later hear from it too.
 pub const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// No process has this incarnation.
+const NOBODY: Peer =
+    Peer { worker: WorkerId { server: ServerId(0), index: 0 }, incarnation: Incarnation(0) };
 
 /// What a server in doubt writes. It writes only to a coordinator that has all that it remembers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -195,7 +200,7 @@ impl Doubt {
     }
 
     /// What an operator writes before vouching, if the shard may have gone on in a way that the
-    /// coordinator has forgotten, and is not in `era` yet.
+    /// coordinator has forgotten, and is not in `era` yet. It gets a new era and a new epoch.
     ///
     /// Any one replica may have led it, with others that could not reach the coordinator and so saw
     /// nothing there. So only a shard whose replicas all vouch is spared.
@@ -204,12 +209,15 @@ impl Doubt {
             let mut involved = replica_set.members().chain(placement.claim.map(|claim| claim.by));
             involved.all(|peer| self.witnesses.contains(&peer.worker.server))
         });
-        let last_loss = if is_loss { era } else { placement.last_loss };
-        (!is_spared && placement.era < era).then(|| Placement {
-            era,
-            last_loss,
-            ..placement.clone()
-        })
+        if is_spared || placement.era >= era {
+            return None;
+        }
+        // Logins, nonces and replicas are ordered by their epochs, so none that was forgotten may be
+        // used again. An era counts seconds, and no shard has changed hands once in each.
+        let last = placement.latest_claim().unwrap_or(Claim { epoch: Epoch(0), by: NOBODY });
+        let claim = Some(Claim { epoch: Epoch(era.0.max(last.epoch.0 + 1)), ..last });
+        let last_loss = if is_loss || placement.is_salvaging() { era } else { placement.last_loss };
+        Some(Placement { era, last_loss, claim, ..placement.clone() })
     }
 }
 

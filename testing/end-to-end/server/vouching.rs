@@ -88,3 +88,20 @@ fn a_restart_of_all_etcd_while_a_member_is_missing_stops_no_play_and_waits_for_a
     assert_eq!(eras(&rig), before, "the missing server holds no replica");
     assert_fails_over(&mut rig, &player, || {});
 }
+
+/// The coordinator could be a copy from before the founding.
+#[test]
+fn a_cluster_whose_only_server_crashed_before_the_founding_is_founded_on_an_operators_word() {
+    let mut rig = Rig::new(3);
+    rig.start(0);
+    wait_until("it is up", || rig.admin(0).status().is_ok_and(|it| it.coordinator_reachable));
+    rig.kill(0);
+    (0..3).for_each(|server| rig.start(server));
+    wait_until("it says why it waits", || {
+        let trouble = rig.admin(0).status().ok().and_then(|it| it.coordinator_trouble);
+        trouble.is_some_and(|it| it.ends_with("old copy; server 0 has crashed or lost a disk"))
+    });
+    rig.cli(&["resume", "--yes"]).unwrap();
+    wait_until("all is protected", || rig.admin(0).status().is_ok_and(|it| it.is_protected()));
+    Player::playing(&rig.admin(0), SessionId(1));
+}

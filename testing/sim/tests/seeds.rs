@@ -97,6 +97,12 @@ fn no_lost_player_comes_back_with_a_server_that_was_absent() {
 }
 
 #[test]
+fn a_coordinator_that_restarts_or_is_restored_loses_nothing_untold() {
+    let faults = Some(vec![Fault::OldCoordinator, Fault::CoordinatorRestart, Fault::Stop]);
+    check(Fixed { story: Some(Story::Beyond), faults, ..Fixed::default() }, 0..200);
+}
+
+#[test]
 fn a_loss_that_is_accepted_for_live_leaders_forks_nothing() {
     let faults = Some(vec![Fault::Disaster, Fault::NeedlessLoss]);
     check(Fixed { story: Some(Story::Beyond), faults, ..Fixed::default() }, 0..100);

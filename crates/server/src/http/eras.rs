@@ -153,14 +153,17 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         }
         sleep(CHECK_EVERY).await;
     }
-    refuse_if_absent_may_run(hub, absent_are_stopped).await?;
+    // Once shards have moved, it is too late to refuse, and all these checks have been made.
+    if moved.is_empty() {
+        refuse_if_absent_may_run(hub, absent_are_stopped).await?;
+    }
     let mut judged = status(hub).await?;
     let gaps = match word {
         Word::Resume => loss::gaps(hub, stalled(&judged).map(|it| it.id)).await,
         Word::AcceptLoss => BTreeMap::new(),
     };
     judged.shards.retain(|it| !gaps.contains_key(&it.id));
-    if !absent_are_stopped && !absent_are_not_paused {
+    if moved.is_empty() && !absent_are_stopped && !absent_are_not_paused {
         refuse_if_a_leader_may_be_paused(hub, &judged)?;
     }
     let mut old_eras: BTreeMap<_, _> =
