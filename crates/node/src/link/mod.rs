@@ -1,11 +1,15 @@
 //! Talking to other workers, and telling when one has stopped answering.
 
+pub mod datagram;
+mod failure_detector;
 pub mod links;
 mod loss;
 pub mod message;
 mod order;
 pub mod parcel;
+mod peer_link;
 mod policing;
 mod repetition;
 pub mod rtt;
+pub mod survey;
 mod swelling;

@@ -1,0 +1,190 @@
+//! The link to one other worker: its queue of messages, and what both ends have said of its losses.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use surefoot_game::Time;
+use surefoot_wire::codec::Reader;
+use surefoot_wire::{Keyring, Rejected};
+
+use super::datagram::*;
+use super::failure_detector::FailureDetector;
+use super::message::Frame;
+use super::order::{Place, Resequencer};
+use super::repetition::{Repetition, Room, note_of_copy};
+use crate::map::Peer;
+use crate::outbox::Datagrams;
+use crate::tuning::HEARTBEAT;
+
+/// A link that has brought no echo for this long may be losing too much for its peer to say so.
+const UNANSWERED_AFTER: Duration = Duration::from_millis(75);
+/// Heartbeats, votes and fences are no longer than this.
+const URGENT_BYTES: usize = 128;
+
+pub(super) struct PeerLink {
+    pub peer: Peer,
+    pub detector: FailureDetector,
+    pub order: Resequencer,
+    pub repetition: Repetition,
+    /// The bytes that it has carried in this interval, both ways.
+    pub traffic: usize,
+    address: SocketAddr,
+    /// Messages to send, and where each datagram but the first begins in them.
+    queued: Vec<u8>,
+    cuts: Vec<usize>,
+    /// When the last datagram left, or else when the clock started.
+    sent_at: Time,
+    sequence: u8,
+    /// When the last datagram came, and its flags.
+    heard_at: Option<Time>,
+    their_flags: u32,
+}
+
+/// What all of a worker's links share when they send.
+pub(super) struct Sender<'a> {
+    pub me: Peer,
+    pub keys: &'a Keyring,
+    pub last_number: &'a mut u64,
+    /// The flags by which the peers learn of this worker's other links.
+    pub surveyed: u32,
+    /// Only a calm worker sends copies.
+    pub is_calm: bool,
+    pub out: &'a mut Datagrams<SocketAddr>,
+}
+
+impl PeerLink {
+    pub fn new(now: Time, peer: Peer, address: SocketAddr) -> PeerLink {
+        PeerLink {
+            peer,
+            detector: FailureDetector::new(now),
+            order: Resequencer::default(),
+            repetition: Repetition::default(),
+            traffic: 0,
+            address,
+            queued: Vec::new(),
+            cuts: Vec::new(),
+            sent_at: Time::default(),
+            sequence: 0,
+            heard_at: None,
+            their_flags: 0,
+        }
+    }
+
+    /// When the last datagram came.
+    pub fn heard_at(&self) -> Option<Time> {
+        self.heard_at
+    }
+
+    /// Whether the peer's last datagram had this flag.
+    pub fn says(&self, flag: u32) -> bool {
+        self.their_flags & flag != 0
+    }
+
+    /// Whether many datagrams are lost, in either direction.
+    pub fn is_lossy(&self) -> bool {
+        self.order.loss.is_heavy || self.says(LOSES_MANY)
+    }
+
+    /// Whether datagrams are lost because they are too many, in either direction.
+    pub fn is_policed(&self) -> bool {
+        self.repetition.has_found_limit() || self.says(IS_POLICED)
+    }
+
+    pub fn loses_any(&self) -> bool {
+        self.order.loss.doublings() > 0 || self.repetition.is_asked()
+    }
+
+    #[inline]
+    pub fn queue(&mut self, frame: &Frame, max_body_bytes: usize) {
+        let start = self.queued.len();
+        frame.write(&mut self.queued);
+        if self.queued.len() - self.cuts.last().unwrap_or(&0) > max_body_bytes {
+            self.cuts.push(start);
+        }
+    }
+
+    /// Gives back the memory that a burst took.
+    pub fn shrink(&mut self) {
+        self.queued.shrink_to_fit();
+    }
+
+    /// Sends what is queued, or a heartbeat if one is due.
+    #[inline]
+    pub fn flush(&mut self, now: Time, sender: &mut Sender) {
+        let asks_echo = !self.queued.is_empty() || self.detector.wants_echo(now);
+        let heartbeat_due =
+            (asks_echo || self.detector.owes_echo()) && now - self.sent_at >= HEARTBEAT;
+        if self.queued.is_empty() && !heartbeat_due {
+            return;
+        }
+        self.cuts.push(self.queued.len());
+        let room = self.room_for_copies(now, sender.is_calm);
+        let mut from = 0;
+        for &until in &self.cuts {
+            let messages = &self.queued[std::mem::replace(&mut from, until)..until];
+            let (bytes, wish) = (OVERHEAD_BYTES + messages.len(), self.order.loss.doublings());
+            let (times, note) = self.repetition.plan(now, bytes, wish, room);
+            self.traffic += bytes;
+            let flags = self.flags(now, sender.surveyed) | flag(ASKS_ECHO, asks_echo);
+            let (time, echo) = (now.micros() as u32, self.detector.echo(now));
+            for note in (0..times).map(|nth| note_of_copy(note, nth, times)) {
+                *sender.last_number += 1;
+                self.sequence = self.sequence.wrapping_add(1);
+                let place = Place { number: *sender.last_number, sequence: self.sequence };
+                let envelope = Envelope { from: sender.me, to: self.peer, place };
+                let preamble = Preamble { time, echo, flags, note };
+                let write = |out: &mut _| envelope.write(sender.keys, &preamble, messages, out);
+                sender.out.push(self.address, write);
+            }
+        }
+        self.queued.clear();
+        self.cuts.clear();
+        self.sent_at = now;
+        self.detector.note_sent();
+    }
+
+    fn room_for_copies(&self, now: Time, is_calm: bool) -> Room {
+        let is_urgent =
+            self.queued.len() <= URGENT_BYTES && self.detector.is_silent(now, UNANSWERED_AFTER);
+        match is_calm {
+            _ if is_urgent && (is_calm || self.is_policed()) => Room::Blind,
+            _ if self.says(IS_POLICED) => Room::Policed,
+            true if self.says(LOSES_BY_CHANCE) => Room::Plenty,
+            true => Room::Unknown,
+            false => Room::None,
+        }
+    }
+
+    /// What we tell the peer of our losses.
+    fn flags(&self, now: Time, surveyed: u32) -> u32 {
+        // Nobody is to step aside on our word for loss that may be a shortage.
+        let withheld = flag(HAS_CLEAN_LINK, self.repetition.policing.is_suspected(now));
+        surveyed & !withheld
+            | flag(LOSES_MANY, self.order.loss.is_heavy)
+            | flag(STILL_LOSES, self.order.loss.goes_on())
+            | flag(IS_POLICED, self.repetition.has_found_limit())
+            | flag(LOSES_BY_CHANCE, self.repetition.policing.is_noise(now))
+    }
+
+    /// Reads a datagram's preamble. For a new echo, returns how long it spent in queues. The
+    /// messages of a copy are skipped, and those of a link that is taken for cut.
+    #[inline]
+    pub fn hear(
+        &mut self,
+        now: Time,
+        surveyed: u32,
+        body: &mut Reader,
+    ) -> Result<Option<Duration>, Rejected> {
+        let preamble = Preamble::read(body)?;
+        self.repetition.swelling.note(now, &self.order.loss, body.rest().len());
+        let is_hopeless = self.order.loss.is_hopeless && !self.repetition.swelling.is_limited();
+        // An echo now and then would keep a hopeless link alive, and its shards where they cannot be
+        // served. But if neither end has a better link, there is nowhere for them to go.
+        let is_cut = is_hopeless && surveyed & preamble.flags & HAS_ONLY_LOSSY_LINKS == 0;
+        if !self.repetition.hear(now, preamble.time, preamble.note) || is_cut {
+            *body = Reader::new(&[]);
+        }
+        (self.heard_at, self.their_flags) = (Some(now), preamble.flags);
+        Ok(if is_cut { None } else { self.detector.hear(now, &preamble) })
+    }
+}

@@ -1,0 +1,93 @@
+//! What all of a worker's links together show: whose fault a loss is, and whether it is a shortage.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use surefoot_game::Time;
+
+use super::datagram::{HAS_CLEAN_LINK, HAS_ONLY_LOSSY_LINKS, STILL_LOSES};
+use super::peer_link::PeerLink;
+use crate::map::{Peer, ServerId};
+
+/// A link must have been watched for this long to count as clean, and be heard this often to count at all.
+const LOSS_SHOWS_WITHIN: Duration = Duration::from_millis(500);
+
+/// What the links to other servers show of heavy loss, in either direction.
+#[derive(Default)]
+pub(crate) struct LossSurvey {
+    /// The peers at the end of a lossy link, and whether each shows the fault to be ours: it has a
+    /// clean link to someone else, and the loss looks like noise.
+    pub lossy: Vec<(Peer, bool)>,
+    pub has_clean_link: bool,
+    /// Whether a lossy link has lost one of its last few datagrams.
+    pub goes_on: bool,
+    /// Whether no link is known to be better than the lossy ones.
+    has_only_lossy_links: bool,
+}
+
+/// What the links show of a network that drops what is too much, and queues nothing.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Shortage {
+    /// Whether any link is taken for policed.
+    pub is_proven: bool,
+    /// Whether most of this worker's traffic is policed. If less is, the trouble is a peer's.
+    pub is_policed: bool,
+    /// Whether that traffic is still too much.
+    pub is_overrun: bool,
+}
+
+impl LossSurvey {
+    /// Takes the links to other servers, and those of the other servers that are up.
+    pub(super) fn of<'a>(
+        now: Time,
+        links: impl Iterator<Item = &'a PeerLink> + Clone,
+        mut others: impl Iterator<Item = ServerId>,
+    ) -> LossSurvey {
+        let mut survey = LossSurvey::default();
+        let heard = links.filter(|it| it.heard_at().is_some_and(|at| now - at < LOSS_SHOWS_WITHIN));
+        for link in heard.clone().filter(|link| link.detector.is_watched(now)) {
+            if link.is_lossy() {
+                let blames_us =
+                    link.says(HAS_CLEAN_LINK) && !link.repetition.policing.is_suspected(now);
+                survey.lossy.push((link.peer, blames_us));
+                survey.goes_on |= link.order.loss.goes_on() || link.says(STILL_LOSES);
+            } else if link.order.loss.is_light() {
+                survey.has_clean_link |= now - link.detector.watched_since() > LOSS_SHOWS_WITHIN;
+            }
+        }
+        // To know of no clean link is not enough: an idle worker has watched none.
+        // A link that was given up for its losses is no longer watched, but still counts.
+        let lossy = heard.filter(|link| link.is_lossy()).map(|link| link.peer.worker.server);
+        let lossy = BTreeSet::from_iter(lossy);
+        survey.has_only_lossy_links =
+            lossy.len() > 1 || lossy.len() == 1 && others.all(|it| lossy.contains(&it));
+        survey
+    }
+
+    /// The flags that tell the peers of it.
+    pub(super) fn flags(&self) -> u32 {
+        match (self.has_clean_link, self.has_only_lossy_links) {
+            (true, _) => HAS_CLEAN_LINK,
+            (false, true) => HAS_ONLY_LOSSY_LINKS,
+            (false, false) => 0,
+        }
+    }
+}
+
+impl Shortage {
+    /// Goes by the traffic since the last call.
+    pub(super) fn of<'a>(now: Time, links: impl Iterator<Item = &'a mut PeerLink>) -> Shortage {
+        let (mut all, mut suspect, mut losing, mut is_proven) = (0, 0, 0, false);
+        for link in links {
+            link.repetition.policing.review(now, link.order.loss.doublings() > 0);
+            let traffic = std::mem::take(&mut link.traffic);
+            all += traffic;
+            is_proven |= link.is_policed();
+            // Copies stop once one link is found to be policed, so the others may never be.
+            suspect += traffic * usize::from(link.is_policed() || link.loses_any());
+            losing += traffic * usize::from(link.loses_any());
+        }
+        let is_policed = is_proven && 3 * suspect > 2 * all;
+        Shortage { is_proven, is_policed, is_overrun: is_policed && 3 * losing > all }
+    }
+}
