@@ -76,7 +76,7 @@ In a shard that has had a loss, every first login since a spawn is told. The lis
 - **A bit, and not the date.** A date would have lengthened the token, and broken backends that make their own. The top bit of the date of issue was free: a token with it set was never valid.
 - **Eras are dates** by whole seconds, and clocks may differ by one, so "later" means by two seconds.
 - **A server that has no current map sets no bit.** Nor does a date in the future, which is what microseconds look like.
-- **A deleted player who starts anew is told too.** A first draft spared it. But an old store can hold the tombstone and lack the second life, and nothing shows that.
+- **A deleted player who starts anew is told too.** A first draft spared it. But an old store can hold the tombstone and lack the second life, and nothing shows that. The second draft told it after every deletion, for ever, which the check of the promises found. It is now told only if it has not logged in since the loss.
 
 `a_player_whose_only_visit_is_lost_by_the_store_and_every_replica_is_told` was expected to fail, and passes. `after_a_loss_a_newcomer_is_told_unless_its_account_is_younger` uses real servers.
 

@@ -220,6 +220,20 @@ fn of_those_whom_an_old_store_lacks_only_new_accounts_are_not_told() {
     }
 }
 
+#[test]
+fn a_player_who_was_told_of_a_loss_is_not_told_again_after_its_deletion() {
+    let mut cluster = Cluster::playing();
+    salvage(&mut cluster, Default::default());
+    assert_eq!(cluster.players[0].losses, 1);
+    answer(&mut cluster, Request::Delete { session: SessionId(0), key: 1 });
+    cluster.run(250);
+    cluster.players[0] = Player::new(cluster.now, 0);
+    renew(&mut cluster, 0);
+    cluster.run(100);
+    assert!(cluster.confirmed(0).is_some());
+    assert_eq!(cluster.players[0].losses, 0);
+}
+
 /// The store is slow to take the newcomer, and every replica is lost as soon as it has had a state.
 #[test]
 fn a_first_visit_begins_only_once_the_store_knows_of_it() {
