@@ -40,7 +40,7 @@ A question counts only if its author has heard of as many servers as we have. Ot
 
 ## The seal
 
-The file of seen versions trails by 250 ms, so a crashed server's file cannot show that nothing is lost. A process that ends in good order, or by its watchdog, freezes its mirror and seals the file.
+The file of seen versions trails by 250 ms, so a crashed server's file cannot show that nothing is lost. A process that ends in good order, or by its watchdog, stops following the map and seals the file.
 The seal names its incarnation, so a later start voids it even if the file is put back.
 
 We first meant to use the workers' seals, but those are kept for each replica, and a server that is drained has none. They serve only for a file of `f130a716`, which has no seal of its own.
@@ -61,7 +61,19 @@ Only the one who took over knows. So the era begins in each shard that lacks *an
 
 An era in every shard would need no such argument. But a new era needs the store, and `accept-loss` would tell every player. What is left: an outsider led a shard while all three of its replicas were cut off from etcd, and it never wrote to the store.
 
-These eras fence nobody. So unless the operator says that the absent servers are stopped, the word takes effect only after any lease of theirs has run out.
+Those shards' takeovers fence only the replicas that the map names. So unless the operator says that the absent servers are stopped, the word takes effect only after any lease of theirs has run out.
+
+At first the word began only an era, and we thought that enough, since ticks and the store's serials are ordered by it. The simulator disagreed in 2 of 1,800 seeds: a player never got in again.
+In the seed that we traced, its row in the store came from a forgotten later epoch, and logins are ordered by epoch alone. Nonces and replicas are too. So the word now also writes a claim, whose epoch is the era's number. That is above any that a lost history can have reached, however often etcd is restored.
+With the claim, no seed has failed in that way. It costs such a shard a takeover, and three more bytes in each frame between peers.
+
+Versions cannot jump, since they are etcd's own. A relay may keep a lost route until the version has caught up, so the guide says to restart relays.
+
+## What the tests found
+
+- A server whose crash report waits for etcd seals its disk and may then be killed. We had sealed the seen file only at the very end, so `servers_that_are_ended_while_their_reports_wait_for_etcd_leave_no_shard_stalled` failed. It is now sealed then too, and the mirror follows only crash reports from there on.
+- In the simulator, a word without a loss turned a salvage that was pending into a resume, which could never finish. A pending salvage now stays one.
+- The disks of `9de5545` have no seen file, so that upgrade needs one `resume`.
 
 ## The model check
 
