@@ -169,6 +169,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`signals`](bug-signals.md) | Mended |
 | [`typed-input`](bug-typed-input.md) | Mended |
 | [`small-mtu`](bug-small-mtu.md) | Mended |
+| [`large-inputs-on-poor-links`](bug-large-inputs-on-poor-links.md) | Open |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |
 | [`two-lossy-servers`](bug-two-lossy-servers.md) | Mended |

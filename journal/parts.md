@@ -52,3 +52,47 @@ The default MTU is 1,460 for both, and a bundle leaves room for IPv6's header: 1
 
 An older client cannot read a Part, so the protocol is 6. Serving 5 as well would have kept the fault for its players, and a second form of every reply. A Join keeps its size and its first fields, so
 a client of 5 gets the StatelessReject that it knows. That left nobody for [carrying without being asked](bug-uncarried-minority.md), which was deleted with protocol 4.
+
+### What the older clients' tests found
+
+Some of their tests were kept and given the real client, which failed one: after the way up to its carrier was cut, it played on Probes alone, at four or five states a second, for all 6 s of the test.
+Its Probes reached the leader, whose Notice of a burst then took the timer that the challenge needed. Older clients had a rule of their own against this, so nobody had looked.
+The Notice has since been given its own timer, for the sake of relays, and the test passes.
+
+## What an ordinary reply costs
+
+Its bytes are the same. These are instructions for each input, counted by callgrind in `input_cost`, in the dev profile and once each. Release builds were not counted.
+
+| | Sealing a reply | All of the servers | The generator |
+| --- | --- | --- | --- |
+| Before | 485 | 8,763 | 13,184 |
+| First try: the writer cuts a large State, and returns the second Part | 543 | 8,811 | 13,251 |
+| Chosen: every reply is sealed in place, and a large, carried or last one is taken back | 466 | 8,736 | 13,243 |
+
+We guessed that the first try would cost two instructions. The second form leaves one place that writes a reply, so the compiler inlines it. The last row's totals include other changes of the same hour.
+Of the generator's rise, 44 came from a wrapper that asserted the limit around `poll_transmit`. The assertion has since moved into the writers of Inputs, and that was not counted again.
+
+## Runs
+
+`trial SCENARIO --mtu 1280 --saved SAVED --sessions 200 --no-pin`, at full rigour, once each, with `fc402fd5` in the dev profile. Four servers and the generator shared five cores, and other builds shared the disk.
+No run had a violation or a datagram that was too large, and in each all 200 joined and were read back. **Nine of the twelve passed.**
+
+| Game | Scenario | Saved | On time | Pause across the kill | Result |
+| --- | --- | --- | --- | --- | --- |
+| Skyreach | `home-networks` | memory | 99.94% | 396 ms | Passed |
+| Skyreach | `home-networks` | disk | 93.50% | 490 ms | **Failed** T1, T4 and T3's share on time |
+| Skyreach | `teleport` | memory | 100% | 247 ms | Passed |
+| Skyreach | `teleport` | disk | 99.92% | 254 ms | Passed |
+| Skyreach | `kill` | memory | 100% | 252 ms | Passed |
+| Skyreach | `kill` | disk | 99.99% | 255 ms | Passed |
+| Heavy | `home-networks` | memory | 97.08% | 887 ms | **Failed** the same, and a player whom no fault hit paused 2,001 ms |
+| Heavy | `home-networks` | disk | 97.01% | 1,469 ms | **Failed** T1, T4 and T3's share on time |
+| Heavy | `teleport` | memory | 100% | 248 ms | Passed |
+| Heavy | `teleport` | disk | 99.80% | 245 ms | Passed |
+| Heavy | `kill` | memory | 100% | 249 ms | Passed |
+| Heavy | `kill` | disk | 100% | 244 ms | Passed |
+
+The heavy game's two failures are [an older bug](bug-large-inputs-on-poor-links.md), which `f130a716` has with no limit on the MTU.
+In Skyreach's, players on cable were as late as those on mobile links, which points to the shared disk's syncs. With the disks in memory (`TMPDIR=/dev/shm`) it passed, with 99.95%. It was not run on an idle disk.
+
+The reproduction with a C game behind a real router at 1,280 now passes, with no datagram too large. So did 3,000 fresh seeds of the simulator, from 7,200,000, whose network checks the limit both ways.
