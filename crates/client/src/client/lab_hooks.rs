@@ -1,0 +1,46 @@
+//! What only the lab calls, to run thousands of clients and to cheat with some.
+
+use surefoot_game::{Game, Lead, prefetch};
+use surefoot_wire::Rejected;
+use surefoot_wire::input::{Header, Inputs, Uplink};
+
+use super::Client;
+
+impl<G: Game> Client<G> {
+    /// Starts to load what the next input and reply touch, beyond the client itself. It only saves
+    /// time, in a program that runs thousands of clients.
+    #[inline]
+    pub fn prefetch(&self, lead: Lead) {
+        if let Some(prediction) = &self.prediction {
+            prediction.prefetch(lead);
+        }
+        if let (Some(connection), Lead::Far) = (&self.connection, lead)
+            && let Some(endpoint) = connection.endpoints().first()
+        {
+            prefetch(endpoint);
+        }
+    }
+
+    /// Opens an Input that this client has just written, as the lab's cheats do to alter it.
+    pub fn open_own<'a>(&self, packet: &'a mut [u8]) -> Result<Inputs<'a>, Rejected> {
+        let connection = self.connection.as_ref().ok_or(Rejected::Forged)?;
+        let (uplink, confirmed) = (&connection.uplink, self.confirmed().map(|(tick, _)| tick));
+        let header = Header::read(packet)?.expand(
+            uplink.sent,
+            confirmed.unwrap_or_default(),
+            connection.route(),
+        );
+        header.open(packet, &uplink.key, size_of::<G::Input>())
+    }
+
+    /// Makes its next login pass for a new client's, as the lab's cheats do to get back in.
+    pub fn forget_login(&mut self) {
+        self.last_login = None;
+    }
+
+    /// The connection's key and counter, for sealing packets that an honest client never would.
+    /// A real cheater has these too; the lab's use them.
+    pub fn uplink(&mut self) -> Option<&mut Uplink> {
+        self.connection.as_mut().map(|connection| &mut connection.uplink)
+    }
+}

@@ -1,0 +1,163 @@
+//! What a client does with a state: it reconciles its prediction, and sets its pace.
+
+use bytemuck::bytes_of;
+use surefoot_game::{Game, Time};
+use surefoot_wire::Rejected;
+use surefoot_wire::parts::is_part;
+use surefoot_wire::state::{Form, Reply};
+
+use crate::connection::Connection;
+use crate::prediction::Prediction;
+use crate::{AsPredicted, Event};
+
+use super::Client;
+
+impl<G: Game> Client<G> {
+    #[inline]
+    pub(super) fn handle_state(
+        &mut self,
+        now: Time,
+        packet: &mut [u8],
+        on_event: &mut impl FnMut(Event),
+    ) -> Result<(), Rejected> {
+        let mut joined;
+        let packet = match &mut self.connection {
+            Some(link) if is_part(packet) => {
+                joined = link.reassembly.add(packet, &link.uplink.key)?;
+                let Some(state) = &mut joined else { return Ok(()) };
+                state
+            }
+            _ => packet,
+        };
+        let reply = self.open_reply(packet)?;
+        match self.confirmed().is_some_and(|(tick, _)| reply.needs_prediction_from(tick)) {
+            true => self.handle_digest(now, reply, on_event),
+            false => self.handle_reply(now, &reply, on_event),
+        }
+    }
+
+    /// A digest that matches the prediction is as good as the whole state. After one that does not,
+    /// the client asks for states, until one of them needs no correction.
+    fn handle_digest(
+        &mut self,
+        now: Time,
+        reply: Reply,
+        on_event: &mut impl FnMut(Event),
+    ) -> Result<(), Rejected> {
+        let state = self.prediction.as_ref().and_then(|it| it.matching(&self.game, &reply));
+        match (state, &mut self.connection) {
+            (Some(state), _) => {
+                let whole =
+                    Reply { form: Form::Whole, since: None, payload: bytes_of(&state), ..reply };
+                return self.handle_reply(now, &whole, on_event);
+            }
+            (None, Some(connection)) => connection.wants_state = true,
+            _ => {}
+        }
+        self.handle_reply(now, &reply, on_event)
+    }
+
+    fn handle_reply(
+        &mut self,
+        now: Time,
+        reply: &Reply,
+        on_event: &mut impl FnMut(Event),
+    ) -> Result<(), Rejected> {
+        let can_adopt = self.prediction.as_ref().is_some_and(|it| it.can_adopt(reply));
+        if !can_adopt {
+            on_event(Event::Heard(reply, None));
+        }
+        let tick = reply.account.tick;
+        let is_newest = self.connection.as_mut().is_some_and(|link| link.is_newest(now, reply));
+        match &mut self.prediction {
+            // An old or replayed state says nothing of how the owner is now.
+            Some(prediction) if tick < prediction.confirmed_tick => return Ok(()),
+            Some(prediction) if can_adopt => {
+                let (confirmed, was_full) = (prediction.confirmed_tick, prediction.is_full());
+                let is_new_era = tick.era() != confirmed.era();
+                let contradicts = !is_new_era && prediction.is_contradicted_by(reply);
+                let reconciled = prediction.reconcile(&self.game, reply);
+                let (from, state) = (confirmed, bytes_of(prediction.confirmed.state()));
+                let changed = reconciled.as_ref().ok().and_then(|it| it.as_predicted);
+                let as_predicted = changed.map(|changed| AsPredicted { from, state, changed });
+                on_event(Event::Heard(reply, as_predicted));
+                let Ok(reconciled) = reconciled else {
+                    self.recover_from(reply.form);
+                    return Err(Rejected::Malformed);
+                };
+                if was_full {
+                    self.pace.resume(now);
+                }
+                match reconciled.input_made_at {
+                    None => {
+                        let past = self.pace.restart(now, &reply.account, self.round_trip.least());
+                        prediction.skip(&self.game, now, past);
+                    }
+                    // A filler may have reached such a tick sooner than our packet did.
+                    Some(_) if was_full || tick <= prediction.unplayed_until => {}
+                    Some(made_at) => self.round_trip.measure(now, made_at),
+                }
+                self.pace.observe(&reply.account, prediction.predicted_tick(), &self.round_trip);
+                match (reconciled.correction_mm, &mut self.connection) {
+                    (Some(jump_mm), _) => self.smoothing.absorb(now, jump_mm),
+                    (None, Some(connection)) => connection.wants_state = false,
+                    (None, None) => {}
+                }
+                let is_cut_off = self.follows_loss || confirmed > self.continues_from;
+                if (is_new_era && is_cut_off) || contradicts {
+                    on_event(Event::ProgressLost { confirmed: Some(confirmed), resumed: tick });
+                }
+                on_event(Event::Confirmed { tick, corrected: reconciled.correction_mm.is_some() });
+            }
+            Some(_) if !is_newest => return Ok(()),
+            Some(prediction) if prediction.is_full() => {}
+            Some(prediction) => {
+                self.pace.observe(&reply.account, prediction.predicted_tick(), &self.round_trip)
+            }
+            None if reply.since.is_none() => {
+                let prediction = self.prediction.insert(Prediction::starting_from(reply)?);
+                let past = self.pace.restart(now, &reply.account, self.round_trip.least());
+                prediction.skip(&self.game, now, past);
+                if std::mem::take(&mut self.follows_loss) {
+                    on_event(Event::ProgressLost { confirmed: None, resumed: tick });
+                }
+                on_event(Event::Confirmed { tick, corrected: false });
+            }
+            None => return Ok(()),
+        }
+        self.round_trip.skipped_ticks = reply.account.skipped_ticks;
+        if let (Some(connection), Some(prediction)) = (&mut self.connection, &self.prediction) {
+            let waited = connection.owners_share(now, prediction.waited_ns(now));
+            connection.state_heard(now, self.round_trip.gap(waited));
+        }
+        if std::mem::take(&mut self.is_prediction_stale) {
+            self.pace.resume(now);
+        }
+        self.drop_needless_login();
+        Ok(())
+    }
+
+    /// A state has come on the old connection.
+    #[inline]
+    fn drop_needless_login(&mut self) {
+        // If only the way up is cut, states tell of fillers, and a login may find a way round.
+        let is_answered = self.connection.as_ref().is_none_or(Connection::is_answered);
+        if self.login.take_if(|login| is_answered && !login.is_committed()).is_some() {
+            self.refusal = None;
+        }
+    }
+
+    /// A reply in this form has not given the state that it should.
+    #[cold]
+    fn recover_from(&mut self, form: Form) {
+        match (form, &mut self.connection) {
+            // The owner's extrapolation only has the same fingerprint as ours. Ask for deltas.
+            (Form::Steps, Some(connection)) => {
+                (self.extrapolation, connection.uplink.extrapolation) = (0, 0);
+                connection.wants_state = true;
+            }
+            // Only a broken server sends such a delta. Start again from a whole state.
+            _ => self.prediction = None,
+        }
+    }
+}
