@@ -8,6 +8,8 @@ compare-and-sets, changes of followers, and restarts with a kept, empty or old d
 It asks that every later claimant's log holds every saved entry, and that no offset has two saved
 entries. It also demands runs with takeovers, changes and proofs by disk, so it cannot pass by idling.
 
+Since [an unsealed disk is never proof](one-rule.md), the model also has seals and an operator's `resume`, and any number of old disks is safe. The counts below are from before that.
+
 ## The hole
 
 The first wording let a restarted server testify if its disk "vouches for all it ever confirmed" and

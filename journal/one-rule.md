@@ -60,3 +60,17 @@ The simulator also says which shards have had a loss, so that another shard's ex
 
 The node's toy game has few states. A test there expected the checker to catch a false `resume`, and it did not: some run of the 235 unconfirmed inputs and fillers led to the same bytes as the old disks held.
 So the checker's own tests of this use Skyreach, and the node's tests also rely on the client's comparison of ticks.
+
+## Results
+
+| Check | Result |
+| --- | --- |
+| The simulator, seeds 4400000 to 4403999, old disks drawn by default | No failure. 1,477 resumes, 1,510 starts from seals, 10.4 million states |
+| 800 seeds of `beyond` with only old disks, stops and crashes of everything, cuts, gales and restores | No failure. 684 resumes, 317 starts from seals |
+| The model check, with seals, any number of old disks, and `resume` | 19 tests pass, in 68 s on five busy cores. An unsealed disk as proof, an old seal, a resume from gaps and a false word each lose an entry |
+| Planted: `unsealed-disk-is-proof`, `restart-counts-as-a-loss`, `resume-ignores-gaps`, `start-from-seals-keeps-its-era`, `era-used-before-its-second-ends` | All five are caught |
+| Real processes: everything put back; all disks back by 0.3 s; single crashes and an orderly stop | No tick twice; all 32 shards stall; no operator is needed. One run each |
+| Real processes: four servers and the store killed, with `saved = "disk"` | `resume` took 3.5 s. 100 of 100 players kept their last state, and every command was `applied`. After `accept-loss` instead, the restarted store is `behind`, and needs a word of its own |
+
+The fault `troubled-island` showed a leader that outlived an operator's word and never went on: 4 seeds of 120. It waited for a fresh answer before it dropped its last follower in another zone, and asked the shard's lease,
+which is not renewed while a word waits. It now asks the worker's.

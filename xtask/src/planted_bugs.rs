@@ -118,10 +118,11 @@ fn while_planted<T>(
     patch: &Path,
     act: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    let apply = || cmd!(shell, "git apply --unidiff-zero --directory {tree} {patch}").quiet();
-    apply().run().context("it no longer applies")?;
+    let apply = cmd!(shell, "git apply --unidiff-zero --directory {tree} {patch}").quiet();
+    apply.run().context("it no longer applies")?;
     let outcome = act();
-    apply().arg("--reverse").run()?;
+    // A patch without context, if reversed, would put a deleted line back wherever its number says.
+    copy_sources(shell)?;
     outcome
 }
 

@@ -141,7 +141,7 @@ fn an_island_stops_whatever_else_strikes_while_it_lasts() {
         let (story, faults) = (Some(Story::Beyond), Some(faults));
         check(
             Fixed { story, faults, servers: Some(6), seconds: Some(14), ..Fixed::default() },
-            0..40,
+            0..100,
         );
     }
 }
