@@ -11,6 +11,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`restore-online`](bug-restore-online.md) | Mended |
 | [`old-etcd`](bug-old-etcd.md) | Mended |
 | [`old-etcd-fork`](bug-old-etcd-fork.md) | Mended |
+| [`store-knows-better`](bug-store-knows-better.md) | Mended |
+| [`zone-goes-deaf`](bug-zone-goes-deaf.md) | Mended |
 | [`two-old-disks`](bug-two-old-disks.md) | Mended |
 | [`whole-site`](bug-whole-site.md) | Mended |
 | [`merged-clone`](bug-merged-clone.md) | Mended |
@@ -153,7 +155,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`just-left`](bug-just-left.md) | A limit |
 | [`only-visit`](bug-only-visit.md) | Mended |
 | [`unrecorded-write`](bug-unrecorded-write.md) | Mended |
-| [`unseen-restore`](bug-unseen-restore.md) | Partly mended |
+| [`unseen-restore`](bug-unseen-restore.md) | Mended |
 | [`paused-client`](bug-paused-client.md) | Mended |
 | [`reused-address`](bug-reused-address.md) | Mended |
 | [`adopt-cut-off`](bug-adopt-cut-off.md) | Mended |
@@ -174,6 +176,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`carried-replies`](bug-carried-replies.md) | Mended |
 | [`two-lossy-servers`](bug-two-lossy-servers.md) | Mended |
 | [`etcd-given-up`](bug-etcd-given-up.md) | Mended |
+| [`rotten-seen`](bug-rotten-seen.md) | Mended |
+| [`etcd-refuses-writes`](bug-etcd-refuses-writes.md) | Mended |
 | [`api-misses-handover`](bug-api-misses-handover.md) | Mended |
 | [`long-read`](bug-long-read.md) | Mended |
 | [`large-snapshot`](bug-large-snapshot.md) | Open |
