@@ -1,0 +1,96 @@
+//! Where each message from another worker goes.
+
+use surefoot_game::{Game, Time};
+use surefoot_wire::codec::Reader;
+
+use super::{Worker, from_coordinator};
+use crate::counters::Dropped;
+use crate::link::message::Frame;
+use crate::link::parcel::{Parcel, Piece};
+use crate::map::Peer;
+use crate::outbox::Outbox;
+use crate::shard::era_sum;
+
+impl<G: Game> Worker<G> {
+    /// Takes a datagram from the peers' port, and decrypts it in place.
+    pub fn handle_peer(&mut self, now: Time, packet: &mut [u8], out: &mut Outbox) {
+        self.cx.env.now = now;
+        let opened = self.cx.io.links.open(now, &self.cx.env.keys.peers, packet);
+        let routed = opened
+            .and_then(|it| it.map_or(Ok(()), |(from, frames)| self.route_peer(from, frames, out)));
+        if let Err(why) = routed {
+            self.cx.io.counters.dropped[why] += 1;
+        }
+        self.route_released(out);
+    }
+
+    /// Handles the peers' datagrams that no longer wait for an earlier one.
+    pub(super) fn route_released(&mut self, out: &mut Outbox) {
+        while let Some((from, frames)) = self.cx.io.links.release(self.cx.env.now) {
+            if let Err(why) = self.route_peer(from, Reader::new(&frames), out) {
+                self.cx.io.counters.dropped[why] += 1;
+            }
+        }
+    }
+
+    fn route_peer(
+        &mut self,
+        from: Peer,
+        mut frames: Reader,
+        out: &mut Outbox,
+    ) -> Result<(), Dropped> {
+        while !frames.is_empty() {
+            let cx = &mut self.cx;
+            match Frame::read(&mut frames)? {
+                Frame::Carried(piece) => self.handle_piece(from, piece, out),
+                Frame::Gossip(gossip) => {
+                    // Otherwise we could neither follow such a server nor help it to take over.
+                    for server in cx.gossip.hear(cx.env.now, gossip)? {
+                        if cx.vitals.load.lacks_coordinator {
+                            cx.io.links.send(from, &Frame::AskMember(server));
+                        }
+                    }
+                }
+                Frame::AskMember(server) => {
+                    if let Some(member) = cx.gossip.view().members().find(|it| it.id == server) {
+                        cx.io.links.send(from, &Frame::Member(member.clone().into()));
+                    }
+                }
+                Frame::Member(member) => from_coordinator::admit(cx, &member),
+                Frame::AskEras { asked_at } => {
+                    cx.io.links.send(from, &Frame::Eras { asked_at, sum: era_sum(&self.shards) });
+                }
+                Frame::Eras { asked_at, sum } => {
+                    let is_ahead = sum > era_sum(&self.shards);
+                    cx.absence.handle_eras(from.worker, asked_at, is_ahead);
+                    if !is_ahead {
+                        cx.canvass.note_agreement(from.worker.server, asked_at);
+                    }
+                }
+                Frame::Shard { shard, epoch, message } => {
+                    let shard = self.shards.get_mut(usize::from(shard.0));
+                    let shard = shard.ok_or(Dropped::Malformed)?;
+                    self.dirty.add(shard.core.id);
+                    if let Err(why) = shard.handle_message(cx, from, epoch, message, out) {
+                        cx.io.counters.dropped[why] += 1;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes part of a player's packet that goes by way of a follower. See [`crate::carrier`].
+    fn handle_piece(&mut self, from: Peer, piece: Piece, out: &mut Outbox) {
+        match self.parcels.add(from.worker, piece) {
+            Some(Parcel::FromPlayer(player, mut packet)) => {
+                self.handle_player(self.cx.env.now, player, &mut packet, out);
+            }
+            Some(Parcel::ForPlayer(player, mut packet)) => {
+                let player = player.via(Some(self.id()));
+                out.to_players.push(player, |out| out.append(&mut packet));
+            }
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The end of a worker's pass: what runs by the clock, and what is sent.
+
+use std::time::Duration;
+
+use surefoot_game::{Game, TICK, Time};
+
+use super::Worker;
+use crate::context::Context;
+use crate::health::controller::Pass;
+use crate::health::vitals::Census;
+use crate::outbox::Outbox;
+use crate::settings::Saved;
+use crate::shard::{Shard, era_sum};
+
+/// How far the disk trails when replies do not wait for it.
+const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
+/// A gap between passes longer than this means that the process was frozen or starved.
+const PAUSE: Duration = Duration::from_millis(80);
+/// How fast a worker catches up on a dead leader's steps. That takes about a third of a core, as
+/// those players will once they are its own. With a backlog it goes half as fast.
+const DEFERRED_STEPS_PER_US: usize = 3;
+/// A pass catches up for no more time than this, or a long pass would make the next one longer.
+const MOST_CATCH_UP: Duration = Duration::from_millis(4);
+/// No further checkpoint begins in a tick once those begun in it have this many sessions.
+const CHECKPOINT_SESSIONS: usize = 128;
+
+impl<G: Game> Worker<G> {
+    /// Runs the timers that are due, sends the log and the acks, and releases committed replies.
+    pub fn end_pass(&mut self, now: Time, pass: Pass, out: &mut Outbox) {
+        self.cx.env.now = now;
+        self.route_released(out);
+        self.take_turns(out);
+        self.cx.vitals.controller.note_pass(now, pass);
+        let gap = now - std::mem::replace(&mut self.passed_at, now);
+        if gap > PAUSE {
+            self.excuse(gap);
+        }
+        self.cx.absence.note_pass(now, &self.cx.io.links, self.cx.gossip.view());
+        if self.cx.absence.is_in_doubt() {
+            self.resolve_doubt();
+        }
+        if self.tick_timer.fire(now, TICK) {
+            self.run_timers(out);
+        }
+        if self.cx.canvass.is_awaited() {
+            self.hurry_renewal();
+        }
+        let cx = &mut self.cx;
+        let steps = DEFERRED_STEPS_PER_US * gap.min(MOST_CATCH_UP).as_micros() as usize;
+        let steps = if pass.backlogged { steps / 2 } else { steps };
+        cx.budget.deferred_steps.renew(steps, pass.previous_took);
+        self.dirty.retain(|at| {
+            self.shards[at].end_pass(cx, out);
+            !self.shards[at].is_idle()
+        });
+        if cx.env.settings.saved == Saved::Disk || self.write_timer.fire(now, LAZY_WRITE_EVERY) {
+            cx.io.disk.hurry();
+        }
+        cx.budget.copies.end_pass(gap);
+        cx.env.guard.end_pass();
+        hand_to_carriers(cx, out);
+        cx.io.links.flush(now, cx.vitals.load.calm, &cx.env.keys.peers, &mut out.to_peers);
+    }
+
+    #[cold]
+    fn resolve_doubt(&mut self) {
+        let now = self.cx.env.now;
+        // The peers speak only of eras, so they cannot tell how a loss that we know of has ended.
+        let is_given_up = |it: &Shard<G>| it.is_mine(now) && it.core.placement.loss_accepted;
+        if self.leads_nothing() {
+            self.cx.absence.dismiss();
+        } else if !self.shards.iter().any(is_given_up) {
+            self.cx.absence.ask_peers(now, &mut self.cx.io.links, self.cx.gossip.view());
+        }
+    }
+
+    /// What went unanswered while this worker was not running is nobody else's fault.
+    fn excuse(&mut self, gap: Duration) {
+        let cx = &mut self.cx;
+        cx.io.links.excuse(cx.env.now, gap);
+        cx.gossip.excuse(cx.env.now, gap);
+        cx.env.wall_clock.excuse(cx.env.now, gap);
+        cx.io.disk.excuse(cx.env.now, gap);
+        cx.vitals.store.excuse(cx.env.now, gap);
+        cx.vitals.hold_fillers(cx.env.now);
+        self.shards.iter_mut().for_each(|shard| shard.core.excuse(cx.env.now));
+    }
+
+    fn run_timers(&mut self, out: &mut Outbox) {
+        let cx = &mut self.cx;
+        let (mut census, mut led, mut expected) = (Census::default(), 0, (0, 0));
+        let mut checkpointed = 0;
+        for shard in &mut self.shards {
+            shard.run_timers(cx, out);
+            if let Some(its) = shard.census() {
+                census.playing += its.playing;
+                census.complaining += its.complaining;
+                census.insistent += its.insistent;
+                census.carried += its.carried;
+                census.content += its.content;
+                led += 1;
+            }
+            if shard.is_mine(cx.env.now) {
+                expected = (expected.0 + shard.sessions(), expected.1 + 1);
+            }
+            if let Some(replica) =
+                shard.core.replica.as_mut().filter(|replica| replica.is_checkpoint_due(cx.env.now))
+                && checkpointed < CHECKPOINT_SESSIONS
+            {
+                replica.begin_checkpoint(cx);
+                checkpointed += 1 + replica.sessions.len();
+            }
+        }
+        cx.vitals.expected = expected;
+        out.to_store.extend(cx.vitals.store.poll_probe(cx.env.now, cx.env.cluster.id));
+        self.control.run(cx, &mut self.shards, census, led);
+    }
+
+    /// Answers wait for the lease, so it is renewed in this pass and not by the clock.
+    fn hurry_renewal(&mut self) {
+        let Context { lease, canvass, gossip, io, env, .. } = &mut self.cx;
+        if std::mem::take(&mut canvass.has_news) {
+            lease.renew_by_peers(env.now, gossip.view(), canvass, era_sum(&self.shards));
+        }
+        canvass.ask_if_awaited(env.now, &mut io.links, gossip.view(), *lease);
+    }
+}
+
+/// Moves the packets for carried players from the players' port to the links, unless this worker
+/// is their carrier.
+#[inline]
+fn hand_to_carriers<G: Game>(cx: &mut Context<G>, out: &mut Outbox) {
+    out.to_players.divert(|to, packet| {
+        if to.carrier == Some(cx.env.me.worker) {
+            return false;
+        }
+        if let Some(copies) = &mut out.made_for_players {
+            copies.push(to, |out| out.extend_from_slice(packet));
+        }
+        if let Some(carrier) = to.carrier.and_then(|worker| cx.view().latest(worker)) {
+            cx.io.send_by(carrier, to, packet);
+        }
+        to.carrier.is_some()
+    });
+}
