@@ -1,13 +1,15 @@
 //! A request to join, once its token has been checked, and the answers that need no session.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use surefoot_game::Game;
+use surefoot_game::{Game, SessionId, Time};
 use surefoot_wire::Claims;
 use surefoot_wire::join::{Answer, Cookie, Echo, Refusal, Stamp};
 
 use crate::context::Context;
 use crate::counters::Count;
+use crate::interval::Interval;
 use crate::outbox::{Outbox, PlayerAddress};
 
 pub(super) const COOKIE_LIFE: Duration = Duration::from_secs(5);
@@ -55,5 +57,26 @@ impl Login {
         let cookie = self.cookie.filter(|cookie| *cookie == self.cookie_for(cx, cookie.stamp))?;
         let age = Duration::from_nanos(cx.env.now.0.saturating_sub(cookie.stamp.at_ns));
         (age < COOKIE_LIFE).then_some(cookie.stamp)
+    }
+}
+
+/// When each connection was closed lately, which voids the cookies from before. The limits on logins
+/// bound its size.
+#[derive(Default)]
+pub(super) struct VoidCookies {
+    closed_at: BTreeMap<SessionId, Time>,
+    sweep_timer: Interval,
+}
+
+impl VoidCookies {
+    pub fn add(&mut self, now: Time, id: SessionId) {
+        if self.sweep_timer.fire(now, COOKIE_LIFE) {
+            self.closed_at.retain(|_, at| now - *at < COOKIE_LIFE);
+        }
+        self.closed_at.insert(id, now);
+    }
+
+    pub fn contains(&self, id: SessionId, stamp: Stamp) -> bool {
+        self.closed_at.get(&id).is_some_and(|at| stamp.at_ns <= at.0)
     }
 }

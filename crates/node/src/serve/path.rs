@@ -16,23 +16,15 @@ use surefoot_wire::notice::Notice;
 use surefoot_wire::state::{Downlink, PathChallenge};
 use surefoot_wire::{Key, Slot};
 
-use super::local_session::PathValidation;
-use super::serving::{NOTIFY_EVERY, Serving};
+use super::serving::Serving;
 use crate::counters::{Count, Dropped};
-use crate::interval::Interval;
 use crate::map::Peer;
 use crate::outbox::PlayerAddress;
 use crate::state::entry::Change;
 
-/// How long an original may trail its copy.
-const WATCH_FOR: Duration = Duration::from_millis(250);
-/// Someone who has drawn the replies away once must wait this long to try again.
-const WATCH_AFTER_RETURN: Duration = Duration::from_secs(2);
 /// The first round of probes may only mark the end of a gap in the player's own link. This is less
 /// than the time to the second.
 const DETOUR_AFTER: Duration = Duration::from_millis(40);
-/// A carrier that is no follower is told this often that its guest is still there.
-pub const VOUCH_EVERY: Duration = Duration::from_millis(500);
 /// An original trails its copy by fewer packets than this. Any older duplicate is a replay.
 pub const MOST_OUTRUN: u32 = 128;
 
@@ -52,14 +44,14 @@ pub fn handle_complaint<G: Game>(
         return;
     };
     let now = serving.cx.env.now;
-    let lasted = serving.local(slot).note_complaint(now);
+    let lasted = serving.local(slot).path.note_complaint(now);
     let Some(detour) = detour.filter(|_| lasted >= DETOUR_AFTER) else { return };
     invite(serving, slot, detour, &connection.key);
 }
 
 fn invite<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress, key: &Key) {
     if !serving.is_stalled()
-        && let Some(number) = serving.local(slot).next_packet_number()
+        && let Some(number) = serving.local(slot).hot.next_packet_number()
     {
         let (challenge, epoch) = (PathChallenge(proof(serving, address, key)), serving.epoch);
         let write = |out: &mut _| challenge.write(Downlink { key, epoch, number }, out);
@@ -86,13 +78,8 @@ pub(super) fn handle_stray<G: Game>(
     if header.probe {
         return;
     }
-    let (now, number) = (serving.cx.env.now, header.number);
-    let (validation, until) = (&mut serving.local(header.slot).validation, now + WATCH_FOR);
-    validation.take_if(|validation| validation.until <= now);
-    let validation = validation
-        .get_or_insert_with(|| Box::new(PathValidation { until, home, number, may_move: true }));
-    if is_proven && validation.may_move {
-        **validation = PathValidation { until, home, number, may_move: false };
+    let now = serving.cx.env.now;
+    if serving.local(header.slot).path.note_stray(now, home, header.number, is_proven) {
         move_to(serving, header.slot, from);
     }
 }
@@ -110,10 +97,10 @@ pub(super) fn handle_duplicate<G: Game>(
     let connection = connection.ok_or(Dropped::Replayed)?;
     let is_same_client = |address: PlayerAddress| address.via(None) == from.via(None);
     let is_detour = from.carrier.is_some() && from != connection.address;
-    let local = serving.local(header.slot);
-    let watched = local.validation.as_ref().filter(|it| now < it.until).map(|it| it.home);
+    let path = &mut serving.local(header.slot).path;
+    let watched = path.watched_home(now);
     let is_recent = connection.number_seen - header.number < MOST_OUTRUN;
-    let may_be_wanted = is_recent && from != connection.address && local.has_complained(now);
+    let may_be_wanted = is_recent && from != connection.address && path.has_complained(now);
     // The Probes of one round go by different relays, so they overtake each other.
     let seeks_relay = is_recent && header.probe && is_other_relay(from, connection.address);
     if !may_be_wanted && !seeks_relay && (header.probe || !is_detour && watched.is_none()) {
@@ -122,12 +109,12 @@ pub(super) fn handle_duplicate<G: Game>(
     let opened = header.open(packet, &connection.key, size_of::<G::Input>());
     let report = opened.map_err(|_| Dropped::Replayed)?.report;
     if header.probe {
-        let local = serving.local(header.slot);
+        let path = &mut serving.local(header.slot).path;
         let may_invite = match seeks_relay {
-            true => local.probe_answers.take(now, NOTIFY_EVERY),
+            true => path.take_probe_answer(now),
             false => {
                 from.likeness_to_wanted(&connection.key, &report) == Likeness::Same
-                    && local.invite_timer.fire(now, NOTIFY_EVERY)
+                    && path.take_invitation(now)
             }
         };
         if may_invite {
@@ -144,22 +131,12 @@ pub(super) fn handle_duplicate<G: Game>(
         if watched.is_none_or(is_same_client) {
             take_invitation(serving, header, from, &report);
         }
-    } else if let Some(validation) = &mut serving.local(header.slot).validation
-        && now < validation.until
+    } else if let Some(home) = watched
         // The client may have turned to a follower meanwhile, or back from one.
-        && (from == validation.home
-            || is_same_client(validation.home) && !is_same_client(connection.address))
-        && header.number >= validation.number
+        && (from == home || is_same_client(home) && !is_same_client(connection.address))
+        && serving.local(header.slot).path.note_life_at_home(now, connection.address, header.number)
     {
-        let home = validation.home;
-        let is_away = connection.address != home;
-        let until =
-            validation.until.max(now + if is_away { WATCH_AFTER_RETURN } else { WATCH_FOR });
-        let number = header.number.saturating_add(1);
-        **validation = PathValidation { until, home, number, may_move: false };
-        if is_away {
-            move_to(serving, header.slot, home);
-        }
+        move_to(serving, header.slot, home);
     }
     Err(Dropped::Replayed)
 }
@@ -176,7 +153,7 @@ pub(super) fn reclaim<G: Game>(
     let likeness = connection.filter(|it| from != it.address && !header.probe);
     let likeness = likeness.map(|it| from.likeness_to_wanted(&it.key, report));
     // Someone on the client's own host could otherwise undo each return with an old answer.
-    let has_returned = !serving.local(header.slot).return_timer.is_due(now, WATCH_AFTER_RETURN);
+    let has_returned = serving.local(header.slot).path.has_just_returned(now);
     let is_wanted = match (likeness, from.carrier) {
         (Some(Likeness::Same), Some(_)) => true,
         (Some(Likeness::Same), None) | (Some(Likeness::SameHost), Some(_)) => !has_returned,
@@ -195,24 +172,11 @@ fn take_invitation<G: Game>(
     let (now, connection) = (serving.cx.env.now, serving.session(header.slot).connection);
     let is_proven =
         connection.is_some_and(|it| report.path_proof == Some(proof(serving, from, &it.key)));
-    let local = serving.local(header.slot);
     let may_move = is_proven
-        // This may be a late copy, so it counts only while the client is asking for help.
-        && local.has_complained(now)
-        // Each move costs an entry in the log.
-        && local.carried_since.is_none_or(|since| now - since >= WATCH_FOR)
+        && serving.local(header.slot).path.may_follow_invitation(now)
         && !serving.is_stalled();
     if may_move {
-        // The wait of a stranger who has drawn the replies away still stands.
-        let watched_until = serving.local(header.slot).validation.as_ref().map(|it| it.until);
-        let mut until = watched_until.unwrap_or(now).max(now + WATCH_FOR);
-        if from.carrier.is_none() {
-            serving.local(header.slot).return_timer = Interval::since(now);
-            until = until.max(now + WATCH_AFTER_RETURN);
-        }
-        let number = header.number.saturating_add(1);
-        let validation = PathValidation { until, home: from, number, may_move: false };
-        serving.local(header.slot).validation = Some(Box::new(validation));
+        serving.local(header.slot).path.follow_invitation(now, from, header.number);
         move_to(serving, header.slot, from);
     }
     may_move
@@ -221,7 +185,8 @@ fn take_invitation<G: Game>(
 /// Gives the key to a carrier that has no replica, so that it need pass on nothing that a stranger sends.
 #[cold]
 pub(super) fn vouch<G: Game>(serving: &mut Serving<G>, slot: Slot) {
-    serving.local(slot).vouch_timer = Interval::since(serving.cx.env.now);
+    let now = serving.cx.env.now;
+    serving.local(slot).path.note_vouch(now);
     if let Some(connection) = serving.session(slot).connection
         && let Some(carrier) = serving.cx.outside_carrier(serving.placement, connection.address)
     {
@@ -237,11 +202,12 @@ pub(super) fn vouch_to<G: Game>(serving: &mut Serving<G>, slot: Slot, carrier: P
 
 fn move_to<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress) {
     serving.cx.io.count(Count::AddressChanges);
-    serving.local(slot).carried_since = address.carrier.map(|_| serving.cx.env.now);
+    let now = serving.cx.env.now;
+    serving.local(slot).path.note_address(now, address);
     serving.change(slot, Change::Move(address));
     vouch(serving, slot);
     if let Some(connection) = serving.session(slot).connection
-        && let Some(number) = serving.local(slot).next_packet_number()
+        && let Some(number) = serving.local(slot).hot.next_packet_number()
     {
         let notice = Notice::Moved(address.tag(&connection.key), (serving.epoch, number));
         serving.notify_when_committed(Some(connection), &notice);

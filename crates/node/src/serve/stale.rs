@@ -27,7 +27,7 @@ pub(super) fn fetch_rows<G: Game>(serving: &mut Serving<G>) {
     }
     let (sessions, reads) = (&serving.replica.sessions, &serving.players.reads);
     let locals = serving.players.locals.iter().enumerate();
-    let unsettled = locals.filter(|(_, local)| !local.outranks_its_row);
+    let unsettled = locals.filter(|(_, local)| !local.stored.outranks_its_row());
     let unsettled = unsettled.filter_map(|(slot, _)| sessions.get(Slot(slot as u16)));
     let stale = unsettled.filter(|it| sessions.awaits_its_row(it)).map(|it| it.id);
     // One goes in any case, so that a stream of logins starves nobody.
@@ -60,8 +60,7 @@ pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Opt
         }
         serving.replica.record(&Entry::Evict(slot));
     } else {
-        serving.local(slot).outranks_its_row = true;
-        serving.local(slot).is_known_to_store = held.is_some_and(|it| it.state.is_some());
+        serving.local(slot).stored.note_earlier_row(held.is_some_and(|it| it.state.is_some()));
     }
     fetch_rows(serving);
     // This one still counts, so it was the last.
@@ -76,7 +75,7 @@ pub(super) fn hurry<G: Game>(serving: &mut Serving<G>, id: SessionId) -> bool {
     let sessions = &serving.replica.sessions;
     let stale = sessions.find(id).filter(|it| sessions.awaits_its_row(serving.session(*it)));
     match stale {
-        Some(slot) if serving.local(slot).outranks_its_row => serving.hurry_write(),
+        Some(slot) if serving.local(slot).stored.outranks_its_row() => serving.hurry_write(),
         Some(_) => serving.begin_fetch(id),
         None => {}
     }

@@ -34,7 +34,7 @@ impl<G: Game> Shard<G> {
         self.leading().is_some_and(|it| {
             it.players.is_closed(&cx.vitals)
                 || cx.vitals.store.is_foreign
-                || it.players.is_superseded
+                || it.players.is_superseded()
                 || it.leader.commit().is_stuck(cx.env.now)
         })
     }

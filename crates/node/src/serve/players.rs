@@ -1,0 +1,109 @@
+//! What a leader keeps in order to serve its players. Each job has a type of its own.
+
+use std::collections::BTreeMap;
+
+use surefoot_game::{Game, Lead, Time};
+use surefoot_wire::Slot;
+
+use super::local_session::LocalSession;
+use super::login::VoidCookies;
+use super::pending::PendingReplies;
+use super::reads::Reads;
+use super::store_sync::{StoreSync, StoredSession};
+use super::sweep::Sweep;
+use crate::admin::{Failure, Response};
+use crate::health::vitals::{Census, Vitals};
+use crate::outbox::Outbox;
+use crate::replica::local::Replica;
+use crate::status::StoreHealth;
+
+/// The store's client gives a write up after this long.
+const LONGEST_WRITE_TICKS: u64 = 500;
+
+/// It is forgotten when the leader steps down. What must outlast that goes through the log.
+pub(crate) struct Players {
+    /// By slot.
+    pub(super) locals: Vec<LocalSession>,
+    pub(super) pending: PendingReplies,
+    /// The sessions that get no state until the lease is renewed, each with since when.
+    pub(super) awaiting_lease: BTreeMap<Slot, Time>,
+    pub(super) void_cookies: VoidCookies,
+    pub(super) reads: Reads,
+    pub(super) store: StoreSync,
+    pub(super) sweep: Sweep,
+    /// Whether its last follower is about to stop, or has.
+    pub is_deserted: bool,
+    pub census: Census,
+    /// Applied since the last round of timers.
+    pub inputs: u32,
+}
+
+impl Players {
+    /// The whole of `replica` must be committed.
+    pub fn new<G: Game>(now: Time, replica: &Replica<G>) -> Players {
+        // The last leader had written everybody whose turn came before it took its last write.
+        let stored_at = replica.sessions.stored_at.saturating_sub(LONGEST_WRITE_TICKS);
+        let local = |slot| {
+            let tick = replica.sessions.get(Slot(slot as u16)).map(|session| session.tick);
+            LocalSession::new(now, tick.unwrap_or_default(), StoredSession::inherited(stored_at))
+        };
+        let playing = replica.sessions.iter().filter(|(_, session)| session.playing).count() as u32;
+        Players {
+            locals: (0..replica.sessions.slot_count()).map(local).collect(),
+            pending: PendingReplies::default(),
+            awaiting_lease: BTreeMap::new(),
+            void_cookies: VoidCookies::default(),
+            reads: Reads::default(),
+            store: StoreSync::new(now),
+            sweep: Sweep::new(now),
+            is_deserted: false,
+            census: Census { playing, content: playing, ..Census::default() },
+            inputs: 0,
+        }
+    }
+
+    #[inline]
+    pub(super) fn local(&self, slot: Slot) -> &LocalSession {
+        &self.locals[usize::from(slot.0)]
+    }
+
+    #[inline]
+    pub fn prefetch_local(&self, slot: Slot, state: &[u8], lead: Lead) {
+        if let Some(local) = self.locals.get(usize::from(slot.0)) {
+            local.hot.prefetch(state, lead);
+        }
+    }
+
+    /// Whether the store has seen a later leader of the shard.
+    #[inline]
+    pub fn is_superseded(&self) -> bool {
+        self.store.is_superseded()
+    }
+
+    /// How a store that answers is serving this shard.
+    pub fn store_health(&self, now: Time) -> StoreHealth {
+        self.store.health(now)
+    }
+
+    /// How many sessions the store may lack as they are now, those that play included.
+    pub fn unsaved<G: Game>(&self, replica: &Replica<G>) -> usize {
+        let stored = |slot: Slot| self.local(slot).stored.version();
+        replica.sessions.iter().filter(|(slot, it)| stored(*slot) != Some(it.version())).count()
+    }
+
+    /// Whether they stand still while they are written to the store.
+    #[inline]
+    pub fn is_closed(&self, vitals: &Vitals) -> bool {
+        vitals.is_closed || self.is_deserted
+    }
+
+    /// How many sessions are in memory only because the store has yet to take them.
+    pub fn resting<G: Game>(&self, replica: &Replica<G>) -> usize {
+        replica.sessions.len().saturating_sub(self.census.playing as usize)
+    }
+
+    pub fn fail_requests(self, out: &mut Outbox) {
+        let requests = self.pending.into_requests().chain(self.reads.into_requests());
+        out.responses.extend(requests.map(|id| (id, Response::Failed(Failure::NotLeader))));
+    }
+}
