@@ -19,6 +19,7 @@ The lease's own rounds do the asking, so there is no new message or timer.
 ## Tests
 
 In the node, `a_leader_that_can_send_but_not_hear_keeps_a_follower_in_another_zone` failed first, every time. `a_leader_that_hears_the_coordinator_goes_on_within_its_zone_when_the_others_die` keeps the rule from stalling a true survivor.
+With real servers and etcd, the reproduction was right in 10 runs of 10.
 
 ## Cost
 

@@ -95,3 +95,18 @@ On etcd 3.4.23, nested transactions escape both the quota and the permissions, s
 
 A deleted key looks like a restore, so only keys that any server can see to be spent are deleted (`spent.rs`). `crash/N` stays: a report takes the first free number, so a slow server would fill a gap that the others have passed.
 There is one for each server that the game's code has ended, so they are few.
+
+## Results
+
+On four shared cores, with the dev profile.
+
+| Check | Result |
+| --- | --- |
+| The simulator, seeds 9,100,000 to 9,103,999 | None failed. They restored the coordinator in 522 faults, and an operator vouched 1,261 times |
+| The same with `--faults old-coordinator`, seeds 0 to 599 | None failed |
+| The planted bug `crashed-server-vouches` | Caught by 22 of 36 seeds |
+| The reproductions of `store-knows-better` and `rotten-seen` | Right in 3 runs of 3 each |
+| A crash, a crash after an outage of etcd, and an orderly stop of everything | Needed nobody in 3 runs of 3. The pause was 0.3 s in the runs that we read |
+| The lab's three trials with etcd | Pass on 3.4.23 and on 3.7.5, once each |
+
+etcd 3.7.5 was built from its Go modules.
