@@ -189,6 +189,20 @@ fn a_leader_that_alone_cannot_hear_of_the_stores_new_run_gives_its_shard_away() 
     assert!(cluster.leader() != deaf && cluster.confirmed(2).is_some(), "a newcomer still waits");
 }
 
+/// Until then, a write of the last era could still land, and change a player who has been shown.
+#[test]
+fn a_new_era_reads_nobody_until_the_store_has_taken_its_first_write() {
+    let mut cluster = Cluster::playing();
+    store_command(&mut cluster, 1);
+    cluster.store.takes_no_writes = true;
+    begin_era(&mut cluster);
+    cluster.run(200);
+    assert_eq!(commands(&mut cluster), None);
+    cluster.store.takes_no_writes = false;
+    cluster.run(100);
+    assert_eq!(commands(&mut cluster), Some(1));
+}
+
 #[test]
 fn no_login_waits_for_a_coordinator_that_takes_no_write() {
     let mut cluster = Cluster::playing();
