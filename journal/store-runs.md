@@ -53,7 +53,21 @@ etcd gets one write for each start of the store, where it got up to 100 a second
 **The simulator found one more cost,** in seed 7300992 of `--story within --store outages`. One server was cut off from etcd for good, and the store restarted. That server never heard of the new run, so its shards saved nobody, for ever. We had counted `Unlisted` as an answer, and so as health.
 It is now a failure of its own, `unlisted`, so the rule for a server that alone lacks the store moves its shards. To pass the run on by gossip would have been quicker, but would let a deposed leader hear of a mark before it heard of its successor.
 
+Seed 7300838 then had the store restart twice, with no write between, and etcd go away. The shard bore the mark before the last, so its reads waited for etcd. A read now looks for the mark that its leader has left.
+A leader that has left none yet still looks for the last one, and so can wait for etcd after two such restarts.
+
 **What is left.** A machine that is put back with its memory keeps its run. With etcd and every disk gone, an old copy is what the latest once was, and `adopt-store` is the word for that. A clone that only ever ran a build without marks shows only by its epochs.
+
+## What was run
+
+| Run | Result |
+| --- | --- |
+| A test of a backup on the live PostgreSQL, with real processes | Right in 3 runs of 3. At `f130a716`, the clone took all 20 players |
+| Patroni 4.1.6 on etcd 3.7.5, with the primary frozen for 28 s, and 60 players who come and go | One run. No violation and no operator, and all 94 logins that waited were in within 2 s of the store's return |
+| The 23 planted bugs of the store | Each is caught |
+
+`store-09-read-before-the-fence` was not met in some 2,500 seeds, so it now has a test of the node.
+We also planted a salvaged shard that ignores the run and goes by the mark alone. No seed met it, and rightly: the era's first write is refused as unlisted anyway, and the listing then changes the mark. So that patch is not kept.
 
 ## The schema
 

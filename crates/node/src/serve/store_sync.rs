@@ -7,7 +7,7 @@ use surefoot_game::{SessionId, Tick, Time};
 use crate::interval::Interval;
 use crate::state::log::LogOffset;
 use crate::status::StoreHealth;
-use crate::store::{Failure, Row, RunMark, Serial};
+use crate::store::{Failure, ListedRun, Op, Row, RunMark, Serial};
 
 /// The time between two writes of a shard, unless the first was full or somebody waits for the next.
 const WRITE_EVERY: Duration = Duration::from_millis(250);
@@ -103,6 +103,13 @@ impl StoreSync {
     /// Whether a write of this leader's has left `mark` on the shard's row.
     pub fn has_left(&self, mark: RunMark) -> bool {
         self.left_mark == Some(mark)
+    }
+
+    /// What a request for `op` names. A write leaves the last listed mark. A read looks for the one
+    /// that this leader has left, which is an earlier one if the store restarted before it could write.
+    pub fn listed_for(&self, op: &Op, last: ListedRun) -> ListedRun {
+        let left = self.left_mark.filter(|_| !matches!(op, Op::Write(_)));
+        ListedRun { mark: left.unwrap_or(last.mark), ..last }
     }
 
     /// Whether to ask the store for nothing now, which then counts as done.

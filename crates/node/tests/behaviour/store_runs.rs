@@ -176,6 +176,18 @@ fn a_store_that_restarts_without_the_coordinator_is_read_and_is_written_once_tha
 }
 
 #[test]
+fn it_is_read_without_the_coordinator_though_its_last_run_took_no_write() {
+    let mut cluster = Cluster::playing();
+    store_command(&mut cluster, 1);
+    cluster.store.takes_no_writes = true;
+    restart_store(&mut cluster);
+    cluster.run(100);
+    cluster.coordinator_is_down = true;
+    restart_store(&mut cluster);
+    assert_eq!((cluster.store_runs.len(), commands(&mut cluster)), (1, Some(1)));
+}
+
+#[test]
 fn a_leader_that_alone_cannot_hear_of_the_stores_new_run_gives_its_shard_away() {
     let mut cluster = Cluster::playing();
     let deaf = cluster.leader();
