@@ -15,7 +15,7 @@ const LAYERS: &[&str] = &[
     "state",
     "link disk_queue",
     "gossip",
-    "absence lease",
+    "lease lease_check",
     "health",
     "placement",
     "context",

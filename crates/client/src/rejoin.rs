@@ -95,7 +95,7 @@ impl Rejoin {
         let echo = Echo { attempt: self.attempt, sent_ms: clock_ms(now) };
         let (resumes, unanswered_route) = (Some(self.stamp), Some(ask.route));
         let body = Body { cookie: ask.cookie, resumes, unanswered_route };
-        Request::new(echo, game, Some(connection.uplink.shard), token.sealed)
+        Request::new(echo, game, Some(connection.uplink.shard), token.encrypted)
             .write(body, &token.key, entropy, out);
         Some(ask.endpoint)
     }

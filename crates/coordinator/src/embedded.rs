@@ -1,8 +1,8 @@
 //! The coordinator for one machine: a log of compare-and-set requests in a shared file.
 //!
 //! Any process may be frozen or killed at any moment, so none holds a lock. The kernel orders
-//! appends, and every process replays them to the same result. A log that has grown is sealed by
-//! one more line, and whoever reads the seal starts the next generation from a snapshot.
+//! appends, and every process replays them to the same result. A log that has grown is ended by
+//! one more line, and whoever reads that starts the next generation from a snapshot.
 //!
 //! Every line is written twice, since a line that has rotted looks like one that was torn. A
 //! compare-and-set that is repeated changes nothing.
@@ -24,7 +24,7 @@ use crate::{Entry, Write};
 
 /// A failover waits for this twice at most. Each look costs four system calls.
 const POLL: Duration = Duration::from_millis(10);
-const SEAL_AFTER_BYTES: u64 = 1 << 20;
+const ROTATE_AFTER_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -33,7 +33,8 @@ enum Line {
     Snapshot(Vec<Entry>),
     Writes(Vec<Write>),
     /// Nothing after this counts.
-    Seal,
+    #[serde(rename = "seal")]
+    Rotate,
 }
 
 pub(crate) struct Log {
@@ -103,8 +104,8 @@ impl Log {
 
     fn append(&mut self, batch: Vec<Write>) -> Result<()> {
         let mut bytes = encode(&Line::Writes(batch))?;
-        if self.replayed_bytes - self.snapshot_bytes.unwrap_or(0) > SEAL_AFTER_BYTES {
-            bytes.extend(encode(&Line::Seal)?);
+        if self.replayed_bytes - self.snapshot_bytes.unwrap_or(0) > ROTATE_AFTER_BYTES {
+            bytes.extend(encode(&Line::Rotate)?);
         }
         // One call, or another process's line could land in the middle.
         ensure!(self.file.write(&bytes)? == bytes.len(), "the write was cut short");
@@ -113,7 +114,7 @@ impl Log {
 
     fn catch_up(&mut self, mirror: &Mirror) -> Result<()> {
         loop {
-            // Asked first, because a log is rightly removed once it is sealed.
+            // Asked first, because a log is rightly removed once it is rotated.
             let is_in_place = self.is_in_place()?;
             if !self.replay(mirror)? {
                 ensure!(is_in_place, "it has been deleted, or restored from a copy");
@@ -134,12 +135,12 @@ impl Log {
         Ok(is_ours && found.len() >= self.replayed_bytes)
     }
 
-    /// Replays and publishes the new lines. Returns whether it came to the seal.
+    /// Replays and publishes the new lines. Returns whether it came to the line that ends the log.
     fn replay(&mut self, mirror: &Mirror) -> Result<bool> {
         let mut bytes = Vec::new();
         self.file.seek(SeekFrom::Start(self.replayed_bytes))?;
         self.file.read_to_end(&mut bytes)?;
-        let (mut changes, mut sealed) = (Vec::new(), false);
+        let (mut changes, mut rotated) = (Vec::new(), false);
         for line in bytes.split_inclusive(|&byte| byte == b'\n').filter(|it| it.ends_with(b"\n")) {
             self.replayed_bytes += line.len() as u64;
             match decode(line) {
@@ -152,19 +153,19 @@ impl Log {
                     changes = entries;
                 }
                 Some(Line::Writes(writes)) => self.apply(writes, &mut changes)?,
-                Some(Line::Seal) => {
-                    sealed = true;
+                Some(Line::Rotate) => {
+                    rotated = true;
                     break;
                 }
             }
         }
         ensure!(self.snapshot_bytes.is_some(), "it is damaged: its snapshot does not read");
-        if sealed || !changes.is_empty() {
+        if rotated || !changes.is_empty() {
             // The writer may not have synced. An epoch that was used must outlast a power cut.
             self.file.sync_data()?;
             mirror.publish(changes);
         }
-        Ok(sealed)
+        Ok(rotated)
     }
 
     fn apply(&mut self, writes: Vec<Write>, changes: &mut Vec<Entry>) -> Result<()> {

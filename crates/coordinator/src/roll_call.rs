@@ -74,7 +74,7 @@ pub struct RollCall {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Doubt {
     /// The members that vouch for the coordinator.
-    pub witnesses: BTreeSet<ServerId>,
+    pub vouchers: BTreeSet<ServerId>,
     /// Those that are there, but have crashed or lost their disks since they were last sure.
     pub forgetful: BTreeSet<ServerId>,
     /// Those that have not been heard from.
@@ -180,7 +180,7 @@ impl RollCall {
                     && question.servers == self.question.servers
             });
             match asked {
-                Some((_, question)) if question.remembers => doubt.witnesses.insert(*server),
+                Some((_, question)) if question.remembers => doubt.vouchers.insert(*server),
                 Some(_) => doubt.forgetful.insert(*server),
                 None => doubt.absent.insert(*server),
             };
@@ -195,8 +195,8 @@ impl RollCall {
 
 impl Doubt {
     fn is_settled(&self) -> bool {
-        let Doubt { witnesses, forgetful, absent, objectors } = self;
-        !witnesses.is_empty() && [forgetful, absent, objectors].iter().all(|it| it.is_empty())
+        let Doubt { vouchers, forgetful, absent, objectors } = self;
+        !vouchers.is_empty() && [forgetful, absent, objectors].iter().all(|it| it.is_empty())
     }
 
     /// What an operator writes before vouching, if the shard may have gone on in a way that the
@@ -207,7 +207,7 @@ impl Doubt {
     pub fn in_new_era(&self, placement: &Placement, era: Era, is_loss: bool) -> Option<Placement> {
         let is_spared = placement.active.as_ref().is_some_and(|replica_set| {
             let mut involved = replica_set.members().chain(placement.claim.map(|claim| claim.by));
-            involved.all(|peer| self.witnesses.contains(&peer.worker.server))
+            involved.all(|peer| self.vouchers.contains(&peer.worker.server))
         });
         if is_spared || placement.era >= era {
             return None;

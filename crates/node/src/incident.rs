@@ -82,3 +82,7 @@ impl Incident {
         })
     }
 }
+
+/// A crash report's place among all of the cluster's, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReportNumber(pub u32);

@@ -21,7 +21,7 @@ type RateLimiter = surefoot_game::RateLimiter<250>;
 /// A connection ID lasts this long after its last state. A server closes a silent session sooner.
 const CONNECTION_ID_LIFE: Duration = Duration::from_secs(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
-/// A sealed answer shows that a stranger has a credential. This many of its packets then pass
+/// An encrypted answer shows that a stranger has a credential. This many of its packets then pass
 /// outside the shared rate limit, so that a flood cannot stall a handshake half-way.
 const PASSES_PER_ANSWER: u8 = 32;
 

@@ -25,7 +25,7 @@ pub enum Count {
 pub enum Dropped {
     /// It does not parse.
     Malformed,
-    /// It is a bundle whose seal is wrong.
+    /// It is a bundle whose encrypt is wrong.
     Forged,
     /// It is a bundle that has been seen already.
     Replayed,

@@ -18,13 +18,13 @@ use crate::random;
 #[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Secrets {
-    /// They seal connect tokens.
+    /// They encrypt connect tokens.
     pub tokens: Vec<Secret>,
-    /// They seal what workers say to each other.
+    /// They encrypt what workers say to each other.
     pub peers: Vec<Secret>,
     /// Bearer tokens for the HTTP API.
     pub admin: Vec<Secret>,
-    /// They seal bundles. They are all that a relay holds. Without any, no relay is heard.
+    /// They encrypt bundles. They are all that a relay holds. Without any, no relay is heard.
     pub relays: Vec<Secret>,
     /// Bearer tokens for the view feed, and for asking a view server who is near a point. They are
     /// all that a view server holds.

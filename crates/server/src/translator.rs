@@ -15,8 +15,8 @@ use serde_json::Value;
 use surefoot_coordinator::{Coordinator, Record};
 use surefoot_game::{SessionId, Tick};
 use surefoot_node::guard::Guard;
-use surefoot_node::incident::{Call, Cause, Incident};
-use surefoot_node::map::{ServerId, Version};
+use surefoot_node::incident::{Call, Cause, Incident, ReportNumber};
+use surefoot_node::map::ServerId;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::api::hash_key;
@@ -53,9 +53,9 @@ pub enum Parsed {
 
 #[derive(Default)]
 struct Reports {
-    last: Version,
+    last: ReportNumber,
     /// Of each player who has not been released since.
-    by_session: BTreeMap<SessionId, (Version, Incident)>,
+    by_session: BTreeMap<SessionId, (ReportNumber, Incident)>,
 }
 
 impl Translator {

@@ -8,7 +8,7 @@ use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request
 use tokio::runtime::{Builder, Handle};
 
 use crate::connection::{Connector, within};
-use crate::lane::{Debt, Lane, Queue, READ_LIMIT, WRITE_LIMIT};
+use crate::lane::{Lane, Queue, READ_LIMIT, Responder, WRITE_LIMIT};
 use crate::merge::{LaterShard, copy_shard};
 use crate::{Config, Credentials, UnsafeCommits};
 
@@ -146,14 +146,14 @@ impl Client {
 impl Port {
     /// Queues a request, which will get exactly one answer.
     pub fn submit(&self, request: Request) {
-        let debt = Debt::new(&request, self.answers.0.clone());
+        let responder = Responder::new(&request, self.answers.0.clone());
         if self.client.is_disowned.load(Relaxed) {
-            return debt.pay(Err(Failure::Foreign));
+            return responder.respond(Err(Failure::Foreign));
         }
         let is_write = matches!(request.op, Op::Write(_));
         let queue = if is_write { &self.client.writes } else { &self.client.reads };
-        // A full queue drops the debt, and that answers the request.
-        queue.try_send((request, debt)).ok();
+        // A full queue drops the responder, and that answers the request.
+        queue.try_send((request, responder)).ok();
     }
 
     /// Waits for the next answer, which must be owed. It is for commands, and not for a worker.

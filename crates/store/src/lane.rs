@@ -33,14 +33,14 @@ const QUEUED_REQUESTS: usize = 65_536;
 
 /// The duty to answer one request. If it is dropped, the answer is [`Failure::Unavailable`], so
 /// no path can lose a request or answer it twice.
-pub struct Debt {
+pub struct Responder {
     shard: ShardId,
     serial: Serial,
     outcome: Outcome,
     to: mpsc::Sender<Answer>,
 }
 
-pub type Queue = queue::Sender<(Request, Debt)>;
+pub type Queue = queue::Sender<(Request, Responder)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
@@ -50,7 +50,7 @@ enum Kind {
 
 pub struct Lane {
     kind: Kind,
-    queue: queue::Receiver<(Request, Debt)>,
+    queue: queue::Receiver<(Request, Responder)>,
     connector: Arc<Connector>,
     connection: Option<(Instant, Connection)>,
     /// When one lane fails, the other's connection is suspect too: it may lead to a primary that
@@ -62,18 +62,18 @@ pub struct Lane {
     write_budget: usize,
 }
 
-impl Debt {
-    pub fn new(request: &Request, to: mpsc::Sender<Answer>) -> Debt {
+impl Responder {
+    pub fn new(request: &Request, to: mpsc::Sender<Answer>) -> Responder {
         let Request { shard, serial, .. } = *request;
-        Debt { shard, serial, outcome: Err(Failure::Unavailable), to }
+        Responder { shard, serial, outcome: Err(Failure::Unavailable), to }
     }
 
-    pub fn pay(mut self, outcome: Outcome) {
+    pub fn respond(mut self, outcome: Outcome) {
         self.outcome = outcome;
     }
 }
 
-impl Drop for Debt {
+impl Drop for Responder {
     fn drop(&mut self) {
         let outcome = std::mem::replace(&mut self.outcome, Err(Failure::Unavailable));
         self.to.send(Answer { shard: self.shard, serial: self.serial, outcome }).ok();
@@ -103,8 +103,8 @@ impl Lane {
 
     /// Runs until nobody can send it a request.
     pub async fn run(mut self) {
-        let (mut requests, mut debts) = (Vec::new(), Vec::new());
-        while self.fill_batch(&mut requests, &mut debts).await {
+        let (mut requests, mut responders) = (Vec::new(), Vec::new());
+        while self.fill_batch(&mut requests, &mut responders).await {
             if self.other_failed.borrow_and_update().has_changed() {
                 self.connection = None;
             }
@@ -117,8 +117,8 @@ impl Lane {
             if let Ok(outcomes) = outcomes {
                 // Large rows may leave some reads unanswered, and those go in the next batch.
                 requests.drain(..outcomes.len());
-                let paid = debts.drain(..outcomes.len());
-                paid.zip(outcomes).for_each(|(debt, it)| debt.pay(it));
+                let answered = responders.drain(..outcomes.len());
+                answered.zip(outcomes).for_each(|(responder, it)| responder.respond(it));
                 continue;
             }
             if !keeps_connection {
@@ -127,14 +127,18 @@ impl Lane {
             }
             // Those in the queue have waited as long as this batch, and their senders will retry.
             requests.clear();
-            debts.clear();
+            responders.clear();
             (0..self.queue.len()).for_each(|_| drop(self.queue.try_recv()));
             tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
         }
     }
 
     /// Waits for a request, unless some are left over. Returns false once nobody can send one.
-    async fn fill_batch(&mut self, requests: &mut Vec<Request>, debts: &mut Vec<Debt>) -> bool {
+    async fn fill_batch(
+        &mut self,
+        requests: &mut Vec<Request>,
+        responders: &mut Vec<Responder>,
+    ) -> bool {
         let rows_of = |it: &Request| written(it).len().max(Span::of(&it.op).limit).max(1);
         let mut rows = requests.iter().map(rows_of).fold(0, usize::saturating_add);
         let (mut bytes, left_over) = (0, requests.len());
@@ -143,16 +147,16 @@ impl Lane {
                 true => self.queue.recv().await,
                 false => self.queue.try_recv().ok(),
             };
-            let Some((request, debt)) = next else { break };
+            let Some((request, responder)) = next else { break };
             rows = rows.saturating_add(rows_of(&request));
             bytes += written_bytes(&request);
             requests.push(request);
-            debts.push(debt);
+            responders.push(responder);
         }
         // A login or a probe must not wait for a long line of large players. Those still get their
         // turn, because no more requests are taken while a batch's worth is left over.
         requests.rotate_left(left_over);
-        debts.rotate_left(left_over);
+        responders.rotate_left(left_over);
         !requests.is_empty()
     }
 

@@ -6,9 +6,9 @@
 /// A server's answers show which of a stranger's addresses match a part, so a short one can be
 /// searched for.
 const PART_BITS: u32 = 31;
-/// A path proof has room for only the low bits of each part. No server goes by those.
+/// A path response has room for only the low bits of each part. No server goes by those.
 const ABRIDGED_BITS: u32 = 12;
-/// The rest of a path proof, which is the owner's MAC.
+/// The rest of a path response, which is the owner's MAC.
 const MAC_BITS: u32 = u64::BITS - 2 * ABRIDGED_BITS;
 
 /// A part for the host, above one for the whole address. No stranger ever sees one.
@@ -36,19 +36,19 @@ impl AddressTag {
         AddressTag(host << PART_BITS | whole)
     }
 
-    /// The address that a path proof is for, [abridged](AddressTag::abridged).
-    pub fn in_proof(proof: u64) -> AddressTag {
-        AddressTag::new(proof >> (MAC_BITS + ABRIDGED_BITS), proof >> MAC_BITS).abridged()
+    /// The address that a path response is for, [abridged](AddressTag::abridged).
+    pub fn in_path_response(response: u64) -> AddressTag {
+        AddressTag::new(response >> (MAC_BITS + ABRIDGED_BITS), response >> MAC_BITS).abridged()
     }
 
-    /// Without the bits of each part that a path proof lacks.
+    /// Without the bits of each part that a path response lacks.
     pub fn abridged(self) -> AddressTag {
         let lacking = (1 << PART_BITS) - (1 << ABRIDGED_BITS);
         AddressTag(self.0 & !AddressTag::new(lacking, lacking).0)
     }
 
-    /// A path proof for this address, with the low bits of `mac`.
-    pub fn into_proof(self, mac: u64) -> u64 {
+    /// A path response for this address, with the low bits of `mac`.
+    pub fn into_path_response(self, mac: u64) -> u64 {
         let [host, whole] = [self.0 >> PART_BITS, self.0].map(|part| part % (1 << ABRIDGED_BITS));
         ((host << ABRIDGED_BITS | whole) << MAC_BITS) | (mac % (1 << MAC_BITS))
     }

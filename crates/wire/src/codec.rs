@@ -8,7 +8,7 @@ pub enum Rejected {
     /// They do not have the layout that they should.
     #[error("malformed")]
     Malformed,
-    /// They were not sealed with the key that they should have been.
+    /// They were not encrypted with the key that they should have been.
     #[error("not authentic")]
     Forged,
 }

@@ -2,7 +2,7 @@
 //!
 //! It is a sum over the state's blocks, so a step costs only the blocks that it changes. Each word is
 //! hashed by multiplying its two halves, as in XXH3, which a processor does four at a time. It guards
-//! against drift, not against forgery: the packet's seal does that.
+//! against drift, not against forgery: the packet's encrypt does that.
 
 use surefoot_game::fixed::mix;
 use surefoot_game::{BLOCK_BYTES, Blocks, MAX_STATE_BYTES, ones};

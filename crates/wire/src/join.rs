@@ -10,7 +10,9 @@ use crate::address::AddressTag;
 use crate::codec::{Reader, Rejected, Writer};
 use crate::notice::Route;
 use crate::secret::prefix;
-use crate::{Entropy, Epoch, Key, Kind, PROTOCOL_VERSION, SealedToken, ShardId, Slot, TAG_BYTES};
+use crate::{
+    EncryptedToken, Entropy, Epoch, Key, Kind, PROTOCOL_VERSION, ShardId, Slot, TAG_BYTES,
+};
 
 /// Every request is padded to this, which is more than any answer. The size is the same in every
 /// version of the protocol, so that a client of another one can be told why it is refused.
@@ -18,7 +20,7 @@ pub const REQUEST_BYTES: usize = 200;
 
 const UNKNOWN_SHARD: u16 = u16::MAX;
 const IDENTITY_BYTES: usize = 8 + 4 + 3 * 2 + 8 + 8;
-const NONCE_AT: usize = 1 + 2 + 8 + 2 + IDENTITY_BYTES + 2 + size_of::<SealedToken>();
+const NONCE_AT: usize = 1 + 2 + 8 + 2 + IDENTITY_BYTES + 2 + size_of::<EncryptedToken>();
 
 /// Drawn by the client for each login, and kept while it repeats its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,10 +66,10 @@ pub struct Request {
     /// The session's shard once a server has named it. Relays route by it.
     pub shard: Option<ShardId>,
     /// The credential.
-    pub token: SealedToken,
+    pub token: EncryptedToken,
 }
 
-/// The sealed part of a request.
+/// The encrypted part of a request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Body {
     /// From the latest challenge.
@@ -128,7 +130,7 @@ pub enum Refusal {
     WrongRules = 34,
 }
 
-/// A server's answer, sealed with the token's key.
+/// A server's answer, encrypted with the token's key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Answer {
@@ -156,7 +158,7 @@ pub enum Answer {
     Dismissed(Dismissal),
 }
 
-/// A refusal from a server that could not open the token, and so cannot seal its answer.
+/// A refusal from a server that could not open the token, and so cannot encrypt its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StatelessReject {
     /// From the request, so that only someone on the path can forge this.
@@ -210,7 +212,7 @@ impl Cookie {
 
 impl Request {
     /// A request in this version of the protocol.
-    pub fn new(echo: Echo, game: Identity, shard: Option<ShardId>, token: SealedToken) -> Self {
+    pub fn new(echo: Echo, game: Identity, shard: Option<ShardId>, token: EncryptedToken) -> Self {
         Request { protocol: PROTOCOL_VERSION, echo, game, shard, token }
     }
 
@@ -223,7 +225,7 @@ impl Request {
         write_identity(&self.game, out);
         out.put_u16(self.shard.map_or(UNKNOWN_SHARD, |shard| shard.0));
         out.put(&self.token.0);
-        key.seal_at_random(rng, out, start, |out| {
+        key.encrypt_at_random(rng, out, start, |out| {
             out.put_option(body.cookie, Cookie::write);
             out.put_option(body.resumes, |out, stamp| stamp.write(out));
             out.put_option(body.unanswered_route, |out, route| out.put_u8(route));
@@ -242,7 +244,7 @@ impl Request {
             echo: Echo::read(&mut reader)?,
             game: read_identity(&mut reader)?,
             shard: Some(reader.u16()?).filter(|shard| *shard != UNKNOWN_SHARD).map(ShardId),
-            token: SealedToken(reader.array()?),
+            token: EncryptedToken(reader.array()?),
         })
     }
 
@@ -324,7 +326,7 @@ impl Answer {
     pub fn write(&self, echo: Echo, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
         let start = out.len();
         out.put_u8(Kind::JoinAnswer as u8);
-        key.seal_at_random(entropy, out, start, |out| {
+        key.encrypt_at_random(entropy, out, start, |out| {
             echo.write(out);
             match self {
                 Answer::Redirect { shard, route } => {

@@ -1,12 +1,12 @@
-//! Rare news for a connected client, which any replica of its shard can seal, and the reset
+//! Rare news for a connected client, which any replica of its shard can encrypt, and the reset
 //! for a client whose connection is gone.
 
 use std::net::SocketAddr;
 
 use crate::address::AddressTag;
+use crate::cipher::RANDOM_NONCE_BYTES;
 use crate::codec::{Reader, Rejected, Writer};
 use crate::input::{Header, Uplink};
-use crate::seal::RANDOM_NONCE_BYTES;
 use crate::{Entropy, Epoch, Key, Kind, ShardId, Slot};
 
 /// So many of a client's packets lost in a row draw a [`Notice::Burst`].
@@ -21,7 +21,7 @@ pub struct Route {
     pub endpoints: Vec<SocketAddr>,
 }
 
-/// A packet sealed with the connection's key.
+/// A packet encrypted with the connection's key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Notice {
     /// The shard's replicas, as far as the sender knows.
@@ -39,7 +39,7 @@ pub enum Notice {
 }
 
 /// Says that a packet belongs to no connection that the worker knows. The worker has no key to
-/// seal it with, so anyone on the path can forge one. It is smaller than any packet that it answers.
+/// encrypt it with, so anyone on the path can forge one. It is smaller than any packet that it answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reset {
     /// The packet's shard.
@@ -63,14 +63,14 @@ impl Route {
 impl Notice {
     /// Appends the packet.
     pub fn write(&self, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
-        self.seal(key, entropy.bytes(), out);
+        self.encrypt(key, entropy.bytes(), out);
     }
 
     /// Appends the packet, as the answer to the client's with this number. That stands in the nonce.
     pub fn write_answer(&self, number: u32, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
         let mut unique = entropy.bytes();
         unique[..size_of::<u32>()].copy_from_slice(&number.to_le_bytes());
-        self.seal(key, unique, out);
+        self.encrypt(key, unique, out);
     }
 
     /// The number of the packet that a notice answers. For one that came unasked, it is random.
@@ -80,10 +80,10 @@ impl Notice {
         reader.u32()
     }
 
-    fn seal(&self, key: &Key, unique: [u8; RANDOM_NONCE_BYTES], out: &mut Vec<u8>) {
+    fn encrypt(&self, key: &Key, unique: [u8; RANDOM_NONCE_BYTES], out: &mut Vec<u8>) {
         let start = out.len();
         out.put_u8(Kind::Notice as u8);
-        key.seal_with(unique, out, start, |out| match self {
+        key.encrypt_with(unique, out, start, |out| match self {
             Notice::Route(route) => {
                 out.put_u8(1);
                 route.write(out);

@@ -1,7 +1,7 @@
 //! A State that is too large for one packet travels as two Parts.
 //!
-//! The State is sealed as any other and then cut in half, so nothing else need know of Parts. Each
-//! half is sealed again, so a stranger can neither spoil a State that is being joined nor make a
+//! The State is encrypted as any other and then cut in half, so nothing else need know of Parts. Each
+//! half is encrypted again, so a stranger can neither spoil a State that is being joined nor make a
 //! client hold anything.
 
 use crate::codec::{Rejected, Writer};
@@ -32,12 +32,12 @@ pub fn is_part(packet: &[u8]) -> bool {
     matches!(packet.first(), Some(&(FIRST_PART | SECOND_PART)))
 }
 
-/// The packets in which a sealed State travels: itself, or its Parts if it is too large.
+/// The packets in which an encrypted State travels: itself, or its Parts if it is too large.
 pub fn packets_for(state: Vec<u8>, downlink: Downlink) -> Vec<Vec<u8>> {
     if state.len() <= MAX_PACKET_BYTES { vec![state] } else { split(&state, downlink).into() }
 }
 
-/// The Parts of a sealed State. No other may be cut under `downlink`'s number. The halves are equal,
+/// The Parts of an encrypted State. No other may be cut under `downlink`'s number. The halves are equal,
 /// so that each also fits a QUIC datagram on its way to a browser.
 pub fn split(state: &[u8], downlink: Downlink) -> [Vec<u8>; 2] {
     let (first, second) = state.split_at(state.len().div_ceil(2));
@@ -49,7 +49,7 @@ pub fn split(state: &[u8], downlink: Downlink) -> [Vec<u8>; 2] {
 }
 
 impl Reassembly {
-    /// Opens a Part. If its partner has come, returns their State, which is still sealed.
+    /// Opens a Part. If its partner has come, returns their State, which is still encrypted.
     #[cold]
     pub fn add(&mut self, part: &mut [u8], key: &Key) -> Result<Option<Vec<u8>>, Rejected> {
         if !is_part(part) || part.len() > MAX_PACKET_BYTES {

@@ -34,7 +34,7 @@ impl std::fmt::Debug for Secret {
 /// Names a key of a [`Keyring`] on the wire.
 pub type KeyId = [u8; 2];
 
-/// The keys in use for one purpose. The first seals and any opens, so a secret can be rotated
+/// The keys in use for one purpose. The first encrypts and any opens, so a secret can be rotated
 /// without downtime: add the new one last, then move it first, then remove the old one.
 #[derive(Clone, Debug)]
 pub struct Keyring(Vec<(KeyId, Key)>);
@@ -59,7 +59,7 @@ impl Keyring {
         Keyring::new("surefoot 1 connect token", secrets)
     }
 
-    /// The key to seal with.
+    /// The key to encrypt with.
     pub fn current(&self) -> (KeyId, Key) {
         self.0[0]
     }

@@ -30,9 +30,9 @@ pub struct Claims {
     pub is_new_account: bool,
 }
 
-/// [`Claims`], sealed.
+/// [`Claims`], encrypted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SealedToken(pub [u8; 71]);
+pub struct EncryptedToken(pub [u8; 71]);
 
 /// All that a client needs to play. It is a credential: deliver it over HTTPS.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +44,7 @@ pub struct Token {
     /// A copy of [`Claims::key`].
     pub key: Key,
     /// What the client shows to the cluster.
-    pub sealed: SealedToken,
+    pub encrypted: EncryptedToken,
     /// Whether the endpoints are relays, which the client then never goes round.
     pub relayed: bool,
     /// Where to knock: a few workers, or a few relays.
@@ -63,20 +63,20 @@ impl Claims {
     ) -> Token {
         let (id, key) = keys.current();
         let mut out = vec![0, id[0], id[1]];
-        key.seal_at_random(entropy, &mut out, 0, |out| {
+        key.encrypt_at_random(entropy, &mut out, 0, |out| {
             out.put_u64(self.session.0);
             let flag = if self.is_new_account { NEW_ACCOUNT } else { 0 };
             out.put_u64(self.issued_unix_ms.min(NEW_ACCOUNT - 1) | flag);
             out.put_u64(self.expires_unix_ms);
             out.put(&self.key.0);
         });
-        let sealed = SealedToken(out.try_into().expect("claims have a fixed size"));
-        Token { session: self.session, world_seed, key: self.key, sealed, relayed, endpoints }
+        let encrypted = EncryptedToken(out.try_into().expect("claims have a fixed size"));
+        Token { session: self.session, world_seed, key: self.key, encrypted, relayed, endpoints }
     }
 }
 
-impl SealedToken {
-    /// Checks the seal. The caller checks the time.
+impl EncryptedToken {
+    /// Checks the tag. The caller checks the time.
     pub fn open(mut self, keys: &Keyring) -> Result<Claims, Rejected> {
         let key = keys.find([self.0[1], self.0[2]]).ok_or(Rejected::Forged)?;
         let mut body = key.open_at_random(&mut self.0, HEADER_BYTES)?;
@@ -98,7 +98,7 @@ impl Token {
         out.put_u64(self.session.0);
         out.put_u64(self.world_seed);
         out.put(&self.key.0);
-        out.put(&self.sealed.0);
+        out.put(&self.encrypted.0);
         out.put_u8(self.relayed.into());
         out.put_list(&self.endpoints, Writer::put_address);
         BASE64_URL_SAFE_NO_PAD.encode(out)
@@ -115,7 +115,7 @@ impl FromStr for Token {
             session: SessionId(reader.u64()?),
             world_seed: reader.u64()?,
             key: Key(reader.array()?),
-            sealed: SealedToken(reader.array()?),
+            encrypted: EncryptedToken(reader.array()?),
             relayed: reader.bool()?,
             endpoints: reader.list(Reader::address)?,
         };

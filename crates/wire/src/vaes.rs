@@ -2,10 +2,10 @@
 //!
 //! The library pads each partial block through calls to `memcpy`, and works on one block at a time.
 //! Here each register holds two of the state's eight blocks, `i` and `i + 4`, so an update takes six
-//! instructions. A sealed packet ends in its tag, so 16 bytes can be read from anywhere in its
+//! instructions. An encrypted packet ends in its tag, so 16 bytes can be read from anywhere in its
 //! header or body, and a mask does the padding.
 //!
-//! The bytes are the library's: a test in `seal.rs` compares every length. The names follow the
+//! The bytes are the library's: a test in `encrypt.rs` compares every length. The names follow the
 //! specification, `draft-irtf-cfrg-aegis-aead`.
 
 use std::arch::x86_64::{
@@ -26,7 +26,7 @@ static MASKS: [[u8; PAIR_BYTES]; 2] = [[0xff; PAIR_BYTES], [0; PAIR_BYTES]];
 
 /// Encrypts the body of `packet`, and overwrites its last 16 bytes with the tag.
 #[arcane]
-pub(crate) fn seal(
+pub(crate) fn encrypt(
     _: X64V3CryptoToken,
     key: &[u8; 16],
     nonce: &[u8; 16],

@@ -1,6 +1,6 @@
 //! The packets between a client and a view server, as `docs/protocol.md` lays them down.
 //!
-//! Each begins with its kind and the session's ID. All but a [`Referral`] are sealed with the
+//! Each begins with its kind and the session's ID. All but a [`Referral`] are encrypted with the
 //! connection's [view key](view_key).
 
 use std::net::SocketAddr;
@@ -83,10 +83,10 @@ pub struct Watch {
 
 impl Watch {
     /// Appends the packet.
-    pub fn seal(&self, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
+    pub fn encrypt(&self, key: &Key, entropy: &mut Entropy, out: &mut Vec<u8>) {
         let start = put_header(out, WATCH, self.session);
         self.tile.0.iter().for_each(|along| out.put_u32(along.cast_unsigned()));
-        key.seal_at_random(entropy, out, start, |out| {
+        key.encrypt_at_random(entropy, out, start, |out| {
             out.put_u32(self.number);
             out.put_u64(self.cookie);
             out.resize(start + WATCH_BYTES - TAG_BYTES, 0);
@@ -108,7 +108,7 @@ impl Watch {
     }
 }
 
-/// View server to client, not sealed: another server has the tile that a [`Watch`] named.
+/// View server to client, not encrypted: another server has the tile that a [`Watch`] named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Referral {
     /// Who asked.
@@ -120,7 +120,7 @@ pub struct Referral {
 }
 
 impl Referral {
-    /// The last bytes of a sealed [`Watch`].
+    /// The last bytes of an encrypted [`Watch`].
     pub fn echo_of(watch: &[u8]) -> u64 {
         watch.last_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes))
     }
@@ -192,7 +192,7 @@ pub enum Answer {
 
 impl Answer {
     /// Appends the packet.
-    pub fn seal(
+    pub fn encrypt(
         &self,
         (session, key): (SessionId, &Key),
         order: Order,
@@ -200,7 +200,7 @@ impl Answer {
         out: &mut Vec<u8>,
     ) {
         let start = put_header(out, ANSWER, session);
-        key.seal_at_random(entropy, out, start, |out| {
+        key.encrypt_at_random(entropy, out, start, |out| {
             out.put_u32(order.watch);
             out.put_u16(order.sequence);
             match self {
@@ -321,7 +321,7 @@ mod tests {
         let far = Sighting { session, tick, position_mm, appearance: [9; 8] };
         let view = View { tick, position_mm: [origin; 3], neighbours: vec![far; MAX_NEIGHBOURS] };
         let (answer, order, mut out) = (Answer::View(view), Order::default(), Vec::new());
-        answer.seal((session, &key), order, &mut Entropy::new([0; 32]), &mut out);
+        answer.encrypt((session, &key), order, &mut Entropy::new([0; 32]), &mut out);
         assert!(out.len() <= crate::MAX_PACKET_BYTES, "{} bytes", out.len());
         assert_eq!(Answer::open(&mut out, &key), Ok((order, answer)));
     }

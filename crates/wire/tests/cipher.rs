@@ -4,7 +4,7 @@ use surefoot_wire::Key;
 
 /// Test vector 3 of `draft-irtf-cfrg-aegis-aead`.
 #[test]
-fn a_packet_is_sealed_and_opened_as_the_specification_says() {
+fn a_packet_is_encrypted_and_opened_as_the_specification_says() {
     let key = Key((0x1001_u128 << 112).to_be_bytes());
     let nonce = (0x10_0002_u128 << 104).to_be_bytes();
     let (header, body) = (Vec::from_iter(0..8), Vec::from_iter(0..32));
@@ -15,7 +15,7 @@ fn a_packet_is_sealed_and_opened_as_the_specification_says() {
     ];
 
     let mut packet = [&header[..], &body].concat();
-    key.seal(&nonce, &mut packet, 0, header.len());
+    key.encrypt(&nonce, &mut packet, 0, header.len());
     assert_eq!(packet[header.len()..], *ciphertext_and_tag.map(u128::to_be_bytes).as_flattened());
     assert_eq!(key.open(&nonce, &mut packet, header.len()).unwrap().rest(), body);
 }

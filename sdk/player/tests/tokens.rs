@@ -6,7 +6,7 @@ use surefoot_client::{Refusal, Status, Token};
 use surefoot_game::{Game, Loaded, SessionId, Time};
 use surefoot_player::{Player, Ticket};
 use surefoot_wire::join::{Request, StatelessReject};
-use surefoot_wire::{Key, SealedToken};
+use surefoot_wire::{EncryptedToken, Key};
 
 struct Still;
 
@@ -34,9 +34,9 @@ impl Game for Still {
 }
 
 fn token() -> Token {
-    let (key, sealed, endpoints) =
-        (Key([1; 16]), SealedToken([0; 71]), vec![([10, 0, 0, 1], 1).into()]);
-    Token { session: SessionId(1), world_seed: 0, key, sealed, relayed: false, endpoints }
+    let (key, encrypted, endpoints) =
+        (Key([1; 16]), EncryptedToken([0; 71]), vec![([10, 0, 0, 1], 1).into()]);
+    Token { session: SessionId(1), world_seed: 0, key, encrypted, relayed: false, endpoints }
 }
 
 struct Rig(Player<Still>, Time);

@@ -56,7 +56,7 @@ impl Player {
         let watched = Arc::downgrade(&seen);
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
-        let (started, seed) = (Instant::now(), std::array::from_fn(|it| token.sealed.0[it]));
+        let (started, seed) = (Instant::now(), std::array::from_fn(|it| token.encrypted.0[it]));
         let mut client =
             Client::new(Time(0), &Loaded::<Skyreach>::new(token.world_seed), token, seed);
         thread::spawn(move || {

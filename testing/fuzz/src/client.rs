@@ -7,7 +7,7 @@ use arbitrary::Arbitrary;
 use surefoot_client::{Client, MAX_UNCONFIRMED};
 use surefoot_game::{SessionId, Tick, Time};
 use surefoot_wire::join::Request;
-use surefoot_wire::{Key, Kind, MAX_PACKET_BYTES, SealedToken, Token};
+use surefoot_wire::{EncryptedToken, Key, Kind, MAX_PACKET_BYTES, Token};
 
 use crate::cluster::toy::{TOY, Toy};
 use crate::edit::nonce;
@@ -46,9 +46,9 @@ fn endpoint(port: u8) -> SocketAddr {
     ([127, 0, 0, 1], u16::from(port % 3)).into()
 }
 
-fn sealed(key: &Key, header: &[u8], unique: &[u8], body: &[&[u8]]) -> Vec<u8> {
+fn encrypted(key: &Key, header: &[u8], unique: &[u8], body: &[&[u8]]) -> Vec<u8> {
     let mut packet = [header, &body.concat()].concat();
-    key.seal(&nonce(header[0], unique), &mut packet, 0, header.len());
+    key.encrypt(&nonce(header[0], unique), &mut packet, 0, header.len());
     packet
 }
 
@@ -58,7 +58,7 @@ fn perhaps_in_parts(key: &Key, packet: Vec<u8>, choice: u8) -> Vec<Vec<u8>> {
     let Some(choice) = choice.checked_sub(208) else { return vec![packet] };
     let (number, (first, second)) = (choice / 4, packet.split_at(packet.len() / 2));
     let [first, second] = [(15, first), (16, second)]
-        .map(|(kind, half)| sealed(key, &[kind, 0, number], &[0, 0, 0, 0, number], &[half]));
+        .map(|(kind, half)| encrypted(key, &[kind, 0, number], &[0, 0, 0, 0, number], &[half]));
     match choice % 4 {
         0 => vec![first],
         1 => vec![second],
@@ -72,7 +72,7 @@ fn token(relayed: bool) -> Token {
         session: SessionId(1),
         world_seed: 0,
         key: TOKEN_KEY,
-        sealed: SealedToken([0; 71]),
+        encrypted: EncryptedToken([0; 71]),
         relayed,
         endpoints: vec![endpoint(0), endpoint(1)],
     }
@@ -94,7 +94,7 @@ pub fn client(bytes: &[u8]) {
             Move::Raw(raw) => packet = raw,
             Move::Answer(body) => {
                 packet =
-                    sealed(&TOKEN_KEY, &random_header(Kind::JoinAnswer), &[], &[&attempt, &body])
+                    encrypted(&TOKEN_KEY, &random_header(Kind::JoinAnswer), &[], &[&attempt, &body])
             }
             Move::StatelessReject(why) => {
                 packet = [&[Kind::StatelessReject as u8][..], &attempt, &[why]].concat()
@@ -102,7 +102,7 @@ pub fn client(bytes: &[u8]) {
             Move::State { number, body, whole } => {
                 let (number, state) =
                     (number % 128, whole.map_or(Vec::new(), |byte| vec![byte; 70]));
-                packet = sealed(
+                packet = encrypted(
                     &key,
                     &[Kind::State as u8, 0, number],
                     &[0, 0, 0, 0, number],
@@ -113,13 +113,13 @@ pub fn client(bytes: &[u8]) {
                 let mut nonce = [0; 16];
                 (nonce[0], nonce[8]) = (0xc0, tick);
                 packet = [&[0xc0 | (form % 4) << 4, tick], &body[..]].concat();
-                key.seal(&nonce, &mut packet, 0, 2);
+                key.encrypt(&nonce, &mut packet, 0, 2);
             }
             Move::PathChallenge(body) => {
-                packet = sealed(&key, &[Kind::PathChallenge as u8, 0, 0], &[], &[&body])
+                packet = encrypted(&key, &[Kind::PathChallenge as u8, 0, 0], &[], &[&body])
             }
             Move::Notice(body) => {
-                packet = sealed(&key, &random_header(Kind::Notice), &[], &[&body])
+                packet = encrypted(&key, &random_header(Kind::Notice), &[], &[&body])
             }
             Move::Wait { centiseconds, playing } => {
                 for _ in 0..centiseconds {

@@ -50,30 +50,30 @@ impl Edit {
         target.splice(span, bytes.iter().copied());
     }
 
-    /// Changes a datagram between peers, or a bundle: behind its seal, if there is a key.
+    /// Changes a datagram between peers, or a bundle: behind its tag, if there is a key.
     pub fn tamper(&self, datagram: &mut Vec<u8>, key: Option<&Key>) {
         // Both have a header of this size, which is also their nonce.
         const HEADER_BYTES: usize = 15;
         let Some(key) = key else { return self.apply(datagram) };
         let mut nonce = [0; 16];
         nonce[..HEADER_BYTES].copy_from_slice(&datagram[..HEADER_BYTES]);
-        self.apply_sealed(datagram, key, &nonce, HEADER_BYTES);
+        self.apply_encrypted(datagram, key, &nonce, HEADER_BYTES);
     }
 
-    /// Changes the body of a sealed packet, as only a holder of its key could.
-    pub fn apply_sealed(
+    /// Changes the body of an encrypted packet, as only a holder of its key could.
+    pub fn apply_encrypted(
         &self,
         packet: &mut Vec<u8>,
         key: &Key,
         nonce: &[u8; 16],
         header_len: usize,
     ) {
-        key.open(nonce, packet, header_len).expect("the fuzzer's idea of the seal is out of date");
+        key.open(nonce, packet, header_len).expect("the fuzzer's idea of the tag is out of date");
         packet.truncate(packet.len() - TAG_BYTES);
         let mut body = packet.split_off(header_len);
         self.apply(&mut body);
         packet.extend(body);
-        key.seal(nonce, packet, 0, header_len);
+        key.encrypt(nonce, packet, 0, header_len);
     }
 }
 

@@ -3,11 +3,11 @@
 use surefoot_disk::segment::{self, BLOCK_BYTES, FrameNumber, FrameWriter, Stamp};
 use surefoot_game::SessionId;
 use surefoot_node::disk::Batch;
-use surefoot_wire::{Claims, Entropy, Key, Keyring, SealedToken, Secret, Token};
+use surefoot_wire::{Claims, EncryptedToken, Entropy, Key, Keyring, Secret, Token};
 
 use crate::edit::Edit;
 
-/// Text for a token or a secret, and sealed claims. Only the real ones may open.
+/// Text for a token or a secret, and encrypted claims. Only the real ones may open.
 pub fn token(bytes: &[u8]) {
     let text = String::from_utf8_lossy(bytes);
     if let Ok(token) = text.parse::<Token>() {
@@ -27,13 +27,14 @@ pub fn token(bytes: &[u8]) {
     };
     let real =
         claims.issue(&keys, &mut Entropy::new([5; 32]), 6, vec![([127, 0, 0, 1], 7).into()], false);
-    let (mut text, mut sealed) = (real.reveal().into_bytes(), real.sealed.0.to_vec());
+    let (mut text, mut encrypted) = (real.reveal().into_bytes(), real.encrypted.0.to_vec());
     for edit in crate::script::<Edit>(bytes, 4) {
         edit.apply(&mut text);
-        edit.apply(&mut sealed);
-        let parsed = String::from_utf8_lossy(&text).parse().map(|token: Token| token.sealed);
-        for forged in parsed.into_iter().chain(sealed.as_slice().try_into().map(SealedToken)) {
-            assert_eq!(forged.open(&keys).is_ok(), forged == real.sealed);
+        edit.apply(&mut encrypted);
+        let parsed = String::from_utf8_lossy(&text).parse().map(|token: Token| token.encrypted);
+        for forged in parsed.into_iter().chain(encrypted.as_slice().try_into().map(EncryptedToken))
+        {
+            assert_eq!(forged.open(&keys).is_ok(), forged == real.encrypted);
         }
     }
 }

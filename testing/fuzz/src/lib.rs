@@ -1,6 +1,6 @@
 //! What the fuzzers in `fuzz/` run. Each target takes any bytes, and panics only on a finding.
 //!
-//! A fuzzer cannot guess a tag or a checksum, so each target also seals what it has made up. Most
+//! A fuzzer cannot guess a tag or a checksum, so each target also encrypts what it has made up. Most
 //! read their bytes as a script of moves, played against the real code with a clock moved by hand.
 
 mod client;

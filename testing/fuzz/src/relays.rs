@@ -23,10 +23,10 @@ enum Move {
         name: u8,
         edit: Edit,
     },
-    /// Changes the next bundle that goes that way, behind its seal or through it.
+    /// Changes the next bundle that goes that way, behind its tag or through it.
     Tamper {
         up: bool,
-        sealed: bool,
+        encrypted: bool,
         edit: Edit,
     },
 }
@@ -50,10 +50,10 @@ pub fn relays(bytes: &[u8]) {
                 edit.apply(&mut packet);
                 relay.handle_player(cluster.now, name, &packet, |_, _| {});
             }
-            Move::Tamper { up, sealed, edit } => {
+            Move::Tamper { up, encrypted, edit } => {
                 let way = if up { &mut cluster.from_players } else { &mut cluster.to_strangers };
                 if let Some(bundle) = way.iter_mut().find(|it| it.from == RELAY || it.to == RELAY) {
-                    edit.tamper(&mut bundle.bytes, sealed.then_some(&key));
+                    edit.tamper(&mut bundle.bytes, encrypted.then_some(&key));
                 }
             }
         }

@@ -60,14 +60,14 @@ enum PlayerMove {
         which: u8,
         edit: Option<Edit>,
     },
-    /// From the rogue, well sealed, with its confirmed tick off by `ahead`.
+    /// From the rogue, well encrypted, with its confirmed tick off by `ahead`.
     Inputs {
         ahead: Option<i8>,
         goodbye: bool,
         inputs: Vec<[u8; 3]>,
         edit: Option<Edit>,
     },
-    /// The rogue's next requests to join, changed behind the seal.
+    /// The rogue's next requests to join, changed behind the tag.
     Join(Edit),
 }
 
@@ -96,7 +96,7 @@ pub fn players(bytes: &[u8]) {
                 let report = Report { confirmed, goodbye, ..Report::default() };
                 uplink.write_inputs(&report, inputs.iter().map(|input| &input[..]), &mut bytes);
                 let nonce = nonce(bytes[0], &[0, uplink.sent].map(u32::to_le_bytes).concat());
-                edit.inspect(|edit| edit.apply_sealed(&mut bytes, &uplink.key, &nonce, 9));
+                edit.inspect(|edit| edit.apply_encrypted(&mut bytes, &uplink.key, &nonce, 9));
                 from = rogue.address;
             }
             PlayerMove::Join(edit) => edit_joins(&mut cluster, &edit),
@@ -121,7 +121,7 @@ fn edit_joins(cluster: &mut Cluster, edit: &Edit) {
     for Datagram { from, bytes, .. } in &mut cluster.from_players {
         if *from == rogue.address && Kind::of(bytes) == Ok(Kind::Join) {
             let nonce = nonce(bytes[0], &bytes[HEADER_BYTES - 12..HEADER_BYTES]);
-            edit.apply_sealed(bytes, &rogue.token.key, &nonce, HEADER_BYTES);
+            edit.apply_encrypted(bytes, &rogue.token.key, &nonce, HEADER_BYTES);
         }
     }
 }
@@ -129,10 +129,10 @@ fn edit_joins(cluster: &mut Cluster, edit: &Edit) {
 #[derive(Arbitrary)]
 enum PeerMove {
     Upset(Upset),
-    /// Changes a datagram on its way, behind its seal or through it.
+    /// Changes a datagram on its way, behind its tag or through it.
     Tamper {
         which: u8,
-        sealed: bool,
+        encrypted: bool,
         edit: Edit,
     },
     LoseAll,
@@ -147,10 +147,10 @@ pub fn peers(bytes: &[u8]) {
         match next {
             PeerMove::Upset(upset) => upset.apply(&mut cluster),
             PeerMove::LoseAll => cluster.to_peers.clear(),
-            PeerMove::Tamper { which, sealed, edit } => {
+            PeerMove::Tamper { which, encrypted, edit } => {
                 let at = usize::from(which) % cluster.to_peers.len().max(1);
                 if let Some(datagram) = cluster.to_peers.get_mut(at) {
-                    edit.tamper(&mut datagram.bytes, sealed.then_some(&key));
+                    edit.tamper(&mut datagram.bytes, encrypted.then_some(&key));
                 }
                 cluster.run(1);
             }

@@ -24,15 +24,15 @@ enum Move {
         second: bool,
         edit: Edit,
     },
-    /// The watcher's last packet again, changed behind its seal or through it.
+    /// The watcher's last packet again, changed behind its tag or through it.
     Up {
         second: bool,
-        sealed: bool,
+        encrypted: bool,
         edit: Edit,
     },
     /// Changes the next packet to the watcher in the same way.
     Down {
-        sealed: bool,
+        encrypted: bool,
         edit: Edit,
     },
 }
@@ -57,17 +57,17 @@ pub fn views(bytes: &[u8]) {
                 Frame::read(&frame).into_iter().for_each(|it| world.handle_frame(rig.now, it));
                 *snapshot = world.snapshot(rig.now);
             }
-            Move::Up { second, sealed, edit } => {
+            Move::Up { second, encrypted, edit } => {
                 let mut packet = rig.sent.clone();
-                tamper(&edit, &mut packet, sealed.then_some((key, WATCH_NONCE_AT)));
+                tamper(&edit, &mut packet, encrypted.then_some((key, WATCH_NONCE_AT)));
                 let Server { snapshot, watchers, .. } = &mut rig.servers[usize::from(second)];
                 let answer = watchers.handle_datagram(rig.now, snapshot, CLIENT, &mut packet);
                 assert!(answer.is_none_or(|it| it.len() <= packet.len()));
             }
-            Move::Down { sealed, edit } => {
+            Move::Down { encrypted, edit } => {
                 for _ in 0..12 {
                     if let Some((_, packet)) = rig.down.first_mut() {
-                        tamper(&edit, packet, sealed.then_some((key, ANSWER_NONCE_AT)));
+                        tamper(&edit, packet, encrypted.then_some((key, ANSWER_NONCE_AT)));
                         break;
                     }
                     rig.run(1, |_| {});
@@ -79,9 +79,9 @@ pub fn views(bytes: &[u8]) {
     }
 }
 
-/// With a key and the place of the nonce, it changes the body and seals that again.
-fn tamper(edit: &Edit, packet: &mut Vec<u8>, seal: Option<(surefoot_wire::Key, usize)>) {
-    let opened = seal.and_then(|(key, nonce_at)| {
+/// With a key and the place of the nonce, it changes the body and encrypts that again.
+fn tamper(edit: &Edit, packet: &mut Vec<u8>, encrypt: Option<(surefoot_wire::Key, usize)>) {
+    let opened = encrypt.and_then(|(key, nonce_at)| {
         let nonce = crate::edit::nonce(*packet.first()?, packet.get(nonce_at..nonce_at + 12)?);
         let body = key.open(&nonce, &mut packet.clone(), nonce_at + 12).ok()?.rest().to_vec();
         Some((key, nonce, nonce_at + 12, body))
@@ -89,5 +89,5 @@ fn tamper(edit: &Edit, packet: &mut Vec<u8>, seal: Option<(surefoot_wire::Key, u
     let Some((key, nonce, header_len, mut body)) = opened else { return edit.apply(packet) };
     edit.apply(&mut body);
     packet.splice(header_len.., body);
-    key.seal(&nonce, packet, 0, header_len);
+    key.encrypt(&nonce, packet, 0, header_len);
 }

@@ -215,7 +215,7 @@ impl Strangers {
             Echo { attempt: Attempt(rng.roll()), sent_ms: 0 },
             stage.game.identity(),
             None,
-            token.sealed,
+            token.encrypted,
         );
         request.write(Body { cookie, ..Body::default() }, &token.key, &mut self.entropy, out);
         Some((*token.endpoints.first()?, None))

@@ -222,7 +222,7 @@ impl<G: Playtest> World<G> {
         if terms
             .any(|(it, (_, placement))| it.epoch.0 > 0 && (it.era, it.epoch) > granted(placement))
         {
-            doubt.witnesses.clear();
+            doubt.vouchers.clear();
         }
         self.log(format!("the operator vouches, with a loss: {accepts_loss}, since {doubt}"));
         self.vouching.is_old = false;

@@ -38,7 +38,7 @@ impl<G: Game> Client<G> {
         self.last_login = None;
     }
 
-    /// The connection's key and counter, for sealing packets that an honest client never would.
+    /// The connection's key and counter, for encrypting packets that an honest client never would.
     /// A real cheater has these too; the lab's use them.
     pub fn uplink(&mut self) -> Option<&mut Uplink> {
         self.connection.as_mut().map(|connection| &mut connection.uplink)

@@ -82,7 +82,7 @@ impl<G: Game> Client<G> {
         StatelessReject { attempt, why }: StatelessReject,
         on_event: &mut impl FnMut(Event),
     ) {
-        // It is not sealed, so it may delay the next request, once, but never end a login.
+        // It is not encrypted, so it may delay the next request, once, but never end a login.
         let plausible =
             !matches!(why, Refusal::Expired | Refusal::Superseded | Refusal::Quarantined);
         let awaited = |login: &Login| login.attempt == attempt && login.unanswered;
@@ -141,7 +141,7 @@ impl<G: Game> Client<G> {
             if let Some(login) = &mut self.login {
                 login.hurry(now, from);
             }
-            self.is_prediction_stale = true;
+            self.is_prediction_suspended = true;
         }
     }
 }

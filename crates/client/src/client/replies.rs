@@ -130,7 +130,7 @@ impl<G: Game> Client<G> {
             let waited = connection.owners_share(now, prediction.waited_ns(now));
             connection.state_heard(now, self.round_trip.gap(waited));
         }
-        if std::mem::take(&mut self.is_prediction_stale) {
+        if std::mem::take(&mut self.is_prediction_suspended) {
             self.pace.resume(now);
         }
         self.drop_needless_login();

@@ -107,7 +107,7 @@ impl Racer {
     fn race(dir: &Path) -> ! {
         let (kv, me) = (connect(dir), std::process::id());
         let mut notes = File::create(dir.join(format!("seen-{me}"))).unwrap();
-        // Large, so that lines span pages and the log is sealed often.
+        // Large, so that lines span pages and the log is rotated often.
         let value = format!("{me:<40000}");
         loop {
             let seen = kv.settle(&write("race", version(&kv, "race"), &value)).unwrap();

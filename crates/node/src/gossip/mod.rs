@@ -3,5 +3,5 @@
 mod rounds;
 mod view;
 
-pub(crate) use self::rounds::{Gossip, STALE_AFTER};
+pub(crate) use self::rounds::{DOWN_AFTER, Gossip};
 pub(crate) use self::view::ClusterView;

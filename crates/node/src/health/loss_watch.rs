@@ -43,8 +43,8 @@ impl LossWatch {
             let lossy = survey.lossy.iter().map(|(peer, _)| *peer);
             others.into_iter().take(COMPARED).chain(lossy).for_each(|peer| links.watch(now, peer));
         }
-        let mut witnesses = survey.lossy.iter().filter(|it| it.1).map(|it| it.0.worker.server);
-        let has_two = witnesses.next().is_some_and(|first| witnesses.any(|it| it != first));
+        let mut accusers = survey.lossy.iter().filter(|it| it.1).map(|it| it.0.worker.server);
+        let has_two = accusers.next().is_some_and(|first| accusers.any(|it| it != first));
         // Once loss that struck all has ended, the idlest server's links are the last to look clean.
         if !has_two || survey.has_clean_link || is_short {
             self.blamed_since = None;
@@ -56,7 +56,7 @@ impl LossWatch {
             }
             self.unfit_until = now + self.probation;
         }
-        // To stay out takes no witnesses, whose own links may be less than clean at times.
+        // To stay out takes no accusers, whose own links may be less than clean at times.
         if self.is_unfit(now) && survey.goes_on && !survey.has_clean_link {
             self.unfit_until = now + self.probation;
         }

@@ -74,7 +74,7 @@ impl Envelope {
         out.put_u8(self.place.sequence);
         preamble.write(out);
         out.put(messages);
-        key.seal(&nonce, out, start, start + HEADER_BYTES);
+        key.encrypt(&nonce, out, start, start + HEADER_BYTES);
     }
 
     /// Decrypts a datagram in place. The reader is left at its preamble.

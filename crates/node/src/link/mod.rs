@@ -1,5 +1,6 @@
 //! Talking to other workers, and telling when one has stopped answering.
 
+mod copy_induced_loss;
 pub mod datagram;
 mod failure_detector;
 pub mod links;
@@ -12,4 +13,3 @@ mod policing;
 mod repetition;
 pub mod rtt;
 pub mod survey;
-mod swelling;

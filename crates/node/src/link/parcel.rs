@@ -1,4 +1,4 @@
-//! A player's packet between its leader and the follower that carries it. It is still sealed, and
+//! A player's packet between its leader and the follower that carries it. It is still encrypted, and
 //! goes in pieces if it is larger than a link's datagrams.
 
 use std::collections::BTreeMap;
@@ -67,7 +67,7 @@ impl<'a> Piece<'a> {
 
 impl Reassembly {
     /// Returns the packet that `piece` completes. After a loss, that may be made of two packets of
-    /// one size and one player. Its seal then fails, which is no worse than the loss.
+    /// one size and one player. Its tag then fails, which is no worse than the loss.
     pub fn add(&mut self, from: WorkerId, piece: Piece) -> Option<Parcel> {
         let Piece { label, offset, bytes } = piece;
         let mut packet = match self.partial.remove(&from) {

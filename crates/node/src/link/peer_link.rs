@@ -176,8 +176,8 @@ impl PeerLink {
         body: &mut Reader,
     ) -> Result<Option<Duration>, Rejected> {
         let preamble = Preamble::read(body)?;
-        self.repetition.swelling.note(now, &self.order.loss, body.rest().len());
-        let is_hopeless = self.order.loss.is_hopeless && !self.repetition.swelling.is_limited();
+        self.repetition.induced_loss.note(now, &self.order.loss, body.rest().len());
+        let is_hopeless = self.order.loss.is_hopeless && !self.repetition.induced_loss.is_limited();
         // An echo now and then would keep a hopeless link alive, and its shards where they cannot be
         // served. But if neither end has a better link, there is nowhere for them to go.
         let is_cut = is_hopeless && surveyed & preamble.flags & HAS_ONLY_LOSSY_LINKS == 0;

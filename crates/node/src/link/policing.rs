@@ -9,9 +9,9 @@ use std::time::Duration;
 use surefoot_game::Time;
 
 /// A row that lacks only its first copy outweighs so many that lack only their last.
-const DISPROOF: u8 = 4;
+const CONTRARY_EVIDENCE: u8 = 4;
 /// Noise gets this far once in about ten million rows that lack one end.
-const PROOF: u8 = 24;
+const ENOUGH_EVIDENCE: u8 = 24;
 /// Noise is this far for under a hundredth of its time.
 const SUSPICION: u8 = 8;
 /// What a row suggests is dropped after this, unless another bears it out.
@@ -22,7 +22,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 /// The receiver's verdict.
 #[derive(Default)]
 pub(super) struct Policing {
-    pub is_proven: bool,
+    pub is_detected: bool,
     evidence: u8,
     /// Whether the first copy of the present row has come, and its last has not.
     awaits_last: bool,
@@ -36,8 +36,8 @@ impl Policing {
     #[inline]
     pub fn end_row(&mut self, now: Time) {
         if std::mem::take(&mut self.awaits_last) {
-            self.evidence = PROOF.min(self.evidence + 1);
-            self.is_proven |= self.evidence == PROOF;
+            self.evidence = ENOUGH_EVIDENCE.min(self.evidence + 1);
+            self.is_detected |= self.evidence == ENOUGH_EVIDENCE;
             self.suspected_until = now + SUSPECTED_FOR;
         }
     }
@@ -48,13 +48,13 @@ impl Policing {
 
     pub fn note_last_copy(&mut self, now: Time) {
         if !std::mem::take(&mut self.awaits_last) {
-            self.evidence = self.evidence.saturating_sub(DISPROOF);
-            self.is_proven &= self.evidence > 0;
+            self.evidence = self.evidence.saturating_sub(CONTRARY_EVIDENCE);
+            self.is_detected &= self.evidence > 0;
             self.noisy_until = now + SUSPECTED_FOR;
         }
     }
 
-    /// A thin link takes longer to prove it than a lossy server takes to step aside.
+    /// A thin link takes longer to show it than a lossy server takes to step aside.
     #[inline]
     pub fn is_suspected(&self, now: Time) -> bool {
         self.evidence >= SUSPICION && now < self.suspected_until

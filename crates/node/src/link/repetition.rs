@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
+use super::copy_induced_loss::CopyInducedLoss;
 use super::policing::Policing;
-use super::swelling::Swelling;
 use crate::tuning::{INTERVAL, LOSSY_LINK_BYTES_PER_S};
 
 const WISH_MASK: u8 = 0b11;
@@ -36,7 +36,7 @@ pub(super) struct Repetition {
     unprobed: u8,
     /// Both are of the way here.
     pub policing: Policing,
-    pub swelling: Swelling,
+    pub induced_loss: CopyInducedLoss,
 }
 
 /// How freely a link may send copies.
@@ -96,7 +96,7 @@ impl Repetition {
     /// Whether datagrams are lost on the way here because they are too many.
     #[inline]
     pub fn has_found_limit(&self) -> bool {
-        self.policing.is_proven || self.swelling.is_limited()
+        self.policing.is_detected || self.induced_loss.is_limited()
     }
 
     /// Whether the other end is losing enough to ask for copies.
@@ -177,7 +177,7 @@ mod tests {
                     }
                     !is_lost
                 });
-                assert!(!receiver.policing.is_proven, "{percent}% in runs of {mean_run}");
+                assert!(!receiver.policing.is_detected, "{percent}% in runs of {mean_run}");
             }
         }
     }
@@ -187,19 +187,19 @@ mod tests {
         let policed = || {
             let mut receiver = Repetition::default();
             let now = send_rows(&mut receiver, 30, |nth| nth < 3);
-            assert!(receiver.policing.is_proven && !receiver.policing.is_noise(now));
+            assert!(receiver.policing.is_detected && !receiver.policing.is_noise(now));
             receiver
         };
         let mut receiver = policed();
         let now = send_rows(&mut receiver, 10, |nth| nth > 3);
-        assert!(!receiver.policing.is_proven && receiver.policing.is_noise(now));
+        assert!(!receiver.policing.is_detected && receiver.policing.is_noise(now));
 
         let mut policing = policed().policing;
-        for (second, is_losing, is_proven) in
+        for (second, is_losing, is_detected) in
             [(9, true, true), (13, false, true), (15, false, false)]
         {
             policing.review(Duration::from_secs(second).into(), is_losing);
-            assert_eq!(policing.is_proven, is_proven);
+            assert_eq!(policing.is_detected, is_detected);
         }
     }
 }

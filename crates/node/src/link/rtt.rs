@@ -64,7 +64,7 @@ impl RttEstimator {
 #[derive(Default)]
 pub(crate) struct LeastDelay {
     in_interval: Option<Duration>,
-    /// The least of a few samples is no proof against jitter, so a quiet worker looks further back.
+    /// The least of a few samples is no guard against jitter, so a quiet worker looks further back.
     latest: [Duration; 32],
     samples: usize,
 }

@@ -29,7 +29,7 @@ pub(crate) struct LossSurvey {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Shortage {
     /// Whether any link is taken for policed.
-    pub is_proven: bool,
+    pub is_detected: bool,
     /// Whether most of this worker's traffic is policed. If less is, the trouble is a peer's.
     pub is_policed: bool,
     /// Whether that traffic is still too much.
@@ -77,17 +77,17 @@ impl LossSurvey {
 impl Shortage {
     /// Goes by the traffic since the last call.
     pub(super) fn of<'a>(now: Time, links: impl Iterator<Item = &'a mut PeerLink>) -> Shortage {
-        let (mut all, mut suspect, mut losing, mut is_proven) = (0, 0, 0, false);
+        let (mut all, mut suspect, mut losing, mut is_detected) = (0, 0, 0, false);
         for link in links {
             link.repetition.policing.review(now, link.order.loss.doublings() > 0);
             let traffic = std::mem::take(&mut link.traffic);
             all += traffic;
-            is_proven |= link.is_policed();
+            is_detected |= link.is_policed();
             // Copies stop once one link is found to be policed, so the others may never be.
             suspect += traffic * usize::from(link.is_policed() || link.loses_any());
             losing += traffic * usize::from(link.loses_any());
         }
-        let is_policed = is_proven && 3 * suspect > 2 * all;
-        Shortage { is_proven, is_policed, is_overrun: is_policed && 3 * losing > all }
+        let is_policed = is_detected && 3 * suspect > 2 * all;
+        Shortage { is_detected, is_policed, is_overrun: is_policed && 3 * losing > all }
     }
 }

@@ -33,7 +33,7 @@ pub(super) fn admit_packet<G: Game>(
 pub(super) fn add<G: Game>(serving: &mut Serving<G>, slot: Slot) {
     if !serving.local(slot).hot.set_awaits_lease(true) {
         serving.players.awaiting_lease.insert(slot, serving.cx.env.now);
-        serving.cx.canvass.await_renewal(serving.cx.env.now);
+        serving.cx.renewal.await_renewal(serving.cx.env.now);
     }
 }
 

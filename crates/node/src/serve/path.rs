@@ -29,8 +29,12 @@ const DETOUR_AFTER: Duration = Duration::from_millis(40);
 pub const MOST_OUTRUN: u32 = 128;
 
 /// What a client must send back from `address`, to show that it receives there.
-pub(super) fn proof<G: Game>(serving: &Serving<G>, address: PlayerAddress, key: &Key) -> u64 {
-    address.tag(key).into_proof(serving.cx.env.mac((address, key.0, serving.epoch)))
+pub(super) fn expected_response<G: Game>(
+    serving: &Serving<G>,
+    address: PlayerAddress,
+    key: &Key,
+) -> u64 {
+    address.tag(key).into_path_response(serving.cx.env.mac((address, key.0, serving.epoch)))
 }
 
 /// A follower says that this session's client cannot hear us. If that goes on, a challenge by way
@@ -53,7 +57,8 @@ fn invite<G: Game>(serving: &mut Serving<G>, slot: Slot, address: PlayerAddress,
     if !serving.is_stalled()
         && let Some(number) = serving.local(slot).hot.next_packet_number()
     {
-        let (challenge, epoch) = (PathChallenge(proof(serving, address, key)), serving.epoch);
+        let (challenge, epoch) =
+            (PathChallenge(expected_response(serving, address, key)), serving.epoch);
         let write = |out: &mut _| challenge.write(Downlink { key, epoch, number }, out);
         serving.out.to_players.push(address, write);
     }
@@ -72,14 +77,14 @@ pub(super) fn handle_stray<G: Game>(
     serving: &mut Serving<G>,
     header: Header,
     (home, from): (PlayerAddress, PlayerAddress),
-    is_proven: bool,
+    has_responded: bool,
 ) {
     // A relayed client probes through all its relays, wherever it is.
     if header.probe {
         return;
     }
     let now = serving.cx.env.now;
-    if serving.local(header.slot).path.note_stray(now, home, header.number, is_proven) {
+    if serving.local(header.slot).path.note_stray(now, home, header.number, has_responded) {
         move_to(serving, header.slot, from);
     }
 }
@@ -170,9 +175,9 @@ fn take_invitation<G: Game>(
     report: &Report,
 ) -> bool {
     let (now, connection) = (serving.cx.env.now, serving.session(header.slot).connection);
-    let is_proven =
-        connection.is_some_and(|it| report.path_proof == Some(proof(serving, from, &it.key)));
-    let may_move = is_proven
+    let has_responded = connection
+        .is_some_and(|it| report.path_response == Some(expected_response(serving, from, &it.key)));
+    let may_move = has_responded
         && serving.local(header.slot).path.may_follow_invitation(now)
         && !serving.is_stalled();
     if may_move {

@@ -40,7 +40,7 @@ pub(super) enum Read {
 /// Where a player was found.
 pub(super) enum Found<'a, G: Game> {
     InMemory(Slot),
-    /// Or a lifted copy of a stale session, which is likewise brought in only to be changed.
+    /// Or a lifted copy of a session of an earlier era, which is likewise brought in only to be changed.
     Evicted(&'a Session<G>),
     /// It has never played. This is how it would start.
     New(&'a Session<G>),

@@ -190,7 +190,7 @@ pub(super) struct StoredSession {
     has_state: bool,
     /// Whether it is known to be in memory only for the backend's sake, with no visit left to save.
     is_only_requested: bool,
-    /// Whether it is stale, and has been found to be later than its row.
+    /// Whether it is of an earlier era, and has been found to be later than its row.
     outranks_its_row: bool,
 }
 

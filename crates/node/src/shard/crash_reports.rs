@@ -4,8 +4,8 @@ use surefoot_game::{Game, SessionId};
 
 use super::Shard;
 use crate::context::Context;
+use crate::incident::ReportNumber;
 use crate::incident::{Call, Incident};
-use crate::map::Version;
 use crate::outbox::Outbox;
 use crate::serve::quarantine;
 
@@ -13,28 +13,33 @@ impl<G: Game> Shard<G> {
     pub fn handle_crash_report(
         &mut self,
         cx: &mut Context<G>,
-        version: Version,
+        number: ReportNumber,
         incident: Incident,
         out: &mut Outbox,
     ) {
         if incident.call == Call::Replay {
-            cx.fatal_replays.insert(incident.session, version);
+            cx.fatal_replays.insert(incident.session, number);
         }
-        self.crash_reports.push((version, incident));
+        self.crash_reports.push((number, incident));
         self.follow_crash_reports(cx, out);
     }
 
-    pub fn handle_release(&mut self, cx: &mut Context<G>, report: Version, session: SessionId) {
-        self.crash_reports.retain(|(version, it)| it.session != session || *version > report);
-        cx.fatal_replays.retain(|it, version| *it != session || *version > report);
+    pub fn handle_release(
+        &mut self,
+        cx: &mut Context<G>,
+        report: ReportNumber,
+        session: SessionId,
+    ) {
+        self.crash_reports.retain(|(number, it)| it.session != session || *number > report);
+        cx.fatal_replays.retain(|it, number| *it != session || *number > report);
     }
 
     /// A new leader must do this before it takes any input, or it would end as the last one did.
     pub(super) fn follow_crash_reports(&mut self, cx: &mut Context<G>, out: &mut Outbox) {
         let reports = std::mem::take(&mut self.crash_reports);
         if let Some(mut serving) = self.serving(cx, out) {
-            for (version, incident) in &reports {
-                quarantine::follow_crash_report(&mut serving, *version, incident);
+            for (number, incident) in &reports {
+                quarantine::follow_crash_report(&mut serving, *number, incident);
             }
         }
         self.crash_reports = reports;

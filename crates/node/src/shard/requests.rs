@@ -42,17 +42,17 @@ impl<G: Game> Shard<G> {
         }
     }
 
-    /// `sealed` is the Join as it came.
+    /// `encrypted` is the Join as it came.
     pub fn handle_login(
         &mut self,
         cx: &mut Context<G>,
         login: Login,
-        sealed: &[u8],
+        encrypted: &[u8],
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
         match self.serving(cx, out) {
             Some(mut serving) => handshake::handle_login(&mut serving, login),
-            None => carrier::handle_login((&self.core, cx), login, sealed, out)?,
+            None => carrier::handle_login((&self.core, cx), login, encrypted, out)?,
         }
         Ok(())
     }

@@ -8,14 +8,14 @@ use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
 use crate::incident::Incident;
-use crate::map::Version;
+use crate::incident::ReportNumber;
 
 #[derive(Default)]
 pub(crate) struct Quarantine {
     pub incidents: BTreeMap<SessionId, Incident>,
     /// The last of the coordinator's crash reports that was acted on. A report stays there for
     /// good, so without this each new leader would quarantine a released player again.
-    pub last_report: Version,
+    pub last_report: ReportNumber,
 }
 
 impl Quarantine {
@@ -30,7 +30,7 @@ impl Quarantine {
     }
 
     pub fn read(reader: &mut Reader) -> Result<Quarantine, Rejected> {
-        let (last_report, count) = (Version(reader.varint()?), reader.varint::<u64>()?);
+        let (last_report, count) = (ReportNumber(reader.varint()?), reader.varint::<u64>()?);
         let incidents = (0..count).map(|_| Incident::read(reader).map(|it| (it.session, it)));
         Ok(Quarantine { last_report, incidents: incidents.collect::<Result<_, _>>()? })
     }

@@ -7,7 +7,7 @@ use surefoot_wire::{Epoch, ShardId};
 
 use super::Worker;
 use crate::context::Context;
-use crate::incident::Incident;
+use crate::incident::{Incident, ReportNumber};
 use crate::map::{Member, Placement, Version};
 use crate::outbox::Outbox;
 use crate::store::ListedRun;
@@ -56,7 +56,7 @@ impl<G: Game> Worker<G> {
     pub fn handle_crash_report(
         &mut self,
         now: Time,
-        version: Version,
+        version: ReportNumber,
         incident: Incident,
         out: &mut Outbox,
     ) {
@@ -70,7 +70,7 @@ impl<G: Game> Worker<G> {
 
     /// Takes the coordinator's record that `session` has been released since `report`. A shard that
     /// loses its replicas forgets which reports it has acted on.
-    pub fn handle_release(&mut self, report: Version, session: SessionId) {
+    pub fn handle_release(&mut self, report: ReportNumber, session: SessionId) {
         let shard = self.cx.env.cluster.shard_of(session);
         if let Some(shard) = self.shards.get_mut(usize::from(shard.0)) {
             shard.handle_release(&mut self.cx, report, session);
@@ -85,16 +85,16 @@ impl<G: Game> Worker<G> {
 
     /// Whether it needs [`Worker::handle_current_map`], as after it has been frozen or cut off.
     pub fn needs_current_map(&self) -> bool {
-        let Context { absence, lease, canvass, env, .. } = &self.cx;
-        absence.needs_map(env.now)
+        let Context { lease_check, lease, renewal, env, .. } = &self.cx;
+        lease_check.needs_map(env.now)
             || lease.is_due(env.now)
-            || canvass.is_overdue(env.now)
+            || renewal.is_overdue(env.now)
             || !self.cx.retirements.is_empty()
     }
 
     /// Says that it has been given every placement that the coordinator held at `as_of`.
     pub fn handle_current_map(&mut self, as_of: Time) {
-        self.cx.absence.handle_current_map(as_of);
+        self.cx.lease_check.handle_current_map(as_of);
         self.cx.lease.renew(as_of);
         let due = self.cx.retirements.extract_if(.., |(heard_at, _)| *heard_at <= as_of);
         for (_, member) in Vec::from_iter(due) {

@@ -62,9 +62,9 @@ impl<G: Game> Worker<G> {
                 }
                 Frame::Eras { asked_at, sum } => {
                     let is_ahead = sum > era_sum(&self.shards);
-                    cx.absence.handle_eras(from.worker, asked_at, is_ahead);
+                    cx.lease_check.handle_eras(from.worker, asked_at, is_ahead);
                     if !is_ahead {
-                        cx.canvass.note_agreement(from.worker.server, asked_at);
+                        cx.renewal.note_agreement(from.worker.server, asked_at);
                     }
                 }
                 Frame::Shard { shard, epoch, message } => {

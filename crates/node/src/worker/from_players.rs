@@ -88,10 +88,10 @@ impl<G: Game> Worker<G> {
                 outcome
             }
             Kind::Join => {
-                let sealed = packet.to_vec();
+                let encrypted = packet.to_vec();
                 let login = self.gate.handle_join(&mut self.cx, from, packet, out)?;
                 let shard = self.cx.env.cluster.shard_of(login.claims.session);
-                self.shards[usize::from(shard.0)].handle_login(&mut self.cx, login, &sealed, out)
+                self.shards[usize::from(shard.0)].handle_login(&mut self.cx, login, &encrypted, out)
             }
             _ => Err(Dropped::Malformed),
         }

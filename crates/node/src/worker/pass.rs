@@ -35,14 +35,14 @@ impl<G: Game> Worker<G> {
         if gap > PAUSE {
             self.excuse(gap);
         }
-        self.cx.absence.note_pass(now, &self.cx.io.links, self.cx.gossip.view());
-        if self.cx.absence.is_in_doubt() {
+        self.cx.lease_check.note_pass(now, &self.cx.io.links, self.cx.gossip.view());
+        if self.cx.lease_check.is_in_doubt() {
             self.resolve_doubt();
         }
         if self.tick_timer.fire(now, TICK) {
             self.run_timers(out);
         }
-        if self.cx.canvass.is_awaited() {
+        if self.cx.renewal.is_awaited() {
             self.hurry_renewal();
         }
         let cx = &mut self.cx;
@@ -68,9 +68,9 @@ impl<G: Game> Worker<G> {
         // The peers speak only of eras, so they cannot tell how a loss that we know of has ended.
         let is_given_up = |it: &Shard<G>| it.is_mine(now) && it.core.placement.loss_accepted;
         if self.leads_nothing() {
-            self.cx.absence.dismiss();
+            self.cx.lease_check.dismiss();
         } else if !self.shards.iter().any(is_given_up) {
-            self.cx.absence.ask_peers(now, &mut self.cx.io.links, self.cx.gossip.view());
+            self.cx.lease_check.ask_peers(now, &mut self.cx.io.links, self.cx.gossip.view());
         }
     }
 
@@ -118,11 +118,11 @@ impl<G: Game> Worker<G> {
 
     /// Answers wait for the lease, so it is renewed in this pass and not by the clock.
     fn hurry_renewal(&mut self) {
-        let Context { lease, canvass, gossip, io, env, .. } = &mut self.cx;
-        if std::mem::take(&mut canvass.has_news) {
-            lease.renew_by_peers(env.now, gossip.view(), canvass, era_sum(&self.shards));
+        let Context { lease, renewal, gossip, io, env, .. } = &mut self.cx;
+        if std::mem::take(&mut renewal.has_news) {
+            lease.renew_by_peers(env.now, gossip.view(), renewal, era_sum(&self.shards));
         }
-        canvass.ask_if_awaited(env.now, &mut io.links, gossip.view(), *lease);
+        renewal.ask_if_awaited(env.now, &mut io.links, gossip.view(), *lease);
     }
 }
 

@@ -303,7 +303,7 @@ fn padded_join(cluster: &Cluster, account: u8, len: usize) -> Datagram {
     let Player { token, address, .. } = Player::new(cluster.now, account);
     let (route, mut bytes) = (cluster.placement.0.0 as u8, Vec::new());
     let echo = Echo { attempt: Attempt(1), sent_ms: 0 };
-    let request = Request::new(echo, TOY.identity(), None, token.sealed);
+    let request = Request::new(echo, TOY.identity(), None, token.encrypted);
     request.write(Body::default(), &token.key, &mut Entropy::new([0; 32]), &mut bytes);
     // The header ends with 12 bytes of the nonce. Only the body is written anew.
     let (header_bytes, mut nonce) = (132, [0; 16]);
@@ -312,7 +312,7 @@ fn padded_join(cluster: &Cluster, account: u8, len: usize) -> Datagram {
     nonce[4..].copy_from_slice(&bytes[header_bytes - 12..]);
     bytes.extend([0, 0, 1, route]);
     bytes.resize(len - TAG_BYTES, 0);
-    token.key.seal(&nonce, &mut bytes, 0, header_bytes);
+    token.key.encrypt(&nonce, &mut bytes, 0, header_bytes);
     Datagram { from: address, to: ports(members(cluster)[1]).players, bytes }
 }
 
@@ -355,7 +355,7 @@ fn expired_tokens_take_no_room_from_carried_logins() {
         let (mut entropy, mut bytes) = (Entropy::new([0; 32]), Vec::new());
         let token = claims.issue(&keys, &mut entropy, 0, Vec::new(), false);
         let echo = Echo { attempt: Attempt(1), sent_ms: 0 };
-        let request = Request::new(echo, TOY.identity(), None, token.sealed);
+        let request = Request::new(echo, TOY.identity(), None, token.encrypted);
         request.write(Body { unanswered_route, ..Body::default() }, &key, &mut entropy, &mut bytes);
         recorded.insert(0, Datagram { bytes, ..recorded[0].clone() });
     }

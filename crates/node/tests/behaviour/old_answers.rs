@@ -116,7 +116,7 @@ fn replays_of_many_of_its_joins_keep_no_login_out() {
             let (echo, mut bytes) = (Echo { attempt: attempts[nth % 3], sent_ms: 0 }, Vec::new());
             let unanswered_route = (nth % 2 == 0).then_some(version as u8);
             let body = Body { unanswered_route, ..Body::default() };
-            let request = Request::new(echo, TOY.identity(), None, token.sealed);
+            let request = Request::new(echo, TOY.identity(), None, token.encrypted);
             request.write(body, &token.key, &mut entropy, &mut bytes);
             bytes
         }));

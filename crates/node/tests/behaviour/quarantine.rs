@@ -2,8 +2,7 @@
 
 use surefoot_client::{Ending, Status};
 use surefoot_game::SessionId;
-use surefoot_node::incident::{Call, Cause, Incident};
-use surefoot_node::map::Version;
+use surefoot_node::incident::{Call, Cause, Incident, ReportNumber};
 use surefoot_node::outbox::Outbox;
 
 use crate::cluster::Cluster;
@@ -19,7 +18,7 @@ pub fn report<const N: usize>(cluster: &mut Cluster<N>, number: u32, player: u64
     };
     for worker in cluster.servers.iter_mut().flat_map(|it| &mut it.worker) {
         let out = &mut Outbox::default();
-        worker.handle_crash_report(cluster.now, Version(number), incident.clone(), out);
+        worker.handle_crash_report(cluster.now, ReportNumber(number), incident.clone(), out);
     }
 }
 

@@ -27,7 +27,7 @@ use surefoot_wire::{Epoch, ShardId};
 use super::say;
 use crate::founding::load_game;
 use crate::serve::devices::{cluster_id, of_cluster, server_id};
-use crate::serve::seen;
+use crate::serve::versions_file;
 use crate::{Config, Secrets, Served};
 
 const ROWS_PER_WRITE: usize = 256;
@@ -220,8 +220,8 @@ fn check_complete(
         --others-are-lost";
     let (mut members, mut retired) = (BTreeSet::new(), BTreeSet::new());
     for data in disks {
-        members.extend(seen::members(data, cluster)?);
-        retired.extend(seen::retired(data, cluster)?);
+        members.extend(versions_file::members(data, cluster)?);
+        retired.extend(versions_file::retired(data, cluster)?);
     }
     members.retain(|it| !retired.contains(it));
     let absent = Vec::from_iter(members.difference(given).map(|it| it.0.to_string()));

@@ -28,13 +28,13 @@ pub async fn lasting_doubt(hub: &Hub) -> Answer<Option<OpenDoubt>> {
     let deadline = Instant::now() + 2 * ASK_EVERY;
     loop {
         let Some(open) = hub.coordinator.doubt() else { return Ok(None) };
-        let Doubt { witnesses, forgetful, absent, objectors } = &open.doubt;
+        let Doubt { vouchers, forgetful, absent, objectors } = &open.doubt;
         if !objectors.is_empty() {
             let why = format!("nothing was done: {}. {OLD_COORDINATOR}", open.doubt);
             return Err(Refusal::new(StatusCode::CONFLICT, why));
         } else if Instant::now() > deadline || absent.is_empty() && !forgetful.is_empty() {
             let why = "nothing was done: at least two servers must be up";
-            let are_enough = witnesses.len() + forgetful.len() >= 2;
+            let are_enough = vouchers.len() + forgetful.len() >= 2;
             return are_enough.then_some(Some(open)).ok_or_else(|| Refusal::unavailable(why));
         }
         sleep(CHECK_EVERY).await;
@@ -62,7 +62,7 @@ pub async fn vouch(
             return Err(Refusal::new(StatusCode::CONFLICT, why));
         }
         // It is an old copy for certain, so no shard is spared.
-        open.doubt.witnesses.clear();
+        open.doubt.vouchers.clear();
     }
     let highest = stored.map(|it| it.highest_era()).unwrap_or_default();
     let era = hub.coordinator.read(Map::highest_era).max(highest).next(unix_ms() / 1_000);

@@ -12,7 +12,7 @@ pub const CONNECTION_ID_LIMIT: u32 = 1 << 21;
 /// Those below this fit the shorter label.
 pub const SHORT_ID_LIMIT: u32 = 1 << (8 * LABEL_BYTES as u32 - SHORT_LENGTH_BITS);
 
-/// A label begins with the length, less the tag that every sealed packet has. This value says that
+/// A label begins with the length, less the tag that every encrypted packet has. This value says that
 /// the label is long, and has the real length at its end.
 const LONG: u64 = (1 << SHORT_LENGTH_BITS) - 1;
 const SHORT_LENGTH_BITS: u32 = 6;

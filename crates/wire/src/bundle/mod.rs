@@ -1,7 +1,7 @@
-//! Bundles: many players' sealed packets in one datagram, between a relay and a worker.
+//! Bundles: many players' encrypted packets in one datagram, between a relay and a worker.
 //!
-//! A bundle adds nothing to the safety of a session, whose packets are sealed end to end. Its own
-//! seal only keeps strangers from posing as a relay, or from using one to reach its players.
+//! A bundle adds nothing to the safety of a session, whose packets are encrypted end to end. Its own
+//! encrypt only keeps strangers from posing as a relay, or from using one to reach its players.
 
 mod bundler;
 mod label;

@@ -330,7 +330,7 @@ mod tests {
             session: SessionId(1),
             world_seed: 1,
             key: surefoot_wire::Key([0; 16]),
-            sealed: surefoot_wire::SealedToken([0; 71]),
+            encrypted: surefoot_wire::EncryptedToken([0; 71]),
             relayed: false,
             endpoints: vec!["127.0.0.1:9".parse().unwrap()],
         };

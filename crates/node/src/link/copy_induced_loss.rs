@@ -26,7 +26,7 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 
 /// The receiver's verdict.
 #[derive(Default)]
-pub(super) struct Swelling {
+pub(super) struct CopyInducedLoss {
     phase: Phase,
     mild_arrivals: u8,
     /// When the link last called for no copies, for some, and for at most one.
@@ -46,7 +46,7 @@ enum Phase {
     Limited,
 }
 
-impl Swelling {
+impl CopyInducedLoss {
     /// A datagram has come with so many bytes of messages, and `loss` has counted it.
     #[inline]
     pub fn note(&mut self, now: Time, loss: &Loss, bytes: usize) {

@@ -31,7 +31,7 @@ const SAVE_EVERY: Duration = Duration::from_millis(250);
 const BOOKMARK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
-pub struct Seen {
+pub struct VersionsFile {
     id: ServerId,
     file: PathBuf,
     coordinator: Coordinator,
@@ -57,7 +57,7 @@ enum Format {
     Plain(Versions),
 }
 
-impl Seen {
+impl VersionsFile {
     /// Fails if the coordinator lacks a write that this server or the store knows of. It must come
     /// before a worker is given `replicas`, since a leader would have those replaced.
     pub fn check<'a, G: Game>(
@@ -66,7 +66,7 @@ impl Seen {
         coordinator: &Coordinator,
         mut replicas: impl Iterator<Item = &'a Recovered> + Clone,
         stored: Option<Description>,
-    ) -> Result<Seen> {
+    ) -> Result<VersionsFile> {
         let (id, file) = (config.id, file_in(&config.data, cluster));
         let saved = read(&file, |versions| {
             // Such a file was saved once more as the disks were sealed.
@@ -95,7 +95,12 @@ impl Seen {
             bail!("{lost}. {OLD_COORDINATOR}");
         }
         coordinator.set_objection(id, false)?;
-        Ok(Seen { id, file, coordinator: coordinator.clone(), saved: Arc::new(saved.into()) })
+        Ok(VersionsFile {
+            id,
+            file,
+            coordinator: coordinator.clone(),
+            saved: Arc::new(saved.into()),
+        })
     }
 
     /// Registers this process by `register`, breaks the last one's seal, and begins the roll call.

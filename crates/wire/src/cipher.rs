@@ -8,7 +8,7 @@ use surefoot_game::Tick;
 use crate::Entropy;
 use crate::codec::{Reader, Rejected, Writer};
 
-/// The authentication tag that ends every sealed packet.
+/// The authentication tag that ends every encrypted packet.
 pub const TAG_BYTES: usize = 16;
 
 pub(crate) const RANDOM_NONCE_BYTES: usize = 12;
@@ -24,20 +24,20 @@ impl std::fmt::Debug for Key {
 }
 
 impl Key {
-    /// Seals the packet at the end of `out`: its header begins at `start` and stays readable,
+    /// Encrypts the packet at the end of `out`: its header begins at `start` and stays readable,
     /// and its body begins at `body`. A nonce must never be used twice with one key.
     #[inline]
-    pub fn seal(&self, nonce: &[u8; 16], out: &mut Vec<u8>, start: usize, body: usize) {
+    pub fn encrypt(&self, nonce: &[u8; 16], out: &mut Vec<u8>, start: usize, body: usize) {
         out.put(&[0; TAG_BYTES]);
         let (packet, header_len) = (&mut out[start..], body - start);
         #[cfg(target_arch = "x86_64")]
         if let Some(cpu) = archmage::SimdToken::summon() {
-            return crate::vaes::seal(cpu, &self.0, nonce, packet, header_len);
+            return crate::vaes::encrypt(cpu, &self.0, nonce, packet, header_len);
         }
-        self.seal_by_library(nonce, packet, header_len);
+        self.encrypt_by_library(nonce, packet, header_len);
     }
 
-    fn seal_by_library(&self, nonce: &[u8; 16], packet: &mut [u8], header_len: usize) {
+    fn encrypt_by_library(&self, nonce: &[u8; 16], packet: &mut [u8], header_len: usize) {
         let (header, body, tag) = split(packet, header_len);
         *tag = Aegis128L::<TAG_BYTES>::new(&self.0, nonce).encrypt_in_place(body, header);
     }
@@ -69,20 +69,20 @@ impl Key {
         Aegis128L::<TAG_BYTES>::new(&self.0, nonce).decrypt_in_place(body, tag, header).is_ok()
     }
 
-    /// Ends the header that begins at `start` with a random nonce, and seals what `body` writes.
+    /// Ends the header that begins at `start` with a random nonce, and encrypts what `body` writes.
     /// For packets that several machines may send under one key, and so cannot number.
-    pub(crate) fn seal_at_random(
+    pub(crate) fn encrypt_at_random(
         &self,
         entropy: &mut Entropy,
         out: &mut Vec<u8>,
         start: usize,
         body: impl FnOnce(&mut Vec<u8>),
     ) {
-        self.seal_with(entropy.bytes(), out, start, body);
+        self.encrypt_with(entropy.bytes(), out, start, body);
     }
 
     /// The same with the caller's nonce, of which enough must be random that it never repeats.
-    pub(crate) fn seal_with(
+    pub(crate) fn encrypt_with(
         &self,
         unique: [u8; RANDOM_NONCE_BYTES],
         out: &mut Vec<u8>,
@@ -92,10 +92,10 @@ impl Key {
         out.put(&unique);
         let body_start = out.len();
         body(out);
-        self.seal(&nonce(out[start], unique), out, start, body_start);
+        self.encrypt(&nonce(out[start], unique), out, start, body_start);
     }
 
-    /// Opens what [`Key::seal_at_random`] sealed, given where its nonce begins.
+    /// Opens what [`Key::encrypt_at_random`] encrypted, given where its nonce begins.
     pub(crate) fn open_at_random<'a>(
         &self,
         packet: &'a mut [u8],
@@ -145,7 +145,7 @@ pub(crate) fn short_nonce(kind: u8, counter: u32, tick: Tick) -> [u8; 16] {
 mod tests {
     use super::*;
 
-    /// Calls `check` with a key, a nonce, a packet before and after the library has sealed it, and
+    /// Calls `check` with a key, a nonce, a packet before and after the library has encrypted it, and
     /// its header's length.
     fn for_every_length(
         (most_header, most_body): (usize, usize),
@@ -157,19 +157,19 @@ mod tests {
                 let (key, nonce) = (Key(entropy.bytes()), entropy.bytes());
                 let plain: [[u8; 32]; 11] = std::array::from_fn(|_| entropy.bytes());
                 let plain = &plain.as_flattened()[..header_len + body_len];
-                let mut sealed = [plain, &[0; TAG_BYTES]].concat();
-                key.seal_by_library(&nonce, &mut sealed, header_len);
-                check(key, nonce, plain, &sealed, header_len);
+                let mut encrypted = [plain, &[0; TAG_BYTES]].concat();
+                key.encrypt_by_library(&nonce, &mut encrypted, header_len);
+                check(key, nonce, plain, &encrypted, header_len);
             }
         }
     }
 
     #[test]
-    fn packets_of_every_length_are_sealed_and_opened_as_the_library_would() {
-        for_every_length((70, 260), |key, nonce, plain, sealed, header_len| {
+    fn packets_of_every_length_are_encrypted_and_opened_as_the_library_would() {
+        for_every_length((70, 260), |key, nonce, plain, encrypted, header_len| {
             let mut out = [b"earlier", plain].concat();
-            key.seal(&nonce, &mut out, 7, 7 + header_len);
-            assert_eq!(out, [b"earlier", sealed].concat());
+            key.encrypt(&nonce, &mut out, 7, 7 + header_len);
+            assert_eq!(out, [b"earlier", encrypted].concat());
             let body = key.open(&nonce, &mut out[7..], header_len).unwrap();
             assert_eq!(body.rest(), &plain[header_len..]);
         });
@@ -177,9 +177,9 @@ mod tests {
 
     #[test]
     fn a_packet_with_any_bit_flipped_is_refused_and_its_body_erased() {
-        for_every_length((17, 49), |key, nonce, plain, sealed, header_len| {
-            for bit in 0..8 * sealed.len() {
-                let mut forged = sealed.to_vec();
+        for_every_length((17, 49), |key, nonce, plain, encrypted, header_len| {
+            for bit in 0..8 * encrypted.len() {
+                let mut forged = encrypted.to_vec();
                 forged[bit / 8] ^= 1 << (bit % 8);
                 assert_eq!(key.open(&nonce, &mut forged, header_len).err(), Some(Rejected::Forged));
                 assert!(forged[header_len..plain.len()].iter().all(|&byte| byte == 0));

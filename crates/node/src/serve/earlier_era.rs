@@ -1,10 +1,10 @@
 //! Bringing the players who were in memory when an era began into that era.
 //!
-//! The store may have a later state than a salvaged replica, so a stale session cannot just move.
+//! The store may have a later state than a salvaged replica, so a session of an earlier era cannot just move.
 //! Nor can it be written as it is: its last steps may be a deposed leader's, at ticks for which
 //! clients were shown other states. So its row is read first, and the later of the two goes on.
 //!
-//! Until something changes it, only its row is lifted, and it stays stale until it is evicted. The
+//! Until something changes it, only its row is lifted, and it stays of an earlier era until it is evicted. The
 //! store may prove to be an old copy, and a lifted session would outrank its row in the latest one.
 
 use surefoot_game::{Game, SessionId};
@@ -20,7 +20,7 @@ use crate::store::Row;
 /// Every shard may ask at once, and the logins that follow a loss must not queue behind them all.
 const MAX_FETCHES: usize = 16;
 
-/// Asks for the rows of some stale sessions. One that fails is asked for again before the next write.
+/// Asks for the rows of some sessions of an earlier era. One that fails is asked for again before the next write.
 pub(super) fn fetch_rows<G: Game>(serving: &mut Serving<G>) {
     if is_held(serving) {
         return;
@@ -29,21 +29,23 @@ pub(super) fn fetch_rows<G: Game>(serving: &mut Serving<G>) {
     let locals = serving.players.locals.iter().enumerate();
     let unsettled = locals.filter(|(_, local)| !local.stored.outranks_its_row());
     let unsettled = unsettled.filter_map(|(slot, _)| sessions.get(Slot(slot as u16)));
-    let stale = unsettled.filter(|it| sessions.awaits_its_row(it)).map(|it| it.id);
+    let earlier = unsettled.filter(|it| sessions.awaits_its_row(it)).map(|it| it.id);
     // One goes in any case, so that a stream of logins starves nobody.
     let room = MAX_FETCHES.saturating_sub(reads.fetches()).max(1);
-    for id in Vec::from_iter(stale.filter(|id| reads.needs_fetch(*id)).take(room)) {
+    for id in Vec::from_iter(earlier.filter(|id| reads.needs_fetch(*id)).take(room)) {
         serving.begin_fetch(id);
     }
 }
 
-/// Takes the store's row of a player. Returns false if the player is stale, and has to stay so.
+/// Takes the store's row of a player. Returns false if the player is of an earlier era, and has to stay so.
 ///
 /// The era's first write has shut out all earlier writers, so the row can change meanwhile only to
 /// this very session, lifted. The serial of that first write is in the log, as an eviction needs.
 pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Option<&Row>) -> bool {
     let sessions = &serving.replica.sessions;
-    let Some(slot) = sessions.find(id).filter(|it| sessions.is_stale(serving.session(*it))) else {
+    let Some(slot) =
+        sessions.find(id).filter(|it| sessions.is_from_earlier_era(serving.session(*it)))
+    else {
         return true;
     };
     if is_held(serving) {
@@ -70,22 +72,22 @@ pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Opt
     true
 }
 
-/// Hastens a stale player on its way to the store. Returns false if it is not one.
+/// Hastens a player of an earlier era on its way to the store. Returns false if it is not one.
 pub(super) fn hurry<G: Game>(serving: &mut Serving<G>, id: SessionId) -> bool {
     let sessions = &serving.replica.sessions;
-    let stale = sessions.find(id).filter(|it| sessions.awaits_its_row(serving.session(*it)));
-    match stale {
+    let earlier = sessions.find(id).filter(|it| sessions.awaits_its_row(serving.session(*it)));
+    match earlier {
         Some(slot) if serving.local(slot).stored.outranks_its_row() => serving.hurry_write(),
         Some(_) => serving.begin_fetch(id),
         None => {}
     }
-    stale.is_some()
+    earlier.is_some()
 }
 
-/// A copy of a stale session, at the start of the present era.
+/// A copy of a session of an earlier era, at the start of the present era.
 pub(super) fn lifted<G: Game>(serving: &Serving<G>, slot: Slot) -> Option<Session<G>> {
     let (session, sessions) = (serving.session(slot), &serving.replica.sessions);
-    sessions.is_stale(session).then(|| {
+    sessions.is_from_earlier_era(session).then(|| {
         let mut bytes = Vec::new();
         session.write(&mut bytes);
         let mut copy = Session::read(&mut Reader::new(&bytes)).expect("it was just written");

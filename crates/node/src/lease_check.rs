@@ -28,7 +28,7 @@ const ABSENT_AFTER: Duration = Duration::from_millis(600);
 /// The peers' word is the weaker, since servers that started during the absence are not among them.
 const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
 
-pub(crate) struct Absence {
+pub(crate) struct LeaseCheck {
     /// When a datagram last made the round trip to another server, as of the last pass.
     in_touch_at: Time,
     doubt: Option<Doubt>,
@@ -41,7 +41,7 @@ struct Doubt {
     /// When the absence ended. Whatever was asked for earlier may have waited in a queue.
     back_at: Time,
     /// The workers that were up before the absence.
-    witnesses: BTreeSet<WorkerId>,
+    former_peers: BTreeSet<WorkerId>,
     /// The workers that have since said that they know of no later era.
     agreed: BTreeSet<WorkerId>,
     knows_of_later_era: bool,
@@ -53,14 +53,14 @@ impl Doubt {
         let agreed = self.agreed.iter().copied().chain([view.me().worker]);
         let servers = BTreeSet::from_iter(agreed.map(|worker| worker.server));
         let members = view.members().filter(|it| servers.contains(&it.id)).count();
-        self.witnesses.is_subset(&self.agreed)
+        self.former_peers.is_subset(&self.agreed)
             || members >= lease::quorum(view.members().count()).into()
     }
 }
 
-impl Absence {
-    pub fn new(now: Time) -> Absence {
-        Absence { in_touch_at: now, doubt: None, clock_jumped_at: Time(0) }
+impl LeaseCheck {
+    pub fn new(now: Time) -> LeaseCheck {
+        LeaseCheck { in_touch_at: now, doubt: None, clock_jumped_at: Time(0) }
     }
 
     /// Whether the worker must confirm nothing.
@@ -92,12 +92,12 @@ impl Absence {
 
     fn begin_doubt(&mut self, now: Time, view: &ClusterView) {
         let others = || view.alive().map(|(peer, _)| peer.worker);
-        let mut witnesses =
-            self.doubt.take().map_or_else(|| others().collect(), |doubt| doubt.witnesses);
-        witnesses.remove(&view.me().worker);
+        let mut former_peers =
+            self.doubt.take().map_or_else(|| others().collect(), |doubt| doubt.former_peers);
+        former_peers.remove(&view.me().worker);
         self.doubt = Some(Doubt {
             back_at: now,
-            witnesses,
+            former_peers,
             agreed: BTreeSet::new(),
             knows_of_later_era: false,
             ask_timer: Interval::default(),
