@@ -45,7 +45,8 @@ pub const INSTALL_NEXTEST: &str = "unset CARGO_TARGET_DIR
 pub const CHECK_LICENCES: &str = "unset CARGO_TARGET_DIR
     cargo deny --version || CARGO_PROFILE_DEV_DEBUG=false \\
         cargo install --quiet --locked --debug cargo-deny@0.22.3
-    cargo deny check licenses sources";
+    cargo fetch --quiet
+    cargo deny --offline check licenses sources";
 
 /// Debian 12's patroni loses commits on etcd's v3 API. This release does not, and is the last to take
 /// a lease of under 20 s, which the lab's trials of a failover need.
