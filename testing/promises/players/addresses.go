@@ -1,6 +1,6 @@
 package main
 
-// "Asking for an address", in docs/protocol.md. Only clients of version 5 take part.
+// "Asking for an address", in docs/protocol.md.
 
 import "slices"
 
@@ -25,9 +25,6 @@ func (c *Client) wantedTag(asks bool) uint64 {
 
 // prefers notes a challenge's tag, and tells whether no challenge has lately matched the login's better.
 func (c *Client) prefers(tag uint32, at float64) bool {
-	if c.protocol == 4 {
-		return true
-	}
 	c.tags = append(c.tags, tag)
 	match := 0
 	if tag == c.tags[0] {
@@ -47,7 +44,7 @@ func (c *Client) prefers(tag uint32, at float64) bool {
 // noteMove reads a Notice of type 5. It has arrived, so it must name one of this client's addresses.
 func (c *Client) noteMove(r *reader) {
 	if tag := abridged(le.Uint64(r.take(16))); !slices.Contains(c.tags, tag) || len(r.b) > 0 {
-		broken("C1", "session %d, of version %d: its replies moved to %06x, which it does not know", c.id, c.protocol, tag)
+		broken("C1", "session %d: its replies moved to %06x, which it does not know", c.id, tag)
 	}
 	note(Event{Kind: "held", Text: "C1"})
 }

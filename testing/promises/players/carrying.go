@@ -1,12 +1,14 @@
 package main
 
 // "By way of a follower", in docs/protocol.md. It is optional, so only the style `carried` takes part.
-// The others are carried by a login, as "Without taking part" says.
+// Every State that the others get is the owner's own.
 
 import (
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
+	"sync/atomic"
 )
 
 type Carrying struct {
@@ -16,41 +18,34 @@ type Carrying struct {
 	carriers, redirect                   []Addr // All that it has asked to carry, and the best Redirect's route.
 	redirectVersion                      uint32
 	redirected, adopted, switched, tried float64
-	unasked, owner                       Addr              // The carrier that the Welcome named twice, and its true leader.
-	challengers                          map[string]Addr   // Whence each cookie came.
-	joined                               map[string][]Addr // Where each was sent.
-	unnamed                              []Addr            // Any of these may have been its carrier, in a Welcome that was lost.
+	knownMoves                           int
 }
 
+// moves lists each server that was started again on another machine: the old machine, and the new.
+var moves atomic.Pointer[[][2]byte]
+
+func init() { moves.Store(&[][2]byte{}) }
+
+func hostOf(endpoint Addr) byte { return endpoint.Addr().As4()[2] }
+
 func (c *Client) noteCarrier(welcome packet) {
-	if c.owner = c.route[0]; slices.Contains(c.route[1:], c.route[0]) {
-		c.unasked, c.owner = c.route[0], c.route[1]
-		note(Event{Kind: "held", Text: "unasked"})
-	}
-	// The Welcome's stamp is that of the cookie that made the connection. Nobody carries one of the owner's own unasked.
-	for cookie, endpoints := range c.joined {
-		if cookie[:12] == string(c.stamp) && c.challengers[cookie] != c.owner {
-			c.unnamed = append(c.unnamed, endpoints...)
-		}
-	}
-	if c.style != "carried" {
-		return
-	}
-	if c.unasked.IsValid() {
-		c.route = c.route[1:]
-	}
-	if (c.redirect != nil || c.unasked.IsValid()) && welcome.peer != c.owner {
+	if c.redirect != nil && welcome.peer != c.route[0] {
 		c.carryBy(welcome.peer, welcome.at)
 	}
 }
 
-// ownerOf says whose State has come from `sender`. A carried State does not name its owner, but a Welcome does for its own epoch.
-func (c *Client) ownerOf(sender Addr, epoch uint32) (owner Addr, isKnown bool) {
-	if sender == c.unasked && epoch == le.Uint32(c.stamp) {
-		return c.owner, true
+// mayCarry tells whether this client has asked that worker to carry its packets. A worker stays the same when its server moves.
+func (c *Client) mayCarry(sender Addr) bool {
+	for _, move := range (*moves.Load())[c.knownMoves:] {
+		c.knownMoves++
+		for _, carrier := range c.carriers {
+			if moved := carrier.Addr().As4(); moved[2] == move[0] {
+				moved[2] = move[1]
+				c.carriers = append(c.carriers, netip.AddrPortFrom(netip.AddrFrom4(moved), carrier.Port()))
+			}
+		}
 	}
-	mayCarry := sender == c.unasked || sender != c.owner && slices.Contains(c.unnamed, sender)
-	return sender, !mayCarry && !slices.Contains(c.carriers, sender)
+	return slices.Contains(c.carriers, sender)
 }
 
 // bind keeps the clients that take no part below the system's own range of ports, so that `cut_some` can spare them.

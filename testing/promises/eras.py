@@ -1,0 +1,95 @@
+"""Schedules for eras that are no loss, and for what a system cannot know."""
+
+import time
+
+from cluster import ETCD, RELAYS, STORE, VIEW, Cluster, within
+from schedules import crash, excusing, one, one_at_a_time, pause, schedule
+from words import accept_loss, is_in_doubt, recovers, recovers_or_stalls, resume, stalls
+
+
+@schedule(saved="disk")
+def resume_all(c: Cluster) -> None:
+    """Every server crashes, again and again. Each time all shards must stall, and lose nothing by `resume`."""
+    with excusing(c, "beyond", tail=5):
+        for _ in range(3):
+            c.kill(*c.ids, *c.rng.choice([[], [STORE], ETCD, [STORE, *ETCD]]))()
+            stalls(c, "L2")
+            c.hold("L2", c.cli("resume")[0] != 0 and c.cli("status")[0] == 3, "`resume` acted without --yes")
+            c.hold("O2", resume(c), "`resume` failed, with every disk present")
+            recovers(c, "O2")
+            pause(c, 0.1, 1, 4)
+    pause(c, 8)
+    one_at_a_time(c, 1, lambda: crash(c, one(c)))
+
+
+@schedule()
+def loss_then_restart(c: Cluster) -> None:
+    """Restarts of everything follow a loss. Whoever was away must still be told, and whoever has played since must not."""
+    with excusing(c, "beyond", tail=5):
+        c.stop(*c.ids)()
+        recovers(c, "O2")
+        pause(c, 2)
+        c.kill(*c.ids, disk=c.rng.choice(["kept", "empty"]))()
+        stalls(c, "L2")
+        accept_loss(c)
+        recovers(c, "O8")
+        for _ in range(2):
+            pause(c, 4)
+            c.stop(*c.ids)()
+            recovers(c, "O2")
+
+
+@schedule(saved="disk")
+def false_resume(c: Cluster) -> None:
+    """The operator resumes from old disks. No tick may be used twice, and exactly those who had confirmed more must learn of it."""
+    with excusing(c, "beyond", tail=5):
+        thaw = c.freeze(*c.ids, STORE)
+        for host in [*c.ids, STORE]:
+            c.copy_disk(host)
+        thaw()
+        pause(c, 0.3, 2)
+        c.kill(*c.ids, STORE, disk="old")()
+        stalls(c, "L2")
+        c.tell("loss", Text="put-back", Began=time.time())
+        resume(c)
+        recovers_or_stalls(c)
+
+
+@schedule()
+def whole_site(c: Cluster) -> None:
+    """Sealed disks, etcd and the store all go back to one moment. The cluster must start by itself, and use no tick twice."""
+    everything = [*ETCD, STORE, *c.ids]
+    with excusing(c, "beyond", tail=5):
+        for disk in "kept", "old":
+            c.stop(*c.ids)
+            revive = c.kill(*everything, *RELAYS, VIEW)
+            for host in everything:
+                if disk == "kept":
+                    c.copy_disk(host)
+                else:
+                    c.tell("loss", Text="put-back", Began=time.time())
+                    c.tell("swap")
+                    c.restart(host, disk)
+            revive()
+            recovers(c, "O2")
+            pause(c, 5)
+
+
+@schedule(servers=5, followers=2)
+def etcd_in_doubt(c: Cluster) -> None:
+    """All of etcd restarts while a server is down. Play must go on, and `resume` must vouch for etcd with no loss. A crash follows."""
+    with excusing(c, "single"):
+        absent = one(c)
+        c.kill(absent)
+        time.sleep(10)
+        c.kill(*ETCD)()
+        c.hold("L3", within(10, lambda: is_in_doubt(c)), "etcd is believed, though a member that cannot vouch is missing")
+        pause(c, 5)
+        c.hold("L3", is_in_doubt(c), "etcd came to be believed with no word")
+    with excusing(c, "beyond"):
+        c.hold("L3", resume(c), "`resume` did not vouch")
+        recovers(c, "L3")
+        c.restart(absent, "kept")
+        recovers(c, "O7")
+    pause(c, 8)
+    one_at_a_time(c, 1, lambda: crash(c, one(c)))
