@@ -38,11 +38,16 @@ def resume(c: Cluster) -> bool:
     return code == 0
 
 
+def accept_latest_store(c: Cluster) -> None:
+    """Gives `accept-store-loss` for a store that lacks nothing, so the judge excuses no loss by it."""
+    c.tell("loss", Text="second-word", Began=time.time())
+    c.hold("O15", any(c.cli("accept-store-loss", "--yes")[0] == 0 for _ in range(3)), "accept-store-loss failed")
+
+
 def second_word(c: Cluster) -> None:
-    """After `accept-loss`, a store that has restarted is `behind`. It is the latest copy, so the judge excuses no further loss."""
+    """After `accept-loss`, a store that has restarted is `behind`, since the shard cannot tell."""
     if c.has_accepted_loss and c.has_store_restarted and within(2, lambda: store_health(c) == "behind"):
-        c.tell("loss", Text="second-word", Began=time.time())
-        c.hold("O15", any(c.cli("accept-store-loss", "--yes")[0] == 0 for _ in range(3)), "accept-store-loss failed")
+        accept_latest_store(c)
         settles(c, 10)
 
 
