@@ -81,9 +81,9 @@ def recovers_or_stalls(c: Cluster) -> None:
         if settles(c, 4):
             break
         # A shard that only stays `moving` is no reason for a word.
-        if is_in_doubt(c) or c.cli("status")[0] == 3 and has_stalls(c):
-            if c.has_old_disk or not resume(c):
-                accept_loss(c)
+        needs_word = is_in_doubt(c) or c.cli("status")[0] == 3 and has_stalls(c)
+        if needs_word and (c.has_old_disk or not resume(c)):
+            accept_loss(c)
     else:
         recovers(c, "O8")
     second_word(c)
