@@ -95,3 +95,32 @@ def etcd_in_doubt(c: Cluster) -> None:
         recovers(c, "O7")
     pause(c, 8)
     one_at_a_time(c, 1, lambda: crash(c, one(c)))
+
+
+@schedule(servers=4, followers=2)
+def unseen_restore(c: Cluster) -> None:
+    """One server is cut off while the others go on. They lose their disks, and etcd goes back to when it led. It must not lead again unasked.
+
+    With an odd seed the store is away too, so that nobody is left who could object.
+    """
+    with excusing(c, "beyond", tail=5):
+        survivor = one(c)
+        others = [it for it in c.ids if it != survivor]
+        thaw = c.freeze(*ETCD)
+        for member in ETCD:
+            c.copy_disk(member)
+        mend = c.cut([survivor], [*others, *ETCD, STORE])
+        thaw()
+        pause(c, 6)
+        wake = c.freeze(*[STORE] * (c.seed % 2))
+        revive = c.kill(*others, disk="empty")
+        c.kill(*ETCD, disk="old")()
+        mend()
+        revive()
+        pause(c, 8)
+        c.hold("L3", c.cli("status")[0] == 3, "shards are served on a restored etcd")
+        wake()
+        pause(c, 3)
+        c.hold("L3", accept_loss(c)[0] == 0, "accept-loss failed")
+        c.kill(*RELAYS)()
+        recovers_or_stalls(c)

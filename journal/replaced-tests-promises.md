@@ -1,0 +1,50 @@
+# The check of the promises, after protocol 6 and eras that are no loss
+
+What changed in [testing/promises](../testing/promises/README.md), and why each change is as strict. It was made from the protocol's page and the guides alone. [The report](../reports/promises-eras.md) has the runs.
+
+## Schedules
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| `crashes-on-disk` and `power` had to recover with no operator | The same faults. What stalls gets `resume`, and never `accept-loss` | `resume` excuses no loss: the judge demands the same states, commands and bars on tokens as before. It is given only where `status` shows a stall or a doubt of etcd |
+| `settings` ended with a crash of all servers, and no operator | The same crash. Every shard must stall, and then resume | As above, and the stall is demanded |
+| `old-disks` had to recover unasked once the latest disks were back | The same disks. Every shard must stall on the latest too, and then resume | As above |
+| `two-old-disks` let a shard go on unless its one client had a proof | The same fault. Every shard must stall | Stricter: no shard may go on |
+| `older-witnesses` | `old-disks-in-play`: the same fault, and every shard must stall | Protocol 4 is gone |
+| `older-clients` | Deleted | It was `crashes-on-disk` and then `old-disks`, with clients of protocol 4. Both remain |
+| `etcd`, with an odd seed, has a server down for good | The same faults and limits on time. After a fault of all of etcd, and not of its leader alone, the servers may doubt it, and `resume` must end that with no loss | The missing server cannot vouch. Before, nothing looked at whether the servers used etcd again |
+| `rescue-undone` expected the store to be ready after the merge | It gives `accept-store-loss` after the merge | The guide asks for that word where a shard has no log. The judge is told only of a "second word", which excuses no loss at all |
+| `restore` repeated a failed restore without telling the judge | It tells it | A word no longer excuses anything once all is quiet again: see below |
+| Every schedule that may stall went straight to `accept-loss` | It tries `resume` first, unless a disk was put back. If the store has restarted and is then `behind`, it gives the second word | Stricter: a shard that resumes may lose nothing. The second word excuses nothing that `accept-loss` did not |
+| A cluster had recovered once every shard was protected | No server may doubt etcd either | Stricter |
+| PostgreSQL ran with no standby | It still does, with `store.allow_unsafe_commits` | It is refused otherwise |
+
+`resume-all`, `loss-then-restart`, `false-resume`, `whole-site`, `etcd-in-doubt` and `unseen-restore` are new.
+No schedule of single faults gives any word, and neither do `hiccups`, `carried-anyhow`, `soon`, `drain`, `stop-all` or `poison`.
+
+## Rules of the judge
+
+| Old | New | Why it is as strict |
+| --- | --- | --- |
+| A new era needed an operator's loss at any earlier time, and then every later era of the run was excused too | A loss excuses nothing for a player who has played since all was quiet again. Any other era needs `resume` or the end of two servers since that player last played. It must continue the last state that anybody saw, step for step | A single crash still may begin no era. The steps across the break are held to S2, S6, A5 and A10 |
+| Every first Welcome of a new era had to have the loss flag | It may lack it only if the era has such a cause, nobody else shows that the shard had a loss meanwhile, the state continues the confirmed one, and *continues from* is not below that | Where only a loss can have begun the era, the flag is demanded as before. The project's client is judged by the same rule |
+| A player whose only visit was lost, or who was deleted, could go untold | It must be told, and so must a newcomer, unless its token says that it is younger. Then it must not be | Stricter |
+| | After a false `resume`, or with everything put back, states may go back. No tick may have two states, and *continues from* must be below the confirmed tick exactly if that state is lost | Only the two new schedules say so |
+| Commands, receipts, S7 and deletions were judged within a stretch of ticks | They are judged across eras that are no loss. A receipt's tick is counted in its own era. If nobody saw that era, only its number is judged | Before, such runs had one stretch, so all of them were judged |
+| A token could pass in any later era | Only after a loss | Stricter |
+| A kick barred tokens dated before it began | And those up to 0.99 s later. A client tries one from a clock that is 0.9 s fast | Stricter |
+| Inputs and views had to stop by a kick's or a deletion's answer | By a second before it, if the request took a second | The answer comes a second later than it did, so the old rule would have become looser |
+| A view's positions were not judged in any run with a loss | They are judged up to the first loss. A view's tick lacks its era, so it must fit one of the eras that the player was in at about that time | Runs with restarts are still judged |
+| A player could be absent only after its own deletion, or a loss | Also after a restore, if an earlier backup held its tombstone | The guide says so. In return, a backup must now hold the tombstone of each deleted player |
+| O1 excused the States of a worker that might have carried a login unasked | Nobody is carried unasked, so all States to the 152 clients who do not ask count as the owner's | Stricter |
+| O1 knew a carrier by its address, and so took one that had moved for an owner (`replace` 16054) | A worker that a client has asked to carry stays its carrier when the schedule moves its server | The same workers are excused, for the same eight clients |
+| | No datagram to or from a player has over 1,200 bytes (C9). The link takes larger ones, and a counter sees them | New |
+
+Eight forgeries are new, and two sound records that must hold.
+
+## What was wrong at first
+
+- A receipt from an era that ended before anybody had seen its player broke A7. The era's origin is unknown then.
+- The project's client is also told by *continues from*, so its alarm does not show that the whole shard had a loss. Only the flag does.
+- `false-resume` put the store back without telling the judge, and so broke O18.
+- A restore deletes a player again, which broke A4 and O10 until the record held backups' tombstones.
