@@ -109,6 +109,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twenty-fourth check](replaced-tests-twenty-fourth-check.md) | The narrowed judge of O1, the model of commands, the test of a salvaged player's later row, and the generator's coordinator |
 | [A twenty-fifth check](replaced-tests-twenty-fifth-check.md) | The simulator's referee of flapping, which excused too much, the test of floating point in C, the tests of older clients' logins, and the check of the promises |
 | [Protocol 6](replaced-tests-protocol-6.md) | The tests of older clients, and those that the limit of 1,200 bytes changed |
+| [The check of the promises](replaced-tests-promises.md) | Each schedule and rule of the judge that changed with protocol 6 and eras that are no loss |
 | [Tests of the API](replaced-tests-api.md) | Those that changed with tombstones in backups, kicks and `only-visit` |
 
 | For studios | |

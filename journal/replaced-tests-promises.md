@@ -48,3 +48,4 @@ Eight forgeries are new, and two sound records that must hold.
 - The project's client is also told by *continues from*, so its alarm does not show that the whole shard had a loss. Only the flag does.
 - `false-resume` put the store back without telling the judge, and so broke O18.
 - A restore deletes a player again, which broke A4 and O10 until the record held backups' tombstones.
+- `unseen-restore` first always ended with `accept-loss`. But servers refuse to start if the store shows a later leader, and the guide then leaves only a new cluster.
