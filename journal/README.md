@@ -69,6 +69,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Full-size trials](trials.md) | What they broke |
 | [The simulator](simulator.md), [the model check](model-check.md), [fuzzing](fuzzing.md) | The bugs that each found |
 | [The node's structure, and our names](structure.md) | How a restructuring was shown to change nothing; the old words and the new |
+| [Splitting by job](splitting-by-job.md) | The types that a leader's state was cut into, and the words that were renamed |
 | [A search in rare paths](search-in-rare-paths.md) | Kicks, clocks, secrets, full disks and the game's bugs: what broke and what held |
 | [The witness](witness.md), [an attack](attack.md), [a newcomer's reading](reading.md) | Three independent checks |
 | [Why the checkers missed ten bugs](why-the-checkers-missed-ten.md) | Their common blind spots, and a check of the cures and of the changed tests |

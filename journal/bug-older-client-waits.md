@@ -1,6 +1,6 @@
 # `older-client-waits`: an older client can take over 2 s to find a carrier
 
-Gone. Servers now admit only [protocol 6](parts.md), whose clients ask for a carrier, so carrying without being asked was deleted, and this bug with it.
+Mended, by deletion. Servers now admit only [protocol 6](parts.md), whose clients ask for a carrier, so carrying without being asked was deleted, and this bug with it.
 The rest of this page is as it was written before that.
 
 It costs only service, and is what [`uncarried-minority`](bug-uncarried-minority.md) left. Such a client used to wait until the cut ended.
