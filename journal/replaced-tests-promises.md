@@ -14,6 +14,7 @@ What changed in [testing/promises](../testing/promises/README.md), and why each 
 | `older-clients` | Deleted | It was `crashes-on-disk` and then `old-disks`, with clients of protocol 4. Both remain |
 | `etcd`, with an odd seed, has a server down for good | The same faults and limits on time. After a fault of all of etcd, and not of its leader alone, the servers may doubt it, and `resume` must end that with no loss | The missing server cannot vouch. Before, nothing looked at whether the servers used etcd again |
 | `rescue-undone` expected the store to be ready after the merge | It gives `accept-store-loss` after the merge | The guide asks for that word where a shard has no log. The judge is told only of a "second word", which excuses no loss at all |
+| `compacted` filled etcd until the servers compacted it | It compacts etcd itself, past every revision that the absent have seen | The servers no longer compact. The absent server and relay meet the same gap, and the same crash follows |
 | `restore` repeated a failed restore without telling the judge | It tells it | A word no longer excuses anything once all is quiet again: see below |
 | Every schedule that may stall went straight to `accept-loss` | It tries `resume` first, unless a disk was put back. If the store has restarted and is then `behind`, it gives the second word | Stricter: a shard that resumes may lose nothing. The second word excuses nothing that `accept-loss` did not |
 | A cluster had recovered once every shard was protected | No server may doubt etcd either | Stricter |
@@ -47,5 +48,6 @@ Eight forgeries are new, and two sound records that must hold.
 - A receipt from an era that ended before anybody had seen its player broke A7. The era's origin is unknown then.
 - The project's client is also told by *continues from*, so its alarm does not show that the whole shard had a loss. Only the flag does.
 - `false-resume` put the store back without telling the judge, and so broke O18.
+- The forgery `era-undoes-deletion` dated its deletion before the player's first state, and so forged nothing.
 - A restore deletes a player again, which broke A4 and O10 until the record held backups' tombstones.
 - `unseen-restore` first always ended with `accept-loss`. But servers refuse to start if the store shows a later leader, and the guide then leaves only a new cluster.
