@@ -15,6 +15,8 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`zone-goes-deaf`](bug-zone-goes-deaf.md) | Mended |
 | [`two-old-disks`](bug-two-old-disks.md) | Mended |
 | [`whole-site`](bug-whole-site.md) | Mended |
+| [`store-late`](bug-store-late.md) | Mended |
+| [`adopted-twice`](bug-adopted-twice.md) | Mended |
 | [`merged-clone`](bug-merged-clone.md) | Mended |
 | [`clone-on-live-store`](bug-clone-on-live-store.md) | Mended |
 | [`adopt-from-another-build`](bug-adopt-from-another-build.md) | Mended |

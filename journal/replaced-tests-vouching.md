@@ -17,3 +17,6 @@
 | `growth::the_history_in_etcd_stays_small_however_much_is_written`, `compaction::each_change_counts_once_and_a_refusal_is_tried_again`, `records::an_etcd_that_keeps_its_history_is_sent_no_more_by_a_larger_cluster` | None | The servers' compaction of etcd is gone, with the records that needed it |
 | The simulator's `judge_eras` | The same | It also allows an era that a shard was granted before a restore of the coordinator |
 | The simulator's check that no shard believes an old store | The same | It forgets the writes of a history whose servers and map have all been destroyed. That loss is accepted and told |
+
+When [the store's word joined the roll call](bug-store-late.md), one step of `an_old_coordinator_is_refused_by_all_and_its_latest_data_loses_nothing` changed.
+The server that only the store contradicts used to refuse to start. It must now stall every shard, serve none, and give the store's write as its reason.

@@ -50,7 +50,7 @@ A server that has never been sure records nothing. It has acted on nothing, and 
 ## Objections
 
 An objection used to end every server. Now it only keeps the members and the operator from vouching. A server that is sure ignores it: the coordinator is the latest, or an operator has spoken.
-So one disk from a clone costs one server. `compare_with_store` and its thread are gone. The store's epochs are still checked at a start, and when an operator speaks.
+So one disk from a clone costs one server. `compare_with_store` and its thread are gone. The store's epochs were still checked at a start, until that [became part of the roll call](bug-store-late.md), and are when an operator speaks.
 
 Bookmarks stay. After an operator's word on a copy, other writes can raise the versions to where a returning server saw them.
 

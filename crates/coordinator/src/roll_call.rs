@@ -9,6 +9,7 @@
 //!
 //! The second is enough because the first write that a copy lacks, of those that anybody acted on,
 //! was seen by a member that the copy lists: that member made it, or answered the server that did.
+//! That member's disk may have been put back too, so one that has restarted also asks the player store.
 //!
 //! This is only the logic, which the simulator and the model check run too.
 
@@ -39,6 +40,21 @@ pub struct Question {
     pub remembers: bool,
     /// How many servers it has heard of. It speaks only to those that it would remember.
     pub servers: usize,
+    /// What the player store has told it. It asks only until it is first sure.
+    #[serde(default)]
+    pub store: StoreCheck,
+}
+
+/// How the coordinator compares with the last writes in the player store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StoreCheck {
+    /// The store knows of no leader that the coordinator lacks.
+    #[default]
+    Agrees,
+    /// The store has not answered.
+    Unanswered,
+    /// A leader that the coordinator lacks has written to the store.
+    KnowsBetter,
 }
 
 /// A record in the coordinator that bears on the roll call, with the version of its key.
@@ -77,6 +93,10 @@ pub struct Doubt {
     pub vouchers: BTreeSet<ServerId>,
     /// Those that are there, but have crashed or lost their disks since they were last sure.
     pub forgetful: BTreeSet<ServerId>,
+    /// Those that would vouch, but have yet to hear from the player store.
+    pub without_store: BTreeSet<ServerId>,
+    /// Those that have found a leader's write in the player store, and no such leader here.
+    pub contradicted: BTreeSet<ServerId>,
     /// Those that have not been heard from.
     pub absent: BTreeSet<ServerId>,
     /// The servers that know of a write which the coordinator lacks.
@@ -86,9 +106,10 @@ pub struct Doubt {
 impl RollCall {
     /// For a process that has just registered. See [`Question`] for the arguments.
     pub fn new(me: ServerId, incarnation: Incarnation, remembers: bool, nonce: u64) -> RollCall {
+        let store = StoreCheck::Agrees;
         RollCall {
             me,
-            question: Question { nonce, incarnation, remembers, servers: 0 },
+            question: Question { nonce, incarnation, remembers, servers: 0, store },
             asked_at: None,
             is_sure: false,
             members: BTreeMap::new(),
@@ -113,6 +134,11 @@ impl RollCall {
     pub fn handle_break(&mut self, nonce: u64) {
         (self.question.nonce, self.is_sure) = (nonce, false);
         self.present.clear();
+    }
+
+    /// Takes the latest comparison with the player store. Until the first, the store counts as agreeing.
+    pub fn handle_store_check(&mut self, check: StoreCheck) {
+        self.question.store = check;
     }
 
     /// Takes a member's record.
@@ -145,6 +171,7 @@ impl RollCall {
 
     fn become_sure(&mut self) {
         (self.is_sure, self.question.remembers) = (true, true);
+        self.question.store = StoreCheck::Agrees;
     }
 
     /// What to write now, if its key still has the version before. That must be dropped at a break.
@@ -179,11 +206,14 @@ impl RollCall {
                     && Some(question.incarnation) == *incarnation
                     && question.servers == self.question.servers
             });
-            match asked {
-                Some((_, question)) if question.remembers => doubt.vouchers.insert(*server),
-                Some(_) => doubt.forgetful.insert(*server),
-                None => doubt.absent.insert(*server),
+            let group = match asked.map(|(_, it)| (it.remembers, it.store)) {
+                None => &mut doubt.absent,
+                Some((_, StoreCheck::KnowsBetter)) => &mut doubt.contradicted,
+                Some((false, _)) => &mut doubt.forgetful,
+                Some((true, StoreCheck::Unanswered)) => &mut doubt.without_store,
+                Some((true, StoreCheck::Agrees)) => &mut doubt.vouchers,
             };
+            group.insert(*server);
         }
         Some(doubt)
     }
@@ -195,8 +225,14 @@ impl RollCall {
 
 impl Doubt {
     fn is_settled(&self) -> bool {
-        let Doubt { vouchers, forgetful, absent, objectors } = self;
-        !vouchers.is_empty() && [forgetful, absent, objectors].iter().all(|it| it.is_empty())
+        let do_all_vouch = self.absent.is_empty() && self.vouchers.len() == self.present();
+        do_all_vouch && !self.vouchers.is_empty() && self.objectors.is_empty()
+    }
+
+    /// How many members have been heard from.
+    pub fn present(&self) -> usize {
+        let groups = [&self.vouchers, &self.forgetful, &self.without_store, &self.contradicted];
+        groups.iter().map(|it| it.len()).sum()
     }
 
     /// What an operator writes before vouching, if the shard may have gone on in a way that the
@@ -226,8 +262,10 @@ impl fmt::Display for Doubt {
         write!(f, "the coordinator is not vouched for, and may be an old copy")?;
         for (servers, trouble) in [
             (&self.objectors, "seen a write that it lacks"),
+            (&self.contradicted, "found a later leader's write in the player store"),
             (&self.absent, "not answered"),
             (&self.forgetful, "crashed or lost a disk"),
+            (&self.without_store, "not reached the player store"),
         ] {
             match &Vec::from_iter(servers.iter().map(|it| it.0.to_string()))[..] {
                 [] => {}

@@ -12,7 +12,7 @@ use surefoot_node::map::{Member, Proposal, ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
 use crate::records::write;
-use crate::roll_call::{Doubt, Post, RollCall};
+use crate::roll_call::{Doubt, Post, RollCall, StoreCheck};
 use crate::{Coordinator, Entry, Record, Versions};
 
 /// How soon a break is noticed, and a write that was lost is repeated.
@@ -45,10 +45,12 @@ pub struct OpenDoubt {
 
 impl Coordinator {
     /// Doubts the coordinator until it is vouched for, now and after each break. `me` has just
-    /// registered, and `remembers` if all that its earlier processes saw has been found here.
+    /// registered, and `remembers` if all that its earlier processes saw has been found here. It
+    /// does not vouch before [`Coordinator::note_store_check`].
     pub fn begin_roll_call(&self, me: &Member, remembers: bool) -> Result<()> {
         let (nonce_base, breaks) = (getrandom::u64()?, self.kv.breaks());
-        let roll_call = RollCall::new(me.id, me.incarnation, remembers, nonce_base ^ breaks);
+        let mut roll_call = RollCall::new(me.id, me.incarnation, remembers, nonce_base ^ breaks);
+        roll_call.handle_store_check(StoreCheck::Unanswered);
         let shared = Arc::new(Shared {
             state: Mutex::new(State { roll_call, breaks }),
             has_news: Condvar::new(),
@@ -62,6 +64,16 @@ impl Coordinator {
         let thread = std::thread::Builder::new().name("roll-call".into());
         thread.spawn(move || coordinator.keep_calling(&shared))?;
         Ok(())
+    }
+
+    /// Takes a comparison with the player store. It is ignored once the coordinator has been vouched for.
+    pub fn note_store_check(&self, check: StoreCheck) {
+        let Some(shared) = self.vouching.get() else { return };
+        let mut state = shared.state.lock();
+        if !self.was_ever_vouched_for() {
+            state.roll_call.handle_store_check(check);
+            shared.has_news.notify_one();
+        }
     }
 
     fn keep_calling(&self, shared: &Shared) {

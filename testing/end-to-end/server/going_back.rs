@@ -93,7 +93,9 @@ fn an_old_coordinator_is_refused_by_all_and_its_latest_data_loses_nothing() {
     copy(&rig, "coordinator", "latest");
     copy(&rig, "old", "coordinator");
     // It has seen nothing since the copy, but the store has.
-    assert_refuses(&mut rig, 0, "in an epoch that the coordinator lacks");
+    rig.start(0);
+    assert_stalls(&rig, 0, "server 0 has found a later leader's write in the player store");
+    rig.kill(0);
 
     rig.kill_store();
     assert_refuses(&mut rig, 1, "the coordinator lacks version");

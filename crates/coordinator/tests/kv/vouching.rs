@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rustix::process::Signal;
+use surefoot_coordinator::roll_call::StoreCheck;
 use surefoot_coordinator::{Config, Coordinator};
 use surefoot_game::{Era, Identity};
 use surefoot_node::map::{Cluster, Placement, Proposal, ServerId, Version, WorkerId};
@@ -21,6 +22,7 @@ fn start(config: &Config, id: u16, remembers: bool) -> Coordinator {
         .unwrap();
     let me = coordinator.register(member(id), [].into()).unwrap();
     coordinator.begin_roll_call(&me, remembers).unwrap();
+    coordinator.note_store_check(StoreCheck::Agrees);
     coordinator
 }
 

@@ -28,13 +28,13 @@ pub async fn lasting_doubt(hub: &Hub) -> Answer<Option<OpenDoubt>> {
     let deadline = Instant::now() + 2 * ASK_EVERY;
     loop {
         let Some(open) = hub.coordinator.doubt() else { return Ok(None) };
-        let Doubt { vouchers, forgetful, absent, objectors } = &open.doubt;
+        let Doubt { forgetful, absent, objectors, .. } = &open.doubt;
         if !objectors.is_empty() {
             let why = format!("nothing was done: {}. {OLD_COORDINATOR}", open.doubt);
             return Err(Refusal::new(StatusCode::CONFLICT, why));
         } else if Instant::now() > deadline || absent.is_empty() && !forgetful.is_empty() {
             let why = "nothing was done: at least two servers must be up";
-            let are_enough = vouchers.len() + forgetful.len() >= 2;
+            let are_enough = open.doubt.present() >= 2;
             return are_enough.then_some(Some(open)).ok_or_else(|| Refusal::unavailable(why));
         }
         sleep(CHECK_EVERY).await;

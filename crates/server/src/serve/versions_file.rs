@@ -14,16 +14,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use surefoot_coordinator::roll_call::StoreCheck;
 use surefoot_coordinator::{Coordinator, Versions};
 use surefoot_game::Game;
 use surefoot_node::disk::Recovered;
 use surefoot_node::map::{Incarnation, Member, ServerId};
-use surefoot_node::store::Description;
 use surefoot_service::Failures;
 use surefoot_service::file::replace;
 
 use crate::Config;
-use crate::founding::{OLD_COORDINATOR, lost_epoch};
+use crate::founding::{OLD_COORDINATOR, forgotten_epoch};
 use crate::hub::Hub;
 
 const RETIRED: &str = "retired/";
@@ -58,14 +58,13 @@ enum Format {
 }
 
 impl VersionsFile {
-    /// Fails if the coordinator lacks a write that this server or the store knows of. It must come
+    /// Fails if the coordinator lacks a write that this server knows of. It must come
     /// before a worker is given `replicas`, since a leader would have those replaced.
     pub fn check<'a, G: Game>(
         config: &Config,
         cluster: u64,
         coordinator: &Coordinator,
         mut replicas: impl Iterator<Item = &'a Recovered> + Clone,
-        stored: Option<Description>,
     ) -> Result<VersionsFile> {
         let (id, file) = (config.id, file_in(&config.data, cluster));
         let saved = read(&file, |versions| {
@@ -87,12 +86,12 @@ impl VersionsFile {
             if let Err(error) = coordinator.set_objection(id, true) {
                 tracing::error!("cannot warn the other servers: {error:#}");
             }
-            bail!("the coordinator lacks {lost}, which this server has seen. {OLD_COORDINATOR}");
-        }
-        if let Some(stored) = stored
-            && let Some(lost) = lost_epoch(coordinator, id, &stored)?
-        {
-            bail!("{lost}. {OLD_COORDINATOR}");
+            bail!(
+                "the coordinator lacks {lost}, which this server has seen. If `surefoot status` \
+                 finds no fault with the coordinator, this disk is a clone's, or from a history that \
+                 was given up: move the `data` directory aside. Otherwise the coordinator has gone \
+                 back. {OLD_COORDINATOR}"
+            );
         }
         coordinator.set_objection(id, false)?;
         Ok(VersionsFile {
@@ -126,6 +125,7 @@ impl VersionsFile {
         let (ours, hub) = (self.clone(), hub.clone());
         Builder::new().name("seen".into()).spawn(move || ours.keep_saving())?;
         Builder::new().name("bookmark".into()).spawn(move || {
+            check_store_until_vouched(&hub);
             keep_bookmarking(&hub);
             object_once_behind(&hub);
         })?;
@@ -218,6 +218,19 @@ fn read(file: &Path, upgrade: impl FnOnce(Versions) -> Contents) -> Result<Conte
 
 fn digest(contents: &Contents) -> Result<String> {
     Ok(blake3::hash(&serde_json::to_vec(contents)?).to_string())
+}
+
+/// The disks may have been put back together with the coordinator, and then only the store can tell.
+fn check_store_until_vouched(Hub { coordinator, store, cluster, .. }: &Hub) {
+    while !coordinator.was_ever_vouched_for() && !coordinator.is_given_up() {
+        let found = store.describe().map(|it| it.filter(|it| it.cluster.id == cluster.id));
+        coordinator.note_store_check(match found {
+            Ok(Some(it)) if forgotten_epoch(coordinator, &it).is_some() => StoreCheck::KnowsBetter,
+            Ok(Some(_)) => StoreCheck::Agrees,
+            Ok(None) | Err(_) => StoreCheck::Unanswered,
+        });
+        sleep(SAVE_EVERY);
+    }
 }
 
 fn keep_bookmarking(Hub { coordinator, me, .. }: &Hub) {
