@@ -4,7 +4,7 @@ Mended.
 
 ## How it showed
 
-[An attack with real processes](../reports/attack-on-the-rule.md) found three faults with one cause, each in two runs of two.
+An attack with real processes found three faults with one cause, each in two runs of two.
 
 - Sealed disks and etcd were put back, and PostgreSQL was not. It came up 6 s after the servers. 40 and 39 of 40 players went back, nobody was told, and `status` exited with 0.
 - A cold backup was started on other machines, and reached the live store only after its start. Without any operator's word, it superseded every shard of the original. Stopping the clone did not help, nor did any of the three words, and after a restart no server of the original would start.

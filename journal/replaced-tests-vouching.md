@@ -20,3 +20,6 @@
 
 When [the store's word joined the roll call](bug-store-late.md), one step of `an_old_coordinator_is_refused_by_all_and_its_latest_data_loses_nothing` changed.
 The server that only the store contradicts used to refuse to start. It must now stall every shard, serve none, and give the store's write as its reason.
+
+`a_member_that_came_up_empty_is_not_believed_for_a_barrier` failed once at a load average of 108: its new client had joined the real etcd, whose members the test had just sent SIGSTOP.
+The likely cause is that a signal stops a process only when one of its threads next runs. The rig now waits until the member has stopped. The test is unchanged.

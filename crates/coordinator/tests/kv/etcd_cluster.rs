@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use surefoot_coordinator::Config;
 use tempfile::TempDir;
 
@@ -113,7 +113,12 @@ impl EtcdCluster {
     }
 
     pub fn signal(&self, member: usize, signal: Signal) {
-        kill_process(Pid::from_child(&self.members[member]), signal).unwrap();
+        let pid = Pid::from_child(&self.members[member]);
+        kill_process(pid, signal).unwrap();
+        // On a busy machine, the member's other threads can go on answering after the signal is sent.
+        if signal == Signal::STOP {
+            waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+        }
     }
 
     /// Kills a member, and starts it again on its data.
