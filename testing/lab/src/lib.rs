@@ -70,9 +70,9 @@ fn run<G: Playtest>(command: Command) -> Result<bool> {
         }
         Command::Merge(merge) => load::merge(&merge)?.publish(&merge.output),
         Command::Capacity(capacity) => {
-            let sandbox = Sandbox::enter()?;
+            Sandbox::enter()?;
             wait::catch_signals()?;
-            capacity::run::<G>(&sandbox, &capacity)
+            capacity::run(&capacity)
         }
         Command::Floor(floor) => floor::run(&floor),
         Command::Check { record, world } => check::<G>(&record, &read_world(world.as_deref())?),
