@@ -9,7 +9,7 @@ use xshell::{Shell, cmd};
 use crate::tools::{install_packages, passes};
 use crate::web::target_dir;
 
-const FIGURES: &str = "testing/load/examples/input_cost.json";
+const FIGURES: &str = "testing/cost/examples/input_cost.json";
 /// Each side's name, and the function of the bench in which it does its work.
 const SIDES: [(&str, &str); 2] = [("servers", "timed_servers"), ("generator", "timed_players")];
 const SESSIONS: u64 = 4_000;
@@ -32,7 +32,7 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     if !passes(shell, "command -v valgrind") {
         install_packages(shell, &["valgrind"])?;
     }
-    cmd!(shell, "cargo build --release -p surefoot-load --example input_cost").run()?;
+    cmd!(shell, "cargo build --release -p surefoot-cost --example input_cost").run()?;
     let (out, delay_ms) = (&target_dir(shell).join("release"), args.delay_ms.unwrap_or(0));
     let counts = std::thread::scope(|scope| {
         let runs = SIDES.map(|(_, function)| scope.spawn(move || count(out, function, delay_ms)));
