@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use stateright::Checker;
-use surefoot_model::{Bounds, Protocol};
+use surefoot_model::{Bounds, Learners, Protocol};
 
 /// Visits every state within these bounds, on every core that it may use.
 #[derive(Parser)]
@@ -29,14 +29,29 @@ struct Flags {
     /// Leave out the operator's `resume`.
     #[arg(long)]
     no_resumes: bool,
+    /// Let any follower be a learner.
+    #[arg(long)]
+    learners: bool,
+    /// Make learners of the followers in the leader's zone.
+    #[arg(long, conflicts_with = "learners")]
+    zones: bool,
     /// Explore even the runs that others stand in for.
     #[arg(long)]
     no_shortcuts: bool,
 }
 
 fn main() -> Result<(), &'static str> {
-    let Flags { servers, claims, appends, changes, restarts, no_resumes, no_shortcuts } =
-        Flags::parse();
+    let Flags {
+        servers,
+        claims,
+        appends,
+        changes,
+        restarts,
+        no_resumes,
+        learners,
+        zones,
+        no_shortcuts,
+    } = Flags::parse();
     let bounds = Bounds {
         servers,
         claims,
@@ -44,6 +59,11 @@ fn main() -> Result<(), &'static str> {
         changes,
         restarts,
         resumes: !no_resumes,
+        learners: match (zones, learners) {
+            (true, _) => Learners::ByZone,
+            (_, true) => Learners::Any,
+            _ => Learners::None,
+        },
         shortcuts: !no_shortcuts,
     };
     let protocol =

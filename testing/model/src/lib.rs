@@ -33,8 +33,21 @@ pub struct Bounds {
     pub restarts: u8,
     /// Whether an operator may resume the shard from unsealed disks.
     pub resumes: bool,
+    /// Which followers a leader may name as learners.
+    pub learners: Learners,
     /// Skips runs that others stand in for. The last candidate then stops once it has its log.
     pub shortcuts: bool,
+}
+
+/// Which followers are left out of the quorums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Learners {
+    /// Every follower votes.
+    None,
+    /// Either of two, as the leader likes.
+    Any,
+    /// Those in the leader's zone, and no others. The promises about zones are checked too.
+    ByZone,
 }
 
 /// A rule left out on purpose, to show that the rule is needed and that the check can tell.
@@ -62,8 +75,12 @@ pub enum Flaw {
     RefilledDiskVouches,
     /// A candidate serves before it is named with the followers that it has proposed.
     ActWithoutOldLeader,
-    /// One that was no follower serves before it is named.
-    OutsiderActs,
+    /// A learner serves before it is named, with the old leader and none of its voters.
+    ActWithoutOldVoter,
+    /// A learner's ack saves an entry, though no takeover waits for its answer.
+    LearnerCommits,
+    /// A follower in the leader's zone is named as a voter.
+    VoterInLeadersZone,
 }
 
 /// The protocol, within bounds, perhaps with a flaw.
@@ -115,7 +132,14 @@ impl Model for Protocol {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        [1, 2].map(|followers| State::new(self.bounds, followers)).into()
+        let [leader, first, second] = [0, 1, 2].map(|server| Member { server, incarnation: 0 });
+        let all = [
+            Followers::One(first),
+            Followers::Two(first, second),
+            Followers::WithLearner(first, second),
+        ];
+        let allowed = all.into_iter().filter(|it| self.may_name(leader, *it));
+        allowed.map(|followers| State::new(self.bounds, followers)).collect()
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {

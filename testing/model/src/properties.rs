@@ -3,11 +3,17 @@
 use stateright::Property;
 
 use crate::log::Log;
-use crate::state::{Phase, Standing, State, Term};
-use crate::{Bounds, Protocol};
+use crate::rules::recovers;
+use crate::state::{Followers, Member, Phase, Standing, State, Term};
+use crate::{Bounds, Learners, Protocol};
 
 /// The names of the properties that must always hold.
-pub const PROMISES: [&str; 2] = ["saved stays saved", "one entry per offset"];
+pub const PROMISES: [&str; 4] = [
+    "saved stays saved",
+    "one entry per offset",
+    "two zones have held what is saved",
+    "the loss of any zone leaves a proof",
+];
 
 pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
     let promises = [
@@ -20,7 +26,15 @@ pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
                 earlier.extends(&later) || later.extends(&earlier)
             })
         }),
+        Property::always(PROMISES[2], |protocol, state: &State| {
+            !has_zones(protocol) || state.terms.iter().all(is_saved_in_two_zones)
+        }),
+        Property::always(PROMISES[3], |protocol, state: &State| {
+            let survives = |zone| recovers(state.record.active, |it| it.zone() != zone);
+            !has_zones(protocol) || (0..3).all(survives)
+        }),
     ];
+    let has_learners = bounds.learners != Learners::None;
     let Bounds { claims, appends, changes, restarts, resumes, .. } = bounds;
     let claims = claims.saturating_sub(bounds.shortcuts.into());
     let sightings = [
@@ -28,6 +42,10 @@ pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
         (claims > 0 && appends > 0, Property::sometimes("a new leader saves", new_leader_saves)),
         (claims > 0 && appends > 0, Property::sometimes("an unsaved entry is lost", entry_lost)),
         (claims > 0 && appends > 0, Property::sometimes("a candidate saves", candidate_saves)),
+        (
+            claims > 0 && appends > 0 && has_learners,
+            Property::sometimes("a learner saves before it is named", learner_saves),
+        ),
         (changes > 0, Property::sometimes("the followers change", followers_change)),
         (restarts > 1, Property::sometimes("seals make a proof", proof_by_seals)),
         (
@@ -38,6 +56,25 @@ pub fn all(bounds: Bounds) -> Vec<Property<Protocol>> {
     ];
     let sightings = sightings.into_iter().filter_map(|(possible, it)| possible.then_some(it));
     promises.into_iter().chain(sightings).collect()
+}
+
+fn has_zones(protocol: &Protocol) -> bool {
+    protocol.bounds.learners == Learners::ByZone
+}
+
+/// A term forgets its acks when it ends, but was judged in the state in which it saved.
+fn is_saved_in_two_zones(term: &Term) -> bool {
+    let members =
+        (0..4).flat_map(|server| (0..4).map(move |incarnation| Member { server, incarnation }));
+    let mut elsewhere = members.filter(|it| it.zone() != term.leader.zone());
+    term.phase == Phase::Idle || elsewhere.any(|it| term.acked(it) >= term.saved)
+}
+
+fn learner_saves(_: &Protocol, state: &State) -> bool {
+    state.terms.iter().filter(|term| term.saved > term.log.through_epoch_entry()).any(|term| {
+        matches!(term.phase, Phase::Spreading(Some(old))
+            if matches!(old.followers, Followers::WithLearner(_, it) if it == term.leader))
+    })
 }
 
 fn saved(term: &Term) -> Log {

@@ -2,7 +2,7 @@
 
 use crate::log::{Log, Position};
 use crate::state::{Active, Followers, Member, Replica, SERVERS, Standing, Term};
-use crate::{Disk, Flaw, Protocol};
+use crate::{Disk, Flaw, Learners, Protocol};
 
 impl Protocol {
     /// What the answer of `replica` is worth, when `active` names its server as `named`.
@@ -34,8 +34,7 @@ impl Protocol {
             _ => Standing::Unsealed,
         };
         let counts = |member: Member| answers[usize::from(member.server)] >= least;
-        counts(active.leader)
-            || active.followers.iter().all(counts)
+        recovers(active, counts)
             || (self.has(Flaw::FenceOneFollower) && active.followers.iter().any(counts))
     }
 
@@ -59,32 +58,63 @@ impl Protocol {
         pulled.position() >= answered || self.has(Flaw::UncheckedPull)
     }
 
-    /// Whether the leader may show the first `len` entries to clients.
-    pub(crate) fn may_save(&self, term: &Term, followers: Followers, len: u8) -> bool {
-        // Until the leader sees the outcome, the record could hold either set.
+    /// Whether the leader may show the first `len` entries to clients, as far as one replica set is concerned.
+    fn commits(&self, term: &Term, (leader, followers): (Member, Followers), len: u8) -> bool {
+        let holds =
+            |it: Member| len <= if it == term.leader { term.log.len() } else { term.acked(it) };
+        holds(leader)
+            && (followers.voters().any(holds)
+                || (self.has(Flaw::LearnerCommits) && followers.iter().any(holds)))
+    }
+
+    /// Until the leader sees the outcome of its proposal, the record could hold either set.
+    fn proposal_commits(&self, term: &Term, len: u8) -> bool {
         let proposal = term.proposal.filter(|_| !self.has(Flaw::NoJointRule));
-        some_hold(term, followers, len)
-            && proposal.is_none_or(|proposal| some_hold(term, proposal.followers, len))
+        proposal.is_none_or(|it| self.commits(term, (term.leader, it.followers), len))
+    }
+
+    /// Whether a leader that is named with `followers` may show the first `len` entries to clients.
+    pub(crate) fn may_save(&self, term: &Term, followers: Followers, len: u8) -> bool {
+        self.commits(term, (term.leader, followers), len) && self.proposal_commits(term, len)
+    }
+
+    /// The same for a candidate, while the record may still name the `old` set.
+    pub(crate) fn may_save_unnamed(&self, term: &Term, old: Active, len: u8) -> bool {
+        let set = match (self.flaw, term.proposal) {
+            (Some(Flaw::ActWithoutOldLeader), Some(it)) => (term.leader, it.followers),
+            (Some(Flaw::ActWithoutOldVoter), _) => (old.leader, Followers::One(term.leader)),
+            _ => (old.leader, old.followers),
+        };
+        self.commits(term, set, len) && self.proposal_commits(term, len)
     }
 
     /// Whether a candidate may serve before it sees itself named.
     pub(crate) fn may_act(&self, candidate: Member, active: Active) -> bool {
-        active.followers.iter().any(|it| it == candidate) || self.has(Flaw::OutsiderActs)
+        active.followers.iter().any(|it| it == candidate)
     }
 
-    /// Who stands in for such a candidate's followers.
-    pub(crate) fn helpers(&self, term: &Term, old_leader: Member) -> Followers {
-        let proposal = term.proposal.filter(|_| self.has(Flaw::ActWithoutOldLeader));
-        proposal.map_or(Followers(old_leader, None), |it| it.followers)
+    /// Whether these are voters and learners that `leader` would choose.
+    pub(crate) fn may_name(&self, leader: Member, followers: Followers) -> bool {
+        let votes = |member| followers.voters().any(|it| it == member);
+        match self.bounds.learners {
+            Learners::None => followers.iter().all(votes),
+            Learners::ByZone if !self.has(Flaw::VoterInLeadersZone) => {
+                followers.iter().all(|it| votes(it) == (it.zone() != leader.zone()))
+            }
+            Learners::Any | Learners::ByZone => true,
+        }
     }
 
     /// Whether a leader may ask the register to name these followers.
     pub(crate) fn may_propose(&self, term: &Term, followers: Followers) -> bool {
-        followers.iter().all(|member| term.acked(member) >= term.log.through_epoch_entry())
-            && (some_hold(term, followers, term.saved) || self.has(Flaw::ProposeEarly))
+        self.may_name(term.leader, followers)
+            && followers.iter().all(|member| term.acked(member) >= term.log.through_epoch_entry())
+            && (self.commits(term, (term.leader, followers), term.saved)
+                || self.has(Flaw::ProposeEarly))
     }
 }
 
-fn some_hold(term: &Term, followers: Followers, len: u8) -> bool {
-    followers.iter().any(|member| term.acked(member) >= len)
+/// Whether the members that are `heard` have every entry that `active` saved.
+pub(crate) fn recovers(active: Active, heard: impl Fn(Member) -> bool) -> bool {
+    heard(active.leader) || active.followers.voters().all(heard)
 }

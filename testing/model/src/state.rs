@@ -19,13 +19,36 @@ pub struct Member {
     pub incarnation: Incarnation,
 }
 
-/// One or two members, in order of server.
+/// One or two members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Followers(pub Member, pub Option<Member>);
+pub enum Followers {
+    /// One voter.
+    One(Member),
+    /// Two voters, in order of server.
+    Two(Member, Member),
+    /// A voter, and a learner, which is sent the log and is in no quorum.
+    WithLearner(Member, Member),
+}
 
 impl Followers {
     pub(crate) fn iter(self) -> impl Iterator<Item = Member> {
-        [self.0].into_iter().chain(self.1)
+        let learner = if let Followers::WithLearner(_, it) = self { Some(it) } else { None };
+        self.voters().chain(learner)
+    }
+
+    pub(crate) fn voters(self) -> impl Iterator<Item = Member> {
+        let (first, second) = match self {
+            Followers::One(voter) | Followers::WithLearner(voter, _) => (voter, None),
+            Followers::Two(first, second) => (first, Some(second)),
+        };
+        [first].into_iter().chain(second)
+    }
+}
+
+impl Member {
+    /// Servers 0 and 2 share a zone.
+    pub(crate) fn zone(self) -> u8 {
+        [0, 1, 0, 2][usize::from(self.server)]
     }
 }
 
@@ -82,8 +105,8 @@ pub enum Phase {
     /// Collecting answers from the members that were active when the claim landed.
     Fencing { of: Active, answers: [Standing; SERVERS], highest: Position, source: Server },
     /// Getting its epoch entry to others. One that was a follower may serve meanwhile, with the help
-    /// of this old leader.
-    Spreading(Option<Member>),
+    /// of this old replica set.
+    Spreading(Option<Active>),
     /// Appending and saving, with the followers that it last saw in the record.
     Serving(Followers),
 }
@@ -147,10 +170,8 @@ pub struct State {
 }
 
 impl State {
-    /// Server 0 serves epoch 0, and the next one or two servers follow it.
-    pub(crate) fn new(bounds: Bounds, followers: u8) -> Self {
-        let member = |server| Member { server, incarnation: 0 };
-        let followers = Followers(member(1), (followers == 2).then_some(member(2)));
+    /// Server 0 serves epoch 0.
+    pub(crate) fn new(bounds: Bounds, followers: Followers) -> Self {
         let mut term = Term { phase: Phase::Serving(followers), saved: 1, ..Term::default() };
         term.log.push(0);
         let mut replicas = [Replica::default(); SERVERS];
@@ -162,7 +183,7 @@ impl State {
         }
         let mut terms = [Term::default(); EPOCHS];
         terms[0] = term;
-        let active = Active { epoch: 0, leader: member(0), followers };
+        let active = Active { epoch: 0, leader: Member::default(), followers };
         Self { record: Record { version: 0, active, claimed: 0 }, replicas, terms, left: bounds }
     }
 

@@ -101,8 +101,11 @@ impl Protocol {
         let members = (0..self.bounds.servers).flat_map(incarnations);
         let members = members.filter(|&member| term.acked(member) > 0);
         members.clone().flat_map(move |first| {
-            let seconds = members.clone().filter(move |second| second.server > first.server);
-            seconds.map(Some).chain([None]).map(move |second| Followers(first, second))
+            let others = members.clone().filter(move |second| second.server != first.server);
+            let voters = others.clone().filter(move |second| second.server > first.server);
+            let with_learner = others.map(move |second| Followers::WithLearner(first, second));
+            let two = voters.map(move |second| Followers::Two(first, second));
+            two.chain(with_learner).chain([Followers::One(first)])
         })
     }
 
@@ -127,12 +130,12 @@ impl Protocol {
             }
             Step::Save { epoch } => {
                 let term = state.term(epoch);
-                let followers = match term.phase {
-                    Phase::Serving(followers) => followers,
-                    Phase::Spreading(Some(old_leader)) => self.helpers(term, old_leader),
-                    _ => return None,
+                let may_save = match term.phase {
+                    Phase::Serving(followers) => self.may_save(term, followers, term.saved + 1),
+                    Phase::Spreading(Some(old)) => self.may_save_unnamed(term, old, term.saved + 1),
+                    _ => false,
                 };
-                self.may_save(term, followers, term.saved + 1).then(|| term.saved += 1)
+                may_save.then(|| term.saved += 1)
             }
             Step::Restart { server, disk } => restart(state, server, disk, self.accepts_seal(disk)),
         }
@@ -167,7 +170,7 @@ impl Protocol {
             require(self.accepts_pull(&log, highest))?;
         }
         state.term(epoch).phase =
-            Phase::Spreading((self.may_act(leader, of) && !is_resumed).then_some(of.leader));
+            Phase::Spreading((self.may_act(leader, of) && !is_resumed).then_some(of));
         append(state, epoch, log);
         Some(())
     }

@@ -3,7 +3,7 @@
 //! With `--nocapture`, the tests print their counts of states and their counterexamples.
 
 use stateright::{Checker, Model};
-use surefoot_model::{Bounds, Disk, Flaw, Followers, Member, Protocol, Step};
+use surefoot_model::{Bounds, Disk, Flaw, Followers, Learners, Member, Protocol, Step};
 
 const LEAST: Bounds = Bounds {
     servers: 3,
@@ -12,6 +12,7 @@ const LEAST: Bounds = Bounds {
     changes: 0,
     restarts: 0,
     resumes: true,
+    learners: Learners::None,
     shortcuts: true,
 };
 
@@ -103,15 +104,37 @@ fn a_candidate_that_is_not_named_needs_the_old_leader() {
 }
 
 #[test]
-fn only_a_follower_may_serve_before_it_is_named() {
-    breaks(Bounds { claims: 2, ..LEAST }, Some(Flaw::OutsiderActs));
+fn a_candidate_that_is_not_named_needs_an_old_voter() {
+    breaks(Bounds { claims: 2, learners: Learners::Any, ..LEAST }, Some(Flaw::ActWithoutOldVoter));
+}
+
+#[test]
+fn any_follower_may_be_a_learner() {
+    holds(Bounds { claims: 2, changes: 1, learners: Learners::Any, ..LEAST });
+    holds(Bounds { changes: 2, restarts: 1, learners: Learners::Any, ..LEAST });
+}
+
+#[test]
+fn a_learners_ack_must_not_count() {
+    breaks(Bounds { learners: Learners::Any, ..LEAST }, Some(Flaw::LearnerCommits));
+}
+
+#[test]
+fn voters_outside_the_leaders_zone_make_a_zone_one_failure() {
+    holds(Bounds { claims: 2, changes: 1, restarts: 1, learners: Learners::ByZone, ..LEAST });
+    holds(Bounds { servers: 4, changes: 2, restarts: 1, learners: Learners::ByZone, ..LEAST });
+}
+
+#[test]
+fn a_voter_must_not_share_the_leaders_zone() {
+    breaks(Bounds { learners: Learners::ByZone, ..LEAST }, Some(Flaw::VoterInLeadersZone));
 }
 
 /// The search that found this run takes most of a minute, so the test only replays it.
 #[test]
 fn a_refilled_disk_must_not_vouch_for_its_predecessor() {
     use Step::*;
-    let followers = Followers(Member { server: 1, incarnation: 0 }, None);
+    let followers = Followers::One(Member { server: 1, incarnation: 0 });
     let run = [
         Claim { by: 0 },
         Fence { epoch: 1, to: 0 },

@@ -64,10 +64,8 @@ impl<G: Playtest> World<G> {
     /// Gives up on each shard that has lost its leader and a follower, though they may come back.
     pub fn accept_losses(&mut self) {
         let is_stalled = |shard: &ShardId| {
-            self.coordinator.placement(*shard).active.as_ref().is_some_and(|replica_set| {
-                !self.is_running(replica_set.leader)
-                    && !replica_set.followers.iter().all(|it| self.is_running(*it))
-            })
+            let active = self.coordinator.placement(*shard).active.as_ref();
+            active.is_some_and(|set| !set.is_covered_by(|it| self.is_running(it)))
         };
         let shards = self.coordinator.shards().filter(is_stalled).collect();
         self.begin_eras(shards, Self::with_loss_accepted);

@@ -16,7 +16,7 @@ use super::store_search::StoreSearch;
 use crate::context::Context;
 use crate::interval::Interval;
 use crate::link::message::Message;
-use crate::map::Peer;
+use crate::map::{Peer, ReplicaSet};
 use crate::outbox::Outbox;
 use crate::state::log::{LogOffset, Position};
 
@@ -97,13 +97,13 @@ impl Closing {
         cx: &Context<G>,
         acting: Option<&Acting>,
     ) -> bool {
-        let is_closing = |it: &Peer| self.peers.contains(it);
-        let is_gone = |it: &Peer| is_closing(it) || cx.io.links.is_down(cx.env.now, *it);
-        let deserts = |quorum: &[Peer]| quorum.iter().any(is_closing) && quorum.iter().all(is_gone);
-        match acting {
-            Some(acting) => acting.quorums.iter().any(|quorum| deserts(quorum)),
-            None => deserts(core.named_followers()),
-        }
+        let is_closing = |it: Peer| self.peers.contains(&it);
+        let stays =
+            |it| it == cx.env.me || !(is_closing(it) || cx.io.links.is_down(cx.env.now, it));
+        let deserts = |set: &ReplicaSet| {
+            !set.committed(stays) && set.committed(|it| stays(it) || is_closing(it))
+        };
+        core.placement.active.iter().chain(acting.iter().flat_map(|it| &it.proposed)).any(deserts)
     }
 
     /// As a leader whose time has stopped: whether to tell the followers again how far it has got.

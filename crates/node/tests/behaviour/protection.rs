@@ -108,18 +108,22 @@ fn an_only_follower_protects_nothing_if_it_or_its_leader_hears_no_third_server()
     }
 }
 
-/// Six servers in three zones, and which of them are in the leader's.
-fn three_zones() -> (Cluster<6>, [bool; 6]) {
-    let mut cluster = Cluster::<6>::in_zones(3, Settings::default());
+/// Six servers in so many zones, and which of them are in the leader's.
+fn in_zones(zones: usize) -> (Cluster<6>, [bool; 6]) {
+    let mut cluster = Cluster::<6>::in_zones(zones, Settings::default());
     cluster.run(200);
     let leader = cluster.leader();
-    (cluster, std::array::from_fn(|server| server % 3 == leader % 3))
+    (cluster, std::array::from_fn(|server| server % zones == leader % zones))
 }
 
 /// The zone has etcd's leader too, so only its own proposals land until etcd has elected another.
 #[test]
 fn a_leader_that_can_send_but_not_hear_keeps_a_follower_in_another_zone() {
-    let (mut cluster, is_deaf) = three_zones();
+    [2, 3].into_iter().for_each(deafen_and_kill_leaders_zone);
+}
+
+fn deafen_and_kill_leaders_zone(zones: usize) {
+    let (mut cluster, is_deaf) = in_zones(zones);
     let is_inside = |address| (0..6).any(|it| is_deaf[it] && ports(it).players.ip() == address);
     let deafen = |cluster: &mut Cluster<6>| {
         cluster.to_peers.retain(|it| is_inside(it.from.ip()) || !is_inside(it.to.ip()));
@@ -136,8 +140,44 @@ fn a_leader_that_can_send_but_not_hear_keeps_a_follower_in_another_zone() {
 }
 
 #[test]
-fn a_leader_that_hears_the_coordinator_goes_on_within_its_zone_when_the_others_die() {
-    let (mut cluster, survives) = three_zones();
+fn a_leader_that_hears_the_coordinator_goes_on_within_its_zone_when_the_other_of_two_dies() {
+    let (mut cluster, survives) = in_zones(2);
     (0..6).filter(|it| !survives[*it]).for_each(|it| cluster.servers[it].worker = None);
     assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < SECOND);
+}
+
+#[test]
+fn one_of_three_zones_saves_nothing_by_itself_and_goes_on_when_a_second_returns() {
+    let (mut cluster, survives) = in_zones(3);
+    (0..6).filter(|it| !survives[*it]).for_each(|it| cluster.servers[it].worker = None);
+    assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) > 3 * SECOND - 10);
+    cluster.start((cluster.leader() + 1) % 6);
+    assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < 2 * SECOND);
+}
+
+/// To its own servers, such a zone looks like the survivor of two that have died.
+#[test]
+fn a_zone_that_hears_only_the_coordinator_takes_no_shard_with_it() {
+    let (mut cluster, is_cut_off) = in_zones(3);
+    let is_inside = |address| (0..6).any(|it| is_cut_off[it] && ports(it).players.ip() == address);
+    cluster.proposes_in_vain = is_cut_off.map(|it| !it);
+    longest_pause(&mut cluster, SECOND, |cluster| {
+        cluster.to_peers.retain(|it| is_inside(it.from.ip()) == is_inside(it.to.ip()));
+    });
+    cluster.proposes_in_vain = is_cut_off;
+    (0..6).filter(|it| is_cut_off[*it]).for_each(|it| cluster.servers[it].worker = None);
+    assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < SECOND);
+}
+
+#[test]
+fn a_follower_in_the_leaders_zone_saves_nothing() {
+    let mut cluster = Cluster::<4>::in_zones(3, Settings::default());
+    // Servers 0 and 3 share a zone.
+    assert_eq!(cluster.leader(), 0);
+    cluster.servers[2].worker = None;
+    cluster.run_until(|it| it.placement.1.active.iter().any(|set| !set.learners.is_empty()));
+    cluster.coordinator_is_down = true;
+    let cut = |cluster: &mut Cluster<4>| cluster.to_peers.retain(|it| it.to != ports(1).peers);
+    assert!(longest_pause(&mut cluster, SECOND, cut) > SECOND - 10);
+    assert!(longest_pause(&mut cluster, 2 * SECOND, |_| {}) < SECOND);
 }
