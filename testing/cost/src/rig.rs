@@ -9,6 +9,7 @@ use surefoot_game::{Loaded, Playtest, Time};
 use surefoot_load::{Crowd, DeviceAddress};
 use surefoot_node::MemoryStore;
 use surefoot_node::map::{Placement, Version};
+use surefoot_node::store::Answer;
 use surefoot_relay::{Limits, Relay, Shape};
 use surefoot_wire::{Keyring, ShardId};
 
@@ -33,7 +34,7 @@ pub struct Rig<G: Playtest> {
     plan: Plan,
     game: Loaded<G>,
     now: Time,
-    servers: Vec<Server<G>>,
+    pub(crate) servers: Vec<Server<G>>,
     store: MemoryStore,
     versions: Vec<Version>,
     players: Option<(Crowd<G>, Relay<DeviceAddress, foldhash::fast::FixedState>)>,
@@ -60,8 +61,9 @@ impl<G: Playtest> Rig<G> {
         }
     }
 
-    /// Does the coordinator's, the store's and the network's part. Returns the new placements.
-    pub fn advance(&mut self) -> Vec<(ShardId, Version, Placement)> {
+    /// Does the coordinator's, the store's and the network's part. Returns the new placements, and the
+    /// store's answers to the first server.
+    pub fn advance(&mut self) -> (Vec<(ShardId, Version, Placement)>, Vec<Answer>) {
         let mut placed = Vec::new();
         for it in self.servers.iter_mut().flat_map(|it| it.out.proposals.drain(..)) {
             let version = &mut self.versions[usize::from(it.shard.0)];
@@ -79,9 +81,16 @@ impl<G: Playtest> Rig<G> {
             self.start_players();
         }
         self.now += PASS;
-        self.servers.iter_mut().for_each(|it| it.ask(self.now, &mut self.store));
+        let mut answers = Vec::new();
+        for (index, Server { worker, out, .. }) in self.servers.iter_mut().enumerate() {
+            for request in std::mem::take(&mut out.to_store) {
+                let answer = self.store.answer(request);
+                answers.extend((index == 0).then(|| answer.clone()));
+                worker.handle_store(self.now, answer, out);
+            }
+        }
         self.arrived = std::mem::take(&mut self.sent);
-        placed
+        (placed, answers)
     }
 
     fn start_players(&mut self) {

@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::{Game, Loaded, Time};
+use surefoot_node::counters::Count;
 use surefoot_node::disk::{Batch, Event};
 use surefoot_node::map::{Cluster, Incarnation, Member, Peer, Ports, ServerId, WorkerId};
 use surefoot_node::outbox::Outbox;
 use surefoot_node::players_port::PlayersPort;
 use surefoot_node::settings::{Admit, Keys, Saved, Settings};
-use surefoot_node::{MemoryStore, Setup, Worker};
+use surefoot_node::{Setup, Worker};
 use surefoot_wire::{Keyring, Secret};
 
 pub const SERVERS: u8 = 3;
@@ -101,10 +102,9 @@ impl<G: Game> Server<G> {
         Server { ports: ports(index), worker, port, out: <_>::default(), spare: <_>::default() }
     }
 
-    pub fn ask(&mut self, now: Time, store: &mut MemoryStore) {
-        for request in std::mem::take(&mut self.out.to_store) {
-            self.worker.handle_store(now, store.answer(request), &mut self.out);
-        }
+    /// How many inputs it has stepped.
+    pub fn inputs(&self) -> u64 {
+        self.worker.counters().counts[Count::Inputs]
     }
 
     /// Takes those of the datagrams that are addressed to it. What it writes is synced at once.

@@ -13,8 +13,10 @@ const PLAN: u8 = 0;
 pub const PLACEMENT: u8 = 1;
 pub const FROM_PEER: u8 = 2;
 pub const FROM_RELAY: u8 = 3;
-/// Ends what arrived for one pass.
-pub const PASS: u8 = 4;
+/// An answer, as JSON.
+pub const FROM_STORE: u8 = 4;
+/// Ends what arrived for one pass. It holds how many inputs the worker had stepped before.
+pub const PASS: u8 = 5;
 
 pub struct Writer(BufWriter<File>);
 
