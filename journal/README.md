@@ -43,6 +43,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [What the load costs](generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile |
 | [What an input costs](input-cost.md) | Counting instructions, a cheaper digest, and an aim that was missed |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
+| [Patch day](patch-day.md) | A patch is a stop in order and a start from seals, and a state is migrated when somebody needs it |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
 | [Copying in the background](background-copy.md) | A failover does not wait for offline players, and how none is lost or taken for new. Until `34221ac` |
 | [A smaller log](smaller-log.md) | Bit-packed batches of inputs, why no compressor pays, and what a heavy game costs |

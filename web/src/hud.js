@@ -45,7 +45,7 @@ export class Hud {
   #update(latest, near) {
     const history = this.#history;
     const { status, predicted, confirmed, round_trip_ms, transport, corrected_m } = latest;
-    show('status', status, `pill ${status}`);
+    show('status', latest.needs_update ? 'patched: reload the page' : status, `pill ${status}`);
     show('transport', transport ?? 'connecting');
     if (!history.length || !predicted) return;
     const correction = corrected_m - history.slice(-RECENT_TENTHS)[0].corrected_m;

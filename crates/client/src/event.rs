@@ -68,3 +68,10 @@ pub enum Status {
     /// It has stopped for good.
     Ended(Ending),
 }
+
+impl Status {
+    /// Whether the cluster has other rules, another world or another protocol, as after a patch.
+    pub fn needs_update(self) -> bool {
+        matches!(self, Status::Refused(why) if why.needs_update())
+    }
+}

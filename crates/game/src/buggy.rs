@@ -139,6 +139,18 @@ impl<G: Game> Game for Buggy<G> {
         Bug::triggered_by(command).into_iter().for_each(Bug::strike);
     }
 
+    fn migrate(&self, from: u32, session: SessionId, old: &[u8]) -> Result<G::State, String> {
+        self.0.migrate(from, session, old)
+    }
+
+    fn migrate_command(&self, from: u32, old: &[u8]) -> Option<G::Command> {
+        self.0.migrate_command(from, old)
+    }
+
+    fn validate(&self, state: &G::State) -> Result<(), String> {
+        self.0.validate(state)
+    }
+
     fn position(&self, state: &G::State) -> [i64; 3] {
         self.0.position(state)
     }

@@ -121,6 +121,34 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// Applies a command. The engine calls it just before a step.
     fn command(&self, state: &mut Self::State, command: &Self::Command);
 
+    /// Makes this version's state from one that the earlier `from_version` saved. A player may have
+    /// been away for any number of versions. After an error it is quarantined, and keeps `old`.
+    ///
+    /// By default a state is kept as it is, if it has the right size. `docs/patching.md` has an example.
+    fn migrate(
+        &self,
+        from_version: u32,
+        _session: SessionId,
+        old: &[u8],
+    ) -> Result<Self::State, String> {
+        bytemuck::try_pod_read_unaligned(old).map_err(|_| {
+            let (had, has) = (old.len(), size_of::<Self::State>());
+            format!("a state of version {from_version} has {had} bytes, not {has}: write `migrate`")
+        })
+    }
+
+    /// The same for a command that was waiting for the player's next step. `old` is padded with zeros.
+    /// `None` lists the command as lost. By default it is kept as it is, if it fits.
+    fn migrate_command(&self, _from_version: u32, old: &[u8]) -> Option<Self::Command> {
+        crate::decode(old).ok()
+    }
+
+    /// Whether this version allows a state, in this world: it might lie in a new wall. A patch asks
+    /// that of every saved player, and a migration that gives any other state has failed.
+    fn validate(&self, _state: &Self::State) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Where the player is, in millimetres, with `y` up. Used for smoothing, the feed and views.
     fn position(&self, state: &Self::State) -> [i64; 3];
 

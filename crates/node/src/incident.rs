@@ -6,6 +6,8 @@ use surefoot_game::{SessionId, Tick};
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
+pub(crate) const MAX_MESSAGE_CHARS: usize = 200;
+
 /// What failed, and all that the studio needs beside the committed player to make it fail again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incident {
@@ -38,6 +40,8 @@ pub enum Cause {
     Mismatch,
     /// It returned, but call after call took far too long. The server went on.
     Slow,
+    /// It returned an error. The server went on.
+    Error,
 }
 
 /// What the game was asked to do.
@@ -59,9 +63,17 @@ pub enum Call {
     Json,
     /// To read a command from JSON.
     Parse,
+    /// To migrate an earlier version's state and pending commands, and validate the result.
+    Migrate,
 }
 
 impl Incident {
+    /// One with no inputs. A long message is cut short.
+    pub fn new(session: SessionId, cause: Cause, call: Call, message: &str) -> Incident {
+        let message = message.chars().take(MAX_MESSAGE_CHARS).collect();
+        Incident { session, cause, call, message, inputs: Vec::new() }
+    }
+
     pub(crate) fn write(out: &mut Vec<u8>, incident: &Incident) {
         out.put_u64(incident.session.0);
         out.put(&[incident.cause as u8, incident.call as u8]);

@@ -16,7 +16,8 @@ use crate::map::Cluster;
 use crate::replica::replay::replay_with;
 use crate::state::entry::Entry;
 use crate::state::log::Position;
-use crate::state::session::{Session, note_rescued_version, read_rescued_version};
+use crate::state::session::Session;
+use crate::state::session::stored::{note_rescued_version, read_rescued_version};
 use crate::state::session_table::SessionTable;
 use crate::state::snapshot::Snapshot;
 use crate::store::{Row, Serial};
@@ -43,9 +44,10 @@ impl<G: Game> Default for Rescue<G> {
 }
 
 impl<G: Game> Rescue<G> {
-    /// Takes what one disk held of one shard.
-    pub fn add(&mut self, held: &Recovered) -> Result<(), Rejected> {
-        let Snapshot { mut position, mut sessions, .. } = Snapshot::<G>::read(&held.checkpoint)?;
+    /// Takes what one disk held of one shard, for this version of the game.
+    pub fn add(&mut self, held: &Recovered, game_version: u32) -> Result<(), Rejected> {
+        let Snapshot { mut position, mut sessions, .. } =
+            Snapshot::<G>::read(&held.checkpoint, &held.log, game_version)?;
         let mut log = Reader::new(&held.log);
         while !log.is_empty() {
             let entry = Entry::read(&mut log).ok_or(Rejected::Malformed)??;
@@ -91,7 +93,8 @@ impl<G: Game> Rescue<G> {
                 session.set_state(replayed.unwrap_or(session.state));
                 let session = sessions.get(slot).expect("it was just listed");
                 // The game's code has failed on a quarantined player, perhaps in this very call.
-                let may_ask = !is_quarantined && !session.is_deleted;
+                let may_ask =
+                    !is_quarantined && !session.is_deleted && session.earlier_version().is_none();
                 let position = may_ask.then(|| locate(game, &guard, id, &session.state)).flatten();
                 let row =
                     session.to_row(cluster, sessions.last_term_of(session.tick.era()), position);

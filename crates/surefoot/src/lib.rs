@@ -20,7 +20,7 @@ pub use surefoot_game::{
     Appearance, BLOCK_BYTES, Blocks, Coder, Digest, Era, Field, Game, Identity, Layout, Loaded,
     MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, MAX_VIEW_RANGE_MM, Mismatch, Movement,
     Playtest, Pod, Presence, SessionId, TICK, Tick, Time, Zeroable, assert_deterministic,
-    assert_same_in, bytemuck, fixed, play_script,
+    assert_same_in, bytemuck, decode, fixed, play_script,
 };
 
 #[cfg(feature = "c")]

@@ -119,6 +119,9 @@ pub enum Refusal {
     /// The backend's clock is ahead, or the server's is behind. The client should try again.
     #[error("the token was issued in the future, by the server's clock")]
     NotYetValid = 7,
+    /// The client should try again. It will then be let in, or told that it needs an update.
+    #[error("the world is closed for a patch")]
+    Patching = 8,
     /// The client or the cluster needs an update.
     #[error("the cluster's states, inputs or commands have another size")]
     WrongLayout = 32,
@@ -299,6 +302,12 @@ impl Dismissal {
 }
 
 impl Refusal {
+    /// Whether the cluster has other rules, another world or another protocol than the client.
+    pub fn needs_update(self) -> bool {
+        use Refusal::*;
+        matches!(self, WrongProtocol | WrongGame | WrongLayout | WrongWorld | WrongRules)
+    }
+
     fn read(reader: &mut Reader) -> Result<Refusal, Rejected> {
         use Refusal::*;
         let code = reader.u8()?;
@@ -311,6 +320,7 @@ impl Refusal {
             WrongProtocol,
             WrongGame,
             NotYetValid,
+            Patching,
             WrongLayout,
             WrongWorld,
             WrongRules,

@@ -12,7 +12,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use surefoot_game::{
     Game, Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, Movement, Playtest,
-    SessionId,
+    SessionId, decode,
 };
 
 use crate::boundary::rules::{BotMemory, Rules, World};
@@ -121,6 +121,18 @@ impl<const INPUT: usize> Game for Foreign<INPUT> {
 
     fn command(&self, state: &mut State, command: &Command) {
         self.0.command(state, &command.0);
+    }
+
+    fn migrate(&self, from: u32, session: SessionId, old: &[u8]) -> Result<State, String> {
+        self.0.migrate(from, session.0, &decode(old)?)
+    }
+
+    fn migrate_command(&self, from: u32, old: &[u8]) -> Option<Command> {
+        self.0.migrate_command(from, old).map(Command)
+    }
+
+    fn validate(&self, state: &State) -> Result<(), String> {
+        self.0.validate(state)
     }
 
     fn position(&self, state: &State) -> [i64; 3] {

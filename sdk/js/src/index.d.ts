@@ -22,7 +22,7 @@ export type Pose<Fields = {}> = Fields & {
 
 /** `searching` means that the player's server is silent. The client predicts on meanwhile. */
 export type Status =
-  | 'joining' | 'playing' | 'searching' | `refused: ${string}`
+  | 'joining' | 'playing' | 'searching' | 'closed for a patch' | `refused: ${string}`
   | 'logged in elsewhere' | 'kicked' | 'quarantined' | 'left';
 
 /** How things stand. The client's thread sends one for each tick. */
@@ -33,6 +33,8 @@ export interface Snapshot<Fields = {}> {
   transport?: 'WebTransport' | 'WebSocket';
   /** Whether the client wants a fresh ticket, which it asks for by itself: its token is spent or has brought no state for 10 s, or a URL is missing. */
   needs_ticket: boolean;
+  /** Whether the cluster has other rules, another world or another protocol, as after a patch. Load the page anew. */
+  needs_update: boolean;
   round_trip_ms: number | null;
   /** After every input so far. */
   predicted: Pose<Fields> | null;

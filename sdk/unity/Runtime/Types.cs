@@ -80,6 +80,8 @@ namespace Surefoot
         NotYetValid,
         /// <summary>The game's code failed on this player at the server. An operator must release the player.</summary>
         Quarantined,
+        /// <summary>The world is closed for a patch. The client goes on trying.</summary>
+        Patching,
     }
 
     /// <summary>A point in millimetres, with y up.</summary>
@@ -109,12 +111,14 @@ namespace Surefoot
         /// <summary>Rises when an operator has accepted a loss, or restored a backup or disks. Tell the player.</summary>
         public uint ProgressLosses;
         // A C# bool would be marshalled as four bytes.
-        byte hasState, needsToken;
+        byte hasState, needsToken, needsUpdate;
 
         /// <summary>Whether there is a state yet. Until then, the ticks and the position are 0.</summary>
         public bool HasState => hasState != 0;
         /// <summary>Whether to fetch a fresh token: the last has been refused for good, or has brought no state for 10 s. In that case the client goes on trying meanwhile.</summary>
         public bool NeedsToken => needsToken != 0;
+        /// <summary>Whether the cluster has other rules, another world or another protocol, as after a patch.</summary>
+        public bool NeedsUpdate => needsUpdate != 0;
     }
 
     /// <summary>Another player, as it should be drawn now.</summary>

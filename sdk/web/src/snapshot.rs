@@ -1,7 +1,7 @@
 //! What the page is told of a player, in metres and milliseconds. The npm package has the types.
 
 use serde_json::{Value, json};
-use surefoot_client::{Ending, Status};
+use surefoot_client::{Ending, Refusal, Status};
 use surefoot_game::{Game, Tick, Time};
 use surefoot_player::Player;
 
@@ -17,6 +17,7 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
     json!({
         "status": describe(client.status(now)),
         "needs_ticket": player.needs_token(now),
+        "needs_update": client.status(now).needs_update(),
         "round_trip_ms": client.round_trip().map(|it| it.as_secs_f64() * 1e3),
         "predicted": client.predicted().map(pose),
         "confirmed": client.confirmed().map(pose),
@@ -54,6 +55,7 @@ fn describe(status: Status) -> String {
         Status::Joining => "joining".into(),
         Status::Playing => "playing".into(),
         Status::Searching => "searching".into(),
+        Status::Refused(Refusal::Patching) => "closed for a patch".into(),
         Status::Refused(why) => format!("refused: {why:?}"),
         Status::Ended(Ending::Replaced) => "logged in elsewhere".into(),
         Status::Ended(Ending::Kicked) => "kicked".into(),

@@ -89,6 +89,7 @@ impl<G: Game> Server<G> {
             settings: Settings { admit: Admit::Everyone, saved, ..Settings::default() },
             keys: Keys::new(cluster.id, &[SECRET], &[SECRET]).expect("one secret makes a keyring"),
             cluster,
+            patches: 0,
             random_seed: [index; 32],
             unix_ms: UNIX_MS,
         };

@@ -139,7 +139,14 @@ impl<G: Playtest> World<G> {
             let after = eras.get(&shard).copied();
             self.ask(
                 shard,
-                Request::Import { session, tick, state, commands: commands.into(), after },
+                Request::Import {
+                    session,
+                    tick,
+                    state,
+                    commands: commands.into(),
+                    after,
+                    earlier_version: None,
+                },
                 None,
             );
         }

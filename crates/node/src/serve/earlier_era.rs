@@ -9,7 +9,6 @@
 
 use surefoot_game::{Game, SessionId};
 use surefoot_wire::Slot;
-use surefoot_wire::codec::Reader;
 
 use super::quarantine;
 use super::serving::Serving;
@@ -88,9 +87,7 @@ pub(super) fn hurry<G: Game>(serving: &mut Serving<G>, id: SessionId) -> bool {
 pub(super) fn lifted<G: Game>(serving: &Serving<G>, slot: Slot) -> Option<Session<G>> {
     let (session, sessions) = (serving.session(slot), &serving.replica.sessions);
     sessions.is_from_earlier_era(session).then(|| {
-        let mut bytes = Vec::new();
-        session.write(&mut bytes);
-        let mut copy = Session::read(&mut Reader::new(&bytes)).expect("it was just written");
+        let mut copy = session.duplicate();
         copy.lift(sessions.era, sessions.last_loss);
         copy
     })

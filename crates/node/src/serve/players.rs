@@ -33,6 +33,8 @@ pub(crate) struct Players {
     pub(super) sweep: Sweep,
     /// Whether its last follower is about to stop, or has.
     pub is_deserted: bool,
+    /// Whether it has logged every state since the world closed for a patch.
+    pub(super) has_shared_states: bool,
     pub census: Census,
     /// Applied since the last round of timers.
     pub inputs: u32,
@@ -57,6 +59,7 @@ impl Players {
             store: StoreSync::new(now),
             sweep: Sweep::new(now),
             is_deserted: false,
+            has_shared_states: false,
             census: Census { playing, content: playing, ..Census::default() },
             inputs: 0,
         }

@@ -50,7 +50,10 @@ fn a_snapshot_of_two_hundred_large_players_makes_no_neighbour_late() {
     let log = CommandLog { pending, ..CommandLog::default() };
     for session in (10..210).map(SessionId) {
         let (tick, state, commands) = (Tick(0), vec![9; 70], log.clone().into());
-        answer(&mut cluster, Request::Import { session, tick, state, commands, after: None });
+        answer(
+            &mut cluster,
+            Request::Import { session, tick, state, commands, after: None, earlier_version: None },
+        );
     }
     cluster.run(250);
     let follower = (cluster.leader() + 1) % SERVERS;

@@ -30,7 +30,7 @@ pub fn enter_new_era(cluster: &mut Cluster) {
 fn import_of(backup: &admin::Player, after: Era) -> Request {
     let admin::Player { session, tick, state, commands, .. } = backup.clone();
     let commands = Box::new(commands.unwrap_or_default());
-    Request::Import { session, tick, state, commands, after: Some(after) }
+    Request::Import { session, tick, state, commands, after: Some(after), earlier_version: None }
 }
 
 /// Returns the keys that are reported as lost.
@@ -156,6 +156,7 @@ fn a_late_copy_of_an_import_that_names_no_restore_undoes_nothing_in_any_era() {
             state: vec![8; 70],
             commands: <_>::default(),
             after: Some(Era(1)),
+            earlier_version: None,
         },
     ];
     for overtaker in overtakers {
@@ -406,7 +407,14 @@ fn an_import_that_names_no_restore_is_refused_for_a_spared_player_who_has_its_st
     enter_new_era(&mut cluster);
     let admin::Player { session, tick, state, .. } = read(&mut cluster, SessionId(1)).unwrap();
     let commands = CommandLog { pending: vec![(1, [0; _])], ..CommandLog::default() };
-    let import = Request::Import { session, tick, state, commands: commands.into(), after: None };
+    let import = Request::Import {
+        session,
+        tick,
+        state,
+        commands: commands.into(),
+        after: None,
+        earlier_version: None,
+    };
     assert_eq!(answer(&mut cluster, import), REFUSED);
 }
 

@@ -180,7 +180,7 @@ fn a_rescued_row_is_in_the_new_era_and_only_a_better_disk_replaces_it() {
     let (disks, _) = depose(&mut cluster, 10);
     let rescue = |disks: &[&MemoryDisk]| {
         let mut rescue = Rescue::<Toy>::default();
-        disks.iter().flat_map(|it| it.recovered()).for_each(|held| rescue.add(&held).unwrap());
+        disks.iter().flat_map(|it| it.recovered()).for_each(|held| rescue.add(&held, 1).unwrap());
         let rows = rescue.finish(&Toy, &record()).remove(0).rows;
         rows.into_iter().find(|it| it.session == OFFLINE).unwrap()
     };
@@ -310,7 +310,14 @@ fn a_command_that_finds_no_room_lifts_nobody_into_a_new_era() {
     let pending = (0..MAX_PENDING_COMMANDS).map(|key| (key as u128, [1; _])).collect();
     let commands = CommandLog { pending, ..CommandLog::default() }.into();
     let (session, state) = (OFFLINE, vec![9; 70]);
-    let import = Request::Import { session, tick: Tick(0), after: None, state, commands };
+    let import = Request::Import {
+        session,
+        tick: Tick(0),
+        after: None,
+        state,
+        commands,
+        earlier_version: None,
+    };
     assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));
     (0..4).for_each(|_| cluster.run(250));
     begin_era(&mut cluster);

@@ -196,7 +196,7 @@ fn the_best_disk_gives_each_players_last_state_in_whatever_order_the_disks_come(
     let rescue = |order: [usize; SERVERS]| {
         let mut rescue = Rescue::<Toy>::default();
         let held = order.into_iter().flat_map(|it| cluster.servers[it].disk.recovered());
-        held.for_each(|held| rescue.add(&held).unwrap());
+        held.for_each(|held| rescue.add(&held, 1).unwrap());
         rescue.finish(&Toy, &record()).remove(0)
     };
     let (rescued, reversed) = (rescue([0, 1, 2]), rescue([2, 1, 0]));
@@ -212,7 +212,7 @@ fn a_followers_disk_gives_the_last_state_of_a_quarantined_player() {
     report(&mut cluster, 1, 0);
     cluster.run(20);
     let mut rescue = Rescue::<Toy>::default();
-    rescue.add(&cluster.servers[follower].disk.recovered()[0]).unwrap();
+    rescue.add(&cluster.servers[follower].disk.recovered()[0], 1).unwrap();
     let rescued = rescue.finish(&Toy, &record()).remove(0);
     assert!(rescued.rewound.is_empty() && Some(rescued.rows[0].tick) >= cluster.confirmed(0));
 }

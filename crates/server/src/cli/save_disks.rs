@@ -202,7 +202,9 @@ fn read_disks<G: Served>(
         servers.extend(server_id(&identity));
         for held in held {
             let shard = held.shard.0;
-            rescue.add(&held).map_err(|_| anyhow!("cannot read shard {shard} in {name}"))?;
+            rescue
+                .add(&held, new.game.version)
+                .map_err(|_| anyhow!("cannot read shard {shard} in {name}"))?;
         }
     }
     Ok((rescue, old.context("no disk was given")?, servers))

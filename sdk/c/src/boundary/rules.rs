@@ -3,6 +3,7 @@
 //! Every buffer that a callback gets is aligned, and at least as large as any valid table says.
 
 use std::ffi::{c_char, c_void};
+use std::mem::{MaybeUninit, offset_of};
 use std::path::Path;
 
 use bytemuck::{Zeroable, bytes_of, bytes_of_mut};
@@ -12,7 +13,7 @@ use super::text;
 use crate::foreign::State;
 
 /// Rises whenever a function or a layout in this header changes.
-pub const SUREFOOT_ABI_VERSION: u32 = 2;
+pub const SUREFOOT_ABI_VERSION: u32 = 3;
 /// How much a bot may remember.
 pub const SUREFOOT_BOT_BYTES: usize = 256;
 
@@ -103,6 +104,32 @@ pub struct SurefootRules {
             size: usize,
         ) -> *mut c_void,
     >,
+    /// Optional. Fills in this version's state from `old`, which the earlier `from_version` saved.
+    /// Gives null, or else a constant string that says why it cannot, and the player is quarantined.
+    /// Without it a state keeps its bytes, and any fields that were added at its end are zero.
+    pub migrate: Option<
+        unsafe extern "C" fn(
+            world: *const c_void,
+            from_version: u32,
+            session: u64,
+            old: *const c_void,
+            state: *mut c_void,
+        ) -> *const c_char,
+    >,
+    /// Optional. The same for a command that was waiting for the player's next step. If it gives
+    /// false, the command is listed as lost.
+    pub migrate_command: Option<
+        unsafe extern "C" fn(
+            world: *const c_void,
+            from_version: u32,
+            old: *const c_void,
+            command: *mut c_void,
+        ) -> bool,
+    >,
+    /// Optional. Null if this version allows the state, in this world, or else a constant string
+    /// that says why not. A patch asks that of every saved player.
+    pub validate:
+        Option<unsafe extern "C" fn(world: *const c_void, state: *const c_void) -> *const c_char>,
 }
 
 /// A table that has been checked, and that C has vouched for.
@@ -134,11 +161,19 @@ impl Rules {
     pub(super) unsafe fn copy(table: *const SurefootRules) -> Result<Rules, String> {
         // SAFETY: every version starts with this field. Another may be shorter than ours.
         let abi_version = unsafe { table.cast::<u32>().read() };
-        if abi_version != SUREFOOT_ABI_VERSION {
-            return Err(format!("`abi_version` is {abi_version}, not {SUREFOOT_ABI_VERSION}"));
-        }
-        // SAFETY: the caller's promise, now that the layout is known to be ours.
-        let (table, name) = unsafe { (table.read(), text((*table).name)) };
+        let size = match abi_version {
+            2 => offset_of!(SurefootRules, migrate),
+            SUREFOOT_ABI_VERSION => size_of::<SurefootRules>(),
+            _ => return Err(format!("`abi_version` is {abi_version}, not {SUREFOOT_ABI_VERSION}")),
+        };
+        let mut copy = MaybeUninit::<SurefootRules>::zeroed();
+        // SAFETY: the caller's promise, now that the layout is known to begin as ours does. The
+        // fields beyond `size` are callbacks, which may be null.
+        let (table, name) = unsafe {
+            table.cast::<u8>().copy_to_nonoverlapping(copy.as_mut_ptr().cast(), size);
+            let table = copy.assume_init();
+            (table, text(table.name))
+        };
         let name = name.and_then(|name| name.to_str().ok()).filter(|name| !name.is_empty());
         for (field, size, least, most) in [
             ("state_bytes", table.state_bytes, 1, MAX_STATE_BYTES),
@@ -264,6 +299,35 @@ impl World {
         }
     }
 
+    pub fn migrate(&self, from: u32, session: u64, old: &State) -> Result<State, String> {
+        let Some(migrate) = self.table.migrate else {
+            let fits = ends_within(bytes_of(old), self.table.state_bytes);
+            return fits.then_some(*old).ok_or("the state has shrunk: write `migrate`".into());
+        };
+        let mut state = State::zeroed();
+        // SAFETY: the table's terms, by which the answer is null or a constant string.
+        unsafe { verdict(migrate(self.world, from, session, to_read(old), to_write(&mut state))) }
+            .map(|()| state)
+    }
+
+    pub fn migrate_command(&self, from: u32, old: &[u8]) -> Option<[u8; MAX_COMMAND_BYTES]> {
+        let Some(migrate) = self.table.migrate_command else {
+            return old.try_into().ok().filter(|_| ends_within(old, self.table.command_bytes));
+        };
+        let mut is_kept = false;
+        // SAFETY: the table's terms, and this file's buffers.
+        let command = filled(Some(migrate), |migrate, out| unsafe {
+            is_kept = migrate(self.world, from, to_read(&aligned(old)), out);
+        });
+        is_kept.then_some(command)
+    }
+
+    pub fn validate(&self, state: &State) -> Result<(), String> {
+        let Some(validate) = self.table.validate else { return Ok(()) };
+        // SAFETY: the table's terms, by which the answer is null or a constant string.
+        unsafe { verdict(validate(self.world, to_read(state))) }
+    }
+
     pub fn play<const N: usize>(
         &self,
         memory: &mut BotMemory,
@@ -297,6 +361,17 @@ impl Drop for World {
             unsafe { free(self.world) };
         }
     }
+}
+
+/// `objection` must be null or a constant string.
+unsafe fn verdict(objection: *const c_char) -> Result<(), String> {
+    // SAFETY: the caller's promise.
+    unsafe { text(objection) }.map_or(Ok(()), |why| Err(why.to_string_lossy().into()))
+}
+
+/// Whether all beyond the first `size` bytes is padding.
+fn ends_within(bytes: &[u8], size: u32) -> bool {
+    bytes.iter().skip(size as usize).all(|it| *it == 0)
 }
 
 fn to_read<T>(buffer: &T) -> *const c_void {

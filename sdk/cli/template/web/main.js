@@ -46,7 +46,7 @@ requestAnimationFrame(function frame() {
   pen.clearRect(-rink_m - 1, -rink_m - 1, 2 * rink_m + 2, 2 * rink_m + 2);
   for (const [, pose] of others) drawPlayer(pose, '#6f9fd0');
   if (predicted) drawPlayer(predicted, '#ffc857');
-  const { status, corrections = 0 } = client.latest;
-  $('status').textContent = `${status} · ${others.length} in sight · ${corrections} corrections`;
+  const { status, needs_update, corrections = 0 } = client.latest;
+  $('status').textContent = needs_update ? 'The game has been patched: reload this page.' : `${status} · ${others.length} in sight · ${corrections} corrections`;
   requestAnimationFrame(frame);
 });

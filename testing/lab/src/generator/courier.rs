@@ -109,7 +109,17 @@ fn saved(player: api::Player, keys: &Keys) -> Player {
         *hash = keys.get(hash).copied().unwrap_or(*hash);
     }
     let api::Player { session, tick, fillers, online, quarantined, strikes, state, .. } = player;
-    Player { session, tick, fillers, online, quarantined, strikes, state, commands }
+    Player {
+        earlier_version: None,
+        session,
+        tick,
+        fillers,
+        online,
+        quarantined,
+        strikes,
+        state,
+        commands,
+    }
 }
 
 fn carry<G: Game>(admin: &AdminClient, admin_call: &AdminCall, keys: &Keys) -> Response {

@@ -98,6 +98,7 @@ impl<G: Playtest> Offline<G> {
         let tick = self.ticks[usize::from(self.cluster.shard_of(session).0)];
         let state = bytes_of(&OfflinePlayers::state::<G>(&self.game, session)).to_vec();
         Player {
+            game_version: None,
             session,
             tick,
             fillers: 0,

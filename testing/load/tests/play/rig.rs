@@ -270,6 +270,7 @@ impl World {
                     ..Settings::default()
                 },
                 keys: Keys::new(cluster.id, &SECRETS, &SECRETS).unwrap(),
+                patches: 0,
                 random_seed: [server as u8; 32],
                 unix_ms: UNIX_MS,
             };

@@ -1,0 +1,55 @@
+//! A session whose state an earlier version of the game saved. It never plays. Its bytes are
+//! replicated, stored and backed up unread, until a leader needs the state and migrates it.
+
+use surefoot_game::bytemuck::{bytes_of, try_pod_read_unaligned};
+use surefoot_game::{CommandBytes, Game, Zeroable};
+use surefoot_wire::Rejected;
+
+use super::Session;
+use crate::state::format::Unmigrated;
+
+impl<G: Game> Session<G> {
+    /// The version of the game that its state is of, unless that is the cluster's.
+    pub fn earlier_version(&self) -> Option<u32> {
+        self.unmigrated.as_ref().map(|it| it.version)
+    }
+
+    /// Its state, in whichever version.
+    pub fn state_bytes(&self) -> &[u8] {
+        self.unmigrated.as_ref().map_or(bytes_of(&self.state), |it| &it.state)
+    }
+
+    /// Replaces the state with one of the cluster's version, or of an earlier one.
+    pub fn set_state_bytes(
+        &mut self,
+        earlier_version: Option<u32>,
+        bytes: &[u8],
+    ) -> Result<(), Rejected> {
+        self.set_state(match earlier_version {
+            Some(_) => G::State::zeroed(),
+            None => try_pod_read_unaligned(bytes).map_err(|_| Rejected::Malformed)?,
+        });
+        self.unmigrated = earlier_version.map(|version| Unmigrated::new(version, bytes));
+        Ok(())
+    }
+
+    /// Leaves it with no state, as a tombstone has.
+    pub fn clear_state(&mut self) {
+        self.set_state(G::State::zeroed());
+        self.unmigrated = None;
+    }
+
+    /// Takes the result of its migration.
+    pub fn migrate(&mut self, state: G::State, commands: &[Option<CommandBytes>]) {
+        let tick = self.tick;
+        self.set_state(state);
+        self.unmigrated = None;
+        self.change_commands(|log| log.migrate_pending(tick, commands));
+    }
+
+    /// A patch that was taken back before it opened has left states of the cluster's own `version`.
+    pub fn adopt_if_of(&mut self, version: u32) -> Result<(), Rejected> {
+        let own = self.unmigrated.take_if(|it| it.version == version);
+        own.map_or(Ok(()), |it| self.set_state_bytes(None, &it.state))
+    }
+}

@@ -1,0 +1,35 @@
+# Patch day: a stop in order, and a start from seals
+
+## The problem, and how we knew
+
+A changed rule, field or level needed a new cluster. The only way to keep the players was to back them up, rewrite the hex and restore: 83 s for 200,000 saved players,
+growing with all who had ever played, and every one was told of a loss.
+
+## The design
+
+**A state says its version, and is migrated when somebody needs it.** Rows always had a version. Now a checkpoint, a session in memory and a line of a backup have one too.
+A session of an earlier version is only bytes, which are copied, stored and backed up unread. It is migrated in one place: when a login, a read or a command finds it. The result enters the log whole.
+So "exactly once" is no protocol. The version and the bytes change in one entry, and a state of the cluster's version is never migrated.
+
+**The switch is a whole-site restart,** which [already](bug-whole-site.md) begins an era that is no loss, logs everybody in again, and holds each resident against its row.
+Takeover, the quorum and the store's rules know nothing of patches.
+
+**One record says what runs:** the cluster's own, which gains a build, a count of patches and a stage.
+
+| Stage | Servers | `patch`, run from any build |
+| --- | --- | --- |
+| open | play | checks, tries the migration on every saved player, and closes |
+| closed | end every connection, and refuse logins | waits until each replica has a checkpoint with no deferred step, and switches. From the build that runs, it opens |
+| switched | of the old build: seal, and become the new one. Of the new: recover, but stay closed | waits until every shard is served, and opens. From another build, it switches again |
+
+The command means "run the build that I am". So there is no cancel, no resume and no rollback: each is the same command, from one build or the other.
+No state is of the new version until the world opens, and that is why going back loses nothing until then.
+
+| Instead | Why not |
+| --- | --- |
+| Write every online player to the store, and start empty | The break grows with the players online: 30 to 45 s for 200,000 |
+| Each replica migrates its disk as it starts | Three calls for each player, a loop would end all three servers at every start, and going back would need the old disks |
+| Followers replay their deferred steps as they close | 250 steps for each session on average, on each follower. The leader has the states, and sending one costs less than two steps |
+| The new build reads the old log | It cannot replay the old rules' steps |
+| The command uploads the program | The admin token, which every backend holds, would run any code on every server |
+| A new notice for clients | A closed leader ends the connection, the client logs in as after any reset, and the refusal tells it why. A lost notice would need that path anyway |
