@@ -174,6 +174,17 @@ impl<G: Playtest> World<G> {
         placement.with_loss_accepted(self.unix_ms() / 1_000, self.may_be_unaware(placement))
     }
 
+    /// A server gives no operator's word, and begins an era only as it takes a shard over.
+    pub fn judge_proposal(&mut self, Proposal { shard, expected, placement: after }: &Proposal) {
+        let before = self.coordinator.placement(*shard);
+        let is_word = after.last_loss != before.last_loss
+            || (after.loss_accepted && !before.loss_accepted)
+            || (after.era > before.era && after.active == before.active);
+        if is_word && *expected == self.coordinator.version(*shard) {
+            self.breach("S1", format!("a server of shard {} spoke as an operator", shard.0));
+        }
+    }
+
     /// Judges the eras of a write that has just landed, and tells the checker which are no loss.
     pub fn judge_change_of_era(&mut self, shard: ShardId, before: &Placement) {
         let after = self.coordinator.placement(shard).clone();
@@ -188,8 +199,8 @@ impl<G: Playtest> World<G> {
                 self.breach("needless era", format!("a server of shard {} began one", shard.0));
             }
         }
-        let has_loss = |it: &ShardId| self.coordinator.placement(*it).last_loss > Era(0);
-        let lost = self.coordinator.shards().filter(has_loss).collect();
+        let last_loss = |it| (it, self.coordinator.placement(it).last_loss);
+        let lost = self.coordinator.shards().map(last_loss).filter(|it| it.1 > Era(0)).collect();
         if let Some(players) = self.players.as_mut().filter(|_| after.era > before.era) {
             players.crowd.audit().confine_losses(&self.cluster, lost);
             if after.last_loss < after.era {

@@ -8,6 +8,7 @@ use anyhow::{Context, Error, Result, ensure};
 use surefoot_check::{Promise, Violation};
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Era, Loaded, Playtest, SessionId, Tick};
+use surefoot_load::scenario::{Action, Scenario};
 use surefoot_load::{OfflinePlayers, Tally};
 use surefoot_node::map::Cluster;
 use surefoot_server::AdminClient;
@@ -54,7 +55,9 @@ impl<G: Playtest> Offline<G> {
     }
 
     /// Reads back those that the crowd has not, and adds the outcome to `tally`.
-    pub fn read_back(&self, admin: &AdminClient, loss_accepted: bool, tally: &mut Tally) {
+    pub fn read_back(&self, admin: &AdminClient, scenario: &Scenario, tally: &mut Tally) {
+        let loss = scenario.faults.iter().any(|it| it.action == Action::AcceptLoss);
+        let new_era = loss || scenario.may_restart();
         let (logged_in, unread) = (&tally.offline_logins, AtomicU64::new(0));
         let counts = self.in_batches(|sessions, count| {
             let stayed = sessions.iter().copied().filter(|it| !logged_in.contains(&it.0));
@@ -69,7 +72,7 @@ impl<G: Playtest> Offline<G> {
             for session in stayed {
                 let player = found.next_if(|player| player.session == session);
                 count.offline_read_back += 1;
-                self.judge(session, player, loss_accepted).inspect(|it| count.violated(it));
+                self.judge(session, player, (loss, new_era)).inspect(|it| count.violated(it));
             }
             Ok(())
         });
@@ -79,13 +82,20 @@ impl<G: Playtest> Offline<G> {
 
     /// Nobody has played or commanded this player, so only an accepted loss can have touched it.
     /// Any new era moves its tick.
-    fn judge(&self, id: SessionId, found: Option<&Player>, loss: bool) -> Option<Violation> {
+    fn judge(
+        &self,
+        id: SessionId,
+        found: Option<&Player>,
+        (loss, new_era): (bool, bool),
+    ) -> Option<Violation> {
         let left = self.as_left(id);
         let (promise, detail) = match found {
             None if loss => return None,
             None => (Promise::S1, "the offline player is gone"),
             Some(it) if it.tick < left.tick => (Promise::S1, "the offline player has gone back"),
-            Some(it) if it.tick > left.tick && it.tick != it.tick.era().first_tick() => {
+            Some(it)
+                if it.tick > left.tick && !(new_era && it.tick == it.tick.era().first_tick()) =>
+            {
                 (Promise::S6, "the offline player has made steps")
             }
             Some(it) if it.state != left.state => (Promise::S4, "the offline player has changed"),

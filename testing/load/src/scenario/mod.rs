@@ -174,6 +174,12 @@ impl Scenario {
             || is_crash(fault) && self.faults.iter().any(compounds)
     }
 
+    /// Whether an era may begin that is no loss. That takes sealed disks, or an operator's `resume`.
+    pub fn may_restart(&self) -> bool {
+        let allows = |it| matches!(it, Action::Stop | Action::AwaitCrash | Action::Resume);
+        self.faults.iter().any(|fault| allows(fault.action))
+    }
+
     /// Whether sessions need not come back, once the faults up to number `last` have struck.
     /// An orderly stop, even of every server, is no excuse.
     pub(crate) fn may_stay_stalled(&self, last: usize) -> bool {

@@ -90,7 +90,10 @@ pub fn run<G: Playtest>(
         from_us: start_us + from * MS,
         to_us: start_us + to * MS,
     }));
-    let restarts_from_us = schedule.beyond_ms.first().map(|(from, _)| start_us + from * MS);
+    // An era that is no loss takes sealed disks, or an operator's word.
+    let may_restart = steps.iter().any(|step| matches!(step.1, Action::Stop | Action::Resume));
+    let restarts = schedule.beyond_ms.first().filter(|_| may_restart);
+    let restarts_from_us = restarts.map(|(from, _)| start_us + from * MS);
     Ok(Record { faults, loss_accepted_us, restarts_from_us, ..record })
 }
 
