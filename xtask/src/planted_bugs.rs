@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
 const PATCHES: &str = "testing/sim/planted-bugs";
-/// Begins the line of a patch that names one of the node's tests, for a bug that no seed meets.
+/// Begins the line of a patch that names one of the node's tests, for a bug that seeds seldom meet.
 const TEST: &str = "Test: ";
 const SCRATCH: &str = "target/planted-bugs";
 /// A hunt ends once this many seeds have broken other promises than the bug's own.
@@ -108,6 +108,7 @@ fn plant_and_test(shell: &Shell, tree: &Path, patch: &Path, test: &str) -> Resul
         .envs(QUICK_BUILD);
     let printed =
         while_planted(shell, tree, patch, || Ok(run.ignore_status().ignore_stderr().read()?))?;
+    ensure!(printed.contains("running 1 test"), "it does not compile, or {test} is gone");
     ensure!(printed.contains(&format!("test {test} ... FAILED")), "{test} did not fail");
     Ok(format!("{test} failed"))
 }

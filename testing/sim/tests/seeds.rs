@@ -97,6 +97,11 @@ fn no_lost_player_comes_back_with_a_server_that_was_absent() {
 }
 
 #[test]
+fn a_deposed_leaders_disks_give_no_command_a_tick_that_was_shown_without_it() {
+    check(Fixed { faults: Some(vec![Fault::DeposedSurvivor]), ..Fixed::default() }, 0..200);
+}
+
+#[test]
 fn a_coordinator_that_restarts_or_is_restored_loses_nothing_untold() {
     let faults = Some(vec![Fault::OldCoordinator, Fault::CoordinatorRestart, Fault::Stop]);
     check(Fixed { story: Some(Story::Beyond), faults, ..Fixed::default() }, 0..200);
@@ -193,14 +198,8 @@ fn no_shard_stalls_however_many_players_end_servers_at_once() {
     check(Fixed { story: Some(Story::Poison), ..Fixed::default() }, 0..100);
 }
 
-/// A client logs in again while the last state of its old connection still waits for the lease.
 #[test]
-fn no_state_of_an_old_connection_follows_a_welcome() {
-    check(Fixed::default(), 739_942..739_943);
-}
-
-#[test]
-fn waiting_clients_stall_the_shards_whose_disks_have_gone_back() {
+fn shards_whose_disks_have_gone_back_stall() {
     check(Fixed { faults: Some(vec![Fault::OldDisks]), ..Fixed::default() }, 0..20);
 }
 

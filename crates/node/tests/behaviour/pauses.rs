@@ -2,11 +2,14 @@
 
 use surefoot_game::SessionId;
 use surefoot_node::admin::{Request, Response};
+use surefoot_node::counters::Count;
 use surefoot_node::map::Version;
 use surefoot_node::settings::Settings;
+use surefoot_wire::Kind;
 
 use crate::cluster::{Cluster, Datagram, ports};
 use crate::lasting_faults::{SECOND, add_absent_members, members};
+use crate::strangers::{NO_CUT, play};
 
 /// Runs while only the players reach the `paused` servers, and reach no others.
 pub fn run_apart(cluster: &mut Cluster<5>, paused: [usize; 2], passes: u32) {
@@ -132,6 +135,35 @@ fn requests_and_logins_need_only_the_coordinator_or_only_most_members() {
         cluster.run(10);
         assert!(cluster.confirmed(0).is_some());
     }
+}
+
+/// A silent player's last fillers wait for the lease, and it logs in again before that is renewed.
+#[test]
+fn no_state_of_an_old_connection_follows_a_welcome() {
+    let mut cluster = Cluster::playing();
+    add_absent_members(&mut cluster, 3);
+    play(&mut cluster, 450, NO_CUT, |sent, _| sent.clear());
+    cluster.coordinator_is_down = true;
+    play(&mut cluster, 80, NO_CUT, |sent, _| sent.clear());
+    let logins = cluster.count(Count::Logins);
+    cluster.players[0].log_in_again(cluster.now);
+    play(&mut cluster, 10, NO_CUT, |_, _| {});
+    assert_eq!(cluster.count(Count::Logins), logins + 1);
+
+    cluster.coordinator_is_down = false;
+    let mut states = 0;
+    for _ in 0..SECOND {
+        let mut arrived = Vec::new();
+        play(&mut cluster, 1, NO_CUT, |_, it| arrived = it.clone());
+        for it in arrived.iter_mut().filter(|it| Kind::of(&it.bytes) == Ok(Kind::State)) {
+            assert!(
+                cluster.players[0].client.open_reply(&mut it.bytes).is_ok(),
+                "it has the old key"
+            );
+            states += 1;
+        }
+    }
+    assert!(states > 0);
 }
 
 /// The other follower is deaf to the leader, and asks for pre-votes all the while. Only its

@@ -50,7 +50,7 @@ pub fn play<const N: usize>(
     longest
 }
 
-const NO_CUT: (&[usize], (bool, bool)) = (&[], (false, false));
+pub const NO_CUT: (&[usize], (bool, bool)) = (&[], (false, false));
 
 fn is(kind: Kind, datagram: &Datagram) -> bool {
     Kind::of(&datagram.bytes) == Ok(kind)
