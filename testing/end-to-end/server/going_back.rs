@@ -9,6 +9,7 @@ use surefoot_coordinator::Coordinator;
 use surefoot_game::SessionId;
 use surefoot_node::status::{ShardHealth, ShardStatus, StoreHealth};
 use surefoot_server::api;
+use surefoot_store::Client;
 
 use crate::api::teleport;
 use crate::player::Player;
@@ -294,6 +295,19 @@ fn a_restored_coordinator_shows_no_old_state_while_all_that_knew_better_is_absen
     confirm_and_vanish(&mut rig, others, session);
     rig.kill_store();
     restore_and_read(&mut rig, [leader, others[0]], session);
+}
+
+#[test]
+fn the_store_shows_a_coordinator_to_be_old_though_no_player_was_ever_written() {
+    let mut rig = copy_the_coordinator_and_lose_a_server();
+    let store = Client::new(&rig.configs[0].store, rig.secrets.for_store()).unwrap();
+    wait_until("a successor has written", || {
+        store.describe().unwrap().unwrap().serials.iter().any(|it| it.epoch.0 > 1)
+    });
+    (1..4).for_each(|server| rig.kill(server));
+    copy(&rig, "old", "coordinator");
+    rig.start(0);
+    assert_stalls(&rig, 0, "server 0 has found a later leader's write in the player store");
 }
 
 /// The followers outlive their leader, so they must take over although the store is away.

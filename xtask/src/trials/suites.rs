@@ -7,7 +7,7 @@ const FAULTS: &str = "rolling-restart three-heirs two-at-once accept-loss kill-a
     partition-one-link disk-stall disk-full kill kill-coordinator coordinator-outage \
     starve forget-at-kill clock-step stop drain poison-loop poison-crash poison-panic";
 const STORE_FAULTS: &str = "store-kill store-pause store-partition";
-const FAULTS_ON_DISK: &str = "two-at-once kill-all disk-stall kill";
+const FAULTS_ON_DISK: &str = "resume-two resume-all disk-stall kill";
 const ON_POSTGRES: &str = "--sessions 1500 --offline-players 20000 --store postgres";
 const ABUSE: &str = "home-networks churn cheaters lossy storm-reconnect storm-random \
     storm-sequential storm-strided storm-clustered";

@@ -1,11 +1,14 @@
 //! Cuts between a player and its leader that come at an awkward moment, or on a long path.
 
+use std::time::Duration;
+
 use surefoot_node::counters::Count;
 use surefoot_wire::join::Answer;
 
 use crate::carrying::{WAYS, assert_short, warmed_up};
 use crate::cluster::player::Player;
 use crate::cluster::{Cluster, Datagram, ports};
+use crate::handovers::begin_handover;
 use crate::lasting_faults::{SECOND, longest_pause, members};
 use crate::strangers::play;
 
@@ -64,12 +67,16 @@ fn a_client_leaves_a_carrier_that_it_can_reach_no_longer() {
 
 #[test]
 fn clients_with_round_trips_of_200_to_400_ms_are_carried_in_time() {
-    for (way, lag) in WAYS.into_iter().flat_map(|way| [18, 28, 38].map(|it| (way, it))) {
+    let cases = WAYS.into_iter().flat_map(|way| [18, 28, 38].map(|lag| (way, lag)));
+    for ((way, lag), hands_over) in cases.flat_map(|it| [(it, false), (it, true)]) {
         let (mut cluster, mut late) = (warmed_up(), vec![Vec::new(); lag]);
         let mut delay = |sent: &mut Vec<Datagram>, _: &mut Vec<Datagram>| {
             late.push(std::mem::take(sent));
             *sent = late.remove(0);
         };
+        if hands_over {
+            begin_handover(&mut cluster);
+        }
         let leader = [cluster.leader()];
         play(&mut cluster, 3 * SECOND, (&[], way), &mut delay);
         assert_short(play(&mut cluster, 6 * SECOND, (&leader, way), &mut delay));
@@ -78,7 +85,7 @@ fn clients_with_round_trips_of_200_to_400_ms_are_carried_in_time() {
 
 #[test]
 fn a_crash_while_a_client_looks_for_a_carrier_costs_it_one_more_pause_at_most() {
-    for (nth, after) in (0..3).flat_map(|nth| (10..30).step_by(2).map(move |it| (nth, it))) {
+    for (nth, after) in (0..3).flat_map(|nth| (10..90).step_by(2).map(move |it| (nth, it))) {
         let mut cluster = warmed_up();
         let members = members(&cluster);
         let cut = (&members[..1], (true, true));
@@ -86,5 +93,58 @@ fn a_crash_while_a_client_looks_for_a_carrier_costs_it_one_more_pause_at_most() 
         cluster.servers[members[nth]].worker = None;
         let pause = play(&mut cluster, 4 * SECOND, cut, |_, _| {});
         assert!(pause <= 2 * SECOND, "{pause} passes with {nth} and {after}");
+    }
+}
+
+/// The stranger has recorded the Joins of an earlier login, and sends the followers one in 100 ms.
+#[test]
+fn joins_of_an_earlier_login_do_not_keep_a_player_from_being_carried() {
+    for logs_in_again in [false, true] {
+        let mut cluster = warmed_up();
+        let [leader, followers @ ..] = members(&cluster);
+        let (mut earlier, mut joins) = (Player::new(cluster.now, 0), Vec::new());
+        for seconds in 0..60 {
+            earlier.play(cluster.now + Duration::from_secs(seconds), |_, it| joins.push(it));
+        }
+        if logs_in_again {
+            cluster.players[0].log_in_again(cluster.now);
+        }
+        let (from, mut pass) = (([10, 6, 6, 6], 1).into(), 0);
+        assert_short(play(&mut cluster, 6 * SECOND, (&[leader], (true, true)), |sent, _| {
+            for to in followers.map(|it| ports(it).players).into_iter().filter(|_| pass % 10 == 0) {
+                sent.push(Datagram { from, to, bytes: joins[pass / 10].clone() });
+            }
+            pass += 1;
+        }));
+    }
+}
+
+#[test]
+fn a_few_players_who_cannot_reach_their_leader_are_carried_and_move_no_shard() {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    let (placement, unreachable) = (cluster.placement.clone(), ports(cluster.leader()).players);
+    let cut_off = Vec::from_iter(cluster.players[..3].iter().map(|it| it.address));
+    assert_short(longest_pause(&mut cluster, 6 * SECOND, |it| {
+        it.from_players.retain(|it| it.to != unreachable || !cut_off.contains(&it.from))
+    }));
+    assert_eq!(cluster.placement, placement);
+}
+
+/// A leader that waits for the store looks like one that is cut off.
+#[test]
+fn a_login_that_waited_for_the_store_happens_once_and_takes_the_direct_path() {
+    for (passes, reads) in (100..250).step_by(5).flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = warmed_up();
+        cluster.players.insert(0, Player::new(cluster.now, 10));
+        let logins = cluster.count(Count::Logins);
+        (cluster.store.is_away_for, cluster.store.takes_no_writes) = ([!reads; _], true);
+        cluster.run(passes);
+        (cluster.store.is_away_for, cluster.store.takes_no_writes) = ([false; _], false);
+        cluster.run(200);
+        assert_eq!(cluster.count(Count::Logins), logins + 1);
+        let (endpoint, leader) = (cluster.players[0].client.endpoint(), cluster.leader());
+        assert_eq!(endpoint, Some(ports(leader).players), "{passes} passes, with reads: {reads}");
     }
 }

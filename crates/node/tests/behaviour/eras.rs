@@ -6,6 +6,7 @@ use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::admin::{Failure, Request, Response, Standing};
 use surefoot_node::commands::{Outcome, Vouched};
 use surefoot_node::map::{Placement, Version};
+use surefoot_node::settings::Saved;
 use surefoot_node::{MemoryDisk, MemoryStore};
 use surefoot_wire::ShardId;
 
@@ -93,6 +94,15 @@ fn an_orderly_stop_of_everything_needs_no_operator_and_tells_nobody_of_a_loss() 
         }
         assert_nothing_lost(&cluster);
     }
+}
+
+#[test]
+fn a_restart_that_changes_from_saving_to_disk_to_memory_loses_nothing() {
+    let mut cluster = saving_to_disk();
+    cluster.settings.saved = Saved::Memory;
+    restart_all(&mut cluster);
+    play_in_next_era(&mut cluster);
+    assert_nothing_lost(&cluster);
 }
 
 #[test]
@@ -249,6 +259,30 @@ fn a_client_that_had_confirmed_more_than_the_disks_of_a_false_resume_is_told() {
     resume(&mut cluster);
     play_in_next_era(&mut cluster);
     assert!(cluster.players.iter().all(|player| player.losses == 1));
+}
+
+/// The client is away while the shard is resumed, and perhaps until it has restarted once more.
+#[test]
+fn a_client_that_comes_back_after_a_resume_is_told_only_if_the_disks_were_old() {
+    for (age, restarts) in [0, 30].into_iter().flat_map(|age| [(age, false), (age, true)]) {
+        let mut cluster = saving_to_disk();
+        crash_onto_older_disks(&mut cluster, age, |_| {});
+        let mut late = cluster.players.remove(0);
+        assert_stalled(&mut cluster);
+        resume(&mut cluster);
+        play_in_next_era(&mut cluster);
+        if restarts {
+            restart_all(&mut cluster);
+            play_in_next_era(&mut cluster);
+        }
+        late.audit.expect_restarts();
+        cluster.players = vec![late];
+        play_in_next_era(&mut cluster);
+        match age {
+            0 => assert_nothing_lost(&cluster),
+            _ => assert_eq!(cluster.players[0].losses, 1, "with a restart: {restarts}"),
+        }
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@
 use surefoot_game::SessionId;
 use surefoot_node::MemoryStore;
 use surefoot_node::admin::{Request, Response};
+use surefoot_node::commands::Outcome;
 use surefoot_node::status::StoreHealth::{self, Behind, Ready, Superseded, Unlisted};
 use surefoot_node::store::{self, Op, Run, Serial};
 use surefoot_wire::{Epoch, ShardId};
@@ -13,6 +14,7 @@ use crate::cluster::{Cluster, SERVERS, record};
 use crate::damage::answer;
 use crate::lasting_faults::SECOND;
 use crate::losses::accept_loss;
+use crate::restores::outcome;
 use crate::store::{OFFLINE, assign, begin_era, command, commands, load, salvage};
 
 fn health(cluster: &Cluster) -> StoreHealth {
@@ -76,6 +78,33 @@ fn an_old_copy_is_refused_though_no_replica_survives_and_the_latest_loses_nothin
         assert_is_refused(&mut cluster);
         accept_store_loss(&mut cluster);
         assert_eq!(commands(&mut cluster), Some(2));
+    }
+}
+
+/// Either the store never took the second command, or it has gone back to a dump.
+#[test]
+fn a_command_that_is_lost_with_every_replica_is_called_lost_and_its_player_is_told() {
+    for is_written in [false, true] {
+        let mut cluster = Cluster::playing();
+        store_command(&mut cluster, 1);
+        let dump = cluster.store.contents.clone();
+        (cluster.coordinator_is_down, cluster.store.takes_no_writes) = (true, !is_written);
+        let second = Request::Command { session: OFFLINE, key: 2, bytes: [0; _] };
+        let Response::Commanded(receipt, lineage) = answer(&mut cluster, second) else { panic!() };
+        cluster.run(250);
+        if is_written {
+            restore_store(&mut cluster, dump);
+        }
+        cluster.store.takes_no_writes = false;
+        lose_every_replica(&mut cluster);
+        if is_written {
+            assert_is_refused(&mut cluster);
+            accept_store_loss(&mut cluster);
+        }
+        assert_eq!(outcome(&mut cluster, (2, receipt, lineage)), Outcome::Lost);
+        cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
+        cluster.run(100);
+        assert_eq!(cluster.players[2].losses, 1);
     }
 }
 
