@@ -5,7 +5,7 @@ Readers who wrote none of it compared `d9f859dc` with `f130a716`: the tests that
 Of 1,215 names of tests in Rust, 113 are gone. We looked for each in those lists, and read the change to every test, scenario and judge that is still there.
 A test that expected a shard to resume unasked had to have the same fault, expect the stall, give the word, and find the same states. What is not named below is as strict as it was.
 
-**Fourteen things had become laxer, and are restored. The system passed each as it was.**
+**Fourteen things had become laxer, and are restored. None of them hid a bug.**
 
 ## Judges
 
@@ -40,6 +40,15 @@ A test that expected a shard to resume unasked had to have the same fault, expec
 | The guides' limit of 2,000 words is gone | It guarded no behaviour, and had made pages cryptic. The README's limit stays |
 | `fleet-blackout` allows the stall, and does not demand it | It demands that all play again after the word. The lab's test in `crashes` demands the stall |
 | The simulator's `old-disks` saves to disk in 70% of its runs, not all | Every run of `beyond` may now draw it |
+
+## Two false alarms
+
+Running all this showed two judges to demand more than the documents promise. The reader changed them, so these two changes still need somebody else's check.
+
+| Run | What happened | The judge now |
+| --- | --- | --- |
+| Seed 183 of the new fault `deposed-survivor` broke S1 | A player's first client had seen only its spawn. A second was told of the loss, and confirmed the new era. The first then came back, and was not told. [The protocol](../docs/protocol.md) ends the flag at that confirmation | It excuses a client that has adopted only tick 0, if another client of that player has been told. The seed stays in the test |
+| The witness's `i-stop-all-one-liar`, seed 1799419684, broke C1 | A command was applied once, and asked for again after `accept-loss`. The second receipt had the new era's first tick, [as documented](../docs/api.md), where no command is ever marked | Such a receipt needs a mark in an earlier era, and none since |
 
 ## What stays weaker
 

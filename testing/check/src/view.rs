@@ -40,6 +40,10 @@ impl Views {
         &mut self.latest
     }
 
+    pub fn has_any_told_of(&self, era: Era) -> bool {
+        self.earlier.iter().chain([&self.latest]).any(|view| view.told_of >= era)
+    }
+
     pub fn start(&mut self, now: Time, client: ClientId, floor: Tick) {
         *self.of(client) = View { client, floor, started_at: Some(now), ..View::default() };
     }

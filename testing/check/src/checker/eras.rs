@@ -1,6 +1,6 @@
 //! Judging the first state of an era: it continues the last era, or an accepted loss excuses it.
 
-use surefoot_game::{Playtest, Tick, Time};
+use surefoot_game::{Era, Playtest, Tick, Time};
 use surefoot_wire::state::Account;
 
 use super::Checker;
@@ -55,6 +55,21 @@ impl<G: Playtest> Checker<G> {
             Promise::S1,
             format!("a new era {how} tick {head}, but no further loss was accepted"),
         )
+    }
+
+    /// The latest loss of which a client must tell its game, as it goes from `before` into `era`.
+    #[cold]
+    pub(super) fn loss_to_tell(&self, audit: &Audit<G>, before: Tick, era: Era) -> Era {
+        if before > Tick(0) {
+            // An accepted loss is told even if the player happened to lose nothing.
+            let accepted = audit.last_loss_of(self.session).filter(|it| *it <= era);
+            self.last_break.max(accepted.unwrap_or_default())
+        } else if self.views.has_any_told_of(self.last_break) {
+            // This client has seen only the spawn, and the player knows from another.
+            Era(0)
+        } else {
+            self.last_break
+        }
     }
 
     /// Whether a leader must list the commands on the way to `tick`, before its era can be judged.

@@ -137,8 +137,13 @@ fn commands_apply_once(history: &History, breaks: &BTreeSet<u64>, verdict: &mut 
                 && history.states.last().is_some_and(|last| era(last.tick) > era(tick))
         };
         if let Some(tick) = saved_at_tick.filter(|tick| !was_lost(*tick)) {
-            let shows =
-                history.commands.get(&tick).into_iter().flatten().any(|it| it.starts_with(bytes));
+            let is_among = |all: &Vec<&[u8]>| all.iter().any(|it| it.starts_with(bytes));
+            let last_mark = || history.commands.iter().rfind(|it| is_among(it.1)).map(|it| *it.0);
+            // A salvaged command is given its new era's first tick, and is not applied again.
+            let shows = match tick == era_start(tick) {
+                true => last_mark().is_some_and(|it| it < tick),
+                false => history.commands.get(&tick).is_some_and(is_among),
+            };
             verdict.expect(Promise::C1, shows, || format!("saved at {tick}, and not there"));
         }
     }
