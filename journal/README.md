@@ -113,7 +113,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Protocol 6](replaced-tests-protocol-6.md) | The tests of older clients, and those that the limit of 1,200 bytes changed |
 | [The check of the promises](replaced-tests-promises.md) | Each schedule and rule of the judge that changed with protocol 6 and eras that are no loss |
 | [Tests of the API](replaced-tests-api.md) | Those that changed with tombstones in backups, kicks and `only-visit` |
-| [A twenty-sixth check](replaced-tests-twenty-sixth-check.md) | All that changed with the one rule and protocol 6: five judges and nine groups of tests that had become laxer |
+| [A twenty-sixth check](replaced-tests-twenty-sixth-check.md) | All that changed with the one rule and protocol 6: five judges and nine groups of tests that had become laxer. Also the hunt for all planted bugs |
 
 | For studios | |
 | --- | --- |

@@ -41,7 +41,7 @@ A test that expected a shard to resume unasked had to have the same fault, expec
 | `fleet-blackout` allows the stall, and does not demand it | It demands that all play again after the word. The lab's test in `crashes` demands the stall |
 | The simulator's `old-disks` saves to disk in 70% of its runs, not all | Every run of `beyond` may now draw it |
 
-## Two false alarms
+## Three false alarms
 
 Running all this showed two judges to demand more than the documents promise. The reader changed them, so these two changes still need somebody else's check.
 
@@ -49,6 +49,10 @@ Running all this showed two judges to demand more than the documents promise. Th
 | --- | --- | --- |
 | Seed 183 of the new fault `deposed-survivor` broke S1 | A player's first client had seen only its spawn. A second was told of the loss, and confirmed the new era. The first then came back, and was not told. [The protocol](../docs/protocol.md) ends the flag at that confirmation | It excuses a client that has adopted only tick 0, if another client of that player has been told. The seed stays in the test |
 | The witness's `i-stop-all-one-liar`, seed 1799419684, broke C1 | A command was applied once, and asked for again after `accept-loss`. The second receipt had the new era's first tick, [as documented](../docs/api.md), where no command is ever marked | Such a receipt needs a mark in an earlier era, and none since |
+
+The third is not mended. At `535b343a`, 1,500 fresh seeds passed, but 1 of 1,000 with `--faults deposed-survivor` broke S10: seed 8200347.
+A second loss ended the salvaged era before anybody saw a state of it, so `was_salvaged` had no state to reach. The servers had rightly given the commands that era's first tick.
+The seed passes if the search may end at the first state of the next era that was seen.
 
 ## What stays weaker
 
@@ -67,3 +71,20 @@ That is the rule, and no fault. No process of the store ran through, and it has 
 | `accept-loss`, then `accept-store-loss` | 100 | 100 | 100 |
 
 Between the two words, `status` exits with 5 and names the second.
+
+## The planted bugs
+
+At `535b343a`, `cargo xtask planted-bugs` caught all 54: 34 by a seed, and 20 by a test of the node. It ran in eight clones, each with six or seven patches in a row, so its way of undoing a patch works.
+
+- `fencing-only-one-member` breaks S1 in seed 2.
+- `salvaged-command-keeps-its-tick` had escaped 1,500 seeds. The new fault `deposed-survivor` meets it in seed 138.
+- `store-08-lifted-in-memory` and `store-09-reads-outlive-an-era` were out of date. The tool now says so if a patch's test does not compile.
+- `unsaved-filler` took the longest hunt, from seed 182 to 1324.
+
+Seeds move, so we also ran the node's tests against seven of the rarest.
+
+| Bug | Tests that failed | Its patch names |
+| --- | --- | --- |
+| `store-08-lifted-in-memory`, `store-03-no-row-version`, `salvaged-command-keeps-its-tick`, `store-02-no-fence` | 18, 13, 4 and 3 | One of them |
+| `ack-before-the-sync` | 1, which itself draws its faults | A seed |
+| `hover-by-slow-logins`, `new-followers-ignored` | None | A seed |
