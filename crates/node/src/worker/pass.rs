@@ -47,12 +47,20 @@ impl<G: Game> Worker<G> {
         }
         let cx = &mut self.cx;
         let steps = DEFERRED_STEPS_PER_US * gap.min(MOST_CATCH_UP).as_micros() as usize;
-        let steps = if pass.backlogged { steps / 2 } else { steps };
+        let steps =
+            match (cx.vitals.controller.level() + u8::from(*crate::X3 == 0), pass.backlogged) {
+                (0, false) => *crate::X3,
+                (0, true) => 0,
+                (_, false) => steps,
+                (_, true) => steps / 2,
+            };
+        self.is_catching_up = cx.budget.deferred_steps.has_run_out();
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.dirty.retain(|at| {
             self.shards[at].end_pass(cx, out);
             !self.shards[at].is_idle()
         });
+        self.is_catching_up |= cx.budget.deferred_steps.has_run_out();
         if cx.env.settings.saved == Saved::Disk || self.write_timer.fire(now, LAZY_WRITE_EVERY) {
             cx.io.disk.hurry();
         }
@@ -60,6 +68,11 @@ impl<G: Game> Worker<G> {
         cx.env.guard.end_pass();
         hand_to_carriers(cx, out);
         cx.io.links.flush(now, cx.vitals.load.calm, &cx.env.keys.peers, &mut out.to_peers);
+    }
+
+    /// Whether the next pass has work already, and so should follow at once.
+    pub fn has_work_left(&self) -> bool {
+        self.has_kept_packets() || self.is_catching_up && *crate::X3 > 0
     }
 
     #[cold]
