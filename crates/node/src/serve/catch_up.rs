@@ -27,9 +27,8 @@ pub(super) fn admit<G: Game>(serving: &mut Serving<G>, steps: u64) -> Result<(),
 fn admit_backlog<G: Game>(serving: &mut Serving<G>, steps: u64) -> Result<(), Dropped> {
     let cx = &mut *serving.cx;
     // An overloaded worker has no spare time to wait for.
-    let may_wait = *crate::X3 > 0
-        && cx.vitals.controller.level() == 0
-        && cx.env.now - serving.players.led_since < MOST_WAIT;
+    let may_wait =
+        cx.vitals.controller.level() == 0 && cx.env.now - serving.players.led_since < MOST_WAIT;
     if may_wait && !cx.budget.deferred_steps.spend(steps as usize) {
         return Err(Dropped::CatchingUp);
     }

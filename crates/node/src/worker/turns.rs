@@ -25,8 +25,7 @@ pub(super) struct Kept {
 }
 
 impl<G: Game> Worker<G> {
-    /// Whether the next pass has work already, and so should follow at once.
-    pub fn has_kept_packets(&self) -> bool {
+    pub(super) fn has_kept_packets(&self) -> bool {
         !self.kept.is_empty()
     }
 
