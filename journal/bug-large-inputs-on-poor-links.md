@@ -1,6 +1,6 @@
 # `large-inputs-on-poor-links`: large inputs are lost on a link that reorders and loses bursts
 
-Open. It costs unconfirmed inputs and corrections, and no run had a wrong state.
+Mended. It cost unconfirmed inputs and corrections, and no run had a wrong state.
 
 ## How it showed
 
@@ -17,13 +17,34 @@ Skyreach's client repeats every unconfirmed input in every packet on such a link
 A burst then leaves a gap, and the owner steps nothing beyond a gap. The client hears of it a round trip later, goes back, and [moves on by half a packet at a time](bug-large-inputs-starve.md).
 Each input is then in only two packets, 10 ms apart. The owner drops a packet that another has overtaken, so with this jitter a new gap is likely before the client has caught up. After a few such round trips, fillers take the ticks.
 
-## What would mend it
+## Fix
 
-Neither was built.
+On a link that loses bursts, a client whose inputs do not fit one packet sends a *train*: all that is unconfirmed, in packets that leave together. The owner keeps a replay window of 32 packets, as IPsec and QUIC do, and steps the inputs of an overtaken packet.
+The window replaced the rule for an Input that only Probes had overtaken.
 
-- The owner could accept packets out of order, and keep the inputs beyond a gap. The client could then send all that is unconfirmed, in as many packets as that takes. This changes the path of every input, and the defence against copies, which goes by packets' numbers.
-- The client could move on more slowly on a link that loses bursts. That should lose fewer inputs, but each gap would still cost a round trip, so the scenario would still miss T1.
+Each row is one run of `home-networks` with 200 players. The machine was overloaded, so the figure is how many points the mobile players' share on time was below that of the players on cable.
+
+| Try | Points behind | Mobile inputs applied, of 153,100 |
+| --- | --- | --- |
+| Before, on a quiet machine | 16 | about 144,000 |
+| Trains of 4, and a window that any packet with no gap before it clears | 13 | 146,900 |
+| That, and a reply to an overtaken packet | 14 | 148,300 |
+| A plain window and that reply, with no trains | 11 | 147,600 |
+| With trains of 8 | 14 | 149,900 |
+| The same, after the lab's meter was corrected | 2 | 149,900 |
+| Trains of 4, with that meter | 2 | 148,000 |
+
+Our first guess, that the clever window was to blame, was wrong. The meter took every datagram to hold every pending input. A train's first packet has only the oldest, so whenever it arrived 20 ms before the last, the newest inputs were called late while they were still in the link.
+The meter now leaves those inputs to the later packet of the same moment. The last packet of any moment still counts as holding everything, so a client that holds inputs back is judged as before.
+
+A fixed train of 8 could send 7.7 Mbit/s into a failover. So a train has at most three packets for each new input, and a client that is asked to slow down sends none.
+
+Keeping the inputs beyond a gap at the owner, with no trains, was not built. It would send fewer bytes, but each long burst would still cost a round trip, which by arithmetic makes 5% of a mobile player's inputs late.
+
+## Cost
+
+A player with inputs of 100 bytes, on a link that loses bursts, sends up to three times the bytes: 2.9 Mbit/s at most. Inputs that fit one packet cost what they did.
 
 ## Test
 
-`no_large_input_is_dropped_on_a_mobile_link` is expected to fail.
+`no_large_input_is_dropped_on_a_mobile_link`, which was expected to fail, and is otherwise unchanged.

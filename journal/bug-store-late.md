@@ -30,6 +30,9 @@ The refusal at the start is gone. A server that is sure still answers a newcomer
 
 If the store knows better, the servers run and stall, `resume` refuses, and `accept-loss` begins an era above the store's. That is also the way out for a cluster that a clone has superseded.
 
+A second attack found that this way out was closed if the store had restarted since etcd's copy. Its marks are then unlisted, as a clone's are. `accept-loss` said that every shard was served again, and none was, in three runs of three.
+Both words now refuse a `foreign` store and name `adopt-store`, which ends that stall and keeps every row. `a_store_that_has_restarted_since_the_coordinators_copy_is_adopted_with_its_rows` tests it.
+
 ## Tests
 
 In `eras::cold_start`: `a_store_that_is_away_at_the_start_is_still_heard_before_seals_are_believed`, `servers_start_although_the_store_knows_better_so_that_the_loss_can_be_accepted` and `an_orderly_start_needs_nobody_though_the_store_comes_last`. All failed first.

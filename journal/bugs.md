@@ -16,6 +16,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`two-old-disks`](bug-two-old-disks.md) | Mended |
 | [`whole-site`](bug-whole-site.md) | Mended |
 | [`store-late`](bug-store-late.md) | Mended |
+| [`word-by-one-clock`](bug-word-by-one-clock.md) | Mended |
 | [`adopted-twice`](bug-adopted-twice.md) | Mended |
 | [`merged-clone`](bug-merged-clone.md) | Mended |
 | [`clone-on-live-store`](bug-clone-on-live-store.md) | Mended |
@@ -173,7 +174,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`signals`](bug-signals.md) | Mended |
 | [`typed-input`](bug-typed-input.md) | Mended |
 | [`small-mtu`](bug-small-mtu.md) | Mended |
-| [`large-inputs-on-poor-links`](bug-large-inputs-on-poor-links.md) | Open |
+| [`large-inputs-on-poor-links`](bug-large-inputs-on-poor-links.md) | Mended |
 | [`blind-carrier`](bug-blind-carrier.md) | Mended |
 | [`carried-replies`](bug-carried-replies.md) | Mended |
 | [`two-lossy-servers`](bug-two-lossy-servers.md) | Mended |

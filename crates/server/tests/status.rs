@@ -10,7 +10,8 @@ fn status(reports: [(u32, u16); 2], shards: [(u16, &str); 3]) -> ClusterStatus {
         let load = json!({"condition": "fit", "sessions": sessions, "shards": shards, "session_limit": 0,
             "capacity": 0, "mean_sessions": 0, "mean_busy_percent": 0,
             "level": 0, "calm": true, "busy_percent": 0,
-            "store": "ready", "unsaved": 0, "outvoted": false, "lease_quorum": 2});
+            "store": "ready", "unsaved": 0, "outvoted": false, "lease_quorum": 2, "followers": 2,
+            "lacks_coordinator": false});
         json!({"id": id, "incarnation": 1, "zone": "", "admin": "127.0.0.1:1", "workers": [], "loads": [load]})
     });
     let shards = (0..).zip(shards).map(|(id, (server, health))| {

@@ -110,6 +110,13 @@ impl Rig {
         self.spawn(server, command);
     }
 
+    pub fn start_with_its_clock_a_day_ahead(&mut self, server: usize) {
+        let mut command = self.serve(server);
+        command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+        command.envs([("FAKETIME", "+1d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        self.spawn(server, command);
+    }
+
     fn spawn(&mut self, server: usize, mut command: Command) {
         let log = OpenOptions::new().create(true).append(true).open(self.log_file(server));
         self.running[server] = Some(command.stderr(log.unwrap()).spawn().unwrap());

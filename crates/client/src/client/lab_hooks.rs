@@ -1,6 +1,6 @@
 //! What only the lab calls, to run thousands of clients and to cheat with some.
 
-use surefoot_game::{Game, Lead, prefetch};
+use surefoot_game::{Game, Lead, Tick, prefetch};
 use surefoot_wire::Rejected;
 use surefoot_wire::input::{Header, Inputs, Uplink};
 
@@ -31,6 +31,11 @@ impl<G: Game> Client<G> {
             connection.route(),
         );
         header.open(packet, &uplink.key, size_of::<G::Input>())
+    }
+
+    /// The newest tick in the Input that it has just written, if another follows at once with the rest.
+    pub fn continued_after(&self) -> Option<Tick> {
+        self.connection.as_ref()?.repeats.continued_after()
     }
 
     /// Makes its next login pass for a new client's, as the lab's cheats do to get back in.

@@ -29,8 +29,8 @@ pub(super) struct HotSession {
     /// The tick of the last reply. Only a reply for a later one may take its tick for its nonce.
     replied_tick: Tick,
     packets_sent: u32,
-    /// The highest number of an Input that has been opened. Any later ones were Probes'.
-    input_number: u32,
+    /// The replay window. Bit `n` is set while the packet that is `n` below the highest number seen has not arrived.
+    overtaken: u32,
     /// Whether the client has sent us anything but probes, which it sends to every replica.
     knows_leader: bool,
     /// The route that its last long header named. See [`Report`].
@@ -53,7 +53,7 @@ impl HotSession {
             first_tick: tick,
             replied_tick: tick,
             packets_sent: 0,
-            input_number: 0,
+            overtaken: 0,
             knows_leader: false,
             route: None,
             wants_state: false,
@@ -93,22 +93,23 @@ impl HotSession {
 
     /// Takes the header of an authentic packet that is not a replay.
     #[inline]
-    pub fn note_header(&mut self, header: Header, report: &Report) {
+    pub fn note_header(&mut self, header: Header, report: &Report, missed: u32) {
+        self.overtaken = !(!self.overtaken).unbounded_shl(missed) << 1;
         if header.short.is_none() {
             self.route = Some(report.route);
         }
         if !header.probe {
-            (self.knows_leader, self.input_number) = (true, header.number);
+            self.knows_leader = true;
         }
     }
 
-    /// Whether this is an Input that only Probes have overtaken.
-    pub fn is_latest_input(&self, header: Header) -> bool {
-        !header.probe && header.number > self.input_number
+    /// Whether the packet that is so far `behind` the highest number has yet to arrive.
+    pub fn awaits_overtaken(&self, behind: u32) -> bool {
+        self.overtaken.unbounded_shr(behind) & 1 == 1
     }
 
-    pub fn note_overtaken_input(&mut self, header: Header) {
-        self.input_number = header.number;
+    pub fn note_overtaken_opened(&mut self, behind: u32) {
+        self.overtaken &= !1_u32.unbounded_shl(behind);
     }
 
     /// Takes an authentic packet, which came after `missed` that did not. Returns whether so many

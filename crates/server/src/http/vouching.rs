@@ -8,7 +8,8 @@ use axum::http::StatusCode;
 use surefoot_coordinator::roll_call::{ASK_EVERY, Doubt};
 use surefoot_coordinator::{Map, OpenDoubt};
 use surefoot_node::OUTLAST_LEASES;
-use surefoot_node::status::{ShardHealth, ShardStatus};
+use surefoot_node::status::{ShardHealth, ShardStatus, StoreHealth};
+use surefoot_node::store::Description;
 use surefoot_wire::ShardId;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -52,6 +53,13 @@ pub async fn vouch(
     let stored =
         spawn_blocking(move || asking.store.describe().ok().flatten()).await.ok().flatten();
     let stored = stored.filter(|it| it.cluster.id == hub.cluster.id);
+    let is_foreign =
+        |it: &Description| hub.coordinator.read(|map| it.has_unlisted_mark(&map.store_runs));
+    if stored.as_ref().is_some_and(is_foreign) {
+        let why =
+            format!("nothing was done: {}", StoreHealth::Foreign.advice().unwrap_or_default());
+        return Err(Refusal::new(StatusCode::CONFLICT, why));
+    }
     if let Some(ShardId(id)) = stored.as_ref().and_then(|it| forgotten_epoch(&hub.coordinator, it))
     {
         if !accepts_loss {

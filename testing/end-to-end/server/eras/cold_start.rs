@@ -44,11 +44,12 @@ fn assert_doubts(rig: &Rig, why: &str) {
 }
 
 /// The sealed disks and the coordinator go back, so only the store knows that the cluster went on.
-fn put_back_all_but_the_store() -> Rig {
+fn put_back_all_but_the_store(after_the_copy: impl FnOnce(&mut Rig)) -> Rig {
     let mut rig = Rig::started(3);
     let volumes = [disks(&rig), vec![rig.file("coordinator")]].concat();
     rig.stop_all();
     copy(&volumes);
+    after_the_copy(&mut rig);
     rig.start_all();
     let player = Player::playing(&rig.admin(0), ONLINE);
     rig.admin(0).send_command(ONLINE, &teleport("gift", 1_000.0)).unwrap();
@@ -61,7 +62,7 @@ fn put_back_all_but_the_store() -> Rig {
 
 #[test]
 fn a_store_that_is_away_at_the_start_is_still_heard_before_seals_are_believed() {
-    let mut rig = put_back_all_but_the_store();
+    let mut rig = put_back_all_but_the_store(|_| {});
     rig.kill_store();
     (0..3).for_each(|server| rig.start(server));
     assert_doubts(&rig, "servers 0, 1, 2 have not reached the player store");
@@ -82,12 +83,33 @@ fn a_doubt_that_rests_on_the_store_outlasts_the_store_and_a_restart() {
 
 #[test]
 fn servers_start_although_the_store_knows_better_so_that_the_loss_can_be_accepted() {
-    let mut rig = put_back_all_but_the_store();
+    let mut rig = put_back_all_but_the_store(|_| {});
     (0..3).for_each(|server| rig.start(server));
     assert_doubts(&rig, "servers 0, 1, 2 have found a later leader's write in the player store");
     let refusal = rig.cli(&["resume", "--yes"]).unwrap_err();
     assert!(refusal.contains("in an epoch that the coordinator lacks"), "{refusal}");
     rig.cli(&["accept-loss", "--yes"]).unwrap();
+    assert!(Player::playing(&rig.admin(0), ONLINE).seen().told_of_loss);
+}
+
+#[test]
+fn a_store_that_has_restarted_since_the_coordinators_copy_is_adopted_with_its_rows() {
+    let mut rig = put_back_all_but_the_store(|rig| {
+        rig.kill_store();
+        rig.start_store();
+    });
+    rig.kill_store();
+    (0..3).for_each(|server| rig.start(server));
+    assert_doubts(&rig, "servers 0, 1, 2 have not reached the player store");
+    rig.start_store();
+    assert_doubts(&rig, "servers 0, 1, 2 have found a later leader's write in the player store");
+    let refusal = rig.cli(&["accept-loss", "--yes"]).unwrap_err();
+    assert!(refusal.contains("surefoot adopt-store"), "{refusal}");
+
+    rig.stop_all();
+    wait_until("the store is adopted", || adopt(&rig, 0, VOUCHED).is_ok());
+    rig.start_all();
+    assert!(rig.admin(0).player(ONLINE).unwrap().is_some());
     assert!(Player::playing(&rig.admin(0), ONLINE).seen().told_of_loss);
 }
 

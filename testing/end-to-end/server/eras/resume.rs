@@ -1,6 +1,7 @@
 //! Eras that are no loss: an operator's `resume`, and a start of everything from sealed disks.
 
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
 use rustix::process::Signal;
 use surefoot_game::{Era, SessionId};
@@ -32,6 +33,10 @@ fn is_stalled(shard: &ShardStatus) -> bool {
 
 fn start_and_stall(rig: &mut Rig) {
     (0..rig.configs.len()).for_each(|server| rig.start(server));
+    wait_for_stall(rig);
+}
+
+fn wait_for_stall(rig: &Rig) {
     let is_back =
         |it: &ShardStatus| matches!(&it.health, ShardHealth::Stalled(why) if !why.contains("down"));
     wait_until("every shard stalls", || {
@@ -56,6 +61,22 @@ fn play_in_next_era(player: &Player, after: Era) -> Era {
     wait_until("it is in a later era", || player.seen().tick.era() > after);
     player.plays_on();
     player.seen().tick.era()
+}
+
+/// Every era of the next day would be one after the last, and a copy that is put back would repeat it.
+#[test]
+fn the_wrong_clock_of_the_server_that_takes_the_word_does_not_name_the_era() {
+    let mut rig = started(3, Saved::Disk);
+    let player = commanded_player(&rig);
+    crash_all(&mut rig);
+    rig.start_with_its_clock_a_day_ahead(0);
+    (1..3).for_each(|server| rig.start(server));
+    wait_for_stall(&rig);
+    rig.cli(&["resume", "--yes"]).unwrap();
+    let era = play_in_next_era(&player, Era(0));
+    rig.stop_all();
+    let by_calendar = Era(0).next(UNIX_EPOCH.elapsed().unwrap().as_secs() + 60);
+    assert!(era < by_calendar, "{era:?} is ahead of {by_calendar:?}");
 }
 
 #[test]
