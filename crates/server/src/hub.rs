@@ -68,7 +68,7 @@ impl Hub {
         recent.as_ref().map(|(_, servers)| servers.clone())
     }
 
-    /// The date for a new token: this machine's, unless the other servers have outvoted it.
+    /// The date for a new token or era: this machine's, unless the other servers have outvoted it.
     pub async fn unix_ms(&self) -> u64 {
         let mut recent = self.recent_date.lock().await;
         if recent.is_none_or(|(at, _)| at.elapsed() > Duration::from_secs(1))

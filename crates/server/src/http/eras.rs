@@ -21,7 +21,6 @@ use super::{Answer, Refusal, Shared, loss, store_loss, vouching};
 use crate::api::{AbsentServers, AcceptLoss, LossAccepted, Resumed, StoreLoss};
 use crate::hub::Hub;
 use crate::route::PATIENCE;
-use crate::unix_ms;
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const HEARD_OF_WITHIN: Duration = Duration::from_secs(2);
@@ -81,7 +80,7 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
     } else if let Some(stall) = crate::stalls::headline(&status(hub).await?.shards) {
         return Err(Refusal::new(StatusCode::CONFLICT, stall));
     }
-    let era = hub.coordinator.read(Map::highest_era).max(after).next(unix_ms() / 1_000);
+    let era = hub.coordinator.read(Map::highest_era).max(after).next(hub.unix_ms().await / 1_000);
     tracing::warn!(era = era.0, "an operator is starting a new era, for a restore");
     let shards: Vec<_> = (0..hub.cluster.shards).map(ShardId).collect();
     enter_era(hub, &shards, era).await?;
@@ -90,7 +89,7 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
 
 /// Steps can be given up only in a later era than their own, or their ticks would be used again.
 pub(super) async fn leave_era(hub: &Hub, shard: ShardId) -> Answer<()> {
-    let era = hub.coordinator.read(Map::highest_era).next(unix_ms() / 1_000);
+    let era = hub.coordinator.read(Map::highest_era).next(hub.unix_ms().await / 1_000);
     tracing::warn!(era = era.0, shard = shard.0, "an operator is giving up unreplayed steps");
     enter_era(hub, &[shard], era).await
 }
@@ -103,7 +102,7 @@ async fn give_up_writes(hub: &Arc<Hub>) -> Answer<Vec<ShardId>> {
         return Ok(shards);
     }
     let highest = hub.coordinator.read(Map::highest_era).max(store.highest_era());
-    let era = highest.next(unix_ms() / 1_000);
+    let era = highest.next(hub.unix_ms().await / 1_000);
     tracing::warn!(era = era.0, shards = shards.len(), "an operator is accepting the store's loss");
     enter_era(hub, &shards, era).await?;
     let (from, to) = (Some(hub.cluster.id), hub.cluster.clone());
@@ -178,6 +177,7 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         old_eras.extend(resuming.map(|(&shard, _)| (shard, Era(0))));
     });
     loop {
+        let unix_s = hub.unix_ms().await / 1_000;
         // Versions first: a shard that recovers after it was judged must fail its compare.
         let map = hub.coordinator.read(Map::clone);
         let status = status(hub).await?;
@@ -189,7 +189,8 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
                 .filter(|_| !absent_are_stopped)
                 .unwrap_or(Placement::ABSENT_ARE_STOPPED);
             let judged = at.map(|at| still_stalled[at]);
-            let progress = advance(hub, &map, (shard, old_era), judged, (word, may_be_unaware));
+            let progress =
+                advance(hub, &map, (shard, old_era), judged, (word, may_be_unaware), unix_s);
             waiting += usize::from(progress == Progress::Waiting);
             progress != Progress::Recovered
         });
@@ -355,6 +356,7 @@ fn advance(
     (shard, old_era): (ShardId, Era),
     stalled: Option<&ShardStatus>,
     (word, may_be_unaware): (Word, u16),
+    unix_s: u64,
 ) -> Progress {
     let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
     let (begun, write): (_, fn(&Placement, u64, u16) -> Placement) = match word {
@@ -375,7 +377,7 @@ fn advance(
         None if placement.claim.is_none() => return Progress::Recovered,
         // The worker that judged it may have been a step behind the map.
         Some(judged) if judged.epoch == epoch => {
-            let placement = write(&placement, unix_ms() / 1_000, may_be_unaware);
+            let placement = write(&placement, unix_s, may_be_unaware);
             hub.coordinator.propose(&Proposal { shard, expected, placement });
         }
         _ => {}

@@ -18,7 +18,6 @@ use super::{Answer, Refusal};
 use crate::founding::{OLD_COORDINATOR, forgotten_epoch};
 use crate::hub::Hub;
 use crate::route::PATIENCE;
-use crate::unix_ms;
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// Shards that have their proof are taken over within this.
@@ -73,7 +72,7 @@ pub async fn vouch(
         open.doubt.vouchers.clear();
     }
     let highest = stored.map(|it| it.highest_era()).unwrap_or_default();
-    let era = hub.coordinator.read(Map::highest_era).max(highest).next(unix_ms() / 1_000);
+    let era = hub.coordinator.read(Map::highest_era).max(highest).next(hub.unix_ms().await / 1_000);
     tracing::warn!(era = era.0, accepts_loss, "an operator is vouching, though {}", open.doubt);
     let deadline = Instant::now() + PATIENCE;
     while !hub.coordinator.propose_on_operators_word(&open, era, accepts_loss) {
