@@ -141,17 +141,7 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         moved = vouching::vouch(hub, doubt, word == Word::AcceptLoss, absent_are_stopped).await?;
     }
     let deadline = Instant::now() + PATIENCE;
-    // The decision is final, and is carried out by whichever servers are up first. Written while
-    // none could act on it, it would pass over the better replicas of those that start later.
-    while !hub.coordinator.is_reachable()
-        || status(hub).await?.servers.iter().filter(|it| can_lead(it)).count() < 2
-    {
-        if Instant::now() > deadline {
-            let why = "nothing was done: the coordinator and at least two servers must be up";
-            return Err(Refusal::unavailable(why));
-        }
-        sleep(CHECK_EVERY).await;
-    }
+    await_two_servers(hub, deadline).await?;
     // Once shards have moved, it is too late to refuse, and all these checks have been made.
     if moved.is_empty() {
         refuse_if_absent_may_run(hub, absent_are_stopped).await?;
@@ -327,6 +317,21 @@ fn is_absent(server: &ServerStatus) -> bool {
         .loads
         .iter()
         .any(|it| matches!(it.condition, Condition::Down | Condition::CutOffFromPeers))
+}
+
+/// The decision is final, and is carried out by whichever servers are up first. Written while
+/// none could act on it, it would pass over the better replicas of those that start later.
+async fn await_two_servers(hub: &Hub, deadline: Instant) -> Answer<()> {
+    while !hub.coordinator.is_reachable()
+        || status(hub).await?.servers.iter().filter(|it| can_lead(it)).count() < 2
+    {
+        if Instant::now() > deadline {
+            let why = "nothing was done: the coordinator and at least two servers must be up";
+            return Err(Refusal::unavailable(why));
+        }
+        sleep(CHECK_EVERY).await;
+    }
+    Ok(())
 }
 
 fn can_lead(server: &ServerStatus) -> bool {
