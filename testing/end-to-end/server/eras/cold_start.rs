@@ -72,7 +72,7 @@ fn a_store_that_is_away_at_the_start_is_still_heard_before_seals_are_believed() 
 
 #[test]
 fn a_doubt_that_rests_on_the_store_outlasts_the_store_and_a_restart() {
-    let mut rig = put_back_all_but_the_store();
+    let mut rig = put_back_all_but_the_store(|_| {});
     (0..3).for_each(|server| rig.start(server));
     assert_doubts(&rig, "servers 0, 1, 2 have found a later leader's write in the player store");
     rig.kill_store();
