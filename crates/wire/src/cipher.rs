@@ -4,6 +4,7 @@
 
 use aegis::aegis128l::Aegis128L;
 use surefoot_game::Tick;
+use surefoot_game::bytemuck::cast;
 
 use crate::Entropy;
 use crate::codec::{Reader, Rejected, Writer};
@@ -29,7 +30,12 @@ impl Key {
     #[inline]
     pub fn encrypt(&self, nonce: &[u8; 16], out: &mut Vec<u8>, start: usize, body: usize) {
         out.put(&[0; TAG_BYTES]);
-        let (packet, header_len) = (&mut out[start..], body - start);
+        self.encrypt_in_place(nonce, &mut out[start..], body - start);
+    }
+
+    /// The same for a packet that ends in room for its tag.
+    #[inline]
+    pub(crate) fn encrypt_in_place(&self, nonce: &[u8; 16], packet: &mut [u8], header_len: usize) {
         #[cfg(target_arch = "x86_64")]
         if let Some(cpu) = archmage::SimdToken::summon() {
             return crate::vaes::encrypt(cpu, &self.0, nonce, packet, header_len);
@@ -37,7 +43,12 @@ impl Key {
         self.encrypt_by_library(nonce, packet, header_len);
     }
 
-    fn encrypt_by_library(&self, nonce: &[u8; 16], packet: &mut [u8], header_len: usize) {
+    pub(crate) fn encrypt_by_library(
+        &self,
+        nonce: &[u8; 16],
+        packet: &mut [u8],
+        header_len: usize,
+    ) {
         let (header, body, tag) = split(packet, header_len);
         *tag = Aegis128L::<TAG_BYTES>::new(&self.0, nonce).encrypt_in_place(body, header);
     }
@@ -125,20 +136,14 @@ fn nonce(kind: u8, unique: [u8; RANDOM_NONCE_BYTES]) -> [u8; 16] {
 /// The nonce of a numbered packet. Each owner counts from 0 again, but in an epoch of its own.
 #[inline]
 pub(crate) fn numbered_nonce(kind: u8, epoch: u32, number: u32) -> [u8; 16] {
-    let mut unique = [0; RANDOM_NONCE_BYTES];
-    unique[..4].copy_from_slice(&epoch.to_le_bytes());
-    unique[4..8].copy_from_slice(&number.to_le_bytes());
-    nonce(kind, unique)
+    short_nonce(kind, epoch, Tick(number.into()))
 }
 
 /// The nonce of a packet with a short header. It holds in full what the header only hints at, so a
 /// receiver that expands the hints wrongly cannot open the packet.
 #[inline]
 pub(crate) fn short_nonce(kind: u8, counter: u32, tick: Tick) -> [u8; 16] {
-    let mut unique = [0; RANDOM_NONCE_BYTES];
-    unique[..4].copy_from_slice(&counter.to_le_bytes());
-    unique[4..].copy_from_slice(&tick.0.to_le_bytes());
-    nonce(kind, unique)
+    cast([u64::from(counter) << 32 | u64::from(kind), tick.0].map(u64::to_le))
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@
 //! instructions. An encrypted packet ends in its tag, so 16 bytes can be read from anywhere in its
 //! header or body, and a mask does the padding.
 //!
-//! The bytes are the library's: a test in `encrypt.rs` compares every length. The names follow the
+//! The bytes are the library's: a test in `cipher.rs` compares every length. The names follow the
 //! specification, `draft-irtf-cfrg-aegis-aead`.
 
 use std::arch::x86_64::{
@@ -19,8 +19,8 @@ use surefoot_game::bytemuck::{bytes_of, cast, pod_read_unaligned};
 
 const BLOCK_BYTES: usize = size_of::<Block>();
 const PAIR_BYTES: usize = size_of::<Pair>();
-const C0: [u8; 16] = 0x0001_0102_0305_080d_1522_3759_90e9_7962_u128.to_be_bytes();
-const C1: [u8; 16] = 0xdb3d_1855_6dc2_2ff1_2011_3142_73b5_28dd_u128.to_be_bytes();
+pub(crate) const C0: [u8; 16] = 0x0001_0102_0305_080d_1522_3759_90e9_7962_u128.to_be_bytes();
+pub(crate) const C1: [u8; 16] = 0xdb3d_1855_6dc2_2ff1_2011_3142_73b5_28dd_u128.to_be_bytes();
 /// The pair that begins `n` bytes before the middle keeps the first `n` bytes of another.
 static MASKS: [[u8; PAIR_BYTES]; 2] = [[0xff; PAIR_BYTES], [0; PAIR_BYTES]];
 

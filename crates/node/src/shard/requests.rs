@@ -4,6 +4,7 @@ use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Lead};
 use surefoot_wire::Slot;
 use surefoot_wire::input::Header;
+use surefoot_wire::lanes::Opened;
 
 use super::Shard;
 use crate::admin::{Failure, Request, RequestId, Response};
@@ -34,10 +35,11 @@ impl<G: Game> Shard<G> {
         from: PlayerAddress,
         header: Header,
         packet: &mut [u8],
+        copy: Option<Opened>,
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
         match self.serving(cx, out) {
-            Some(mut serving) => inputs::handle_inputs(&mut serving, from, header, packet),
+            Some(mut serving) => inputs::handle_inputs(&mut serving, from, header, packet, copy),
             None => self.carrier.handle_inputs((&mut self.core, cx), from, header, packet, out),
         }
     }

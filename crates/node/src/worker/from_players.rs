@@ -3,16 +3,15 @@
 use surefoot_game::{Game, Lead, Time};
 use surefoot_wire::input::Header;
 use surefoot_wire::join::Refusal;
+use surefoot_wire::lanes::{self, BATCH, Opened, Opener};
 use surefoot_wire::{Kind, ShardId, Slot};
 
 use super::{PlayerPacket, Worker};
 use crate::counters::Dropped;
 use crate::outbox::{Outbox, PlayerAddress};
 
-/// A session's head is fetched this many packets before its turn, and its footprint one before.
-/// A core has room for only some 20 loads at once, which is about what one session needs. Fetches
-/// for several sessions side by side would wait for each other, with no work to hide them.
-const FETCH_AHEAD: usize = 3;
+/// A session's footprint is fetched this many packets before its turn.
+const FETCH_AHEAD: usize = 2;
 
 impl<G: Game> Worker<G> {
     /// Takes packets from the players' port in order, and decrypts them in place.
@@ -25,19 +24,43 @@ impl<G: Game> Worker<G> {
         let mut places = std::mem::take(&mut self.places);
         places.clear();
         places.extend(batch.iter().map(|packet| self.locate(packet.bytes)));
-        (0..FETCH_AHEAD).for_each(|at| self.prefetch(places.get(at), Lead::Far));
-        for (at, packet) in batch.iter_mut().enumerate() {
-            self.prefetch(places.get(at + 1), Lead::Near);
-            self.prefetch(places.get(at + FETCH_AHEAD), Lead::Far);
+        let mut opener = self.opener.take().unwrap_or_default();
+        (0..BATCH).for_each(|at| self.prefetch(places.get(at), Lead::Far));
+        for at in 0..batch.len() {
+            if at % BATCH == 0 {
+                self.open_copies(&batch[at..], &mut opener);
+            }
+            self.prefetch(places.get(at + FETCH_AHEAD), Lead::Near);
+            self.prefetch(places.get(at + BATCH), Lead::Far);
+            let packet = &mut batch[at];
             let takes_turns = self.cx.env.guard.is_timing() || self.has_kept_packets();
             if takes_turns && self.keep_if_costly(places[at], packet, out) {
                 continue;
             }
-            if let Err(why) = self.route_player(packet.from, packet.bytes, out) {
+            let copy = opener.get(at % BATCH);
+            if let Err(why) = self.route_player(packet.from, packet.bytes, copy, out) {
                 self.cx.io.counters.dropped[why] += 1;
             }
         }
-        self.places = places;
+        (self.places, self.opener) = (places, Some(opener));
+    }
+
+    /// Opens copies of the next few packets together, each as its session would open it now.
+    #[inline]
+    fn open_copies(&self, packets: &[PlayerPacket], opener: &mut Opener) {
+        let count = if packets.len() > 1 && lanes::are_available() { BATCH } else { 0 };
+        for (place, packet) in packets.iter().take(count).enumerate() {
+            if let Ok(header) = Header::read(packet.bytes)
+                && let Some(shard) = self.shards.get(usize::from(header.shard.0))
+                && let Some(replica) = &shard.core.replica
+                && let Some(session) = replica.sessions.get(header.slot)
+                && let Some(connection) = &session.connection
+            {
+                let nonce = header.expand(connection.number_seen, session.tick, 0).nonce();
+                opener.add(place, &connection.key, &nonce, packet.bytes, header.size());
+            }
+        }
+        opener.open();
     }
 
     #[inline]
@@ -71,6 +94,7 @@ impl<G: Game> Worker<G> {
         &mut self,
         from: PlayerAddress,
         packet: &mut [u8],
+        copy: Option<Opened>,
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
         match Kind::of(packet)? {
@@ -78,7 +102,7 @@ impl<G: Game> Worker<G> {
                 let header = Header::read(packet)?;
                 let shard = self.shards.get_mut(usize::from(header.shard.0));
                 let shard = shard.ok_or(Dropped::UnknownSession)?;
-                let outcome = shard.handle_inputs(&mut self.cx, from, header, packet, out);
+                let outcome = shard.handle_inputs(&mut self.cx, from, header, packet, copy, out);
                 // Any other worker may lack a connection that lives on: it may have restarted, or
                 // be waiting for a snapshot. Its reset would make that client stop its inputs.
                 if matches!(outcome, Err(Dropped::UnknownSession | Dropped::Forged))
