@@ -5,7 +5,7 @@ use anyhow::Result;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
 use surefoot_game::fixed::Rng;
 use surefoot_game::{
-    Blocks, Game, Movement, Playtest, SessionId, Zeroable, prefetch, prefetch_blocks,
+    Blocks, CacheAligned, Game, Movement, Playtest, SessionId, Zeroable, prefetch, prefetch_blocks,
 };
 use surefoot_net::thread::cpu_time;
 use surefoot_wire::digest::StateDigest;
@@ -34,18 +34,15 @@ struct Session<G: Game> {
     key: Key,
     digest: StateDigest,
     likely_footprint: Blocks,
-    state: Aligned<G::State>,
+    state: CacheAligned<G::State>,
 }
-
-#[repr(align(64))]
-struct Aligned<T>(T);
 
 impl<G: Playtest> Floor<G> {
     pub fn new(plan: &Plan) -> Self {
         let (game, mut rng) = (G::new(0), Rng::new(plan.seed));
         let mut order = Vec::from_iter(0..plan.sessions / u32::from(SERVERS));
         let sessions = Vec::from_iter(order.iter().map(|_| {
-            let state = Aligned(game.spawn(SessionId(rng.roll())));
+            let state = CacheAligned(game.spawn(SessionId(rng.roll())));
             let digest = StateDigest::of(bytes_of(&state.0));
             Session { key: Key(rng.any()), digest, likely_footprint: Blocks::ALL, state }
         }));
@@ -76,7 +73,7 @@ impl<G: Playtest> Floor<G> {
     /// Returns the replies' length.
     #[inline(never)]
     fn serve(&mut self) -> usize {
-        let (nonce, mut before) = (self.tick.to_le_bytes(), Aligned(G::State::zeroed()));
+        let (nonce, mut before) = (self.tick.to_le_bytes(), CacheAligned(G::State::zeroed()));
         let (mut code, mut replies, mut log, mut sent) = (Vec::new(), Vec::new(), Vec::new(), 0);
         let packet_bytes = HEADER_BYTES + 1 + size_of::<G::Input>() + TAG_BYTES;
         for (nth, packet) in self.packets.chunks_exact_mut(packet_bytes).enumerate() {
@@ -88,7 +85,7 @@ impl<G: Playtest> Floor<G> {
                 replies.clear();
                 log.clear();
             }
-            let Session { key, digest, likely_footprint, state: Aligned(state) } =
+            let Session { key, digest, likely_footprint, state: CacheAligned(state) } =
                 &mut self.sessions[self.order[nth] as usize];
             let body = key.open(&nonce, packet, HEADER_BYTES).expect("it has just been encrypted");
             let input: G::Input = pod_read_unaligned(&body.rest()[1..]);

@@ -6,27 +6,9 @@
 
 use surefoot_game::Game;
 use surefoot_wire::Slot;
-use surefoot_wire::input::{Header, Report};
 
 use super::reply::{reply_in_farewell, reply_unasked};
 use super::serving::Serving;
-
-/// Takes an authentic packet, which came after `missed` that did not. Returns whether its inputs may
-/// be stepped: the state that a client waits for must hold none that came after it began to wait.
-#[inline]
-pub(super) fn admit_packet<G: Game>(
-    serving: &mut Serving<G>,
-    header: Header,
-    report: &Report,
-    missed: u32,
-) -> bool {
-    let hot = &mut serving.local(header.slot).hot;
-    let was_waiting = hot.awaits_lease();
-    if hot.count_unanswered(header, report, missed) {
-        add(serving, header.slot);
-    }
-    !was_waiting
-}
 
 /// One that waits already keeps its place, or slow renewals might never release it.
 #[cold]

@@ -12,7 +12,7 @@ use super::serving::Serving;
 use crate::counters::Dropped;
 
 /// A client that sends slowly, or whose shard was handed over in good order, brings no more.
-const USUAL_STEPS: u64 = 8;
+pub(super) const USUAL_STEPS: u64 = 8;
 /// After this long as leader it takes them, spare time or not. Soon their clients would look for
 /// another way to it, which costs more than the steps.
 const MOST_WAIT: Duration = Duration::from_millis(300);

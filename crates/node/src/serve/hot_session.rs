@@ -139,7 +139,7 @@ impl HotSession {
 
     /// Notes what the client says that it holds, which must not be later than the session's `tick`,
     /// and whether it can decode steps, if it has said.
-    #[inline]
+    #[inline(always)]
     pub fn note_report(&mut self, report: &Report, decodes_steps: Option<bool>, tick: Tick) {
         (self.confirmed, self.wants_state) = (report.confirmed, report.wants_state);
         if let Some(decodes_steps) = decodes_steps {
@@ -184,7 +184,7 @@ impl HotSession {
 
     /// How a reply describes the state at `tick`. The client can predict that unless there have been
     /// fillers or commands, which `has_marks` says. `news` is room for what the last reply lacked.
-    #[inline]
+    #[inline(always)]
     pub fn payload<'a>(
         &'a self,
         replies: Replies,

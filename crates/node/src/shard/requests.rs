@@ -28,11 +28,11 @@ impl<G: Game> Shard<G> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn handle_inputs(
         &mut self,
         cx: &mut Context<G>,
-        from: PlayerAddress,
+        from: &PlayerAddress,
         header: Header,
         packet: &mut [u8],
         copy: Option<Opened>,
@@ -40,7 +40,7 @@ impl<G: Game> Shard<G> {
     ) -> Result<(), Dropped> {
         match self.serving(cx, out) {
             Some(mut serving) => inputs::handle_inputs(&mut serving, from, header, packet, copy),
-            None => self.carrier.handle_inputs((&mut self.core, cx), from, header, packet, out),
+            None => self.carrier.handle_inputs((&mut self.core, cx), *from, header, packet, out),
         }
     }
 

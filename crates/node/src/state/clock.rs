@@ -31,7 +31,16 @@ impl ShardClock {
     /// How many ticks the shard's time is past the reading `logged`.
     #[inline]
     pub fn ticks_since(&self, now: Time, logged: u64) -> u32 {
-        let past_ns = i128::from(now.0) + self.ahead_ns - i128::from(logged) * TICK_NS;
-        if past_ns < TICK_NS { 0 } else { (past_ns / TICK_NS).try_into().unwrap_or(u32::MAX) }
+        (self.ns_past(now, logged).max(0) / TICK_NS).try_into().unwrap_or(u32::MAX)
+    }
+
+    #[inline(always)]
+    pub fn is_a_tick_past(&self, now: Time, logged: u64) -> bool {
+        self.ns_past(now, logged) >= TICK_NS
+    }
+
+    #[inline(always)]
+    fn ns_past(&self, now: Time, logged: u64) -> i128 {
+        i128::from(now.0) + self.ahead_ns - i128::from(logged) * TICK_NS
     }
 }

@@ -38,7 +38,7 @@ impl<G: Game> Worker<G> {
                 continue;
             }
             let copy = opener.get(at % BATCH);
-            if let Err(why) = self.route_player(packet.from, packet.bytes, copy, out) {
+            if let Err(why) = self.route_player(&packet.from, packet.bytes, copy, out) {
                 self.cx.io.counters.dropped[why] += 1;
             }
         }
@@ -89,10 +89,9 @@ impl<G: Game> Worker<G> {
         Some((shard, slot))
     }
 
-    #[inline]
     pub(super) fn route_player(
         &mut self,
-        from: PlayerAddress,
+        from: &PlayerAddress,
         packet: &mut [u8],
         copy: Option<Opened>,
         out: &mut Outbox,
@@ -108,13 +107,13 @@ impl<G: Game> Worker<G> {
                 if matches!(outcome, Err(Dropped::UnknownSession | Dropped::Forged))
                     && shard.is_leader()
                 {
-                    self.gate.reset(self.cx.env.now, from, header, out);
+                    self.gate.reset(self.cx.env.now, *from, header, out);
                 }
                 outcome
             }
             Kind::Join => {
                 let encrypted = packet.to_vec();
-                let login = self.gate.handle_join(&mut self.cx, from, packet, out)?;
+                let login = self.gate.handle_join(&mut self.cx, *from, packet, out)?;
                 if self.cx.vitals.is_patching {
                     login.refuse(&mut self.cx, Refusal::Patching, out);
                     return Ok(());

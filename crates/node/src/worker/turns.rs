@@ -70,7 +70,7 @@ impl<G: Game> Worker<G> {
     #[cold]
     fn handle_kept(&mut self, at: usize, out: &mut Outbox) {
         if let Some(Kept { from, mut bytes, .. }) = self.kept.remove(at)
-            && let Err(why) = self.route_player(from, &mut bytes, None, out)
+            && let Err(why) = self.route_player(&from, &mut bytes, None, out)
         {
             self.cx.io.counters.dropped[why] += 1;
         }
