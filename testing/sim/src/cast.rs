@@ -19,20 +19,13 @@ pub(crate) const ACCEPT_LOSS: usize = 0;
 /// How long play goes on after the last fault.
 const AFTERMATH: Duration = Duration::from_secs(3);
 
-/// `witnesses` are all honest and always there.
-pub(crate) fn draw(
-    story: Story,
-    trouble: Duration,
-    witnesses: bool,
-    bug: Bug,
-    rng: &mut Rng,
-) -> Scenario {
+pub(crate) fn draw(story: Story, trouble: Duration, bug: Bug, rng: &mut Rng) -> Scenario {
     let duration = trouble + AFTERMATH;
     let duration_s = duration.as_secs_f64();
     let mut populations = vec![steady(rng)];
-    populations.extend((!witnesses && rng.chance(0.6)).then(|| restless(duration_s, rng)));
-    populations.extend((!witnesses && rng.chance(0.3)).then(|| cheats(rng)));
-    populations.extend((!witnesses && rng.chance(0.2)).then(|| poisoners(bug, trouble)));
+    populations.extend(rng.chance(0.6).then(|| restless(duration_s, rng)));
+    populations.extend(rng.chance(0.3).then(|| cheats(rng)));
+    populations.extend(rng.chance(0.2).then(|| poisoners(bug, trouble)));
     let share = 1.0 / populations.len() as f64;
     populations.iter_mut().for_each(|population| population.share = share);
     let accept_loss = Fault::new("accept-loss", duration, Action::AcceptLoss, Target::All);
@@ -42,7 +35,7 @@ pub(crate) fn draw(
         networks: [("home".into(), home(rng))].into(),
         populations,
         outsiders: rng.chance(0.15).then(|| outsider(rng)).into_iter().collect(),
-        events: events(trouble, witnesses, rng),
+        events: events(trouble, rng),
         faults: (story == Story::Beyond).then_some(accept_loss).into_iter().collect(),
         ..Scenario::default()
     }
@@ -195,10 +188,9 @@ fn outsider(rng: &mut Rng) -> Outsider {
     }
 }
 
-fn events(trouble: Duration, witnesses: bool, rng: &mut Rng) -> Vec<Event> {
+fn events(trouble: Duration, rng: &mut Rng) -> Vec<Event> {
     let commands = std::iter::repeat_n(EventAction::Command, rng.one_of([0, 2, 12]));
-    let outages =
-        std::iter::repeat_n(EventAction::ClientOutage, usize::from(!witnesses && rng.chance(0.3)));
+    let outages = std::iter::repeat_n(EventAction::ClientOutage, usize::from(rng.chance(0.3)));
     let count = rng.one_of([1, 1, 12]);
     let longest_outage_s = rng.one_of([3.0, 3.0, 9.0]);
     let event = |action| Event {

@@ -1,6 +1,6 @@
 //! Who can reach whom, and what becomes of a datagram on the way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -45,26 +45,18 @@ pub(crate) struct Network {
     pub link_profile: LinkProfile,
     /// How many faults are cutting each link.
     cuts: BTreeMap<Link, u32>,
-    ever_cut: BTreeSet<Link>,
     /// What share of its datagrams a link loses, on top of the profile's.
     losses: BTreeMap<Link, f64>,
 }
 
 impl Network {
     pub fn new(link_profile: LinkProfile, rng: Rng) -> Network {
-        let (cuts, ever_cut, losses) = Default::default();
-        Network { rng, link_profile, cuts, ever_cut, losses }
+        let (cuts, losses) = Default::default();
+        Network { rng, link_profile, cuts, losses }
     }
 
     pub fn cut(&mut self, link: Link) {
         *self.cuts.entry(link).or_default() += 1;
-        self.ever_cut.insert(link);
-    }
-
-    /// Whether any of its players has ever had reason to complain of `server`.
-    pub fn was_cut_from_players(&self, server: ServerId) -> bool {
-        let mut ends = self.ever_cut.iter().flat_map(|&Link(from, to)| [(from, to), (to, from)]);
-        ends.any(|ends| matches!(ends, (End::Server(it), End::Players | End::Provider(_)) if it == server))
     }
 
     pub fn mend(&mut self, link: Link) {

@@ -112,10 +112,9 @@ mod tests {
         }
     }
 
-    /// The cheat is all of its worker's players in each of the other's silences, and no fault comes to
-    /// start the referee's count again.
+    /// The cheat is all of its worker's players in each of the other's silences.
     #[test]
-    fn a_cheat_may_move_its_shard_as_often_as_the_play_between_its_complaints_allows() {
+    fn a_cheat_who_complains_moves_no_shard() {
         let (story, faults) = (Some(Story::Within), Some(Vec::new()));
         let fixed = Fixed { story, faults, seconds: Some(24), ..Fixed::default() };
         let simulator = Simulator::<skyreach::Skyreach>::new(fixed);
@@ -124,15 +123,13 @@ mod tests {
         let player = Population { share: 0.5, silent_windows_s, ..Population::default() };
         let behaviour = Some(Behaviour::Hover);
         let cheat = Population { share: 0.5, honest: false, behaviour, ..Population::default() };
-        let mut most_moves = 0;
         for seed in 0..16 {
             let mut rng = Rng::new(seed);
             let mut plan = Plan { shards: 1, players: 2, ..Plan::draw(&simulator.fixed, &mut rng) };
             plan.scenario.populations = vec![player.clone(), cheat.clone()];
             let outcome = simulator.run_plan(seed, plan, rng);
             assert!(outcome.breach.is_none(), "{outcome}");
-            most_moves = most_moves.max(outcome.handovers);
+            assert_eq!(outcome.handovers, 0, "{outcome}");
         }
-        assert!(most_moves > 6, "one fault may cause as many as {most_moves}");
     }
 }

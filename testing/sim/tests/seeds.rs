@@ -39,20 +39,18 @@ fn fifty_servers_ride_out_crashes() {
 }
 
 #[test]
-fn the_last_fit_server_has_somewhere_to_send_its_players() {
-    cut_servers_from_players_in_turn(true);
+fn a_fault_within_one_zone_is_a_single_fault() {
+    use Fault::*;
+    let faults = Some(vec![ZoneCrash, ZoneCut, ZoneDeaf, ZoneMute, ZoneLossy, ZoneFlap]);
+    check(Fixed { story: Some(Story::Within), faults, ..Fixed::default() }, 0..300);
 }
 
 #[test]
 fn players_of_every_kind_play_on_while_one_server_after_another_is_cut_from_them() {
-    cut_servers_from_players_in_turn(false);
-}
-
-fn cut_servers_from_players_in_turn(uncarried: bool) {
     for servers in [3, 4].map(Some) {
         let (story, faults) = (Some(Story::Within), Some(vec![Fault::CutFromPlayers]));
         let seconds = Some(16);
-        check(Fixed { story, faults, servers, seconds, uncarried, ..Fixed::default() }, 0..300);
+        check(Fixed { story, faults, servers, seconds, ..Fixed::default() }, 0..300);
     }
 }
 

@@ -2,8 +2,8 @@
 
 pub mod admission;
 pub mod controller;
-pub mod ejection;
 pub mod fitness;
 pub mod loss_watch;
+pub mod outlier;
 pub mod store_watch;
 pub mod vitals;

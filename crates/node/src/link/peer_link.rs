@@ -23,6 +23,8 @@ const URGENT_BYTES: usize = 128;
 
 pub(super) struct PeerLink {
     pub peer: Peer,
+    /// Whether the peer is in this worker's failure domain.
+    pub is_near: bool,
     pub detector: FailureDetector,
     pub order: Resequencer,
     pub repetition: Repetition,
@@ -56,6 +58,7 @@ impl PeerLink {
     pub fn new(now: Time, peer: Peer, address: SocketAddr) -> PeerLink {
         PeerLink {
             peer,
+            is_near: false,
             detector: FailureDetector::new(now),
             order: Resequencer::default(),
             repetition: Repetition::default(),

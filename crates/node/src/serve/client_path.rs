@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use surefoot_game::{RateLimiter, TICK, Time};
 
-use crate::health::vitals::COMPLAINT_PATIENCE;
 use crate::interval::Interval;
 use crate::outbox::PlayerAddress;
 
@@ -66,11 +65,6 @@ impl ClientPath {
 
     pub fn has_complained(&self, now: Time) -> bool {
         self.complaints.is_some_and(|(_, last)| now - last < COMPLAINT_LIFE)
-    }
-
-    /// Whether its latest complaints went on for longer than a hiccup of its own would cause.
-    pub fn has_insisted(&self) -> bool {
-        self.complaints.is_some_and(|(first, last)| last - first >= COMPLAINT_PATIENCE)
     }
 
     /// Returns for how long the complaints have gone on.

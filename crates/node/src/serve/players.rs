@@ -37,8 +37,6 @@ pub(crate) struct Players {
     /// Whether it has logged every state since the world closed for a patch.
     pub(super) has_shared_states: bool,
     pub census: Census,
-    /// Applied since the last round of timers.
-    pub inputs: u32,
 }
 
 impl Players {
@@ -62,8 +60,7 @@ impl Players {
             led_since: now,
             is_deserted: false,
             has_shared_states: false,
-            census: Census { playing, content: playing, ..Census::default() },
-            inputs: 0,
+            census: Census { playing, heard: playing, carried: 0 },
         }
     }
 

@@ -106,5 +106,6 @@ impl<G: Game> Worker<G> {
 pub(super) fn admit<G: Game>(cx: &mut Context<G>, member: &Member) {
     if cx.gossip.admit(cx.env.now, member) {
         cx.io.links.connect(cx.env.now, member);
+        cx.io.links.set_near(|server| cx.gossip.view().is_near(server));
     }
 }

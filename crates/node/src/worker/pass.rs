@@ -102,10 +102,8 @@ impl<G: Game> Worker<G> {
             shard.run_timers(cx, out);
             if let Some(its) = shard.census() {
                 census.playing += its.playing;
-                census.complaining += its.complaining;
-                census.insistent += its.insistent;
                 census.carried += its.carried;
-                census.content += its.content;
+                census.heard += its.heard;
                 led += 1;
             }
             if shard.is_mine(cx.env.now) {

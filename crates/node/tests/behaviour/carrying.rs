@@ -31,7 +31,15 @@ pub fn warmed_up() -> Cluster {
     cluster
 }
 
-fn cut_from_players(cluster: &mut Cluster, servers: &[usize]) {
+/// So many are enough to make a leader step aside, if they are all carried.
+pub fn five_players() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..5).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    cluster
+}
+
+pub fn cut_from_players(cluster: &mut Cluster, servers: &[usize]) {
     cluster.from_players.retain(|it| servers.iter().all(|server| it.to != ports(*server).players));
 }
 
@@ -76,12 +84,10 @@ fn a_player_who_alone_cannot_reach_its_leader_plays_on() {
 
 #[test]
 fn players_who_cannot_reach_their_next_leader_either_play_on() {
-    let mut cluster = warmed_up();
+    let mut cluster = five_players();
     let first = cluster.leader();
-    while cluster.leader() == first {
-        cut_from_players(&mut cluster, &[first]);
-        cluster.run(1);
-    }
+    assert_short(longest_pause(&mut cluster, 2 * SECOND, |it| cut_from_players(it, &[first])));
+    assert_ne!(cluster.leader(), first);
     let both = [first, cluster.leader()];
     let pause = longest_pause(&mut cluster, 15 * SECOND, |it| cut_from_players(it, &both));
     assert_short(pause);

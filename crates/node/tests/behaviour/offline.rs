@@ -1,11 +1,13 @@
 //! What the store must have before a player is called offline, or is let in for the first time.
 
+use surefoot_client::Client;
 use surefoot_game::{Era, SessionId};
 use surefoot_node::MemoryStore;
 use surefoot_node::admin::{self, Request, Response};
 use surefoot_wire::ShardId;
 
 use crate::cluster::player::Player;
+use crate::cluster::toy::TOY;
 use crate::cluster::{Cluster, SERVERS, record};
 use crate::damage::answer;
 use crate::lasting_faults::{SECOND, members};
@@ -212,6 +214,10 @@ fn of_those_whom_an_old_store_lacks_only_new_accounts_are_not_told() {
     let date_of_loss = (1_767_225_600 + u64::from(era.0) + 2) * 1_000;
     for losses in [[1, 1, 0, 1], [0; 4]] {
         cluster.players = Vec::from_iter((0..4).map(|number| Player::new(cluster.now, number)));
+        for player in &mut cluster.players {
+            player.client =
+                Client::new(cluster.now, &TOY, player.token.clone(), [losses[0] as u8; 32]);
+        }
         renew_as_new_account(&mut cluster, 2, date_of_loss);
         renew_as_new_account(&mut cluster, 3, date_of_loss - 1);
         cluster.run(200);

@@ -1,0 +1,135 @@
+//! The one policy for stepping aside: when a worker that alone has some trouble gives up leading,
+//! for how long, and how many servers may do so at once.
+//!
+//! Its heartbeats go on, so nobody else would ever depose it. The sensors only say whether this
+//! worker has a trouble that the others have not.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use enum_map::{Enum, EnumMap};
+use surefoot_game::Time;
+
+use crate::gossip::ClusterView;
+use crate::status::Condition;
+use crate::tuning::{FIRST_EJECTION, GOSSIP_SPREADS_WITHIN, REFUSING_LEVEL};
+
+/// To step aside again within this, after coming back, is a relapse.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(120);
+/// Each relapse doubles the probation, so many times at most.
+const MOST_DOUBLINGS: u32 = 4;
+
+/// Why a worker steps aside. If it has several causes, it gives the first.
+#[derive(Clone, Copy, PartialEq, Eq, Enum)]
+pub(crate) enum Cause {
+    /// Many of its packets to or from the other servers are lost.
+    Loss,
+    /// Most of its players have been carried for a while.
+    Players,
+    /// It is far behind, though it has slowed its players down as far as it can.
+    Slowness,
+    /// It cannot use the player store.
+    Store,
+    /// Its server's build has other rules.
+    Rules,
+    /// Its disk has stalled.
+    Disk,
+    /// It has heard no server outside its failure domain.
+    Isolation,
+}
+
+/// What a cause is gossiped as, how long it must last, and how long it is held against a worker after it has ended.
+struct Terms(Condition, Duration, Duration);
+
+impl Cause {
+    fn terms(self) -> Terms {
+        let (none, ms) = (Duration::ZERO, Duration::from_millis);
+        match self {
+            // Loss that strikes everyone shows on some links sooner than on others.
+            Cause::Loss => Terms(Condition::LosingPackets, ms(300), ms(2_000)),
+            // Only players can show whether these two have ended, and a try may cost them a pause.
+            Cause::Players => Terms(Condition::CutOffFromPlayers, none, FIRST_EJECTION),
+            Cause::Slowness => Terms(Condition::Ejected, none, FIRST_EJECTION),
+            Cause::Store => Terms(Condition::CutOffFromStore, GOSSIP_SPREADS_WITHIN, none),
+            Cause::Rules => Terms(Condition::OtherRules, none, none),
+            Cause::Disk => Terms(Condition::DiskOnProbation, none, ms(5_000)),
+            Cause::Isolation => Terms(Condition::Reconnected, none, ms(5_000)),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct OutlierPolicy {
+    /// Since when each cause has been reported without a break.
+    since: EnumMap<Cause, Option<Time>>,
+    /// Until when each keeps the worker aside.
+    until: EnumMap<Cause, Option<Time>>,
+    /// Until then, its view of the others may be from before it was disabled.
+    uninformed_until: Time,
+    was_aside_at: Option<Time>,
+    relapses: u32,
+}
+
+impl OutlierPolicy {
+    pub fn is_aside_for(&self, cause: Cause) -> bool {
+        self.until[cause].is_some()
+    }
+
+    /// Takes what the sensors find now. Returns the worker's condition, if it is to be aside. One that
+    /// `is_disabled` serves nobody anyway, and may not know how the others are.
+    pub fn review(
+        &mut self,
+        now: Time,
+        found: EnumMap<Cause, bool>,
+        view: &ClusterView,
+        is_disabled: bool,
+    ) -> Option<Condition> {
+        if is_disabled {
+            self.uninformed_until = now + GOSSIP_SPREADS_WITHIN;
+        }
+        let is_informed = now >= self.uninformed_until;
+        let mut has_begun = self.until.values().any(Option::is_some);
+        for (cause, is_found) in found {
+            let Terms(_, patience, probation) = cause.terms();
+            self.since[cause] = is_found.then(|| self.since[cause].unwrap_or(now));
+            let is_upheld = |since| now - since >= patience || self.is_aside_for(cause);
+            if !self.since[cause].is_some_and(is_upheld) {
+                self.until[cause].take_if(|until| now >= *until);
+            } else if has_begun || !is_informed || can_be_spared(view) {
+                if !std::mem::replace(&mut has_begun, true) {
+                    self.begin(now);
+                }
+                self.until[cause] = Some(now + probation * (1 << self.relapses));
+            }
+        }
+        let (cause, _) = self.until.iter().find(|(_, until)| until.is_some())?;
+        // A worker whose trouble may be over is better than none to a fleet that is overloaded.
+        let is_needed =
+            !found[cause] && view.fit_elsewhere().all(|(_, load)| load.level >= REFUSING_LEVEL);
+        if is_informed && (is_needed || !can_be_spared(view)) {
+            self.until.clear();
+            return None;
+        }
+        self.was_aside_at = Some(now);
+        Some(cause.terms().0)
+    }
+
+    fn begin(&mut self, now: Time) {
+        let is_relapse = self.was_aside_at.is_some_and(|at| now - at < RELAPSE_WITHIN);
+        self.relapses = if is_relapse { MOST_DOUBLINGS.min(self.relapses + 1) } else { 0 };
+    }
+}
+
+/// Half of the servers that are up may be aside at once, and those with the lowest IDs go first.
+/// So neither a fault that many share, nor cheats who ask to be carried, can empty the fleet.
+fn can_be_spared(view: &ClusterView) -> bool {
+    let is_aside = |it| (0..Cause::LENGTH).any(|cause| Cause::from_usize(cause).terms().0 == it);
+    let (mut up, mut ahead) = (BTreeSet::new(), BTreeSet::new());
+    for (peer, load) in view.alive() {
+        up.insert(peer.worker.server);
+        if peer.worker.server < view.me().worker.server && is_aside(load.condition) {
+            ahead.insert(peer.worker.server);
+        }
+    }
+    ahead.len() < up.len() / 2 && view.elsewhere(Condition::Fit).next().is_some()
+}
