@@ -27,4 +27,4 @@ One round of questions, or 50 ms and a write to etcd, before a leader goes on wi
 
 ## What is left
 
-A zone that loses all datagrams to and from the others, but still hears etcd, looks like the survivor of two dead zones. Its leaders race their followers' claims, and those that win have every replica there until the cut ends.
+With three zones or more, [the quorum](quorum.md) has since made this rule needless. With two, a zone that loses all datagrams to and from the other, but still hears etcd, looks like a survivor. Its leaders race their followers' claims, and those that win have every replica there until the cut ends.
