@@ -20,7 +20,7 @@ const LAYERS: &[&str] = &[
     "placement",
     "context",
     "replica",
-    "rescue serve",
+    "dry_run rescue serve",
     "carrier",
     "shard",
     "control status_report",

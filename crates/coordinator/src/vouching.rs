@@ -1,6 +1,7 @@
 //! Runs a server's [`RollCall`] on the keys `question/ID`, `answer` and `objection/ID`. From then on
 //! the coordinator counts as away whenever it is not vouched for.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -43,7 +44,41 @@ pub struct OpenDoubt {
     breaks: u64,
 }
 
+/// An operator's command that stays connected while every server restarts. One server that has
+/// crashed meanwhile would otherwise leave nobody who could vouch for the coordinator.
+pub struct Witness {
+    coordinator: Coordinator,
+    breaks: u64,
+}
+
+impl Witness {
+    /// Answers the servers' questions, unless there has been a break since the witness was made.
+    /// Call it only if a server has said since then that it is sure of this very coordinator.
+    pub fn answer(&self) {
+        let Coordinator { kv, .. } = &self.coordinator;
+        let servers = self.coordinator.read(|map| Vec::from_iter(map.members.keys().copied()));
+        let post = |key: &str| Post::parse(&kv.get(key)?);
+        let nonce = |server: ServerId| match post(&format!("question/{}", server.0))? {
+            Post::Question(_, _, question) => Some(question.nonce),
+            _ => None,
+        };
+        let nonces = BTreeSet::from_iter(servers.into_iter().filter_map(nonce));
+        let (version, answered) = match post("answer") {
+            Some(Post::Answer(version, answered)) => (version, answered),
+            _ => Default::default(),
+        };
+        if !nonces.is_subset(&answered) {
+            kv.write_before_break(self.breaks, Post::Answer(version + 1, nonces).into_write());
+        }
+    }
+}
+
 impl Coordinator {
+    /// A witness of the present connection.
+    pub fn witness(&self) -> Witness {
+        Witness { coordinator: self.clone(), breaks: self.kv.breaks() }
+    }
+
     /// Doubts the coordinator until it is vouched for, now and after each break. `me` has just
     /// registered, and `remembers` if all that its earlier processes saw has been found here. It
     /// does not vouch before [`Coordinator::note_store_check`].

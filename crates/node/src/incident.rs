@@ -68,10 +68,10 @@ pub enum Call {
 }
 
 impl Incident {
-    /// One with no inputs. A long message is cut short.
-    pub fn new(session: SessionId, cause: Cause, call: Call, message: &str) -> Incident {
+    /// For an error that the game's `migrate` or `validate` has returned.
+    pub fn refusal(session: SessionId, message: &str) -> Incident {
         let message = message.chars().take(MAX_MESSAGE_CHARS).collect();
-        Incident { session, cause, call, message, inputs: Vec::new() }
+        Incident { session, cause: Cause::Error, call: Call::Migrate, message, inputs: Vec::new() }
     }
 
     pub(crate) fn write(out: &mut Vec<u8>, incident: &Incident) {

@@ -1,5 +1,6 @@
 //! A blocking client for the HTTP API, for the command line, the lab and tests.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::path::Path;
@@ -21,6 +22,8 @@ use crate::api::*;
 const QUICK: Duration = Duration::from_secs(1);
 /// Longer than a server keeps trying to reach a shard's leader.
 const PATIENT: Duration = Duration::from_secs(15);
+/// For an answer that needs every row of the store.
+const WHOLE_STORE: Duration = Duration::from_secs(600);
 
 /// Talks to whichever of its servers answers. Every call is safe to repeat, so each moves on to
 /// the next server if one fails. Clones share their connections.
@@ -193,6 +196,11 @@ impl AdminClient {
     /// How many players are online, by every leader's own count.
     pub fn online(&self) -> Result<u64, AdminError> {
         self.get("/v1/online")
+    }
+
+    /// How many players the store has in each version of the game.
+    pub fn versions(&self) -> Result<BTreeMap<u32, u64>, AdminError> {
+        Ok(self.send(Method::GET, "/v1/versions", |it| it.timeout(WHOLE_STORE))?.json()?)
     }
 
     /// Every quarantined player, and why it is so.

@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 use crate::failovers::Failovers;
 use crate::route::Leaders;
 use crate::rules::Rules;
+use crate::staging::Release;
 use crate::translator::Translator;
 use crate::view_servers::ViewServers;
 use crate::worker::{Control, Handle, Report};
@@ -24,6 +25,9 @@ use crate::{Config, Secrets};
 pub struct Hub {
     pub config: Config,
     pub cluster: Cluster,
+    /// How many times the cluster had switched builds when this process started.
+    pub patches: u32,
+    pub release: Release,
     pub me: Member,
     pub rules: Arc<dyn Rules>,
     pub translator: Translator,

@@ -25,6 +25,7 @@ mod route;
 mod rules;
 mod secrets;
 mod serve;
+mod staging;
 mod stalls;
 mod translator;
 mod view;

@@ -80,6 +80,11 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
         }
     }
 
+    /// See [`Watched::sideline`].
+    pub fn sideline(&self) -> std::io::Result<()> {
+        self.thread.sideline()
+    }
+
     /// A thread that has only lost its core in a call neither runs nor sleeps.
     fn look_again(&mut self, goes_on: impl Fn() -> bool) -> Finding<Call> {
         let cpu_time = |it: &Self| it.thread.cpu_time().unwrap_or_default();

@@ -1,5 +1,6 @@
 //! A server's handle on the store, and each worker's port to it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
@@ -95,6 +96,23 @@ impl Client {
         let connector = self.connector.clone();
         self.wait_for(async move {
             within(READ_LIMIT, connector.connect().await?.count_readers(cluster)).await
+        })
+    }
+
+    /// How many players of so many shards are saved in each version of the game. The store reads
+    /// every row for that, a shard at a time. It blocks until it is done.
+    pub fn count_versions(&self, shards: u16) -> Result<BTreeMap<u32, u64>, Error> {
+        let connector = self.connector.clone();
+        self.wait_for(async move {
+            let (mut connection, mut counts) = (connector.connect().await?, BTreeMap::new());
+            for shard in 0..shards {
+                for (version, count) in
+                    within(WRITE_LIMIT, connection.count_versions(shard)).await?
+                {
+                    *counts.entry(version).or_default() += count;
+                }
+            }
+            Ok(counts)
         })
     }
 

@@ -113,6 +113,14 @@ impl Connection {
         }
     }
 
+    /// How many of one shard's players are saved in each version of the game.
+    pub async fn count_versions(&mut self, shard: u16) -> Result<Vec<(u32, u64)>> {
+        match self {
+            Connection::Embedded(it) => it.count_versions(shard).await,
+            Connection::Postgres(it) => it.count_versions(shard).await,
+        }
+    }
+
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
         match self {
             Connection::Embedded(it) => it.assign(assignment).await,

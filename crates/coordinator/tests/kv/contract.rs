@@ -63,7 +63,8 @@ fn a_subscriber_gets_the_past_and_then_the_changes(config: &Config) {
 fn twins_never_share_an_incarnation(config: &Config) {
     let config = Config { prefix: "twins/".into(), ..config.clone() };
     let twins = [(); 6].map(|()| Coordinator::connect(&config, None).unwrap());
-    let register = |twin: &Coordinator| twin.register(member(1), [].into()).unwrap().incarnation;
+    let register =
+        |twin: &Coordinator| twin.register(member(1), [].into(), "").unwrap().incarnation;
     let won =
         scope(|it| twins.each_ref().map(|twin| it.spawn(|| register(twin))).map(|it| it.join()));
     assert_eq!(won.into_iter().map(Result::unwrap).collect::<BTreeSet<_>>().len(), twins.len());

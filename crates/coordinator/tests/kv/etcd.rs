@@ -264,7 +264,7 @@ fn spent_keys_are_deleted_and_that_is_no_loss() {
     let etcd = EtcdCluster::start(1);
     let (coordinator, kv) =
         (Coordinator::connect(&etcd.config(0), None).unwrap(), connect(&etcd.config(0)));
-    let [retired, _] = [1, 2].map(|id| coordinator.register(member(id), [].into()).unwrap());
+    let [retired, _] = [1, 2].map(|id| coordinator.register(member(id), [].into(), "").unwrap());
     for key in ["floor/2", "floors/2/0", "barrier/1.0", "bookmark/1", "barrier/2.0", "crash/1"] {
         kv.settle(&write(key, 0, "null")).unwrap();
     }

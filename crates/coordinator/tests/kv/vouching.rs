@@ -20,7 +20,7 @@ fn start(config: &Config, id: u16, remembers: bool) -> Coordinator {
     coordinator
         .found(&Cluster { id: 1, shards: 1, shard_key: [0; 16], game, world_seed: 0 })
         .unwrap();
-    let me = coordinator.register(member(id), [].into()).unwrap();
+    let me = coordinator.register(member(id), [].into(), "").unwrap();
     coordinator.begin_roll_call(&me, remembers).unwrap();
     coordinator.note_store_check(StoreCheck::Agrees);
     coordinator
@@ -38,7 +38,7 @@ fn found(config: &Config, servers: u16) -> Vec<Coordinator> {
 
 /// Another registration stands for a member that nobody answers for.
 fn add_absent_member(config: &Config, id: u16) {
-    Coordinator::connect(config, None).unwrap().register(member(id), [].into()).unwrap();
+    Coordinator::connect(config, None).unwrap().register(member(id), [].into(), "").unwrap();
 }
 
 fn wait_for_trouble(server: &Coordinator, trouble: &str) {

@@ -3,13 +3,14 @@
 mod adopt;
 mod backup;
 mod merge;
+mod patch;
 mod remote;
 mod save_disks;
 mod store;
 mod summary;
 mod up;
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -23,8 +24,8 @@ use surefoot_service::signals;
 use self::remote::Remote;
 use crate::api::{IssuedToken, Release, TokenRequest};
 use crate::parser;
-use crate::serve::PlayersLeftBehind;
 use crate::serve::process::{Parent, Seccomp};
+use crate::serve::{PlayersLeftBehind, Switched};
 use crate::{Config, Secrets, Served, build, relay, serve, view};
 
 /// Runs the authoritative movement of every player in one world, and keeps it through crashes.
@@ -33,7 +34,8 @@ use crate::{Config, Secrets, Served, build, relay, serve, view};
 enum Command {
     /// Run a small cluster on this machine until Ctrl-C
     Up(up::Up),
-    /// Run one server. Exits with 4 if it stops while players may be only on the disks
+    /// Run one server. Exits with 4 if it stops while players may be only on the disks, and with 6
+    /// if a patch switches to a release that is not staged
     Serve(Serve),
     /// Run a relay, which bundles players' packets for the servers
     Relay(relay::Relay),
@@ -41,12 +43,15 @@ enum Command {
     View(view::View),
     /// Run a store of offline players. It is one copy, so production needs PostgreSQL
     Store(store::Store),
-    /// Show the servers and shards. Exits with 3 if any shard is stalled or stays unserved, and
+    /// Show the servers and shards. Exits with 3 if any shard is stalled or stays unserved, or the world is closed, and
     /// otherwise with 5 unless the player store is ready
     Status {
         /// Print JSON in place of a table
         #[arg(long)]
         json: bool,
+        /// Also count the saved players on each version of the game. The store reads every row for that
+        #[arg(long, conflicts_with = "json")]
+        versions: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -136,6 +141,10 @@ enum Command {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Copy this build and its world file to where this machine's server finds them in a patch
+    Stage(patch::Stage),
+    /// Move the cluster and all its players to this build, with a break of a few seconds
+    Patch(patch::Patch),
     /// Print the name of this build, by which `admit_build` lets it into a cluster
     Build,
     /// Make fresh secrets
@@ -216,6 +225,7 @@ pub fn main<G: Served>() -> ExitCode {
                 _ if error.is::<Unserved>() => Unserved::EXIT_CODE.into(),
                 _ if error.is::<NotSaving>() => NotSaving::EXIT_CODE.into(),
                 _ if error.is::<PlayersLeftBehind>() => PlayersLeftBehind::EXIT_CODE.into(),
+                _ if error.is::<Switched>() => Switched::EXIT_CODE.into(),
                 _ => ExitCode::FAILURE,
             }
         }
@@ -224,24 +234,13 @@ pub fn main<G: Served>() -> ExitCode {
 
 fn run<G: Served>(command: Command) -> Result<()> {
     match command {
-        Command::Up(up) => up.run(&build::name::<G>()?),
+        Command::Up(up) => up.run::<G>(),
         Command::Serve(serve) => serve.run::<G>(),
         Command::Relay(relay) => relay.run(),
         Command::View(view) => view.run::<G>(),
         Command::Store(store) => store.run(),
         Command::Parse { briefly } => parser::answer::<G>(briefly),
-        Command::Status { json, remote } => {
-            let (status, is_served) = remote::settled_status(&remote.client()?)?;
-            say(&match json {
-                true => serde_json::to_string_pretty(&status)?,
-                false => summary::describe(&status),
-            })?;
-            match status.store.health {
-                _ if !is_served => Err(Unserved.into()),
-                StoreHealth::Ready => Ok(()),
-                _ => Err(NotSaving.into()),
-            }
-        }
+        Command::Status { json, versions, remote } => status(remote, json, versions),
         Command::Token { session, valid_s, relayed, env, remote } => {
             let request = TokenRequest {
                 valid_s: Some(valid_s),
@@ -278,9 +277,28 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::Restore { file, while_online, remote } => {
             backup::restore(&remote.client()?, &file, while_online)
         }
+        Command::Stage(stage) => stage.run::<G>(),
+        Command::Patch(patch) => patch.run::<G>(),
         Command::Build => say(&build::name::<G>()?),
         Command::Secrets { file: Some(file) } => Secrets::generate().write(&file),
         Command::Secrets { file: None } => say(Secrets::generate().reveal().trim_end()),
+    }
+}
+
+fn status(remote: Remote, json: bool, versions: bool) -> Result<()> {
+    let client = remote.client()?;
+    let (status, is_served) = remote::settled_status(&client)?;
+    say(&match json {
+        true => serde_json::to_string_pretty(&status)?,
+        false => summary::describe(&status),
+    })?;
+    if versions {
+        say(&format!("Saved players: {}.", summary::by_version(&client.versions()?)))?;
+    }
+    match status.store.health {
+        _ if !is_served || status.patching => Err(Unserved.into()),
+        StoreHealth::Ready => Ok(()),
+        _ => Err(NotSaving.into()),
     }
 }
 
@@ -307,5 +325,11 @@ fn say(text: &str) -> Result<()> {
     match writeln!(io::stdout(), "{text}") {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
+    }
+}
+
+fn show_progress(done: usize, total: usize, what: &str) {
+    if std::io::stderr().is_terminal() {
+        eprint!("\r{done} of {total} {what}{}", if done == total { "\n" } else { "" });
     }
 }

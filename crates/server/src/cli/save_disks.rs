@@ -26,7 +26,7 @@ use surefoot_wire::{Epoch, ShardId};
 
 use super::say;
 use crate::founding::load_game;
-use crate::serve::devices::{cluster_id, of_cluster, server_id};
+use crate::serve::devices::{cluster_id, is_of_cluster, of_cluster, server_id};
 use crate::serve::versions_file;
 use crate::{Config, Secrets, Served};
 
@@ -195,7 +195,7 @@ fn read_disks<G: Served>(
         let id = cluster_id(&identity).with_context(|| format!("{name} is no server's disk"))?;
         let old = old.get_or_insert_with(|| Cluster { id, ..new.clone() });
         ensure!(
-            identity.ends_with(&of_cluster(old)),
+            is_of_cluster(&identity, old),
             "{name} belongs to \"{identity}\", and not to a worker{}",
             of_cluster(old)
         );

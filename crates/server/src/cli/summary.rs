@@ -1,6 +1,6 @@
 //! The cluster's status, for people.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use comfy_table::presets::NOTHING;
 use comfy_table::{CellAlignment, Table};
@@ -16,6 +16,9 @@ pub fn describe(status: &ClusterStatus) -> String {
     let title =
         format!("{game} {game_version}, world {world_seed}, as server {} sees it", seen_by.0);
     let mut lines = vec![title, String::new(), servers(status), String::new(), headline(status)];
+    if status.patching {
+        lines.push("The world is closed for a patch. If `patch` has been cut short, run it again: from the new build to go on, or from the old one to go back.".into());
+    }
     if !status.coordinator_reachable {
         lines.push("The coordinator is out of reach: no shard can move, and play goes on only while most servers are up.".into());
     }
@@ -52,6 +55,12 @@ pub fn headline(status: &ClusterStatus) -> String {
     format!("{} sessions; shards: {}", status.sessions(), counts.collect::<Vec<_>>().join(", "))
 }
 
+/// So many players on each version of the game.
+pub fn by_version(counts: &BTreeMap<u32, u64>) -> String {
+    let each = Vec::from_iter(counts.iter().map(|(of, count)| format!("{count} on version {of}")));
+    if each.is_empty() { "none".into() } else { each.join(", ") }
+}
+
 fn store(store: &StoreStatus) -> Vec<String> {
     let mut lines = vec![match &store.advice {
         None => format!("The player store is ready. {} players wait to be saved.", store.unsaved),
@@ -70,7 +79,12 @@ fn store(store: &StoreStatus) -> Vec<String> {
 fn servers(status: &ClusterStatus) -> String {
     let mut table = Table::new();
     let header = ["SERVER", "START", "WORKERS", "LEADS", "FOLLOWS", "SESSIONS", "LIMIT"];
-    table.load_preset(NOTHING).set_header(header.iter().chain(&["CONDITION", "ZONE", "ADMIN"]));
+    table.load_preset(NOTHING).set_header(header.iter().chain(&[
+        "CONDITION",
+        "ZONE",
+        "ADMIN",
+        "BUILD",
+    ]));
     for ServerStatus { member, loads, .. } in &status.servers {
         let total = |part: fn(&Load) -> u32| loads.iter().map(|it| part(it) as usize).sum();
         let leaders = status.shards.iter().filter_map(|it| it.leader);
@@ -87,7 +101,12 @@ fn servers(status: &ClusterStatus) -> String {
         let mut conditions: Vec<_> = loads.iter().map(|it| condition_name(it.condition)).collect();
         conditions.sort();
         conditions.dedup();
-        let words = [conditions.join(", "), member.zone.clone(), member.admin.to_string()];
+        let words = [
+            conditions.join(", "),
+            member.zone.clone(),
+            member.admin.to_string(),
+            status.builds.get(&member.id).cloned().unwrap_or_default(),
+        ];
         table.add_row(numbers.iter().map(ToString::to_string).chain(words));
     }
     let numeric = table.column_iter_mut().take(header.len());

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use surefoot_coordinator::Stage;
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_node::status::{Condition, ShardStatus};
 
@@ -47,7 +48,13 @@ pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answe
     responses((status = 200, body = ClusterStatus)))]
 pub async fn status(State(hub): Shared) -> Answer<Json<ClusterStatus>> {
     let seen = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
+    let ids = seen.servers.iter().map(|it| it.member.id);
+    let builds = ids.filter_map(|id| Some((id, hub.coordinator.build_of(id)?))).collect();
+    let record = hub.coordinator.cluster_record();
     Ok(Json(ClusterStatus {
+        patches: hub.patches,
+        patching: record.is_some_and(|it| *it.stage() != Stage::Open),
+        builds,
         game: hub.rules.name().into(),
         game_version: hub.cluster.game.version,
         identity: hub.cluster.game,

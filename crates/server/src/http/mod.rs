@@ -7,6 +7,7 @@ mod feed;
 mod frame;
 mod loss;
 mod metrics;
+pub mod patch;
 mod players;
 pub mod problem;
 mod quarantine;
@@ -76,6 +77,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(cluster::constants))
         .routes(routes!(cluster::drain))
         .routes(routes!(cluster::retire))
+        .routes(routes!(patch::versions))
         .routes(routes!(loss::preview))
         .routes(routes!(store_loss::preview))
         .routes(routes!(eras::resume))
@@ -96,6 +98,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(feed::feed))
         .route(dashboard::FIGURES_PATH, get(dashboard::figures))
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
+        .route(patch::PROGRESS_PATH, post(patch::progress))
         .route(route::LEADERS_PATH, get(leaders))
 }
 

@@ -3,6 +3,7 @@
 use std::cell::{Cell, OnceCell};
 use std::io::{self, IsTerminal};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -140,14 +141,20 @@ pub fn catch_panic<T>(code: impl FnOnce() -> T) -> Option<T> {
 /// Replaces the process with a new run of the same command, with these variables added to its
 /// environment. Returns only if that fails.
 pub fn start_afresh(variables: &[(&str, String)]) {
+    match std::env::current_exe() {
+        Ok(program) => start_as(&program, variables),
+        Err(error) => tracing::error!("cannot start afresh: {error}"),
+    }
+}
+
+/// The same, as another `program`.
+pub fn start_as(program: &Path, variables: &[(&str, String)]) {
     std::thread::sleep(LAST_WORDS);
-    let run = |program| {
-        let mut command = std::process::Command::new(program);
-        signals::exec(command.args(std::env::args_os().skip(1)).envs(variables.iter().cloned()))
-    };
+    let mut command = std::process::Command::new(program);
+    command.args(std::env::args_os().skip(1)).envs(variables.iter().cloned());
     // The new run would inherit this thread's cores, which leave out those of the workers.
-    let error = unpin().and_then(|()| std::env::current_exe()).map_or_else(|error| error, run);
-    tracing::error!("cannot start afresh: {error}");
+    let error = unpin().map_or_else(|error| error, |()| signals::exec(&mut command));
+    tracing::error!("cannot start {}: {error}", program.display());
 }
 
 /// Keeps this thread, and all that it starts, off the workers' cores, where each would make a few

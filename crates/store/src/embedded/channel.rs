@@ -28,6 +28,7 @@ pub enum Call<'a> {
     Assign(Assignment),
     Replace(Cow<'a, Replacement>),
     CountReaders(u64),
+    CountVersions(u16),
 }
 
 pub struct Channel(Box<TlsStream<TcpStream>>);

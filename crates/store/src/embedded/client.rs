@@ -33,6 +33,10 @@ impl Connection {
         self.call(Call::CountReaders(cluster)).await
     }
 
+    pub async fn count_versions(&mut self, shard: u16) -> Result<Vec<(u32, u64)>> {
+        self.call(Call::CountVersions(shard)).await
+    }
+
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
         self.call(Call::Assign(assignment.clone())).await
     }

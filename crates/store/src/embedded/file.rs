@@ -1,5 +1,6 @@
 //! The one file of `surefoot store`: a redb database with four tables.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -102,6 +103,17 @@ impl File {
             }
         }
         Ok(outcomes)
+    }
+
+    pub fn count_versions(&self, shard: u16) -> Result<Vec<(u32, u64)>> {
+        let (snapshot, mut counts) = (self.database.begin_read()?, BTreeMap::new());
+        for entry in snapshot.open_table(PLAYERS)?.range((shard, 0)..=(shard, u64::MAX))? {
+            let (key, value) = entry?;
+            if let Some(row) = decode(key.value(), value.value()).filter(|it| it.state.is_some()) {
+                *counts.entry(row.game_version).or_default() += 1;
+            }
+        }
+        Ok(counts.into_iter().collect())
     }
 
     pub fn describe(&self) -> Result<Option<Description>> {

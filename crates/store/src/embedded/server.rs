@@ -154,6 +154,9 @@ impl Server {
                 }
                 channel.send(&spawn_blocking(move || self.file.read(&it)).await??).await
             }
+            Call::CountVersions(shard) => {
+                channel.send(&spawn_blocking(move || self.file.count_versions(shard)).await??).await
+            }
             Call::Describe => {
                 channel.send(&spawn_blocking(move || self.file.describe()).await??).await
             }

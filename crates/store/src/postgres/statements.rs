@@ -93,6 +93,10 @@ type Parameters<'a> = [&'a (dyn ToSql + Sync)];
 type Records = Option<Vec<Record>>;
 
 /// A session on the primary, with the statements that it has prepared.
+const COUNT_VERSIONS: &str = "
+    select game_version, count(*) from surefoot.players
+    where shard = $1 and state is not null group by game_version";
+
 pub struct Connection {
     pub session: Session,
     prepared: Vec<(&'static str, Statement)>,
@@ -195,6 +199,14 @@ impl Connection {
     pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {
         let found = self.session.client.query_one(COUNT_READERS, &[&cluster.cast_signed()]).await?;
         Ok(found.try_get::<_, i64>(0)?.try_into()?)
+    }
+
+    pub async fn count_versions(&mut self, shard: u16) -> Result<Vec<(u32, u64)>> {
+        let found = self.session.client.query(COUNT_VERSIONS, &[&i32::from(shard)]).await?;
+        let pair = |it: &tokio_postgres::Row| {
+            Ok((it.try_get::<_, i64>(0)?.try_into()?, it.try_get::<_, i64>(1)?.try_into()?))
+        };
+        found.iter().map(pair).collect()
     }
 
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {

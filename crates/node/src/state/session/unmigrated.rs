@@ -2,10 +2,12 @@
 //! replicated, stored and backed up unread, until a leader needs the state and migrates it.
 
 use surefoot_game::bytemuck::{bytes_of, try_pod_read_unaligned};
-use surefoot_game::{CommandBytes, Game, Zeroable};
+use surefoot_game::{CommandBytes, Game, Migrated, Zeroable};
 use surefoot_wire::Rejected;
 
 use super::Session;
+use crate::guard::Guard;
+use crate::incident::{Call, Incident};
 use crate::state::format::Unmigrated;
 
 impl<G: Game> Session<G> {
@@ -37,6 +39,15 @@ impl<G: Game> Session<G> {
     pub fn clear_state(&mut self) {
         self.set_state(G::State::zeroed());
         self.unmigrated = None;
+    }
+
+    /// What its migration gives, or `None` if it is of the cluster's version.
+    pub fn migrated(&self, game: &G, guard: &Guard) -> Result<Option<Migrated<G>>, Box<Incident>> {
+        let Some(old) = &self.unmigrated else { return Ok(None) };
+        let pending = self.commands().into_iter().flat_map(|log| &log.pending).map(|(_, it)| it);
+        let migrate = || Migrated::from_version(game, old.version, self.id, &old.state, pending);
+        let outcome = guard.run(self.id, Call::Migrate, migrate)?;
+        outcome.map(Some).map_err(|why| Incident::refusal(self.id, &why).into())
     }
 
     /// Takes the result of its migration.

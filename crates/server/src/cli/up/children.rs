@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use surefoot_node::map::ServerId;
 use surefoot_wire::Secret;
 
-use super::SECRETS_FILE;
+use super::{RELEASES_DIR, SECRETS_FILE, config_file};
 use crate::{AdminClient, Config, Secrets};
 
 /// Long enough to watch the cluster carry on without it.
@@ -105,7 +105,7 @@ impl Drop for Process {
 
 impl Server {
     pub fn start(dir: &Path, config: &Config, set: &[String], token: &Secret) -> Result<Server> {
-        let file = dir.join(format!("server-{}.toml", config.id.0));
+        let file = config_file(dir, config.id.0);
         config.write(&file)?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", "--stop-with-parent", "--config"]).arg(&file);
@@ -179,6 +179,7 @@ impl View {
         let keys: Vec<_> = secrets.views.iter().map(Secret::reveal).collect();
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["view", "--stop-with-parent", "--cluster", cluster]);
+        command.arg("--releases").arg(dir.join(RELEASES_DIR));
         command.args(["--players", &endpoint.to_string(), "--admin", &endpoint.to_string()]);
         command.args(["--browsers", &gateway.to_string()]);
         if let Some(world) = world {
@@ -230,6 +231,13 @@ impl Bots {
             command.arg("--world").arg(world);
         }
         Ok(Bots(Some(Process::new(command, dir.join("bots.log"))?)))
+    }
+
+    /// They are of this build, and cannot play in another's world.
+    pub fn stop(&mut self) {
+        if let Some(mut child) = self.0.as_mut().and_then(|it| it.child.take()) {
+            child.kill().and_then(|()| child.wait()).ok();
+        }
     }
 
     /// Starts them unless they are running. Fails if they cannot, or if they saw a promise broken.

@@ -13,18 +13,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
+use surefoot_game::Game;
 use surefoot_node::map::ServerId;
 use surefoot_service::signals::Stop;
 
 use self::backend::Backend;
 use self::children::{Bots, Relay, Server, Store, View};
 use self::screen::Screen;
+use super::patch::{Candidate, Choices, DEFAULT_WAIT_S};
 use super::say;
+use crate::api::ClusterStatus;
 use crate::config::{CoordinatorConfig, StoreConfig};
-use crate::{AdminClient, Config, Secrets};
+use crate::staging::Release;
+use crate::{AdminClient, Config, Secrets, build};
 
 pub const DEFAULT_DIR: &str = ".surefoot";
 pub const SECRETS_FILE: &str = "secrets.toml";
+const RELEASES_DIR: &str = "releases";
 /// The servers' HTTP addresses, as `--cluster` takes them.
 pub const ADDRESSES_FILE: &str = "cluster";
 
@@ -60,13 +65,14 @@ pub struct Up {
 }
 
 impl Up {
-    pub fn run(self, build: &str) -> Result<()> {
+    pub fn run<G: Game>(self) -> Result<()> {
         let stop = Stop::in_good_order();
         let dir = std::path::absolute(&self.dir)?;
         let _lock = self.prepare(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
         let mut configs = self.configs(&dir)?;
         // Every server is this very program, so no other build runs beside it.
-        configs.iter_mut().for_each(|config| config.admit_build = Some(build.into()));
+        let build = build::name::<G>()?;
+        configs.iter_mut().for_each(|config| config.admit_build = Some(build.clone()));
         let addresses: Vec<_> = configs.iter().map(|config| config.admin.bind).collect();
         let listed = addresses.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
         fs::write(dir.join(ADDRESSES_FILE), &listed)?;
@@ -84,6 +90,13 @@ impl Up {
         let backend = Backend { cluster: client.clone(), gateway, view, kills };
         backend.start(site, self.page.as_deref())?;
 
+        // If the saved world is of an earlier game, its servers start as the release that last ran it.
+        configs[0].write(&config_file(&dir, 1))?;
+        let config = Config::load(Some(&config_file(&dir, 1)), &self.set)?;
+        let ours = Candidate::<G>::load(&config)?;
+        ours.stage(&config)?;
+        let mut is_patched = false;
+
         let mut bots = Bots::new(&dir, &listed, self.bots, self.world.as_deref())?;
         let mut store = Store::start(&dir, store_address)?;
         let servers = configs.iter().map(|config| Server::start(&dir, config, &self.set, token));
@@ -91,13 +104,19 @@ impl Up {
         let mut relay = Relay::start(&dir, endpoint, gateway, &configs, &secrets)?;
         let mut view = View::start(&dir, view, &listed, self.world.as_deref(), &secrets)?;
         let mut screen = Screen::new(&self.dir, site, self.page.is_some())?;
-        while !stop.is_requested() {
+        let mut outcome = Ok(());
+        while !stop.is_requested() && outcome.is_ok() {
             servers.iter_mut().try_for_each(Server::supervise)?;
             relay.supervise()?;
             view.supervise()?;
             store.supervise()?;
             if let Ok(status) = client.status() {
-                if status.is_served() {
+                let is_ours = status.identity == ours.release.game && !status.patching;
+                if status.is_served() && !std::mem::replace(&mut is_patched, true) {
+                    outcome = bring_world_along(&ours, &config, &status);
+                } else if !is_ours {
+                    bots.stop();
+                } else if status.is_served() {
                     bots.supervise()?;
                 }
                 // Its terminal may have closed, and the cluster runs on.
@@ -109,6 +128,11 @@ impl Up {
         }
         say("\nStopping.").ok();
         drop((bots, relay, view));
+        self.stop(servers, store)?;
+        outcome
+    }
+
+    fn stop(&self, mut servers: Vec<Server>, store: Store) -> Result<()> {
         servers.iter_mut().for_each(Server::ask_to_stop);
         let stopped = Vec::from_iter(servers.iter_mut().map(Server::wait));
         // The servers save their players to the store as they stop, so it goes last.
@@ -156,6 +180,7 @@ impl Up {
         for id in 1..=self.servers {
             let mut config = Config::new(ServerId(id), dir.join(format!("server-{id}")));
             config.workers = self.workers;
+            config.releases = Some(dir.join(RELEASES_DIR));
             config.world = self.world.as_deref().map(std::path::absolute).transpose()?;
             config.secrets = Some(dir.join(SECRETS_FILE));
             config.coordinator = CoordinatorConfig::embedded(dir.join("coordinator"));
@@ -169,6 +194,26 @@ impl Up {
         configs.iter_mut().for_each(|config| config.relays = vec![relay]);
         Ok(configs)
     }
+}
+
+/// Patches a saved world that another release has left.
+fn bring_world_along<G: Game>(
+    ours: &Candidate<G>,
+    config: &Config,
+    status: &ClusterStatus,
+) -> Result<()> {
+    let Release { build, game } = &ours.release;
+    if status.patching || status.identity != *game || status.builds.values().any(|it| it != build) {
+        let wait = Duration::from_secs(DEFAULT_WAIT_S);
+        ours.patch(config, Choices { wait, ..Choices::default() })
+            .context("cannot patch the saved world, which --fresh would erase")?;
+    }
+    config.staging().keep_only(&ours.release)
+}
+
+/// Where `up` writes the settings of the server with this ID.
+pub fn config_file(dir: &Path, id: u16) -> PathBuf {
+    dir.join(format!("server-{id}.toml"))
 }
 
 /// The first of `count` free ports in a row, from `next` on, which moves past them.

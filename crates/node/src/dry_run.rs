@@ -1,0 +1,45 @@
+//! Trying a new version of the game on a saved player, as a leader would after the patch.
+
+use surefoot_game::{Game, SessionId};
+
+use crate::guard::Guard;
+use crate::incident::{Call, Incident};
+use crate::map::Cluster;
+use crate::state::session::Session;
+use crate::store::Row;
+
+/// A saved player, as the new version reads it.
+pub struct SavedPlayer<G: Game>(Session<G>);
+
+impl<G: Game> SavedPlayer<G> {
+    /// `patched` is the cluster as the patch would leave it. `None` if that could not read the row.
+    pub fn from_row(row: &Row, patched: &Cluster) -> Option<Self> {
+        Session::from_row(row, patched).ok().map(SavedPlayer)
+    }
+
+    /// The same for the state of an online player, which is of this `version`.
+    pub fn online(id: SessionId, version: u32, state: &[u8], patched: &Cluster) -> Option<Self> {
+        let mut session = Session::tombstone(id);
+        session.set_state_bytes((version < patched.game.version).then_some(version), state).ok()?;
+        Some(SavedPlayer(session))
+    }
+
+    /// Who it is.
+    pub fn id(&self) -> SessionId {
+        self.0.id
+    }
+
+    /// Whether a leader would migrate it, and so find out by itself if that fails.
+    pub fn needs_migration(&self) -> bool {
+        self.0.earlier_version().is_some()
+    }
+
+    /// Migrates and validates it. Returns how many of its pending commands would be lost.
+    pub fn try_with(&self, game: &G, guard: &Guard) -> Result<usize, Box<Incident>> {
+        if let Some(migrated) = self.0.migrated(game, guard)? {
+            return Ok(migrated.commands.iter().filter(|it| it.is_none()).count());
+        }
+        let verdict = guard.run(self.id(), Call::Migrate, || game.validate(&self.0.state))?;
+        verdict.map(|()| 0).map_err(|why| Incident::refusal(self.id(), &why).into())
+    }
+}

@@ -1,0 +1,141 @@
+//! `surefoot stage` and `surefoot patch`. `docs/patching.md` is their manual.
+//!
+//! `patch` means "run the build that I am". It keeps nothing but the cluster's record, so it can be
+//! cut short anywhere and run again: from the new build to go on, or from the old one to go back.
+//! It talks to the coordinator itself, since no server may be able to start.
+
+mod dry_run;
+mod fleet;
+mod stages;
+mod tester;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Args;
+use surefoot_game::{Game, Loaded};
+
+use self::fleet::Fleet;
+pub use self::stages::Choices;
+use super::{say, up};
+use crate::config::read_world;
+use crate::staging::Release;
+use crate::{Config, Secrets, build};
+
+pub const DEFAULT_WAIT_S: u64 = 120;
+
+/// Where both commands find the cluster, and the new world.
+#[derive(Args)]
+#[command(next_help_heading = "Which cluster")]
+struct Target {
+    /// The TOML file of any of the cluster's servers
+    #[arg(long, short, env = "SUREFOOT_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Without --config: the directory of `surefoot up`
+    #[arg(long, default_value = up::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// The new world's file, unless the configuration names it
+    #[arg(long, value_name = "FILE")]
+    world: Option<PathBuf>,
+    /// Override any key, such as store.url=postgres://...
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+#[derive(Args)]
+pub struct Stage {
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Args)]
+pub struct Patch {
+    /// Only try this build on every saved player, and list those on whom it fails. Nothing is changed
+    #[arg(long)]
+    dry_run: bool,
+    /// Go on although it fails on some players. They are quarantined, and keep their old states
+    #[arg(long)]
+    quarantine: bool,
+    /// Go on although this build is not staged on some servers. They exit with 6, and you start it there
+    #[arg(long)]
+    unstaged: bool,
+    /// Stop once this build runs, and leave the world closed. Until it opens, going back loses nothing
+    #[arg(long)]
+    keep_closed: bool,
+    /// How long to wait for the servers at each stage
+    #[arg(long, default_value_t = DEFAULT_WAIT_S, value_name = "SECONDS")]
+    wait_s: u64,
+    /// The file of secrets, unless the configuration names it
+    #[arg(long, env = "SUREFOOT_SECRETS", value_name = "FILE")]
+    secrets: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// This build, in the world that a configuration names.
+pub struct Candidate<G> {
+    game: Loaded<G>,
+    world: Vec<u8>,
+    pub release: Release,
+}
+
+impl Target {
+    fn config(&self) -> Result<Config> {
+        let file = self.config.clone().unwrap_or_else(|| up::config_file(&self.dir, 1));
+        ensure!(
+            self.config.is_some() || file.exists(),
+            "`surefoot up` has not run in {}: give --config or --dir",
+            self.dir.display()
+        );
+        // Neither command is a server, and a file that all servers share names none.
+        let set = Vec::from_iter(["id=0".into()].into_iter().chain(self.set.iter().cloned()));
+        let config = Config::load(Some(&file), &set)?;
+        Ok(Config { world: self.world.clone().or(config.world), ..config })
+    }
+}
+
+impl Stage {
+    pub fn run<G: Game>(self) -> Result<()> {
+        let config = self.target.config()?;
+        let candidate = Candidate::<G>::load(&config)?;
+        candidate.stage(&config)?;
+        say(&format!("Staged {} in {}.", candidate.release.name(), config.staging().0.display()))
+    }
+}
+
+impl Patch {
+    pub fn run<G: Game>(self) -> Result<()> {
+        let Patch { dry_run, quarantine, unstaged, keep_closed, wait_s, secrets, target } = self;
+        let config = target.config()?;
+        let config = Config { secrets: secrets.or(config.secrets), ..config };
+        let candidate = Candidate::<G>::load(&config)?;
+        // All the servers of `up` are on this machine.
+        if target.config.is_none() && !dry_run {
+            candidate.stage(&config)?;
+        }
+        let wait = Duration::from_secs(wait_s);
+        candidate.patch(&config, Choices { dry_run, quarantine, unstaged, keep_closed, wait })
+    }
+}
+
+impl<G: Game> Candidate<G> {
+    pub fn load(config: &Config) -> Result<Self> {
+        let (build, world) = (build::name::<G>()?, read_world(config.world.as_deref())?);
+        let supervisor = std::sync::Arc::new(crate::serve::FingerprintSupervisor::default());
+        let game = Loaded::<G>::load_under(supervisor, config.cluster.world_seed, &world)
+            .map_err(|why| anyhow!("cannot load the world file: {why}"))?;
+        Ok(Candidate { release: Release { build, game: game.identity() }, game, world })
+    }
+
+    pub fn stage(&self, config: &Config) -> Result<()> {
+        config.staging().add::<G>(&self.release, &self.world)
+    }
+
+    pub fn patch(&self, config: &Config, choices: Choices) -> Result<()> {
+        let secrets = Secrets::load(config.secrets.as_deref())?;
+        let fleet = Fleet::connect(config, &secrets).context("nothing was done")?;
+        let try_players = |with_online| dry_run::run(&self.game, &fleet, with_online);
+        stages::run(&fleet, &self.release, choices, &try_players)
+    }
+}

@@ -1,0 +1,250 @@
+//! The stages of a patch: check, close, settle, switch, open.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use surefoot_coordinator::{ClusterRecord, Stage, Witness};
+use surefoot_game::Identity;
+use surefoot_node::map::ServerId;
+
+use super::dry_run::Findings;
+use super::fleet::{Fleet, Round};
+use crate::cli::say;
+use crate::staging::Release;
+
+const ASK_EVERY: Duration = Duration::from_millis(25);
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// No failover takes this long.
+const SERVED_WITHIN: Duration = Duration::from_secs(5);
+/// A crash report stays in the coordinator for good.
+const MAX_REPORTS: usize = 256;
+const RUN_AGAIN: &str = "the world may be closed. Run `patch` again: from this build to go on, or \
+    from the old one to go back";
+
+/// See the flags of the same names.
+#[derive(Clone, Copy, Default)]
+pub struct Choices {
+    pub dry_run: bool,
+    pub quarantine: bool,
+    pub unstaged: bool,
+    pub keep_closed: bool,
+    pub wait: Duration,
+}
+
+struct Run<'a> {
+    fleet: &'a Fleet<'a>,
+    ours: &'a Release,
+    choices: Choices,
+    /// As this run last wrote or read it.
+    record: ClusterRecord,
+    witness: Option<Witness>,
+    closed_at: Instant,
+}
+
+/// `try_players` makes the dry run, and is told whether any may be online.
+pub fn run(
+    fleet: &Fleet,
+    ours: &Release,
+    choices: Choices,
+    try_players: &dyn Fn(bool) -> Result<Findings>,
+) -> Result<()> {
+    let record = fleet.record()?;
+    let mut run = Run { fleet, ours, choices, record, witness: None, closed_at: Instant::now() };
+    let is_running = run.record.cluster.game == ours.game
+        && fleet.coordinator.has_admitted(&run.record, &ours.build);
+    if is_running && *run.record.stage() == Stage::Open && !choices.dry_run {
+        return say("The cluster runs this build already, and the world is open.");
+    }
+    let is_checked = is_running || *run.record.stage() == Stage::ClosedFor(ours.name());
+    if choices.dry_run || !is_checked {
+        run.check(try_players).context("nothing was done")?;
+    }
+    if choices.dry_run {
+        return say("This build could take every player. Nothing was done.");
+    }
+    if !is_running {
+        run.switch()?;
+    }
+    run.open().context(RUN_AGAIN)
+}
+
+impl Run<'_> {
+    /// The game that was last open. No saved state is of a later version.
+    fn last_played(&self) -> Identity {
+        match self.record.stage() {
+            Stage::SwitchedFrom(game) => *game,
+            _ => self.record.cluster.game,
+        }
+    }
+
+    fn check(&mut self, try_players: &dyn Fn(bool) -> Result<Findings>) -> Result<()> {
+        let (old, new) = (self.last_played(), self.ours.game);
+        let (ours, theirs) = (self.fleet.config.cluster.world_seed, self.record.cluster.world_seed);
+        ensure!(
+            ours == theirs,
+            "cluster.world_seed is {ours}, but the cluster was made with {theirs}"
+        );
+        check_order(&old, &new)?;
+        say(&format!("Release {}: {}.", self.ours.name(), changes(&old, &new)))?;
+        let is_open = *self.record.stage() == Stage::Open;
+        if is_open {
+            let patches = self.record.patches();
+            self.wait_for("served", SERVED_WITHIN, |round| round.served(patches))?;
+        }
+        if !self.choices.dry_run {
+            self.check_servers()?;
+        }
+        if old == new {
+            return Ok(());
+        }
+        let findings = try_players(is_open)?;
+        say(&findings.describe())?;
+        let failed = findings.failures.len();
+        ensure!(
+            failed == 0 || (self.choices.quarantine && !self.choices.dry_run),
+            "this build fails on {failed} players: mend it, or add --quarantine to patch without them"
+        );
+        self.quarantine_ahead(&findings)
+    }
+
+    fn check_servers(&self) -> Result<()> {
+        let (Round { answers, silent, .. }, name) = (self.fleet.ask_all(), self.ours.name());
+        for (server, why) in silent {
+            say(&format!(
+                "Server {} does not answer, and will follow when it starts: {why}",
+                server.0
+            ))?;
+        }
+        let lacking = answers.values().filter(|it| !it.staged.contains(&name));
+        let lacking = Vec::from_iter(lacking.map(|it| it.server.0.to_string())).join(", ");
+        ensure!(
+            lacking.is_empty() || self.choices.unstaged,
+            "this release is not staged on servers {lacking}: run this build's `stage` there, with \
+             the same world file"
+        );
+        Ok(())
+    }
+
+    /// A leader quarantines most failing players when it meets them. The others are reported now.
+    fn quarantine_ahead(&self, findings: &Findings) -> Result<()> {
+        let ahead = Vec::from_iter(findings.failures.iter().filter(|it| !it.is_left_to_leader));
+        ensure!(
+            ahead.len() <= MAX_REPORTS,
+            "so many players can be quarantined only by a migration: raise the game's version"
+        );
+        for failure in ahead {
+            let last = self.fleet.coordinator.read(|map| map.last_report);
+            self.fleet.coordinator.report_crash(ServerId(u16::MAX), last, &failure.incident)?;
+        }
+        Ok(())
+    }
+
+    fn switch(&mut self) -> Result<()> {
+        // A build that has never been open has left the disks as settled as it found them.
+        if !matches!(self.record.stage(), Stage::SwitchedFrom(_)) {
+            self.closed_at = Instant::now();
+            self.write(Stage::ClosedFor(self.ours.name()), false).context(RUN_AGAIN)?;
+            self.report("The world is closed, and clients are being told.")?;
+            if let Err(why) = self.settle() {
+                self.write(Stage::Open, false).context(RUN_AGAIN)?;
+                bail!("the world is open again, on the old build: {why:#}");
+            }
+        }
+        self.write(Stage::SwitchedFrom(self.last_played()), true).context(RUN_AGAIN)?;
+        self.report("The servers are switching to this build.")
+    }
+
+    fn settle(&mut self) -> Result<()> {
+        // A follower may answer just before the last of its leader's log arrives. So ask twice.
+        for _ in 0..2 {
+            self.wait_for("settled", self.choices.wait, Round::settled).context(
+                "see `status`, and release any player whom `quarantine` lists for a failed replay",
+            )?;
+        }
+        self.report("Every replica is on disk, with no step deferred.")
+    }
+
+    fn open(&mut self) -> Result<()> {
+        let patches = self.record.patches();
+        self.wait_for("served by this build", self.choices.wait, |round| round.served(patches))?;
+        if self.choices.keep_closed {
+            return self
+                .report("This build serves every shard. Run `patch` again to open the world.");
+        }
+        self.write(Stage::Open, false)?;
+        self.report("The world is open.")
+    }
+
+    fn write(&mut self, stage: Stage, switches: bool) -> Result<()> {
+        let to = switches.then_some((&*self.ours.build, self.ours.game));
+        self.record = self.fleet.coordinator.advance_patch(&self.record, stage, to)?;
+        Ok(())
+    }
+
+    /// Waits until `count` finds all the shards to be `what`.
+    fn wait_for(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        count: impl Fn(&Round) -> usize,
+    ) -> Result<()> {
+        let (began, shards) = (Instant::now(), usize::from(self.record.cluster.shards));
+        let mut reported_at = began;
+        loop {
+            let (witness, round) = (self.fleet.coordinator.witness(), self.fleet.ask_all());
+            ensure!(self.fleet.record()? == self.record, "another `patch` is running");
+            if round.vouches_for(&self.record) && *self.record.stage() != Stage::Open {
+                self.witness = Some(witness);
+            }
+            self.witness.iter().for_each(Witness::answer);
+            let done = count(&round);
+            if done == shards {
+                return Ok(());
+            }
+            let progress = format!("{done} of {shards} shards are {what}");
+            if began.elapsed() > limit {
+                let silent =
+                    round.silent.iter().map(|(id, why)| format!("\n  server {}: {why}", id.0));
+                bail!("only {progress}{}", String::from_iter(silent));
+            } else if reported_at.elapsed() > REPORT_EVERY {
+                reported_at = Instant::now();
+                self.report(&format!("{progress}, and {} servers answer.", round.answers.len()))?;
+            }
+            std::thread::sleep(ASK_EVERY);
+        }
+    }
+
+    fn report(&self, text: &str) -> Result<()> {
+        say(&format!("{:5.1} s  {text}", self.closed_at.elapsed().as_secs_f64()))
+    }
+}
+
+/// Fails unless `new` can read all that `old` has saved.
+fn check_order(old: &Identity, new: &Identity) -> Result<()> {
+    ensure!(new.name == old.name, "this build is of another game than the cluster");
+    ensure!(
+        new.version >= old.version,
+        "this build is version {}, but version {} has been open, and players may be saved in it. To \
+         go back, give the old rules version {} and a migration from {1}",
+        new.version,
+        old.version,
+        old.version + 1
+    );
+    let (had, has) = (old.layout, new.layout);
+    ensure!(
+        new.version > old.version || (had.state, had.command) == (has.state, has.command),
+        "this build has {has}, and the cluster {had}: raise the game's version, and write `migrate`"
+    );
+    Ok(())
+}
+
+fn changes(old: &Identity, new: &Identity) -> String {
+    let all = [
+        (old.version != new.version, format!("version {} to {}", old.version, new.version)),
+        (old.layout != new.layout, new.layout.to_string()),
+        (old.world != new.world, "another world file".into()),
+        (old.rules != new.rules, "other steps".into()),
+        (old == new, "the same game, so clients will only pause".into()),
+    ];
+    Vec::from_iter(all.into_iter().filter_map(|(holds, text)| holds.then_some(text))).join("; ")
+}

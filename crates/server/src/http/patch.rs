@@ -1,0 +1,56 @@
+//! What `surefoot patch` asks each server, and the count of saved players by version.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::State;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use surefoot_coordinator::Stage;
+use surefoot_node::map::{Incarnation, ServerId};
+use tokio::task::spawn_blocking;
+
+use super::{Answer, Refusal, Shared};
+
+pub const PROGRESS_PATH: &str = "/internal/patch";
+
+/// A later release of Surefoot reads this from an earlier one, so fields may only be added.
+#[derive(Serialize, Deserialize)]
+pub struct Progress {
+    pub server: ServerId,
+    pub incarnation: Incarnation,
+    /// How many times the cluster had switched when this process started.
+    pub patches: u32,
+    /// The version of the cluster's record, if the coordinator is vouched for.
+    pub vouched_record: Option<u32>,
+    /// The releases that are staged.
+    pub staged: Vec<String>,
+    /// Whether the world is closed, and any version of the game could read this server's disks.
+    pub is_settled: bool,
+}
+
+/// While the world is closed for a switch, to ask is also what makes the workers settle their disks.
+pub async fn progress(State(hub): Shared) -> Json<Progress> {
+    let record = hub.coordinator.cluster_record();
+    let is_closed = record.as_ref().is_some_and(|it| matches!(it.stage(), Stage::ClosedFor(_)));
+    let is_settled =
+        is_closed && !join_all(hub.workers.iter().map(|it| it.settle())).await.contains(&false);
+    Json(Progress {
+        server: hub.me.id,
+        incarnation: hub.me.incarnation,
+        patches: hub.patches,
+        vouched_record: record.map(|it| it.version).filter(|_| hub.coordinator.is_reachable()),
+        staged: hub.config.staging().names(),
+        is_settled,
+    })
+}
+
+/// How many players the store has in each version of the game.
+///
+/// The store reads every row to tell, so do not poll this. A player who is online counts as it was last saved.
+#[utoipa::path(get, path = "/v1/versions", tag = "operate",
+    responses((status = 200, body = BTreeMap<String, u64>)))]
+pub async fn versions(State(hub): Shared) -> Answer<Json<BTreeMap<u32, u64>>> {
+    let counted = spawn_blocking(move || hub.store.count_versions(hub.cluster.shards)).await;
+    counted.map_err(Refusal::unavailable)?.map(Json).map_err(Refusal::unavailable)
+}
