@@ -32,4 +32,4 @@ No state is of the new version until the world opens, and that is why going back
 | Followers replay their deferred steps as they close | 250 steps for each session on average, on each follower. The leader has the states, and sending one costs less than two steps |
 | The new build reads the old log | It cannot replay the old rules' steps |
 | The command uploads the program | The admin token, which every backend holds, would run any code on every server |
-| A new notice for clients | A closed leader ends the connection, the client logs in as after any reset, and the refusal tells it why. A lost notice would need that path anyway |
+| No notice for clients, but only a reset and a refused login | We built this first. The old servers are gone 0.1 s after they close, so it told 135 clients of 1,000, even on loopback. It remains for a notice that is lost |

@@ -36,6 +36,8 @@ pub enum Notice {
     Moved(AddressTag, (Epoch, u32)),
     /// The game's code has failed on this player, who cannot play until an operator says so.
     Quarantined,
+    /// The world has closed for a patch, which has ended the connection.
+    Patching,
 }
 
 /// Says that a packet belongs to no connection that the worker knows. The worker has no key to
@@ -96,6 +98,7 @@ impl Notice {
                 out.put_u64(address.0);
                 [epoch.0, *number].into_iter().for_each(|it| out.put_u32(it));
             }
+            Notice::Patching => out.put_u8(8),
             Notice::Quarantined => out.put_u8(16),
         });
     }
@@ -109,6 +112,7 @@ impl Notice {
             3 => Ok(Notice::Kicked),
             4 => Ok(Notice::Burst),
             5 => Ok(Notice::Moved(AddressTag(body.u64()?), (Epoch(body.u32()?), body.u32()?))),
+            8 => Ok(Notice::Patching),
             16 => Ok(Notice::Quarantined),
             _ => Err(Rejected::Malformed),
         }

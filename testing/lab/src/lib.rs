@@ -13,6 +13,7 @@ mod fleet;
 mod floor;
 mod generator;
 mod load;
+mod patch;
 mod rig;
 mod search;
 mod trial;
@@ -23,7 +24,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use surefoot_game::Playtest;
+use surefoot_game::{Playtest, SessionId};
 use surefoot_server::config::read_world;
 use surefoot_service::signals;
 
@@ -39,7 +40,20 @@ pub use mimalloc::MiMalloc as Allocator;
 
 /// Runs the command line. The exit code is 0 for passed, 1 for failed, 2 for could not run.
 pub fn main<G: Playtest>() -> ExitCode {
-    match signals::handle().map_err(Into::into).and_then(|()| run::<G>(Command::parse())) {
+    exit_code(|| run::<G>(Command::parse()))
+}
+
+/// The same for the trial of a patch from the game `Old` to `New`. Its program is `NAME-lab`, beside
+/// `New`'s server `NAME`. `level` gives the new world's file, in which the migration panics on the
+/// first of any two players, and loops on the second.
+pub fn patch_main<Old: Playtest, New: Playtest>(
+    level: fn(Option<(SessionId, SessionId)>) -> Vec<u8>,
+) -> ExitCode {
+    exit_code(|| patch::run::<Old, New>(&patch::Options::parse(), level))
+}
+
+fn exit_code(run: impl FnOnce() -> Result<bool>) -> ExitCode {
+    match signals::handle().map_err(Into::into).and_then(|()| run()) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::from(1),
         Err(error) => {

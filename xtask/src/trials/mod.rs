@@ -31,10 +31,12 @@ pub struct Args {
 }
 
 pub fn run(shell: &Shell, args: &Args) -> Result<()> {
-    cmd!(shell, "cargo build --quiet --release -p skyreach-bin").quiet().run()?;
+    let is_patch = matches!(args.suite, Suite::Patch);
+    let features = is_patch.then_some("--features=test-servers");
+    cmd!(shell, "cargo build --quiet --release -p skyreach-bin {features...}").quiet().run()?;
     let root = shell.current_dir();
     let target = root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()));
-    let lab = Lab { root, target, seed: args.seed };
+    let lab = Lab { root, target, seed: args.seed, is_patch };
     shell.create_dir(lab.target.join("trials"))?;
 
     let mut trials = args.suite.trials(args.capacity);
@@ -62,6 +64,7 @@ struct Lab {
     root: PathBuf,
     target: PathBuf,
     seed: Option<u64>,
+    is_patch: bool,
 }
 
 impl Lab {
@@ -69,6 +72,9 @@ impl Lab {
     fn show(&self, trial: &Trial, cores: Option<&String>) -> bool {
         let file = self.target.join("trials").join(&trial.name).with_extension("json");
         let (passed, figures) = match self.play(trial, cores, &file) {
+            Ok(report) if self.is_patch => {
+                (report["passed"] == true, report["line"].as_str().unwrap_or_default().into())
+            }
             Ok(report) => (report["passed"] == true, line::of(&report)),
             Err(error) => (false, format!("{error:#}")),
         };
@@ -82,14 +88,21 @@ impl Lab {
         cores: Option<&String>,
         file: &Path,
     ) -> Result<serde_json::Value> {
-        let program = self.target.join("release/surefoot-lab");
+        let program = self.target.join("release").join(if self.is_patch {
+            "surefoot-next-lab"
+        } else {
+            "surefoot-lab"
+        });
         let mut command = Command::new(cores.map_or(program.as_path(), |_| Path::new("taskset")));
         if let Some(cores) = cores {
             command.args(["-c", cores]).arg(&program);
         }
-        command.arg("trial").arg(self.root.join(format!("scenarios/{}.toml", trial.scenario)));
-        command.args(["--quiet", "--servers", "6"]).args(trial.flags.split_whitespace());
-        command.args(self.seed.map(|seed| format!("--seed={seed}"))).arg("--report").arg(file);
+        if !self.is_patch {
+            command.arg("trial").arg(self.root.join(format!("scenarios/{}.toml", trial.scenario)));
+            command.arg("--quiet").args(self.seed.map(|seed| format!("--seed={seed}")));
+        }
+        command.args(["--servers", "6"]).args(trial.flags.split_whitespace());
+        command.arg("--report").arg(file);
         let output = command.output().context("cannot start the lab")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(matches!(output.status.code(), Some(0 | 1)), "{}", complaint.trim());

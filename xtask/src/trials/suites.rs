@@ -32,6 +32,8 @@ pub enum Suite {
     Saved,
     /// Each side of the trade-offs of speed, three times, at 75% of --capacity.
     TradeOffs,
+    /// A patch with 20,000 players online, and each fault at each of its stages with 3,000.
+    Patch,
 }
 
 pub struct Trial {
@@ -54,6 +56,7 @@ impl Suite {
             scenarios.split_whitespace().map(trial).collect()
         };
         let groups = match self {
+            Suite::Patch => vec![patches()],
             Suite::Faults => vec![
                 each(FAULTS, "", "--sessions 3000"),
                 each(FAULTS_ON_DISK, "+disk", "--sessions 3000 --saved disk"),
@@ -88,4 +91,26 @@ impl Suite {
         };
         groups.into_iter().flatten().collect()
     }
+}
+
+/// These have a lab of their own, and no scenario.
+fn patches() -> Vec<Trial> {
+    let trial = |name: String, flags: String| Trial {
+        name: format!("patch-{name}"),
+        scenario: "",
+        flags: format!("--store postgres {flags}"),
+    };
+    let usual = "--sessions 3000 --offline-players 20000";
+    let mut trials = Vec::from([1_000_000, 100_000].map(|offline| {
+        let flags = format!("--sessions 20000 --offline-players {offline} --limit-s 10");
+        trial(format!("full-{offline}"), flags)
+    }));
+    trials.push(trial("failing".into(), format!("{usual} --failing")));
+    for fault in ["server", "etcd", "store", "command"] {
+        for moment in ["checking", "closing", "switching", "starting", "opening"] {
+            let flags = format!("{usual} --fault {fault} --at {moment}");
+            trials.push(trial(format!("{fault}-{moment}"), flags));
+        }
+    }
+    trials
 }

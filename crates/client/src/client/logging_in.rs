@@ -132,6 +132,17 @@ impl<G: Game> Client<G> {
         }
     }
 
+    /// The servers may be gone before a login could be refused, so the notice stands for that refusal.
+    pub(super) fn await_patch(&mut self, now: Time, on_event: &mut impl FnMut(Event)) {
+        if self.login.is_none() {
+            self.start_login(now);
+        }
+        (self.refusal, self.is_prediction_suspended) = (Some(Refusal::Patching), true);
+        let login = self.login.as_mut().expect("it was just started");
+        let retry_after = login.refused(now, Refusal::Patching, Duration::ZERO, &mut self.entropy);
+        on_event(Event::Refused { why: Refusal::Patching, retry_after });
+    }
+
     /// The old connection runs on beside the login, so a forged reset ends nothing.
     pub(super) fn handle_reset(&mut self, now: Time, from: SocketAddr, reset: Reset) {
         if self.connection.as_mut().is_some_and(|connection| connection.reset_heard(now, reset)) {

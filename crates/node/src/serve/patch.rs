@@ -1,21 +1,26 @@
 //! What a leader does with its players while the world is closed for a patch.
 
 use surefoot_game::Game;
+use surefoot_wire::notice::Notice;
 
 use super::handshake;
+use super::reply::reply;
 use super::serving::Serving;
 use crate::admin::Failure;
 use crate::state::entry::{Change, Entry};
 
-/// Ends every connection, and all that waits for the store. Each client then logs in again, and is
-/// told why it cannot. Called about once a tick.
+/// Ends every connection with its last state, and all that waits for the store. A client that
+/// misses the notice learns the same from its next login. Called about once a tick.
 pub fn keep_closed<G: Game>(serving: &mut Serving<G>) {
     if !serving.cx.vitals.is_patching {
         return serving.players.has_shared_states = false;
     }
     let playing = serving.replica.sessions.iter().filter(|(_, it)| it.playing);
     for slot in Vec::from_iter(playing.map(|(slot, _)| slot)) {
+        let connection = serving.session(slot).connection;
+        reply(serving, slot, None);
         handshake::close(serving, slot, Change::Rest);
+        serving.notify_when_committed(connection, &Notice::Patching);
     }
     serving.players.census = Default::default();
     let requests = std::mem::take(&mut serving.players.reads).into_requests();

@@ -2,7 +2,6 @@
 
 use surefoot_game::{Game, Lead, Time};
 use surefoot_wire::input::Header;
-use surefoot_wire::join::Refusal;
 use surefoot_wire::lanes::{self, BATCH, Opened, Opener};
 use surefoot_wire::{Kind, ShardId, Slot};
 
@@ -113,11 +112,9 @@ impl<G: Game> Worker<G> {
             }
             Kind::Join => {
                 let encrypted = packet.to_vec();
-                let login = self.gate.handle_join(&mut self.cx, *from, packet, out)?;
-                if self.cx.vitals.is_patching {
-                    login.refuse(&mut self.cx, Refusal::Patching, out);
+                let Some(login) = self.gate.handle_join(&mut self.cx, *from, packet, out)? else {
                     return Ok(());
-                }
+                };
                 let shard = self.cx.env.cluster.shard_of(login.claims.session);
                 self.shards[usize::from(shard.0)].handle_login(&mut self.cx, login, &encrypted, out)
             }

@@ -1,1 +1,3 @@
-//! Empty. A package can turn on a feature for its own tests only by depending on its own library.
+//! What the programs that only tests and trials run have in common.
+
+pub mod next;

@@ -123,7 +123,7 @@ impl<G: Playtest> Offline<G> {
     }
 
     /// Gives all the IDs to `work`, a request's worth at a time, on threads with a tally each.
-    fn in_batches(
+    pub fn in_batches(
         &self,
         work: impl Fn(&[SessionId], &mut Tally) -> Result<()> + Sync,
     ) -> Result<Vec<Tally>> {
