@@ -45,7 +45,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [What the load costs](generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile |
 | [What an input costs](input-cost.md) | Counting instructions, a cheaper digest, and an aim that was missed |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
-| [Patch day](patch-day.md) | A patch is a stop in order and a start from seals, and a state is migrated when somebody needs it |
+| [Patch day](patch-day.md) | A patch is a stop in order and a start from seals, and a state is migrated when somebody needs it. [A test that changed](replaced-tests-patches.md) |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
 | [Around an input](passes.md) | The order of a pass, an heir's spare time, and what shards, followers and datagrams cost each pass |
 | [A search to trust](capacity-search.md) | A staircase in place of a bisection, so that no one probe decides the capacity |

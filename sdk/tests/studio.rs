@@ -68,8 +68,6 @@ impl Studio {
             Secrets::generate().write(&file).unwrap();
         }
         let secrets = Secrets::load(Some(&file)).unwrap();
-        let [.., high, low] = std::process::id().to_be_bytes();
-        let at = |id: u8, port| SocketAddr::from((Ipv4Addr::new(127, 140 + id, high, low), port));
         let store = at(SERVERS, 27_800);
         self.store.get_or_insert_with(|| {
             let mut command = server();
@@ -105,6 +103,22 @@ impl Studio {
         self.servers.drain(..).for_each(|mut server| assert!(server.wait().unwrap().success()));
         let mut store = self.store.take().unwrap();
         store.kill().and_then(|()| store.wait()).unwrap();
+    }
+
+    /// Stages `server` for the cluster that runs, and patches that. Gives all that `patch` printed.
+    #[allow(dead_code, reason = "not every test program that includes this file patches")]
+    pub fn patch(&self, server: impl Fn() -> Command, flags: &[&str]) -> String {
+        let (file, store) = (self.path("patch.toml"), at(SERVERS, 27_800));
+        for id in 0..SERVERS {
+            let [data, secrets, dir] =
+                [&format!("data-{id}"), "secrets.toml", "coordinator"].map(|it| self.path(it));
+            let settings = format!(
+                "data = {data:?}\nsecrets = {secrets:?}\ncoordinator.dir = {dir:?}\nstore.url = 'surefoot://{store}'"
+            );
+            std::fs::write(&file, settings).unwrap();
+            run(server().args(["stage", "--config"]).arg(&file), 0);
+        }
+        run(server().args(["patch", "--config"]).arg(&file).args(flags), 0)
     }
 
     /// How many servers have ended by themselves.
@@ -148,7 +162,12 @@ pub fn token(admin: &AdminClient, session: SessionId) -> String {
     admin.token(&TokenRequest::new(session)).unwrap().token
 }
 
-fn wait_until(what: &str, holds: impl Fn() -> bool) {
+fn at(machine: u8, port: u16) -> SocketAddr {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    (Ipv4Addr::new(127, 140 + machine, high, low), port).into()
+}
+
+pub fn wait_until(what: &str, holds: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(20);
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");

@@ -35,6 +35,12 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         up_flags: Vec<String>,
     },
+    /// Builds the game in this directory, and moves the cluster that `play` is running to it.
+    Patch {
+        /// Flags for the server's `patch`, such as --dry-run.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        flags: Vec<String>,
+    },
 }
 
 fn main() -> Result<()> {
@@ -42,5 +48,6 @@ fn main() -> Result<()> {
         Cargo::Surefoot(Task::New { path, packages }) => new::create(&path, packages),
         Cargo::Surefoot(Task::Build) => play::build(),
         Cargo::Surefoot(Task::Play { up_flags }) => play::play(&up_flags),
+        Cargo::Surefoot(Task::Patch { flags }) => play::patch(&flags),
     }
 }

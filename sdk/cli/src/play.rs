@@ -42,10 +42,22 @@ fn build_page() -> Result<()> {
 /// Ends by becoming the server's `up`, so that Ctrl-C reaches it alone.
 pub fn play(up_flags: &[String]) -> Result<()> {
     build()?;
-    let mut up = Command::new("cargo");
-    up.args(["run", "--quiet"]).args(PROGRAMS).args(["--", "up", "--page", "web"]).args(up_flags);
+    let mut up = server("up");
+    up.args(["--page", "web"]).args(up_flags);
     if !up_flags.iter().any(|flag| flag.starts_with("--bots")) {
         up.args(["--bots", DEFAULT_BOTS]);
     }
     Err(up.exec().into())
+}
+
+pub fn patch(flags: &[String]) -> Result<()> {
+    build()?;
+    Err(server("patch").args(flags).exec().into())
+}
+
+/// One of the commands of the game's server.
+fn server(name: &str) -> Command {
+    let mut command = Command::new("cargo");
+    command.args(["run", "--quiet"]).args(PROGRAMS).args(["--", name]);
+    command
 }

@@ -107,7 +107,7 @@ fn a_server_with_another_layout_rules_or_world_is_refused_and_no_player_is_lost(
     let sessions: Vec<_> = (0..20).map(SessionId).collect();
     let request = CommandRequest { key: "k".into(), command: Some([1, 2].into()), hex: None };
     sessions.iter().for_each(|&session| _ = admin.send_command(session, &request).unwrap());
-    let saved = admin.players(&sessions).unwrap();
+    let mut saved = admin.players(&sessions).unwrap();
     studio.stop();
 
     let level = ["--world", "level"];
@@ -125,7 +125,60 @@ fn a_server_with_another_layout_rules_or_world_is_refused_and_no_player_is_lost(
         let error = String::from_utf8(server.output().unwrap().stderr).unwrap();
         assert!(error.contains(reason), "expected `{reason}` in: {error}");
     }
-    assert_eq!(studio.serve(|| hosting(SERVER, &game)).players(&sessions).unwrap(), saved);
+    // A restart of every server begins an era.
+    let found = studio.serve(|| hosting(SERVER, &game)).players(&sessions).unwrap();
+    saved.iter_mut().zip(&found).for_each(|(it, found)| it.tick = found.tick.era().first_tick());
+    assert_eq!(found, saved);
+}
+
+/// Version 2 swaps the axes, has no place for a rover beyond 1 m, and loses a command that names x = 9.
+const MIGRATIONS: &str = r#"
+static const char *migrate(const void *world, uint32_t from, uint64_t session, const void *old, void *state) {
+    (void)world, (void)session;
+    *(RoverState *)state = (RoverState){(int32_t)from, ((const RoverState *)old)->x};
+    return NULL;
+}
+static bool migrate_command(const void *world, uint32_t from, const void *old, void *bytes) {
+    (void)world, (void)from;
+    *(Drop *)bytes = (Drop){0, ((const Drop *)old)->x};
+    return ((const Drop *)old)->x != 9;
+}
+static const char *validate(const void *world, const void *state) {
+    (void)world;
+    return ((const RoverState *)state)->z > 1000 ? "it is in the new wall" : NULL;
+}
+const SurefootRules *surefoot_rules(void) {
+    static SurefootRules rules;
+    rules = *first_rules();
+    rules.version = 2, rules.migrate = migrate, rules.migrate_command = migrate_command, rules.validate = validate;
+    return &rules;
+}
+"#;
+
+#[test]
+fn a_patch_swaps_the_library_and_runs_its_migrations() {
+    let mut studio = Studio::new();
+    let first = "#define surefoot_rules first_rules\n#include \"rover.c\"\n#undef surefoot_rules\n";
+    std::fs::write(studio.path("next.c"), [first, MIGRATIONS].concat()).unwrap();
+    let (game, next) =
+        (rover(&studio, 2), studio.cc("next.so", "-shared -fPIC", &[&studio.path("next.c")]));
+    let admin = studio.serve(|| hosting(SERVER, &game));
+    for (session, x) in [(1, 5), (1, 9), (3, 5)] {
+        let request = CommandRequest { key: format!("{x}"), command: Some([x].into()), hex: None };
+        admin.send_command(SessionId(session), &request).unwrap();
+    }
+    studio::wait_until("both are saved", || admin.versions().unwrap().get(&1) == Some(&2));
+    let printed = studio.patch(|| hosting(SERVER, &next), &["--quarantine"]);
+    assert!(printed.contains("Player 3 fails (error): it is in the new wall"), "{printed}");
+
+    let player = admin.player(SessionId(1)).unwrap().unwrap();
+    assert_eq!(player.state[..8], [1_i32, 500].map(i32::to_le_bytes).concat());
+    let commands = player.commands.unwrap();
+    assert_eq!(
+        (commands.pending.len(), commands.pending[0].hex[4], commands.lost.len()),
+        (1, 5, 1)
+    );
+    assert!(admin.player(SessionId(3)).unwrap_err().to_string().contains("keeps its old state"));
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod fleet;
 mod half_failures;
 mod harness;
 mod operations;
+mod patches;
 mod players;
 mod poison;
 mod relays;

@@ -19,6 +19,7 @@ mod going_back;
 mod lifecycle;
 mod mistakes;
 mod operators_files;
+mod patches;
 mod player;
 mod poor_links;
 mod quarantine;

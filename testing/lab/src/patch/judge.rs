@@ -155,9 +155,10 @@ fn judge_quarantined<Old: Playtest, New: Playtest>(
     saved: &Player,
     applied: &Applied,
 ) -> Result<(), &'static str> {
-    if after.as_ref().map(|it| it.client.status(Time(0)))
-        != Some(Status::Ended(Ending::Quarantined))
-    {
+    // One whose migration would end a server is quarantined before the world closes.
+    let status =
+        after.as_ref().map_or(before.client.status(Time(0)), |it| it.client.status(Time(0)));
+    if status != Status::Ended(Ending::Quarantined) {
         return Err("it was not told of its quarantine");
     }
     let is_intact = saved.game_version == Some(old.version())

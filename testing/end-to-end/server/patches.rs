@@ -1,0 +1,173 @@
+//! `stage` and `patch`, as an operator meets them. The lab's tests patch under load and through faults.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+use skyreach_bin::next::Next;
+use surefoot_client::{Refusal, Status};
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Game, SessionId};
+
+use crate::player::Player;
+use crate::rig::{Rig, run};
+use crate::wait_until;
+
+const OLD: &str = env!("CARGO_BIN_EXE_surefoot");
+const NEXT: &str = env!("CARGO_BIN_EXE_surefoot-next");
+/// Another build of the same game.
+const UPGRADED: &str = env!("CARGO_BIN_EXE_surefoot-buggy");
+const PLAYER: SessionId = SessionId(7);
+
+/// Runs a command of `program` with the settings of one server.
+fn as_server(rig: &Rig, server: usize, program: &str, words: &str) -> Result<String, String> {
+    let config = rig.file(&format!("server-{server}.toml"));
+    let mut command = Command::new(program);
+    run(command
+        .env_clear()
+        .current_dir(rig.file(""))
+        .args(words.split(' '))
+        .arg("--config")
+        .arg(config))
+}
+
+fn stage(rig: &Rig, program: &str) {
+    (0..rig.configs.len()).for_each(|server| _ = as_server(rig, server, program, "stage").unwrap());
+}
+
+fn patch(rig: &Rig, program: &str) {
+    stage(rig, program);
+    as_server(rig, 0, program, "patch").unwrap();
+}
+
+/// Its client must have been told to update, and the cluster must have the migration of its last state.
+fn assert_migrated(rig: &Rig, player: &Player) {
+    wait_until("it must update", || player.seen().status.needs_update());
+    let expected = Next::new(1).migrate(1, PLAYER, &player.seen().state).unwrap();
+    assert_eq!(rig.admin(0).player(PLAYER).unwrap().unwrap().state, bytes_of(&expected));
+}
+
+fn assert_plays_on(player: &Player) {
+    wait_until("it has logged in again", || player.seen().logins > 1);
+    player.plays_on();
+    assert!(!player.seen().told_of_loss);
+}
+
+#[test]
+fn a_new_version_is_refused_until_it_is_staged_and_patched_in_and_then_the_old_one_becomes_it() {
+    let mut rig = Rig::started(3);
+    let player = Player::playing(&rig.admin(0), PLAYER);
+    assert!(as_server(&rig, 0, NEXT, "serve").unwrap_err().contains("run its `patch` command"));
+    assert!(
+        as_server(&rig, 0, NEXT, "patch").unwrap_err().contains("not staged on servers 0, 1, 2")
+    );
+    assert!(as_server(&rig, 0, NEXT, "patch --dry-run").unwrap().contains("1 on version 1"));
+    assert_eq!(player.seen().logins, 1);
+
+    patch(&rig, NEXT);
+    assert_migrated(&rig, &player);
+    let build = run(Command::new(NEXT).arg("build")).unwrap();
+    let status = rig.cli(&["status", "--versions"]).unwrap();
+    assert_eq!(status.matches(build.trim()).count(), 3, "{status}");
+    assert!(status.contains("Saved players: 1 on version 1."), "{status}");
+    assert!(as_server(&rig, 0, NEXT, "patch").unwrap().contains("already"));
+    assert!(as_server(&rig, 0, OLD, "patch").unwrap_err().contains("give the old rules version 3"));
+
+    rig.stop_all();
+    rig.start_all();
+    assert_migrated(&rig, &player);
+}
+
+#[test]
+fn an_upgrade_only_pauses_clients_and_a_forgotten_setting_admits_no_replaced_build() {
+    let mut rig = Rig::started(3);
+    let player = Player::playing(&rig.admin(0), PLAYER);
+    patch(&rig, UPGRADED);
+    assert_plays_on(&player);
+
+    rig.kill(0);
+    std::fs::remove_dir_all(rig.configs[0].data.join("releases")).unwrap();
+    rig.configs[0].admit_build = Some(run(Command::new(OLD).arg("build")).unwrap().trim().into());
+    assert!(run(&mut rig.serve(0)).unwrap_err().contains("a patch has replaced this build"));
+}
+
+#[test]
+fn going_back_before_the_world_has_opened_loses_nothing() {
+    let rig = Rig::started(3);
+    let player = Player::playing(&rig.admin(0), PLAYER);
+    stage(&rig, NEXT);
+    as_server(&rig, 0, NEXT, "patch --keep-closed").unwrap();
+    assert_eq!(player.seen().status, Status::Refused(Refusal::Patching));
+    assert_eq!(rig.command(&["status"]).output().unwrap().status.code(), Some(3));
+    assert_eq!(rig.admin(0).status().unwrap().game_version, 2);
+    patch(&rig, OLD);
+    assert_plays_on(&player);
+}
+
+#[test]
+fn unstaged_servers_exit_for_the_platform_and_a_build_that_never_starts_can_be_taken_back() {
+    for program in [NEXT, OLD] {
+        let mut rig = Rig::started(3);
+        let player = Player::playing(&rig.admin(0), PLAYER);
+        let gave_up = as_server(&rig, 0, NEXT, "patch --unstaged --wait-s 4").unwrap_err();
+        assert!(gave_up.contains("Run `patch` again"), "{gave_up}");
+        (0..3).for_each(|server| assert_eq!(rig.wait(server).code(), Some(6)));
+        as_server(&rig, 0, program, "patch --wait-s 0").unwrap_err();
+        rig.program = program;
+        rig.start_all();
+        as_server(&rig, 0, program, "patch").unwrap();
+        if program == NEXT { assert_migrated(&rig, &player) } else { assert_plays_on(&player) }
+    }
+}
+
+#[test]
+fn a_server_that_is_frozen_throughout_follows_when_it_thaws() {
+    let rig = Rig::started(4);
+    let player = Player::playing(&rig.admin(0), PLAYER);
+    let owner = rig.owner(PLAYER);
+    stage(&rig, NEXT);
+    rig.signal(owner, Signal::STOP);
+    as_server(&rig, 0, NEXT, "patch").unwrap();
+    rig.signal(owner, Signal::CONT);
+    let has_followed =
+        || rig.admin(owner).status().is_ok_and(|it| it.patches == 1 && it.is_protected());
+    wait_until("it has followed", has_followed);
+    assert_migrated(&rig, &player);
+}
+
+#[test]
+fn a_loss_of_power_while_the_world_is_closed_needs_only_resume() {
+    let mut rig = Rig::new(3);
+    rig.configs.iter_mut().for_each(|it| it.node.saved = surefoot_node::settings::Saved::Disk);
+    rig.start_all();
+    let player = Player::playing(&rig.admin(0), PLAYER);
+    stage(&rig, NEXT);
+    as_server(&rig, 0, NEXT, "patch --keep-closed").unwrap();
+    (0..3).for_each(|server| rig.signal(server, Signal::STOP));
+    (0..3).for_each(|server| rig.kill(server));
+    (0..3).for_each(|server| rig.start(server));
+    wait_until("it is resumed", || {
+        rig.cli(&["resume", "--yes"]).is_ok()
+            && rig.admin(0).status().is_ok_and(|it| it.is_served())
+    });
+    as_server(&rig, 0, NEXT, "patch").unwrap();
+    assert_migrated(&rig, &player);
+}
+
+#[test]
+fn backups_from_before_and_after_a_patch_restore_into_a_new_cluster_of_the_new_version() {
+    let mut rig = Rig::started(3);
+    Player::playing(&rig.admin(0), PLAYER).leave();
+    wait_until("it is offline", || rig.admin(0).online().unwrap() == 0);
+    let old = rig.admin(0).player(PLAYER).unwrap().unwrap().state;
+    let expected = Next::new(1).migrate(1, PLAYER, &old).unwrap();
+    rig.cli(&["backup", "before"]).unwrap();
+    patch(&rig, NEXT);
+    rig.cli(&["backup", "after"]).unwrap();
+    for backup in ["before", "after"] {
+        rig.stop_and_erase_all();
+        rig.program = NEXT;
+        rig.start_all();
+        rig.cli(&["restore", backup]).unwrap();
+        assert_eq!(rig.admin(0).player(PLAYER).unwrap().unwrap().state, bytes_of(&expected));
+    }
+}
