@@ -125,9 +125,13 @@ fn a_server_with_another_layout_rules_or_world_is_refused_and_no_player_is_lost(
         let error = String::from_utf8(server.output().unwrap().stderr).unwrap();
         assert!(error.contains(reason), "expected `{reason}` in: {error}");
     }
-    // A restart of every server begins an era.
+    // A restart of every server begins an era, into which pending commands are carried.
     let found = studio.serve(|| hosting(SERVER, &game)).players(&sessions).unwrap();
-    saved.iter_mut().zip(&found).for_each(|(it, found)| it.tick = found.tick.era().first_tick());
+    for (saved, found) in saved.iter_mut().zip(&found) {
+        let (before, after) = (saved.commands.as_mut().unwrap(), found.commands.clone().unwrap());
+        saved.tick = found.tick.era().first_tick();
+        (saved.online, before.carried, before.earlier) = (false, after.carried, after.earlier);
+    }
     assert_eq!(found, saved);
 }
 
