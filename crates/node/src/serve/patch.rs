@@ -18,7 +18,7 @@ pub fn keep_closed<G: Game>(serving: &mut Serving<G>) {
     let playing = serving.replica.sessions.iter().filter(|(_, it)| it.playing);
     for slot in Vec::from_iter(playing.map(|(slot, _)| slot)) {
         let connection = serving.session(slot).connection;
-        reply(serving, slot, None);
+        reply(serving, slot);
         handshake::close(serving, slot, Change::Rest);
         serving.notify_when_committed(connection, &Notice::Patching);
     }
