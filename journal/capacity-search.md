@@ -14,4 +14,4 @@ the limit, nor more than 10% below. Those searches take 8 to 19 probes; 8 is the
 
 - **Each probe is a process of its own.** That lets the search drive another build's lab, whose protocol differs, with our scenario. It also means that no probe inherits the last one's heap.
 - **The crowd is less even.** 4% of the players choose IDs on two servers, and one in a thousand floods at 2,000 packets a second. So figures from before this change are a few percent kinder.
-- **The test `one_lucky_probe_is_not_the_result` now starts at the lucky load,** since the staircase would not otherwise come to 2,000 exactly. It also asserts that the luck was used.
+- [One test changed](replaced-tests-packets.md).

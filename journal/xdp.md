@@ -105,3 +105,30 @@ We switched that on and off within one trial, on both ends of every link, five t
 
 Samples of one setting differed by up to a third, so a gain of a tenth could hide here. None showed, and the testbed does not set it. Our guess is that with a queue for each pair of threads,
 few frames share a poll, while each timer is dear in a VM.
+
+## Without steering rules
+
+Most cloud NICs cannot steer by port. There, all but one in *workers* of the frames went through the kernel, which costs more than plain sockets.
+
+| Option | Sockets | |
+| --- | --- | --- |
+| Every worker joins every queue, by `XDP_SHARED_UMEM`, and the kernel sorts | workers × queues | A draft. It cost no more CPU than steering (4.6 µs an input for both, against 6.1 unsteered). But see the time to end, below |
+| A queue's worker passes others' frames on | one a queue | Each such frame waits for two passes, and a worker that hangs takes everybody's traffic with it. Not built |
+| **Any worker sorts any queue, under a lock that nobody waits for** | one a queue | Chosen. A frame is copied into its owner's tray, so a worker that does not read keeps none of the kernel's frames |
+
+From `kill -9` until the process has ended, for three servers of 8 workers on a busy machine:
+
+| Sockets | As in | Seconds |
+| --- | --- | --- |
+| 128 | the old testbed with 16 generators, or the draft with 16 queues | 4.46, 4.35, 4.33 |
+| 16 | this design, with 16 queues | 0.59, 0.57, 0.54 |
+| 64 | this design, with 64 queues | 2.50, 2.28, 2.32 |
+
+So a NIC that is left at 64 queues still outlasts the 2 s. We thought of a thread with its own table of descriptors for each socket, so that they end side by side.
+But the rings' mappings hold the sockets too, and one thread undoes those.
+
+- **The rings are now ours.** The `xdp` crate keeps one list of free frames for both directions, so sending and sorting would have shared a lock, and a send holds it for a system call.
+- **A worker sends on one queue,** not on the one that its peer came by. In the testbed that is one system call for a batch, where there was one for each generator. A steered NIC never had that cost,
+  so any gain from it is the testbed's.
+- **A frame that another worker has sorted wakes nobody.** So each worker has an eventfd, which is written only while it waits.
+- **Next hops** were 4.6% of a worker's profile, nearly all of it cache misses in a table of 32-byte entries that was written for every frame. An entry now has 8 bytes, and is written only if it changes.

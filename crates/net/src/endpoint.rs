@@ -29,7 +29,7 @@ pub trait Endpoint: Send {
     /// Totals since the endpoint was opened. Asks the kernel, so call it seldom.
     fn counters(&self) -> Counters;
 
-    /// The descriptors that become readable when a datagram arrives.
+    /// The descriptors that become readable when a datagram arrives. Ask anew before each wait.
     fn descriptors(&self) -> Vec<BorrowedFd<'_>>;
 }
 
@@ -54,8 +54,8 @@ pub struct Counters {
     pub kernel_drops: u64,
     /// AF_XDP only: dropped for bad headers.
     pub malformed: u64,
-    /// AF_XDP only: received the slow way, through the kernel, most likely for landing on
-    /// another worker's queue. Fragments, IP options and tagged frames count here too.
+    /// AF_XDP only: received the slow way, through the kernel: fragments, frames with IP options or
+    /// a tag, and those that came by another interface.
     pub wrong_queue: u64,
     /// AF_XDP only: sent the slow way, through the kernel, for want of a known next hop or for size.
     pub sent_through_kernel: u64,

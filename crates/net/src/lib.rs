@@ -39,9 +39,9 @@ pub use socket::{SocketOptions, UdpEndpoint};
 pub use xdp::{XdpEndpoint, XdpError, XdpInterface};
 
 /// The parts of an [`XdpEndpoint`], for the far end of a link: a load generator that chooses its
-/// own queues and next hops. A server needs only [`XdpInterface`].
+/// own interfaces and next hops. A server needs only [`XdpInterface`].
 pub mod wiring {
-    pub use crate::xdp::{Hop, Hops, Redirect};
+    pub use crate::xdp::{Hop, Hops, Queues};
 }
 
 /// The most datagrams that one call into the kernel carries.

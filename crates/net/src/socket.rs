@@ -25,7 +25,7 @@ pub struct SocketOptions {
     /// then has no need to draw an ID for each IPv4 packet, which saves about 5% of its time.
     /// Right for a players' port, whose datagrams fit an MTU of 1,280.
     pub dont_fragment: bool,
-    /// AF_XDP only: frames of 2 KiB for receiving, divided among the endpoint's queues. At 3,000
+    /// AF_XDP only: frames of 2 KiB to receive in, for each port of the interface. At 3,000
     /// sessions the default lasts 13 ms. More slow every packet a little: the rings go through them
     /// all in turn, and they fall out of the cache (`journal/xdp.md`).
     pub xdp_frames: usize,

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use surefoot_net::{
-    Endpoint, Inbox, SocketOptions, XdpEndpoint, XdpError, XdpInterface, wait_readable,
+    Counters, Endpoint, Inbox, SocketOptions, XdpEndpoint, XdpError, XdpInterface, wait_readable,
 };
 use surefoot_testbed::echo::{Plan, Rig};
 use surefoot_testbed::{HUB_IP, PLAYER_INTERFACE, Shape, Testbed};
@@ -14,10 +14,14 @@ const PORT: u16 = 7000;
 const SHAPE: Shape = Shape { servers: 2, workers: 2, generators: 2, first_port: PORT };
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// Builds a testbed, and moves this test's thread into its hub.
 fn testbed() -> Testbed {
+    testbed_of(SHAPE)
+}
+
+/// Builds a testbed, and moves this test's thread into its hub.
+fn testbed_of(shape: Shape) -> Testbed {
     assert!(rustix::process::geteuid().is_root(), "AF_XDP needs root");
-    let testbed = Testbed::new(SHAPE).unwrap();
+    let testbed = Testbed::new(shape).unwrap();
     testbed.hub().enter().unwrap();
     testbed
 }
@@ -26,11 +30,12 @@ fn worker_address(server: u8, worker: u16) -> SocketAddrV4 {
     SocketAddrV4::new(Testbed::server_ip(server), PORT + worker)
 }
 
-fn start_server(testbed: &Testbed, server: u8) -> [XdpEndpoint; 2] {
+fn start_server<const N: usize>(testbed: &Testbed, server: u8) -> [XdpEndpoint; N] {
     let start = || {
-        let interface = XdpInterface::attach(PLAYER_INTERFACE, worker_address(server, 0), 2)?;
         let options = SocketOptions { max_datagram_bytes: 4000, ..SocketOptions::default() };
-        Ok([interface.endpoint(0, options)?, interface.endpoint(1, options)?])
+        let first = worker_address(server, 0);
+        let interface = XdpInterface::attach(PLAYER_INTERFACE, first, N as u16, options)?;
+        Ok(std::array::from_fn(|worker| interface.endpoint(worker as u16).unwrap()))
     };
     testbed.server(server).run(start).unwrap()
 }
@@ -84,7 +89,7 @@ fn ordinary_clients_are_answered_whichever_queue_they_land_on() {
     let testbed = testbed();
     let [mut worker, _other] = start_server(&testbed, 0);
     route_over_player_link();
-    // The kernel spreads these over the queues by hash, so about half land on the other worker's.
+    // The kernel spreads these over the queues by hash, as a NIC does.
     for n in 0..64 {
         let client = UdpSocket::bind((Testbed::client_ip(n.into()), 0)).unwrap();
         client.set_read_timeout(Some(PATIENCE)).unwrap();
@@ -94,13 +99,75 @@ fn ordinary_clients_are_answered_whichever_queue_they_land_on() {
         assert_eq!(client.recv_from(&mut reply).unwrap(), (1472, worker.local_addr()));
         assert_eq!(reply, [n; 1472]);
     }
-    assert!((1..64).contains(&worker.counters().wrong_queue), "{:?}", worker.counters());
+    assert_eq!((worker.counters().wrong_queue, worker.counters().sent_through_kernel), (0, 0));
+}
+
+#[test]
+fn more_workers_than_queues_each_get_all_their_frames_in_order_while_all_read_and_send() {
+    const WORKERS: usize = 5;
+    const ROUNDS: u32 = 300;
+    const BURST: u32 = 20;
+    let testbed = testbed_of(Shape { workers: WORKERS as u8, ..SHAPE });
+    let mut generator = testbed.generator(1).unwrap();
+    let workers: [_; WORKERS] = start_server(&testbed, 0);
+    let addresses = workers.each_ref().map(|worker| worker.local_addr());
+    // Nothing more is sent until a round is complete, so a wake-up that is missed ends the test.
+    let serve = |mut worker: XdpEndpoint| {
+        let (mut inbox, mut count) = (Inbox::default(), 0);
+        while count < ROUNDS * BURST {
+            assert!(wait_readable(&[&worker], PATIENCE));
+            worker.receive(&mut inbox);
+            for datagram in inbox.iter_mut() {
+                assert_eq!(*datagram.bytes, count.to_le_bytes());
+                worker.send(datagram.from, datagram.bytes);
+                count += 1;
+            }
+            worker.flush();
+        }
+        assert_eq!((worker.counters().wrong_queue, worker.counters().sent_through_kernel), (0, 0));
+    };
+    std::thread::scope(|scope| {
+        workers.into_iter().for_each(|worker| _ = scope.spawn(|| serve(worker)));
+        let mut inbox = Inbox::default();
+        for round in 0..ROUNDS {
+            for count in round * BURST..(round + 1) * BURST {
+                addresses.iter().for_each(|to| generator.send(*to, &count.to_le_bytes()));
+            }
+            generator.flush();
+            let mut echoes = 0;
+            while echoes < WORKERS * BURST as usize {
+                assert!(wait_readable(&[&generator], PATIENCE));
+                echoes += generator.receive(&mut inbox);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_worker_that_does_not_read_holds_up_no_other_and_is_woken_for_what_they_sorted() {
+    let testbed = testbed();
+    let [mut worker, mut stalled] = start_server(&testbed, 0);
+    let (mut generator, mut inbox) = (testbed.generator(0).unwrap(), Inbox::default());
+    for _ in 0..100 {
+        (0..50).for_each(|_| generator.send(stalled.local_addr(), &[0; 1000]));
+        generator.send(worker.local_addr(), b"behind those");
+        generator.flush();
+        while worker.receive(&mut inbox) == 0 {
+            assert!(wait_readable(&[&worker], PATIENCE));
+        }
+    }
+    while wait_readable(&[&stalled], Duration::ZERO) {
+        stalled.receive(&mut inbox);
+    }
+    let Counters { received, kernel_drops, .. } = stalled.counters();
+    assert!(received > 0 && kernel_drops > 0 && received + kernel_drops == 5_000);
+    assert_eq!((worker.counters().received, worker.counters().kernel_drops), (100, 0));
 }
 
 #[test]
 fn the_interface_still_carries_other_traffic() {
     let testbed = testbed();
-    let _workers = start_server(&testbed, 0);
+    let _workers = start_server::<2>(&testbed, 0);
     route_over_player_link();
     let bind =
         || Ok((TcpListener::bind(worker_address(0, 0))?, UdpSocket::bind(worker_address(0, 2))?));
@@ -150,7 +217,7 @@ fn a_dead_server_holds_up_no_other_and_can_come_back() {
     let testbed = testbed();
     let mut generator = testbed.generator(0).unwrap();
     let [mut survivor, _other] = start_server(&testbed, 1);
-    drop(start_server(&testbed, 0));
+    drop(start_server::<2>(&testbed, 0));
     for _ in 0..10_000 {
         generator.send(worker_address(0, 1).into(), b"anyone there?");
     }
@@ -187,11 +254,12 @@ fn malformed_frames_and_overflow_are_counted() {
 fn what_is_missing_is_named() {
     let testbed = testbed();
     testbed.server(0).enter().unwrap();
-    let attach = |name, workers| XdpInterface::attach(name, worker_address(0, 0), workers);
+    let attach = |name, workers| {
+        XdpInterface::attach(name, worker_address(0, 0), workers, SocketOptions::default())
+    };
     assert!(matches!(attach("nonesuch", 1), Err(XdpError::NoSuchInterface(_))));
     assert!(matches!(attach("lo", 1), Err(XdpError::DriverRefused { .. })));
     assert!(matches!(attach(PLAYER_INTERFACE, 0), Err(XdpError::BadPorts { .. })));
-    assert!(matches!(attach(PLAYER_INTERFACE, 5), Err(XdpError::TooFewQueues { queues: 4, .. })));
     let _first = attach(PLAYER_INTERFACE, 2).unwrap();
     assert!(matches!(attach(PLAYER_INTERFACE, 2), Err(XdpError::InterfaceBusy(_))));
     // This thread alone gives up root.

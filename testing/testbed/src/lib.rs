@@ -2,14 +2,13 @@
 //!
 //! ```text
 //!  hub: lab, generators, coordinator              server s
-//!    players{s} ═══ workers × generators queues ═══ players   AF_XDP
+//!    players{s} ═══ a queue for each generator ════ players   AF_XDP
 //!    bridge ─────────────────────────────────────── cluster   peer links, HTTP, coordinator
 //! ```
 //!
-//! A frame sent on a veth's queue arrives on the same queue of its peer, and nothing can steer it
-//! on the way. So each pair of generator and worker gets a queue of its own,
-//! `generator × workers + worker`: any generator reaches any worker in one hop, and no two cores
-//! ever write to one ring. The machine's own network is never touched.
+//! A frame sent on a veth's queue arrives on the same queue of its peer. Each generator and each
+//! worker sends on one queue. So a player's frames land on a queue that has nothing to do with their
+//! worker, as they do behind a NIC that spreads by hash. The machine's own network is never touched.
 //!
 //! [`echo`] is the least that a server could do, over this network or over loopback.
 
@@ -25,7 +24,7 @@ use std::sync::Arc;
 pub use namespace::Namespace;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use street::Street;
-use surefoot_net::wiring::{Hop, Hops, Redirect};
+use surefoot_net::wiring::{Hop, Hops, Queues};
 use surefoot_net::{SocketOptions, XdpEndpoint};
 
 /// The interface, in each server's namespace, to pass to [`XdpInterface`](surefoot_net::XdpInterface).
@@ -43,7 +42,7 @@ pub const CLIENT_ADDRESSES: Range<u32> =
 
 const CLIENT_NETWORK: Ipv4Addr = Ipv4Addr::new(10, 128, 0, 0);
 const HUB_ALIASES: Ipv4Addr = Ipv4Addr::new(10, 1, 128, 0);
-const FIRST_GENERATOR_PORT: u16 = 20_000;
+const FIRST_GENERATOR: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 20_000);
 
 /// The size of a testbed.
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +63,7 @@ pub struct Testbed {
     hub: Namespace,
     servers: Vec<Namespace>,
     /// The hub's end of each server's player link.
-    redirects: Vec<Arc<Redirect>>,
+    links: Vec<Arc<Queues>>,
 }
 
 impl Testbed {
@@ -76,7 +75,7 @@ impl Testbed {
         {
             return Err(io::Error::new(ErrorKind::InvalidInput, format!("cannot build {shape:?}")));
         }
-        // Every generator has a socket for every worker, which soon passes the usual 1,024.
+        // Every generator has a socket for every server, which may pass the usual 1,024.
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
 
@@ -89,7 +88,7 @@ impl Testbed {
              route add local {HUB_ALIASES}/17 dev lo
              route add local {CLIENT_NETWORK}/9 dev lo\n"
         ))?;
-        let mut testbed = Self { shape, hub, servers: Vec::new(), redirects: Vec::new() };
+        let mut testbed = Self { shape, hub, servers: Vec::new(), links: Vec::new() };
         (0..servers).try_for_each(|server| testbed.connect(server))?;
         Ok(testbed)
     }
@@ -134,27 +133,23 @@ impl Testbed {
                 format!("no generator {generator}"),
             ));
         }
-        let lanes =
-            || (0..servers).flat_map(|server| (0..workers).map(move |worker| (server, worker)));
-        let queues = lanes().map(|(server, worker)| {
-            let queue = u32::from(generator) * u32::from(workers) + u32::from(worker);
-            (self.redirects[usize::from(server)].clone(), queue)
-        });
-        let address = generator_address(generator);
+        let all = (0..servers).flat_map(|server| (0..workers).map(move |worker| (server, worker)));
         let options = SocketOptions { report_destination: true, ..SocketOptions::default() };
-        let hops = Hops::fixed((0..).zip(lanes()).map(|(lane, (server, worker))| {
+        let hops = Hops::fixed(all.map(|(server, worker)| {
             let (our_mac, next_mac) = player_link_macs(server);
             let peer = SocketAddrV4::new(Self::server_ip(server), first_port + u16::from(worker));
-            (peer, Hop { lane, our_mac, next_mac, our_ip: Self::client_ip(0) })
+            (peer, Hop { interface: server.into(), our_mac, next_mac, our_ip: Self::client_ip(0) })
         }));
-        self.hub.run(|| Ok(XdpEndpoint::open(address, queues.collect(), hops, options)?))
+        self.hub.run(|| {
+            Ok(XdpEndpoint::open((FIRST_GENERATOR, generator.into()), &self.links, hops, options)?)
+        })
     }
 
     /// Makes a server's namespace and its two links.
     fn connect(&mut self, server: u8) -> io::Result<()> {
         let namespace = Namespace::new()?;
         let (path, ip) = (namespace.path(), Self::server_ip(server));
-        let count = u32::from(self.shape.workers) * u32::from(self.shape.generators);
+        let count = self.shape.generators;
         let queues = format!("numrxqueues {count} numtxqueues {count}");
         let (hub_mac, server_mac) = player_link_macs(server);
         let [hub_mac, server_mac] =
@@ -186,18 +181,15 @@ impl Testbed {
                 })?;
             }
         }
-        let first = generator_address(0);
-        let ports = self.shape.generators.into();
-        let redirect =
-            self.hub.run(|| Ok(Redirect::attach(&format!("players{server}"), first, ports)?))?;
-        self.redirects.push(Arc::new(redirect));
+        let Shape { servers, workers, generators, .. } = self.shape;
+        let (name, ports) = (format!("players{server}"), (FIRST_GENERATOR, generators.into()));
+        let frames = SocketOptions::default().xdp_frames / usize::from(servers);
+        // Replies come only on the queues that the workers send on.
+        self.links
+            .push(self.hub.run(|| Ok(Queues::attach(&name, ports, frames, workers.into())?))?);
         self.servers.push(namespace);
         Ok(())
     }
-}
-
-fn generator_address(generator: u8) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, FIRST_GENERATOR_PORT + u16::from(generator))
 }
 
 /// The hub's end, then the server's.

@@ -12,10 +12,10 @@ use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
-use surefoot_net::wiring::{Hop, Hops, Redirect};
+use surefoot_net::wiring::{Hop, Hops, Queues};
 use surefoot_net::{PATIENT_XDP_FRAMES, SocketOptions, XdpEndpoint};
 
-use super::{Namespace, Testbed, generator_address};
+use super::{FIRST_GENERATOR, Namespace, Testbed};
 
 /// Set aside for benchmarks, by RFC 2544.
 const RELAY_NETWORK: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 0);
@@ -30,7 +30,7 @@ pub struct Street {
     namespace: Namespace,
     port: u16,
     /// By relay.
-    redirects: Vec<Arc<Redirect>>,
+    links: Vec<Arc<Queues>>,
 }
 
 impl Street {
@@ -39,7 +39,7 @@ impl Street {
         if relays == 0 || generators == 0 {
             return Err(io::Error::new(ErrorKind::InvalidInput, "a link needs two ends"));
         }
-        let mut street = Street { namespace: Namespace::new()?, port, redirects: Vec::new() };
+        let mut street = Street { namespace: Namespace::new()?, port, links: Vec::new() };
         let queues = format!("numrxqueues {generators} numtxqueues {generators}");
         for relay in 0..relays {
             let (near, far) = (Self::interface(relay), format!("relay{relay}"));
@@ -51,8 +51,12 @@ impl Street {
                 street.endpoint(relay).ip(),
             ))?;
             street.namespace.configure(&format!("link set {far} up\n"))?;
-            let attach = || Ok(Redirect::attach(&far, generator_address(0), generators.into())?);
-            street.redirects.push(Arc::new(street.namespace.run(attach)?));
+            let (ports, frames) =
+                ((FIRST_GENERATOR, generators.into()), PATIENT_XDP_FRAMES / usize::from(relays));
+            // A relay has one thread, which sends on the first queue.
+            street
+                .links
+                .push(street.namespace.run(|| Ok(Queues::attach(&far, ports, frames, 1)?))?);
         }
         Ok(street)
     }
@@ -70,17 +74,12 @@ impl Street {
 
     /// A generator thread's endpoint, which reaches every relay from any [`Testbed::client_ip`].
     pub fn generator(&self, generator: u8) -> io::Result<XdpEndpoint> {
-        let queues = self.redirects.iter().map(|it| (it.clone(), generator.into())).collect();
-        let hops = Hops::fixed((0..self.redirects.len() as u8).map(|relay| {
+        let hops = Hops::fixed((0..self.links.len() as u8).map(|relay| {
             let (our_mac, next_mac, our_ip) = (PLAYERS_MAC, RELAY_MAC, Testbed::client_ip(0));
-            (self.endpoint(relay), Hop { lane: relay.into(), our_mac, next_mac, our_ip })
+            (self.endpoint(relay), Hop { interface: relay.into(), our_mac, next_mac, our_ip })
         }));
-        let options = SocketOptions {
-            report_destination: true,
-            xdp_frames: PATIENT_XDP_FRAMES,
-            ..SocketOptions::default()
-        };
-        let address = generator_address(generator);
-        self.namespace.run(|| Ok(XdpEndpoint::open(address, queues, hops, options)?))
+        let options = SocketOptions { report_destination: true, ..SocketOptions::default() };
+        let port = (FIRST_GENERATOR, generator.into());
+        self.namespace.run(|| Ok(XdpEndpoint::open(port, &self.links, hops, options)?))
     }
 }

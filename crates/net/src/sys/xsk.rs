@@ -1,194 +1,190 @@
-//! One AF_XDP socket on one queue of an interface: its frames and its four rings.
+//! One AF_XDP socket on one queue of an interface, as two halves that different threads can use.
 //!
-//! The `xdp` crate's calls are unsafe because a packet must not outlive its memory. No packet
-//! leaves this file, and the memory is the last field to be dropped.
+//! The halves share no ring and no frame. A frame is the kernel's from when it is pushed to the fill
+//! or the transmit ring, until it is popped from the receive or the completion ring.
 
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 
+use bytemuck::{Pod, Zeroable};
 use rustix::io::Errno;
-use rustix::net::{SendFlags, send};
-use xdp::nic::NicIndex;
-use xdp::slab::{HeapSlab, Slab};
-use xdp::socket::{SocketError, XdpSocket, XdpSocketBuilder};
-use xdp::umem::{FrameSize, UmemCfgBuilder};
-use xdp::{CompletionRing, FillRing, RingConfigBuilder, RxRing, TxRing, Umem};
+use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, send, socket_with};
 
+use super::check;
+use super::ring::{Mapping, Ring};
 use crate::BATCH;
 
+const FRAME_BYTES: usize = 2048;
 const PREFETCH_BYTES: usize = 128;
 
-pub(crate) struct Xsk {
-    socket: XdpSocket,
-    fill: FillRing,
-    rx: RxRing,
-    tx: TxRing,
-    completion: CompletionRing,
-    arrived: HeapSlab,
-    visited: Vec<xdp::Packet>,
-    outgoing: HeapSlab,
-    /// The transmit ring may hold frames that the kernel has yet to look at.
-    needs_kick: bool,
-    frames: Umem,
+/// The kernel's `xdp_desc`.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Descriptor {
+    offset: u64,
+    len: u32,
+    options: u32,
 }
 
-// SAFETY: the raw pointers inside all point into mappings that this value owns, and that belong to
-// no particular thread.
-unsafe impl Send for Xsk {}
+pub(crate) struct Xsk {
+    socket: OwnedFd,
+    frames: Mapping,
+}
+
+/// The receiving half.
+pub(crate) struct Inlet {
+    rx: Ring<Descriptor>,
+    fill: Ring<u64>,
+    arrived: Vec<Descriptor>,
+    xsk: Arc<Xsk>,
+}
+
+/// The sending half.
+pub(crate) struct Outlet {
+    tx: Ring<Descriptor>,
+    completion: Ring<u64>,
+    /// The last to be freed is the first to be used, so few are ever touched.
+    free: Vec<u64>,
+    /// The transmit ring may hold frames that the kernel has yet to look at.
+    needs_kick: bool,
+    xsk: Arc<Xsk>,
+}
 
 impl Xsk {
     /// Both counts must be powers of two. Uses zero-copy mode if the driver has it.
-    pub fn bind(interface: u32, queue: u32, rx_frames: u32, tx_frames: u32) -> io::Result<Self> {
-        let frame_count = rx_frames + tx_frames;
-        let layout =
-            UmemCfgBuilder { frame_size: FrameSize::TwoK, frame_count, ..Default::default() };
-        let mut frames = Umem::map(layout.build().map_err(io::Error::other)?)?;
-        let sizes = RingConfigBuilder {
-            rx_count: rx_frames,
-            // The kernel shows us a frame before it frees that frame's place in the fill ring.
-            // Without spare places, a refill in between would fail and lose the frames for good.
-            fill_count: 2 * rx_frames,
-            tx_count: tx_frames,
-            completion_count: tx_frames,
+    pub fn bind(
+        (interface, queue): (u32, u32),
+        rx_frames: u32,
+        tx_frames: u32,
+    ) -> io::Result<(Arc<Xsk>, Inlet, Outlet)> {
+        let socket = socket_with(AddressFamily::XDP, SocketType::RAW, SocketFlags::CLOEXEC, None)?;
+        let len = (rx_frames + tx_frames) as usize * FRAME_BYTES;
+        let xsk = Arc::new(Xsk { socket, frames: Mapping::new(len, None)? });
+        let start = xsk.frames.part(0, len).expose_provenance();
+        // The address, the length, the size of a frame, and then no headroom and no flags.
+        xsk.set(libc::XDP_UMEM_REG, [start, len, FRAME_BYTES, 0].map(|it| it as u64))?;
+        // The kernel may give us a frame back before it frees that frame's place in the ring that
+        // we pushed it to. So those rings have room for every frame twice.
+        let (fill_size, tx_size) = (2 * rx_frames, 2 * tx_frames);
+        xsk.set(libc::XDP_UMEM_FILL_RING, fill_size)?;
+        xsk.set(libc::XDP_RX_RING, rx_frames)?;
+        xsk.set(libc::XDP_TX_RING, tx_size)?;
+        xsk.set(libc::XDP_UMEM_COMPLETION_RING, tx_frames)?;
+        let offsets = xsk.get::<[[u64; 4]; 4]>(libc::XDP_MMAP_OFFSETS)?;
+        let [rx, tx, fill, completion] = offsets.map(|[producer, consumer, desc, flags]| {
+            libc::xdp_ring_offset { producer, consumer, desc, flags }
+        });
+        let fd = xsk.descriptor();
+        // SAFETY: each ring was just made with that size, and is mapped once, by its own offsets.
+        let (rx, tx, mut fill, completion) = unsafe {
+            (
+                Ring::map(fd, (libc::XDP_PGOFF_RX_RING as u64, rx), rx_frames)?,
+                Ring::map(fd, (libc::XDP_PGOFF_TX_RING as u64, tx), tx_size)?,
+                Ring::map(fd, (libc::XDP_UMEM_PGOFF_FILL_RING, fill), fill_size)?,
+                Ring::map(fd, (libc::XDP_UMEM_PGOFF_COMPLETION_RING, completion), tx_frames)?,
+            )
         };
-        let mut builder = XdpSocketBuilder::new().map_err(cause)?;
-        let (rings, flags) = builder
-            .build_rings(&frames, sizes.build().map_err(io::Error::other)?)
-            .map_err(cause)?;
-        let (Some(rx), Some(tx)) = (rings.rx_ring, rings.tx_ring) else {
-            return Err(io::ErrorKind::InvalidInput.into());
+        let offset = |frame: u32| u64::from(frame) * FRAME_BYTES as u64;
+        fill.push((0..rx_frames).map(offset));
+        let free = (rx_frames..rx_frames + tx_frames).map(offset).collect();
+
+        let address = libc::sockaddr_xdp {
+            sxdp_family: libc::AF_XDP as _,
+            sxdp_flags: 0,
+            sxdp_ifindex: interface,
+            sxdp_queue_id: queue,
+            sxdp_shared_umem_fd: 0,
         };
-        let mut fill = rings.fill_ring;
-        // SAFETY: the frames outlive the socket and the rings.
-        unsafe { fill.enqueue(&mut frames, rx_frames as usize) };
-        Ok(Self {
-            socket: builder.bind(NicIndex::new(interface), queue, flags).map_err(cause)?,
-            fill,
-            rx,
-            tx,
-            completion: rings.completion_ring,
-            arrived: HeapSlab::with_capacity(BATCH),
-            visited: Vec::with_capacity(BATCH),
-            outgoing: HeapSlab::with_capacity(BATCH),
-            needs_kick: false,
-            frames,
-        })
+        let len = size_of_val(&address) as _;
+        // SAFETY: the kernel reads `len` bytes, which is the size of `address`.
+        check(unsafe { libc::bind(fd.as_raw_fd(), (&raw const address).cast(), len) })?;
+        let inlet = Inlet { rx, fill, arrived: Vec::with_capacity(BATCH), xsk: xsk.clone() };
+        let outlet = Outlet { tx, completion, free, needs_kick: false, xsk: xsk.clone() };
+        Ok((xsk, inlet, outlet))
     }
 
     pub fn descriptor(&self) -> BorrowedFd<'_> {
-        // SAFETY: the socket stays open for as long as `self` is borrowed.
-        unsafe { BorrowedFd::borrow_raw(self.socket.raw_fd()) }
+        self.socket.as_fd()
     }
 
     /// Frames that the kernel dropped for want of room.
     pub fn receive_drops(&self) -> u64 {
-        self.socket.statistics().map_or(0, |counts| counts.rx_dropped + counts.rx_ring_full)
+        // The start of an `xdp_statistics`.
+        let counts = self.get::<[u64; 6]>(libc::XDP_STATISTICS);
+        counts.map_or(0, |[dropped, _, _, ring_full, ..]| dropped + ring_full)
     }
 
-    /// Shows `visit` up to `limit` waiting frames, then gives them back to the kernel.
-    pub fn receive(&mut self, limit: usize, mut visit: impl FnMut(&[u8])) {
-        // SAFETY: the packets stay in `self`, and are freed below.
-        let count =
-            unsafe { self.rx.recv(&self.frames, &mut Window { slab: &mut self.arrived, limit }) };
-        while let Some(packet) = self.arrived.pop_back() {
-            visit(&packet);
-            self.visited.push(packet);
-        }
-        // The last to be freed is the first to be filled. So the frames stay in order of address
-        // for ever, and the kernel's walk through them can be foreseen.
-        self.visited.drain(..).rev().for_each(|packet| self.frames.free_packet(packet));
-        // SAFETY: the frames outlive the socket and the rings.
-        unsafe { self.fill.enqueue(&mut self.frames, count) };
+    fn set<T: Pod>(&self, name: libc::c_int, value: T) -> io::Result<()> {
+        let (fd, len) = (self.socket.as_raw_fd(), size_of::<T>() as _);
+        // SAFETY: the kernel reads `len` bytes, which is the size of `value`. The only memory that
+        // any value names is `self.frames`, whose pages the kernel pins for itself.
+        check(unsafe { libc::setsockopt(fd, libc::SOL_XDP, name, (&raw const value).cast(), len) })
+            .map(drop)
     }
 
-    /// Queues one frame. Returns `false` if there is no room for it.
-    pub fn push(&mut self, headers: &[u8], payload: &[u8]) -> bool {
-        if self.is_full() {
-            return false;
-        }
-        if self.frames.allocatable() == 0 {
-            self.reclaim();
-        }
-        // SAFETY: the packet goes to `self.outgoing`, or straight back.
-        let Some(mut packet) = (unsafe { self.frames.alloc() }) else { return false };
-        if packet.append(headers).and_then(|()| packet.append(payload)).is_err() {
-            self.frames.free_packet(packet);
-            return false;
-        }
-        self.outgoing.push_front(packet).is_none()
+    fn get<T: Pod>(&self, name: libc::c_int) -> io::Result<T> {
+        let (mut value, mut len) = (T::zeroed(), size_of::<T>() as _);
+        let (fd, out) = (self.socket.as_raw_fd(), (&raw mut value).cast());
+        // SAFETY: the kernel writes at most `len` bytes, the size of `value`, and any bytes are a `T`.
+        check(unsafe { libc::getsockopt(fd, libc::SOL_XDP, name, out, &raw mut len) })?;
+        Ok(value)
     }
+}
 
-    pub fn is_full(&self) -> bool {
-        self.outgoing.available() == 0
-    }
-
-    /// Sends what is queued, and returns how many frames the driver refused.
-    pub fn flush(&mut self) -> u64 {
-        // SAFETY: the packets came from `self.frames`, which outlives the ring.
-        self.needs_kick |= unsafe { self.tx.send(&mut self.outgoing) } > 0;
-        if !self.needs_kick {
-            return 0;
+impl Inlet {
+    /// Shows `visit` up to a batch of waiting frames, gives them back to the kernel, and says how many.
+    pub fn receive(&mut self, mut visit: impl FnMut(&[u8])) -> usize {
+        let Inlet { rx, fill, arrived, xsk } = self;
+        // SAFETY: each of these frames came from the receive ring, and is ours until it is pushed below.
+        let bytes = |it: &Descriptor| unsafe { &*xsk.frames.part(it.offset, it.len as usize) };
+        rx.pop(BATCH, |frame| {
+            // Another core wrote it. Asking for the whole batch now lets the misses overlap.
+            surefoot_game::prefetch(&bytes(&frame)[..PREFETCH_BYTES.min(frame.len as usize)]);
+            arrived.push(frame);
+        });
+        let count = arrived.len();
+        if count > 0 {
+            arrived.iter().for_each(|frame| visit(bytes(frame)));
+            fill.push(arrived.drain(..).map(|frame| frame.offset & !(FRAME_BYTES as u64 - 1)));
         }
-        let mut refused = 0;
+        count
+    }
+}
+
+impl Outlet {
+    /// Sends whole Ethernet frames, and returns how many were lost for want of room or were refused.
+    pub fn send<'a>(&mut self, frames: impl Iterator<Item = &'a [u8]>) -> u64 {
+        let Outlet { tx, completion, free, needs_kick, xsk } = self;
+        completion.pop(usize::MAX, |offset| free.push(offset));
+        let mut lost = 0;
+        tx.push(frames.filter_map(|bytes| {
+            assert!(bytes.len() <= FRAME_BYTES);
+            lost += u64::from(free.is_empty());
+            let offset = free.pop()?;
+            // SAFETY: a free frame is ours alone, and these bytes do not reach the next one.
+            unsafe { &mut *xsk.frames.part(offset, bytes.len()) }.copy_from_slice(bytes);
+            Some(Descriptor { offset, len: bytes.len() as u32, options: 0 })
+        }));
+        *needs_kick = true;
         // In copy mode one call sends 32 frames at most, and stops at a frame that is refused.
         for _ in 0..BATCH {
-            match send(self.descriptor(), &[], SendFlags::DONTWAIT) {
+            match send(&xsk.socket, &[], SendFlags::DONTWAIT) {
                 Ok(_) => {
-                    self.needs_kick = false;
+                    *needs_kick = false;
                     break;
                 }
                 Err(Errno::AGAIN) => {}
-                Err(Errno::BUSY) => refused += 1,
-                // The interface is down or gone. Once the ring is full, `push` reports the losses.
+                Err(Errno::BUSY) => lost += 1,
+                // The interface is down or gone. Once no frame is free, the losses are counted.
                 Err(_) => break,
             }
         }
-        self.reclaim();
-        refused
+        lost
     }
 
-    fn reclaim(&mut self) {
-        let every_frame = self.frames.capacity();
-        self.completion.dequeue(&mut self.frames, every_frame);
-    }
-}
-
-/// A slab that takes only `limit` packets.
-struct Window<'a> {
-    slab: &'a mut HeapSlab,
-    limit: usize,
-}
-
-impl Slab for Window<'_> {
-    fn available(&self) -> usize {
-        self.slab.available().min(self.limit)
-    }
-
-    fn len(&self) -> usize {
-        self.slab.len()
-    }
-
-    fn is_empty(&self) -> bool {
-        self.slab.is_empty()
-    }
-
-    fn push_front(&mut self, packet: xdp::Packet) -> Option<xdp::Packet> {
-        // Another core wrote it. Asking for the whole batch now lets the misses overlap.
-        surefoot_game::prefetch(&packet[..packet.len().min(PREFETCH_BYTES)]);
-        self.slab.push_front(packet)
-    }
-
-    fn pop_back(&mut self) -> Option<xdp::Packet> {
-        self.slab.pop_back()
-    }
-}
-
-fn cause(error: SocketError) -> io::Error {
-    match error {
-        SocketError::SocketCreation(inner)
-        | SocketError::Bind(inner)
-        | SocketError::SetSockOpt { inner, .. }
-        | SocketError::GetSockOpt { inner, .. }
-        | SocketError::RingMap { inner, .. } => inner,
+    /// Whether [`Outlet::send`] must be called again, even with no new frame.
+    pub fn needs_kick(&self) -> bool {
+        self.needs_kick
     }
 }

@@ -1,4 +1,4 @@
-//! One worker's port: an AF_XDP socket on each of its queues, and a kernel socket for the rest.
+//! One worker's port: its share of an interface's queues, and a kernel socket for the rest.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::BorrowedFd;
@@ -6,26 +6,32 @@ use std::sync::Arc;
 
 use super::frame::{Frame, Station};
 use super::hops::{Hop, Hops};
-use super::{Redirect, XdpError};
+use super::tray::Tray;
+use super::{Queues, XdpError};
 use crate::inbox::Envelope;
-use crate::sys::Xsk;
-use crate::{Counters, DEFAULT_DATAGRAM_BYTES, Endpoint, Inbox, SocketOptions, UdpEndpoint};
+use crate::{BATCH, Counters, DEFAULT_DATAGRAM_BYTES, Endpoint, Inbox, SocketOptions, UdpEndpoint};
 
-/// Frames of 2 KiB, divided among an endpoint's queues.
-const TX_FRAMES: usize = 2048;
-const LEAST_RX_FRAMES_PER_LANE: usize = 256;
-const LEAST_TX_FRAMES_PER_LANE: usize = 128;
+struct Interface {
+    queues: Arc<Queues>,
+    outgoing: Tray,
+    /// Whether the kernel has yet to look at some of the frames that it was given.
+    needs_kick: bool,
+}
 
-/// One queue of one interface.
+/// One queue of one interface, with the frames that have been collected from it.
 struct Lane {
-    xsk: Xsk,
-    _redirect: Arc<Redirect>,
+    interface: u16,
+    queue: usize,
+    collected: Tray,
 }
 
 /// An [`Endpoint`] that bypasses the kernel's IP stack where it can. See [`XdpInterface`](super::XdpInterface).
 pub struct XdpEndpoint {
     port: u16,
+    /// Its number among the readers of each interface.
+    reader: usize,
     report_destination: bool,
+    interfaces: Vec<Interface>,
     lanes: Vec<Lane>,
     /// Which lane to read next; one past the last is the kernel socket. Going round starves none.
     turn: usize,
@@ -36,29 +42,27 @@ pub struct XdpEndpoint {
 }
 
 impl XdpEndpoint {
-    /// Listens at `address`, on these queues of these interfaces.
+    /// Listens `reader` ports after `first`, which must be the first port of all these interfaces.
     pub fn open(
-        address: SocketAddrV4,
-        queues: Vec<(Arc<Redirect>, u32)>,
+        (first, reader): (SocketAddrV4, u16),
+        interfaces: &[Arc<Queues>],
         hops: Hops,
         options: SocketOptions,
     ) -> Result<Self, XdpError> {
+        let address = SocketAddrV4::new(*first.ip(), first.port() + reader);
         let kernel = UdpEndpoint::bind(address.into(), options)
             .map_err(XdpError::at("open a kernel socket"))?;
-        let share =
-            |total: usize, least| (total / queues.len()).max(least).next_power_of_two() as u32;
-        let rx_frames = share(options.xdp_frames, LEAST_RX_FRAMES_PER_LANE);
-        let tx_frames = share(TX_FRAMES, LEAST_TX_FRAMES_PER_LANE);
-        let lanes = queues.into_iter().map(|(redirect, queue)| {
-            Ok(Lane {
-                xsk: redirect.open(queue, address.port(), rx_frames, tx_frames)?,
-                _redirect: redirect,
-            })
+        let lanes = interfaces.iter().zip(0..).flat_map(|(queues, interface)| {
+            let lane = move |queue| Lane { interface, queue, collected: Tray::default() };
+            (0..queues.read_count()).map(lane)
         });
+        let interface = |queues| Interface { queues, outgoing: Tray::default(), needs_kick: false };
         Ok(Self {
             port: address.port(),
+            reader: reader.into(),
             report_destination: options.report_destination,
-            lanes: lanes.collect::<Result<_, XdpError>>()?,
+            lanes: lanes.collect(),
+            interfaces: interfaces.iter().cloned().map(interface).collect(),
             turn: 0,
             hops,
             kernel,
@@ -73,8 +77,13 @@ impl XdpEndpoint {
 
     fn receive_lane(&mut self, lane: usize, inbox: &mut Inbox) -> usize {
         let Self { lanes, hops, counters, report_destination, .. } = self;
+        let &mut Lane { interface, queue, ref mut collected } = &mut lanes[lane];
+        if collected.len() == 0 {
+            collected.clear();
+            self.interfaces[usize::from(interface)].queues.collect(self.reader, queue, collected);
+        }
         let before = counters.received;
-        lanes[lane].xsk.receive(inbox.room(), |bytes| {
+        collected.take(inbox.room()).for_each(|bytes| {
             let Some(Frame { from, to, payload }) = Frame::parse(bytes) else {
                 counters.malformed += 1;
                 return;
@@ -87,7 +96,7 @@ impl XdpEndpoint {
             let our_ip = *to.address.ip();
             hops.learn(
                 from.address,
-                Hop { lane: lane as u16, our_mac: to.mac, next_mac: from.mac, our_ip },
+                Hop { interface, our_mac: to.mac, next_mac: from.mac, our_ip },
             );
             let to = report_destination.then_some(our_ip.into());
             inbox.push(Some(Envelope { from: from.address.into(), to, len: payload.len() }));
@@ -109,24 +118,26 @@ impl XdpEndpoint {
         };
         let headers =
             Frame { from, to: Station { mac: hop.next_mac, address: to }, payload }.headers();
-        let xsk = &mut self.lanes[usize::from(hop.lane)].xsk;
-        if xsk.push(bytemuck::bytes_of(&headers), payload) {
-            self.counters.sent += 1;
-            self.counters.sent_bytes += payload.len() as u64;
-        } else {
-            self.counters.send_errors += 1;
-        }
-        if xsk.is_full() {
-            flush_lane(xsk, &mut self.counters);
+        let interface = &mut self.interfaces[usize::from(hop.interface)];
+        interface.outgoing.push([bytemuck::bytes_of(&headers), payload]);
+        self.counters.sent += 1;
+        self.counters.sent_bytes += payload.len() as u64;
+        if interface.outgoing.len() == BATCH {
+            interface.flush(self.reader, &mut self.counters);
         }
         true
     }
 }
 
-fn flush_lane(xsk: &mut Xsk, counters: &mut Counters) {
-    let refused = xsk.flush();
-    counters.sent = counters.sent.saturating_sub(refused);
-    counters.send_errors += refused;
+impl Interface {
+    fn flush(&mut self, reader: usize, counters: &mut Counters) {
+        if self.outgoing.len() > 0 || self.needs_kick {
+            let lost;
+            (lost, self.needs_kick) = self.queues.send(reader, &mut self.outgoing);
+            counters.sent = counters.sent.saturating_sub(lost);
+            counters.send_errors += lost;
+        }
+    }
 }
 
 impl Endpoint for XdpEndpoint {
@@ -136,18 +147,26 @@ impl Endpoint for XdpEndpoint {
 
     fn receive(&mut self, inbox: &mut Inbox) -> usize {
         inbox.clear();
+        self.interfaces.iter().for_each(|it| it.queues.begin_round(self.reader));
         let (mut count, kernels_turn) = (0, self.lanes.len());
         for _ in 0..=kernels_turn {
             let turn = self.turn;
             self.turn = if turn == kernels_turn { 0 } else { turn + 1 };
-            count += if turn == kernels_turn {
-                self.kernel.receive_more(inbox)
+            if turn == kernels_turn {
+                count += self.kernel.receive_more(inbox);
             } else {
-                self.receive_lane(turn, inbox)
-            };
+                let had_frames_left = self.lanes[turn].collected.len() > 0;
+                count += self.receive_lane(turn, inbox);
+                if had_frames_left {
+                    count += self.receive_lane(turn, inbox);
+                }
+            }
             if inbox.is_full() {
                 break;
             }
+        }
+        if inbox.is_full() || self.lanes.iter().any(|lane| lane.collected.len() > 0) {
+            self.interfaces.iter().for_each(|it| it.queues.remind(self.reader));
         }
         count
     }
@@ -165,14 +184,14 @@ impl Endpoint for XdpEndpoint {
     }
 
     fn flush(&mut self) {
-        self.lanes.iter_mut().for_each(|lane| flush_lane(&mut lane.xsk, &mut self.counters));
+        self.interfaces.iter_mut().for_each(|it| it.flush(self.reader, &mut self.counters));
         self.kernel.flush();
     }
 
     fn counters(&self) -> Counters {
         let kernel = self.kernel.counters();
         let own = Counters {
-            kernel_drops: self.lanes.iter().map(|lane| lane.xsk.receive_drops()).sum(),
+            kernel_drops: self.interfaces.iter().map(|it| it.queues.drops(self.reader)).sum(),
             wrong_queue: kernel.received,
             sent_through_kernel: kernel.sent,
             ..self.counters
@@ -181,22 +200,7 @@ impl Endpoint for XdpEndpoint {
     }
 
     fn descriptors(&self) -> Vec<BorrowedFd<'_>> {
-        self.lanes
-            .iter()
-            .map(|lane| lane.xsk.descriptor())
-            .chain(self.kernel.descriptors())
-            .collect()
-    }
-}
-
-impl Drop for XdpEndpoint {
-    /// Closing an AF_XDP socket waits for every core to pass a quiet point. Wait for all at once.
-    fn drop(&mut self) {
-        std::thread::scope(|scope| {
-            for lane in self.lanes.drain(..) {
-                // If no thread can be had, the lane is dropped here instead.
-                let _ = std::thread::Builder::new().spawn_scoped(scope, || drop(lane));
-            }
-        });
+        let queues = self.interfaces.iter().flat_map(|it| it.queues.prepare_to_wait(self.reader));
+        queues.chain(self.kernel.descriptors()).collect()
     }
 }

@@ -26,11 +26,6 @@ pub enum XdpError {
     InterfaceBusy(String),
     #[error("queue {queue} of {interface} already has an AF_XDP socket")]
     QueueBusy { interface: String, queue: u32 },
-    #[error(
-        "{interface} has {queues} queues, and {workers} workers need one each: \
-         try `ethtool -L {interface} combined {workers}`"
-    )]
-    TooFewQueues { interface: String, queues: u32, workers: u16 },
     #[error("cannot lock the memory for frames: raise `ulimit -l`, or grant CAP_IPC_LOCK")]
     MemoryLimit,
     #[error("AF_XDP needs at least one port, from 1 to 65535, not {count} from {first}")]

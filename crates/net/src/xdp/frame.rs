@@ -79,6 +79,13 @@ impl Station {
     }
 }
 
+/// The UDP port that a frame is for, if it is well-formed.
+#[inline]
+pub(super) fn destination_port(bytes: &[u8]) -> Option<u16> {
+    let headers: &Headers = bytemuck::from_bytes(bytes.get(..size_of::<Headers>())?);
+    Some(u16::from_be_bytes(headers.to_port))
+}
+
 /// A well-formed UDP frame.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Frame<'a> {

@@ -1,4 +1,4 @@
-//! The way back to each peer: out of the queue that it came in on, to the device that it came from.
+//! The way back to each peer: out of the interface that it came in on, to the device that it came from.
 //!
 //! This needs no copy of the kernel's routes and neighbours, and follows a router's failover with
 //! the first frame. Forgetting is harmless: the kernel sends to those we do not know.
@@ -15,8 +15,8 @@ const GENERATION: usize = 50_000;
 /// How to reach one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hop {
-    /// An index into the endpoint's queues.
-    pub lane: u16,
+    /// An index into the endpoint's interfaces.
+    pub interface: u16,
     /// The source of the frames that we send.
     pub our_mac: Mac,
     /// Their destination.
@@ -28,37 +28,68 @@ pub struct Hop {
 /// Remembers at least the last `GENERATION` distinct peers, and at most twice as many.
 #[derive(Default)]
 pub struct Hops {
-    recent: HashMap<u64, Hop>,
-    older: HashMap<u64, Hop>,
+    recent: Generation,
+    older: Generation,
     fixed: bool,
 }
 
+/// Most peers are behind one router. So each has only the number of its hop, and eight fit a cache line.
+#[derive(Default)]
+struct Generation {
+    peers: HashMap<Key, u16>,
+    hops: Vec<Hop>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[repr(C, packed(2))]
+struct Key(u32, u16);
+
 impl Hops {
-    /// A table that learns nothing. A client needs one: if a single reply strayed onto another
-    /// worker's queue, it would follow it there, and send the slow way ever after.
-    pub fn fixed(hops: impl Iterator<Item = (SocketAddrV4, Hop)>) -> Self {
-        let recent = hops.map(|(peer, hop)| (key(peer), hop)).collect();
-        Self { recent, older: HashMap::default(), fixed: true }
+    /// A table that learns nothing. A client needs one, since it speaks first.
+    pub fn fixed(known: impl Iterator<Item = (SocketAddrV4, Hop)>) -> Self {
+        let mut hops = Hops::default();
+        known.for_each(|(peer, hop)| hops.learn(peer, hop));
+        Self { fixed: true, ..hops }
     }
 
+    #[inline]
     pub(crate) fn learn(&mut self, peer: SocketAddrV4, hop: Hop) {
-        if self.fixed {
-            return;
+        if !self.fixed && self.recent.get(peer) != Some(hop) {
+            self.insert(peer, hop);
         }
-        if self.recent.len() == GENERATION {
-            std::mem::swap(&mut self.recent, &mut self.older);
-            self.recent.clear();
-        }
-        self.recent.insert(key(peer), hop);
     }
 
+    #[cold]
+    fn insert(&mut self, peer: SocketAddrV4, hop: Hop) {
+        if self.recent.peers.len().max(self.recent.hops.len()) == GENERATION {
+            std::mem::swap(&mut self.recent, &mut self.older);
+            self.recent.peers.clear();
+            self.recent.hops.clear();
+        }
+        let Generation { peers, hops } = &mut self.recent;
+        if hops.last() != Some(&hop) {
+            hops.push(hop);
+        }
+        peers.insert(Key::of(peer), (hops.len() - 1) as u16);
+    }
+
+    #[inline]
     pub(crate) fn get(&self, peer: SocketAddrV4) -> Option<Hop> {
-        self.recent.get(&key(peer)).or_else(|| self.older.get(&key(peer))).copied()
+        self.recent.get(peer).or_else(|| self.older.get(peer))
     }
 }
 
-fn key(peer: SocketAddrV4) -> u64 {
-    u64::from(peer.ip().to_bits()) << 16 | u64::from(peer.port())
+impl Generation {
+    #[inline]
+    fn get(&self, peer: SocketAddrV4) -> Option<Hop> {
+        self.peers.get(&Key::of(peer)).map(|number| self.hops[usize::from(*number)])
+    }
+}
+
+impl Key {
+    fn of(peer: SocketAddrV4) -> Key {
+        Key(peer.ip().to_bits(), peer.port())
+    }
 }
 
 #[cfg(test)]
@@ -67,7 +98,8 @@ mod tests {
 
     #[test]
     fn a_flood_neither_grows_the_table_nor_evicts_a_peer_that_keeps_talking() {
-        let hop = Hop { lane: 0, our_mac: [2; 6], next_mac: [4; 6], our_ip: Ipv4Addr::BROADCAST };
+        let hop =
+            Hop { interface: 0, our_mac: [2; 6], next_mac: [4; 6], our_ip: Ipv4Addr::BROADCAST };
         let player = SocketAddrV4::new(Ipv4Addr::BROADCAST, 1);
         let mut hops = Hops::default();
         for forged in 0..5 * GENERATION as u32 {
@@ -77,6 +109,17 @@ mod tests {
             hops.learn(SocketAddrV4::new(forged.into(), 2), hop);
             assert_eq!(hops.get(player), Some(hop));
         }
-        assert!(hops.recent.len() + hops.older.len() <= 2 * GENERATION);
+        assert!(hops.recent.peers.len() + hops.older.peers.len() <= 2 * GENERATION);
+    }
+
+    #[test]
+    fn a_peer_whose_way_keeps_changing_is_answered_by_the_last() {
+        let (peer, mut hops) = (SocketAddrV4::new(Ipv4Addr::BROADCAST, 1), Hops::default());
+        for our_ip in (0..3 * GENERATION as u32).map(Ipv4Addr::from_bits) {
+            let hop = Hop { interface: 0, our_mac: [2; 6], next_mac: [4; 6], our_ip };
+            hops.learn(peer, hop);
+            assert_eq!(hops.get(peer), Some(hop));
+        }
+        assert!(hops.recent.hops.len() <= GENERATION);
     }
 }

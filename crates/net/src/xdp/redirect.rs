@@ -1,29 +1,27 @@
 //! The program that runs in the driver, and the table of sockets that it redirects to.
 //!
-//! The table has a slot for every pair of queue and port, filled only where that port's worker
-//! reads that queue. So the program needs no idea of who owns what: an empty slot means "pass".
+//! The table has a slot for every queue. An empty slot means "pass".
 
 use std::io;
 use std::net::{SocketAddrV4, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::net::netdevice::name_to_index;
 use xdp::nic::NicIndex;
 
 use super::XdpError;
-use crate::sys::{Xsk, bpf};
+use crate::sys::{Inlet, Outlet, Xsk, bpf};
 
 /// The kernel frees a dead process's queues in the background, so a restart may have to wait.
 const BUSY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The redirect program, attached to one interface for as long as this lives.
-pub struct Redirect {
+pub(super) struct Redirect {
     interface: String,
     index: u32,
     queues: u32,
-    first_port: u16,
-    ports: u16,
     sockets: OwnedFd,
     _link: OwnedFd,
 }
@@ -41,8 +39,7 @@ impl Redirect {
         let queues =
             count_queues(NicIndex::new(index)).map_err(XdpError::at("count the queues"))?;
 
-        let sockets = bpf::create_socket_map(queues * u32::from(ports))
-            .map_err(XdpError::at("create a BPF map"))?;
+        let sockets = bpf::create_socket_map(queues).map_err(XdpError::at("create a BPF map"))?;
         let program = assemble(first, ports, &sockets)
             .and_then(|code| bpf::load_xdp_program(&code))
             .map_err(XdpError::at("load a BPF program"))?;
@@ -53,41 +50,31 @@ impl Redirect {
                 _ => XdpError::DriverRefused { interface: interface.into(), cause },
             },
         )?;
-        Ok(Self {
-            interface: interface.into(),
-            index,
-            queues,
-            first_port,
-            ports,
-            sockets,
-            _link: link,
-        })
+        Ok(Self { interface: interface.into(), index, queues, sockets, _link: link })
     }
 
-    pub(crate) fn queues(&self) -> u32 {
+    pub fn queues(&self) -> u32 {
         self.queues
     }
 
-    /// Opens a socket that gets whatever lands on `queue` for `port`, which must be one of ours.
-    pub(crate) fn open(
+    /// Opens the one socket that `queue` can have.
+    pub fn open(
         &self,
         queue: u32,
-        port: u16,
         rx_frames: u32,
         tx_frames: u32,
-    ) -> Result<Xsk, XdpError> {
-        let xsk = retry_while_busy(|| Xsk::bind(self.index, queue, rx_frames, tx_frames)).map_err(
-            |cause| match cause.raw_os_error() {
-                Some(libc::EBUSY) => {
-                    XdpError::QueueBusy { interface: self.interface.clone(), queue }
-                }
-                _ => XdpError::at("open an AF_XDP socket")(cause),
-            },
-        )?;
-        let slot = queue * u32::from(self.ports) + u32::from(port - self.first_port);
-        bpf::insert_socket(self.sockets.as_fd(), slot, xsk.descriptor())
-            .map_err(XdpError::at("update a BPF map"))?;
-        Ok(xsk)
+    ) -> Result<(Arc<Xsk>, Inlet, Outlet), XdpError> {
+        let bound = retry_while_busy(|| Xsk::bind((self.index, queue), rx_frames, tx_frames));
+        bound.map_err(|cause| match cause.raw_os_error() {
+            Some(libc::EBUSY) => XdpError::QueueBusy { interface: self.interface.clone(), queue },
+            _ => XdpError::at("open an AF_XDP socket")(cause),
+        })
+    }
+
+    /// Gives that socket whatever lands on `queue` for our ports.
+    pub fn direct_to(&self, queue: u32, xsk: &Xsk) -> Result<(), XdpError> {
+        bpf::insert_socket(self.sockets.as_fd(), queue, xsk.descriptor())
+            .map_err(XdpError::at("update a BPF map"))
     }
 }
 
@@ -134,7 +121,7 @@ fn assemble(first: SocketAddrV4, ports: u16, sockets: &OwnedFd) -> io::Result<Ve
         jeq32 r4, {address}, +1 | exit                          ; to our address
         ldxh r4, [r2+36] | be16 r4 | sub r4, {first_port}
         jlt r4, {ports}, +1 | exit                              ; and one of our ports
-        ldxw r2, [r1+16] | mul r2, {ports} | add r2, r4         ; slot = queue * ports + port
+        ldxw r2, [r1+16]                                        ; the slot is the queue
         lddw r1, {map} | mov r3, 2 | call 51 | exit             ; bpf_redirect_map, or else pass
         "
     );

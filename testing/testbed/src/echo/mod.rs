@@ -142,12 +142,14 @@ impl Rig {
         for server in 0..shape.servers {
             testbed.server(server).run(|| {
                 let first = SocketAddrV4::new(Testbed::server_ip(server), shape.first_port);
-                let interface =
-                    XdpInterface::attach(PLAYER_INTERFACE, first, shape.workers.into())?;
+                let interface = XdpInterface::attach(
+                    PLAYER_INTERFACE,
+                    first,
+                    shape.workers.into(),
+                    SocketOptions::default(),
+                )?;
                 for worker in 0..shape.workers {
-                    workers.push(Box::new(
-                        interface.endpoint(worker.into(), SocketOptions::default())?,
-                    ));
+                    workers.push(Box::new(interface.endpoint(worker.into())?));
                 }
                 Ok(())
             })?;

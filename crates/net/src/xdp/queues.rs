@@ -1,0 +1,209 @@
+//! An interface's queues, which all the threads that use the interface share.
+//!
+//! A NIC spreads frames over its queues by a hash that knows nothing of our ports. So every reader
+//! reads every queue. Whoever comes first sorts the waiting frames into a tray for each reader, and
+//! takes its own. No frame waits for another thread's pass, and a queue needs only one socket. That
+//! matters to a restart, since a dying process closes its sockets one by one, and each takes long.
+
+use std::io;
+use std::net::SocketAddrV4;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
+
+use rustix::event::{EventfdFlags, eventfd};
+
+use super::XdpError;
+use super::frame::destination_port;
+use super::redirect::Redirect;
+use super::tray::Tray;
+use crate::BATCH;
+use crate::sys::{Inlet, Outlet, Xsk};
+
+/// Frames of 2 KiB: for each queue that somebody sends on, and the least for one that is read.
+const TX_FRAMES: u32 = 1024;
+const LEAST_RX_FRAMES: usize = 256;
+/// A tray holds as many frames of this size as its queue does.
+const USUAL_FRAME_BYTES: usize = 128;
+
+/// One reader for each of a range of ports. Readers are numbered from 0, by their ports.
+pub struct Queues {
+    first_port: u16,
+    rx_frames: usize,
+    readers: Vec<Reader>,
+    queues: Vec<Queue>,
+    /// So many of the first queues are read. What lands on the others goes to the kernel.
+    read: usize,
+    _redirect: Redirect,
+}
+
+/// Aligned so that no two readers, and no two locks, share a cache line.
+#[repr(align(128))]
+struct Reader {
+    /// Whether one of its trays may have frames. No queue's socket would wake it for those.
+    has_mail: AtomicBool,
+    is_waiting: AtomicBool,
+    bell: OwnedFd,
+    overflows: AtomicU64,
+}
+
+#[repr(align(128))]
+struct Lock<T>(Mutex<T>);
+
+struct Queue {
+    xsk: Arc<Xsk>,
+    /// With a tray for each reader.
+    inlet: Lock<(Inlet, Vec<Tray>)>,
+    outlet: Lock<Outlet>,
+}
+
+impl Queues {
+    /// Takes over `ports` ports of `interface`, from `first` on, with `frames` to receive in for
+    /// each. It reads up to `most_read` of the queues.
+    pub fn attach(
+        interface: &str,
+        (first, ports): (SocketAddrV4, u16),
+        frames: usize,
+        most_read: u32,
+    ) -> Result<Arc<Queues>, XdpError> {
+        let redirect = Redirect::attach(interface, first, ports)?;
+        let read = redirect.queues().min(most_read).max(1);
+        let share = frames * usize::from(ports) / read as usize;
+        let rx_frames = share.max(LEAST_RX_FRAMES).next_power_of_two();
+        let open = |queue| {
+            let rx_frames = if queue < read { rx_frames as u32 } else { 1 };
+            let tx_frames = if queue < ports.into() { TX_FRAMES } else { 1 };
+            let (xsk, inlet, outlet) = redirect.open(queue, rx_frames, tx_frames)?;
+            if queue < read {
+                redirect.direct_to(queue, &xsk)?;
+            }
+            let trays = (0..ports).map(|_| Tray::default()).collect();
+            Ok(Queue { xsk, inlet: Lock((inlet, trays).into()), outlet: Lock(outlet.into()) })
+        };
+        let used = redirect.queues().min(ports.into()).max(read);
+        let readers: io::Result<_> = (0..ports).map(|_| Reader::new()).collect();
+        Ok(Arc::new(Queues {
+            first_port: first.port(),
+            rx_frames,
+            readers: readers.map_err(XdpError::at("open an eventfd"))?,
+            queues: (0..used).map(open).collect::<Result<_, XdpError>>()?,
+            read: read as usize,
+            _redirect: redirect,
+        }))
+    }
+
+    pub(super) fn read_count(&self) -> usize {
+        self.read
+    }
+
+    /// The reader is about to [`collect`](Self::collect) from every queue, or else to [`remind`](Self::remind) itself.
+    pub(super) fn begin_round(&self, reader: usize) {
+        let Reader { has_mail, is_waiting, .. } = &self.readers[reader];
+        is_waiting.store(false, Relaxed);
+        has_mail.store(false, SeqCst);
+    }
+
+    /// The reader may have frames left, so it must not wait.
+    pub(super) fn remind(&self, reader: usize) {
+        self.readers[reader].notify();
+    }
+
+    /// Swaps the `empty` tray for the reader's frames from one queue: all of them, or else a batch or
+    /// more. If another thread is sorting that queue, they are left for the next round.
+    pub(super) fn collect(&self, reader: usize, queue: usize, empty: &mut Tray) {
+        let Ok(mut guard) = self.queues[queue].inlet.0.try_lock() else {
+            return self.remind(reader);
+        };
+        let (inlet, trays) = &mut *guard;
+        // A flood for another port must not keep this reader here.
+        for _ in 0..self.rx_frames / BATCH {
+            if trays[reader].len() >= BATCH
+                || inlet.receive(|frame| self.sort(frame, trays, reader)) < BATCH
+            {
+                break;
+            }
+        }
+        std::mem::swap(&mut trays[reader], empty);
+    }
+
+    #[inline]
+    fn sort(&self, frame: &[u8], trays: &mut [Tray], sorter: usize) {
+        // The program in the driver lets no other port through.
+        let owner = destination_port(frame).map(|it| usize::from(it.wrapping_sub(self.first_port)));
+        let owner = owner.filter(|it| *it < trays.len()).unwrap_or(sorter);
+        let tray = &mut trays[owner];
+        if tray.bytes() >= self.rx_frames * USUAL_FRAME_BYTES && owner != sorter {
+            self.readers[owner].overflows.fetch_add(1, Relaxed);
+            return;
+        }
+        if tray.len() == 0 && owner != sorter {
+            self.readers[owner].notify();
+        }
+        tray.push([frame]);
+    }
+
+    /// Empties `frames` into the reader's own queue, which it shares only if there are too few.
+    /// Returns how many were lost, and whether it must be called again even with none.
+    pub(super) fn send(&self, reader: usize, frames: &mut Tray) -> (u64, bool) {
+        let outlet = &self.queues[reader % self.queues.len()].outlet.0;
+        let mut outlet = outlet.lock().expect("sending does not panic");
+        let lost = outlet.send(frames.take(usize::MAX));
+        frames.clear();
+        (lost, outlet.needs_kick())
+    }
+
+    /// The reader's frames that found no room, with its share of those that were never sorted.
+    pub(super) fn drops(&self, reader: usize) -> u64 {
+        let queues = self.queues.iter().skip(reader).step_by(self.readers.len());
+        let unsorted: u64 = queues.map(|it| it.xsk.receive_drops()).sum();
+        unsorted + self.readers[reader].overflows.load(Relaxed)
+    }
+
+    /// The reader is about to wait for one of these to become readable.
+    pub(super) fn prepare_to_wait(&self, reader: usize) -> impl Iterator<Item = BorrowedFd<'_>> {
+        let reader = &self.readers[reader];
+        // It fails only if the bell has not rung.
+        _ = rustix::io::read(&reader.bell, &mut [0; 8]);
+        reader.is_waiting.store(true, SeqCst);
+        if reader.has_mail.load(SeqCst) {
+            reader.ring();
+        }
+        self.queues[..self.read].iter().map(|it| it.xsk.descriptor()).chain([reader.bell.as_fd()])
+    }
+}
+
+impl Reader {
+    fn new() -> io::Result<Reader> {
+        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let (has_mail, is_waiting, overflows) = Default::default();
+        Ok(Reader { has_mail, is_waiting, bell, overflows })
+    }
+
+    /// Either this sees that the reader waits, or the reader sees its mail before it does.
+    fn notify(&self) {
+        if !self.has_mail.load(SeqCst) {
+            self.has_mail.store(true, SeqCst);
+            if self.is_waiting.load(SeqCst) {
+                self.ring();
+            }
+        }
+    }
+
+    fn ring(&self) {
+        // It fails only if the bell has rung 2⁶⁴ times.
+        _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+    }
+}
+
+impl Drop for Queues {
+    /// Closing an AF_XDP socket waits for every core to pass a quiet point. Wait for all at once.
+    fn drop(&mut self) {
+        std::thread::scope(|scope| {
+            for queue in self.queues.drain(..) {
+                // If no thread can be had, the queue is dropped here instead.
+                let _ = std::thread::Builder::new().spawn_scoped(scope, || drop(queue));
+            }
+        });
+    }
+}
