@@ -4,7 +4,6 @@ mod book;
 mod cost;
 mod failover;
 mod package;
-mod pgo;
 mod planted_bugs;
 mod play;
 mod plots;
@@ -21,7 +20,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use xshell::Shell;
+use xshell::{Shell, cmd};
 
 /// Surefoot's chores.
 #[derive(Parser)]
@@ -52,8 +51,12 @@ enum Task {
     Promises(promises::Args),
     /// Counts the instructions that an input takes, and fails if they have risen by over 3%.
     Cost(cost::Args),
-    /// Builds a faster server and lab in target/pgo, guided by a profile of short trials.
-    Pgo(pgo::Args),
+    /// Builds the server to ship, and its lab, in target/pgo: guided by a profile of short trials.
+    Pgo {
+        /// Flags for `cargo surefoot release`, such as --scenario FILE.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        flags: Vec<String>,
+    },
     /// Draws the plots of the README and of reports/ from the committed data.
     Plots,
     /// Kills a server under a few players, and draws the README's moving picture from their record.
@@ -74,11 +77,23 @@ fn main() -> Result<ExitCode> {
         Task::Failover(args) => failover::draw(&shell, args),
         Task::Book => book::build(&shell),
         Task::Cost(args) => cost::run(&shell, &args),
-        Task::Pgo(args) => pgo::build(&shell, &args),
+        Task::Pgo { flags } => pgo(&shell, &flags),
         Task::Install => tools::install(&shell),
         Task::PlantedBugs(args) => planted_bugs::run(&shell, &args),
         Task::Trials(args) => trials::run(&shell, &args),
         Task::Promises(args) => promises::run(&shell, &args),
     }?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Builds Skyreach, unless the flags name another package. Their paths count from where the user is.
+fn pgo(shell: &Shell, flags: &[String]) -> Result<()> {
+    let root = shell.current_dir();
+    let _back = shell.push_dir(std::env::current_dir()?);
+    cmd!(shell, "cargo run --manifest-path {root}/sdk/cli/Cargo.toml -- surefoot release")
+        .arg("--manifest-path")
+        .arg(root.join("games/skyreach/bin/Cargo.toml"))
+        .args(flags)
+        .run()
+        .map_err(Into::into)
 }

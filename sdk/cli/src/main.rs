@@ -1,7 +1,8 @@
-//! `cargo surefoot`: starts a game, and plays it in a browser.
+//! `cargo surefoot`: starts a game, plays it in a browser, and builds its server to ship.
 
 mod new;
 mod play;
+mod release;
 
 use std::path::PathBuf;
 
@@ -27,6 +28,8 @@ enum Task {
         #[arg(long, value_name = "DIR")]
         packages: Option<PathBuf>,
     },
+    /// Builds the server to ship, and its lab, in target/pgo: guided by a profile of short trials.
+    Release(release::Args),
     /// Builds the page and the programs of the game in this directory, in target/quick.
     Build,
     /// Builds the game in this directory, starts a cluster with bots, and prints where to play.
@@ -46,6 +49,7 @@ enum Task {
 fn main() -> Result<()> {
     match Cargo::parse() {
         Cargo::Surefoot(Task::New { path, packages }) => new::create(&path, packages),
+        Cargo::Surefoot(Task::Release(args)) => release::build(&args),
         Cargo::Surefoot(Task::Build) => play::build(),
         Cargo::Surefoot(Task::Play { up_flags }) => play::play(&up_flags),
         Cargo::Surefoot(Task::Patch { flags }) => play::patch(&flags),
