@@ -375,3 +375,46 @@ tests:
       - expr: count(ALERTS{alertname="SurefootRelayDown", alertstate="firing"}) or vector(0)
         eval_time: 15m
         exp_samples: [{ value: 0 }]
+
+  - name: SurefootZoneDown fires
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_members{instance="a",member_zone="x",state="up"}', values: 0x60 }
+      - { series: 'surefoot_members{instance="b",member_zone="x",state="up"}', values: 0x60 }
+      - { series: 'surefoot_members{instance="c",member_zone="x",state="up"}', values: 1x60 }
+      - { series: 'surefoot_members{instance="a",member_zone="y",state="up"}', values: 2x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootZoneDown", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootZoneDown is quiet
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_members{instance="a",member_zone="x",state="up"}', values: 1x60 }
+      - { series: 'surefoot_members{instance="b",member_zone="x",state="up"}', values: 1x60 }
+      - { series: 'surefoot_members{instance="c",member_zone="x",state="up"}', values: 0x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootZoneDown", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]
+
+  - name: SurefootMajorityAtRisk fires
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_members{instance="a",member_zone="x",state="up"}', values: 3x60 }
+      - { series: 'surefoot_members{instance="a",member_zone="y",state="up"}', values: 3x60 }
+      - { series: 'surefoot_members{instance="a",member_zone="y",state="down"}', values: 2x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootMajorityAtRisk", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootMajorityAtRisk is quiet
+    interval: 15s
+    input_series:
+      - { series: 'surefoot_members{instance="a",member_zone="x",state="up"}', values: 4x60 }
+      - { series: 'surefoot_members{instance="a",member_zone="y",state="up"}', values: 3x60 }
+      - { series: 'surefoot_members{instance="a",member_zone="y",state="down"}', values: 2x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootMajorityAtRisk", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]

@@ -27,7 +27,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: One crash could stop some shards.
+          summary: One failure could stop some shards.
           runbook: docs/runbook.md#surefootshardsunprotected
 
       - alert: SurefootNoServers
@@ -53,6 +53,22 @@ groups:
         annotations:
           summary: A server cannot reach etcd, so it can take over no shard.
           runbook: docs/runbook.md#surefootcoordinatorunreachable
+
+      - alert: SurefootZoneDown
+        expr: quantile by (member_zone) (0.5, surefoot_members{state="up"}) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No server of a zone is up.
+          runbook: docs/runbook.md#surefootzonedown
+
+      - alert: SurefootMajorityAtRisk
+        expr: quantile(0.5, sum by (instance) (surefoot_members{state="down"}) / sum by (instance) (surefoot_members)) >= 0.25
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A quarter of the members are down. At half, an outage of etcd would stop all play.
+          runbook: docs/runbook.md#surefootmajorityatrisk
 
       - alert: SurefootStoreAway
         expr: surefoot_store_health{health=~"unavailable|unlisted|not_saving"} == 1

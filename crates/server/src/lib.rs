@@ -19,6 +19,7 @@ mod founding;
 mod http;
 mod hub;
 mod lookout;
+mod members;
 mod parser;
 mod relay;
 mod route;

@@ -117,6 +117,12 @@ impl Rig {
         self.spawn(server, command);
     }
 
+    pub fn start_to_retire_on_stop(&mut self, server: usize) {
+        let mut command = self.serve(server);
+        command.arg("--set=retire_on_stop=true");
+        self.spawn(server, command);
+    }
+
     fn spawn(&mut self, server: usize, mut command: Command) {
         let log = OpenOptions::new().create(true).append(true).open(self.log_file(server));
         self.running[server] = Some(command.stderr(log.unwrap()).spawn().unwrap());

@@ -77,6 +77,26 @@ fn servers_that_stop_one_after_another_save_every_player() {
 }
 
 #[test]
+fn a_server_retires_itself_only_if_it_was_drained() {
+    let mut rig = Rig::started(4);
+    let is_protected = |rig: &Rig| rig.admin(0).status().is_ok_and(|it| it.is_protected());
+    let warns = |rig: &Rig| rig.cli(&["status"]).is_ok_and(|it| it.contains("members are down"));
+    for server in [2, 3] {
+        stop(&mut rig, &[server]);
+        wait_until("the status warns", || warns(&rig));
+        rig.start_to_retire_on_stop(server);
+        wait_until("it is back", || is_protected(&rig) && !warns(&rig));
+    }
+    assert_eq!(stop(&mut rig, &[3]), [0]);
+    wait_until("it is no member", || rig.admin(0).status().is_ok_and(|it| it.servers.len() == 3));
+
+    stop(&mut rig, &[1]);
+    stop(&mut rig, &[0, 2]);
+    (0..3).for_each(|server| rig.start(server));
+    wait_until("all three are back", || is_protected(&rig));
+}
+
+#[test]
 fn the_disk_of_a_retired_server_is_not_asked_for() {
     let mut rig = Rig::started(4);
     let _crowd = crowd(&rig);

@@ -12,7 +12,8 @@ use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 pub struct Namespace(File);
 
 impl Namespace {
-    pub(super) fn new() -> io::Result<Self> {
+    /// One with no device but loopback, which is down.
+    pub fn new() -> io::Result<Self> {
         let home = Self::current()?;
         surefoot_net::thread::unshare_network().map_err(|error| {
             io::Error::new(error.kind(), format!("making a network namespace needs root: {error}"))
@@ -22,7 +23,8 @@ impl Namespace {
         created
     }
 
-    pub(super) fn current() -> io::Result<Self> {
+    /// The one that this thread is in.
+    pub fn current() -> io::Result<Self> {
         File::open("/proc/thread-self/ns/net").map(Self)
     }
 
@@ -41,12 +43,12 @@ impl Namespace {
     }
 
     /// What `ip` accepts in place of a name.
-    pub(super) fn path(&self) -> String {
+    pub fn path(&self) -> String {
         format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
     }
 
     /// Runs `ip` commands, one a line.
-    pub(super) fn configure(&self, script: &str) -> io::Result<()> {
+    pub fn configure(&self, script: &str) -> io::Result<()> {
         let mut command = Command::new("ip");
         command.args(["-batch", "-"]).stdin(Stdio::piped()).stderr(Stdio::piped());
         let mut ip = self.run(|| command.spawn()).map_err(|error| match error.kind() {

@@ -31,6 +31,9 @@ pub fn of(report: &Value) -> String {
         let back = get("/strangers/bytes_received") / get("/strangers/bytes_sent");
         parts.push(format!("strangers got {:.0}% of their bytes", 100.0 * back));
     }
+    let of_zones =
+        rows(report, "verdicts").iter().filter(|it| it["promise"] == "Z1" && it["held"] == true);
+    parts.extend(of_zones.filter_map(|it| Some(it["finding"].as_str()?.to_string())));
     let failures = rows(report, "failures").iter().filter_map(Value::as_str);
     failures.fold(parts.join(", "), |line, failure| format!("{line}; {failure}"))
 }

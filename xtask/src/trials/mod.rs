@@ -101,7 +101,8 @@ impl Lab {
             command.arg("trial").arg(self.root.join(format!("scenarios/{}.toml", trial.scenario)));
             command.arg("--quiet").args(self.seed.map(|seed| format!("--seed={seed}")));
         }
-        command.args(["--servers", "6"]).args(trial.flags.split_whitespace());
+        command.args((!trial.flags.contains("--servers")).then_some("--servers=6"));
+        command.args(trial.flags.split_whitespace());
         command.arg("--report").arg(file);
         let output = command.output().context("cannot start the lab")?;
         let complaint = String::from_utf8_lossy(&output.stderr);

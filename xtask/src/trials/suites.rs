@@ -1,4 +1,4 @@
-//! Which trials make up each suite, and at what size. All are on 6 servers of one worker.
+//! Which trials make up each suite, and at what size. Each server has one worker.
 
 /// The longest come first, so that lanes finish together.
 const FAULTS: &str = "rolling-restart three-heirs two-at-once accept-loss kill-all stop-all \
@@ -11,6 +11,8 @@ const FAULTS_ON_DISK: &str = "resume-two resume-all disk-stall kill";
 const ON_POSTGRES: &str = "--sessions 1500 --offline-players 20000 --store postgres";
 const ABUSE: &str = "home-networks churn cheaters lossy storm-reconnect storm-random \
     storm-sequential storm-strided storm-clustered";
+const ZONE_FAULTS: &str = "zone-dies zone-cut zone-deaf zone-mute zone-lossy zone-flaps";
+const IN_ZONES: &str = "--servers 9 --zones 3 --zone-rtt-ms 2 --store postgres --generators 4";
 const TRADE_OFFS: [(&str, &str, &str); 8] = [
     ("kill", "default", ""),
     ("kill", "whole-states", "--full-states"),
@@ -34,6 +36,8 @@ pub enum Suite {
     TradeOffs,
     /// A patch with 20,000 players online, and each fault at each of its stages with 3,000.
     Patch,
+    /// Every fault of a zone, on nine servers in three zones that are offered more than they admit.
+    Zones,
 }
 
 pub struct Trial {
@@ -75,6 +79,7 @@ impl Suite {
                 each("overload", "+1_5x", &seated(75)),
                 each("overload", "+2x-no-seats", &percent(100)),
             ],
+            Suite::Zones => vec![each(ZONE_FAULTS, "", &format!("{IN_ZONES} {}", percent(200)))],
             Suite::Saved => (1..=3)
                 .flat_map(|run| ["memory", "disk"].map(|saved| (run, saved)))
                 .map(|(run, saved)| {

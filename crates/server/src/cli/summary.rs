@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use comfy_table::presets::NOTHING;
 use comfy_table::{CellAlignment, Table};
-use surefoot_node::status::{Load, ServerStatus};
+use surefoot_node::status::{Exposure, Load, ServerStatus};
 
 use crate::api::{ClusterStatus, HEALTH_NAMES, StoreStatus, condition_name, health_name};
-use crate::{stalls, unix_ms};
+use crate::{members, stalls, unix_ms};
 
 const FAILOVERS_SHOWN: usize = 5;
 
@@ -19,6 +19,7 @@ pub fn describe(status: &ClusterStatus) -> String {
     if status.patching {
         lines.push("The world is closed for a patch. If `patch` has been cut short, run it again: from the new build to go on, or from the old one to go back.".into());
     }
+    lines.extend(members::describe(&status.servers));
     if !status.coordinator_reachable {
         lines.push("The coordinator is out of reach: no shard can move, and play goes on only while most servers are up.".into());
     }
@@ -30,7 +31,8 @@ pub fn describe(status: &ClusterStatus) -> String {
     let exposures = BTreeSet::from_iter(status.shards.iter().filter_map(|it| it.exposure));
     for exposure in exposures {
         let count = status.shards.iter().filter(|it| it.exposure == Some(exposure)).count();
-        lines.push(format!("One crash could stop {count} shards: {}.", exposure.advice()));
+        let failure = if exposure == Exposure::TooFewZones { "zone's loss" } else { "crash" };
+        lines.push(format!("One {failure} could stop {count} shards: {}.", exposure.advice()));
     }
     if status.is_stalled() || status.coordinator_in_doubt {
         lines.extend(stalls::describe(&status.shards));

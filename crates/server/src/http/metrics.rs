@@ -28,6 +28,17 @@ pub async fn metrics(State(hub): Shared) -> Answer<impl IntoResponse> {
         let count = status.shards.iter().filter(|it| health_name(&it.health) == health).count();
         scrape.add("shards", "The cluster's shards.", &[("health", health)], count as f64);
     }
+    for (name, zone) in crate::members::by_zone(&status.servers) {
+        for (state, count) in [("up", zone.up), ("down", zone.servers - zone.up)] {
+            let labels = [("member_zone", name), ("state", state)];
+            scrape.add(
+                "members",
+                "The cluster's servers that are not retired.",
+                &labels,
+                count as f64,
+            );
+        }
+    }
     for (index, report) in reports.iter().enumerate() {
         scrape.worker = Some(index.to_string());
         scrape.add_logic(report);

@@ -2,6 +2,8 @@
 
 use std::net::Ipv4Addr;
 
+use super::zones::Zone;
+
 /// One end of a [`Cut`].
 #[derive(Clone, Copy, Debug)]
 pub enum End {
@@ -9,6 +11,10 @@ pub enum End {
     Host(Ipv4Addr),
     /// Every server but this one.
     ServersBut(Ipv4Addr),
+    /// Every machine of one zone.
+    Zone(Zone),
+    /// Every machine of the other zones.
+    ZonesBut(Zone),
     /// Every simulated client.
     Clients,
 }
@@ -18,6 +24,8 @@ pub enum End {
 pub enum Cut {
     /// Datagrams from the first to the second.
     Datagrams(End, End),
+    /// Packets of any kind from the first to the second.
+    Packets(End, End),
     /// Everything that this address sends.
     From(Ipv4Addr),
     /// Everything that is sent to this address.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use reqwest::blocking::{Client, Response};
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use super::process::{Process, run_tool};
 use super::sandbox::{Role, Sandbox};
@@ -49,7 +50,7 @@ impl Etcd {
         let peer_url = |member| format!("http://{}:2380", self.sandbox.address(Role::Etcd, member));
         let everyone = MEMBERS.map(|member| format!("etcd-{member}={}", peer_url(member)));
         let mut listen = self.client_address(member, None);
-        if !matches!(self.sandbox, Sandbox::Shared(_)) {
+        if self.sandbox.has_aliases() {
             listen.set_ip([0, 0, 0, 0].into());
         }
         let name = format!("etcd-{member}");
@@ -63,7 +64,9 @@ impl Etcd {
             .arg(format!("--advertise-client-urls=http://{}", self.client_address(member, None)))
             .arg("--data-dir")
             .arg(workspace.disk(&name));
-        let process = Process::start(&mut command, &workspace.log(&name))?;
+        let process = self
+            .sandbox
+            .in_zone_of(member, || Process::start(&mut command, &workspace.log(&name)))?;
         self.members.insert(member, process);
         Ok(())
     }
@@ -88,6 +91,24 @@ impl Etcd {
         })
     }
 
+    /// Makes `member` the leader.
+    pub fn lead_from(&self, member: u8) -> Result<()> {
+        let http = Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?;
+        let call = |at, path, body: Value| -> Option<Value> {
+            let url = format!("http://{}/v3/maintenance/{path}", self.client_address(at, None));
+            serde_json::from_reader(http.post(url).body(body.to_string()).send().ok()?).ok()
+        };
+        let is_done = || {
+            let leader = self.leader()?;
+            if leader != member {
+                let id = &call(member, "status", json!({}))?["header"]["member_id"];
+                call(leader, "transfer-leadership", json!({ "targetID": id }));
+            }
+            (leader == member).then_some(())
+        };
+        wait::until("etcd to change its leader", Duration::from_secs(10), || Ok(is_done()))
+    }
+
     /// Freezes or wakes one member, or all.
     pub fn set_paused(&mut self, only: Option<u8>, paused: bool) {
         for (member, process) in &mut self.members {
@@ -105,10 +126,8 @@ impl Etcd {
     }
 
     fn client_address(&self, member: u8, alias: Option<Ipv4Addr>) -> SocketAddr {
-        let ip = match (&self.sandbox, alias) {
-            (Sandbox::Shared(_), _) | (_, None) => self.sandbox.address(Role::Etcd, member),
-            (_, Some(alias)) => alias,
-        };
+        let alias = alias.filter(|_| self.sandbox.has_aliases());
+        let ip = alias.unwrap_or_else(|| self.sandbox.address(Role::Etcd, member));
         (ip, 12_378 + u16::from(member)).into()
     }
 }

@@ -30,6 +30,8 @@ pub struct Filter {
     pub player_links: PlayerLinks,
     sandbox: Sandbox,
     cuts: BTreeMap<Cause, Vec<Cut>>,
+    /// For each cause that loses only some of those packets, the share.
+    shares: BTreeMap<Cause, f64>,
 }
 
 impl Filter {
@@ -39,6 +41,7 @@ impl Filter {
             player_links: PlayerLinks::whole(),
             sandbox: sandbox.clone(),
             cuts: BTreeMap::new(),
+            shares: BTreeMap::new(),
         }
     }
 
@@ -53,6 +56,12 @@ impl Filter {
         self.apply()
     }
 
+    /// Adds cuts that lose only a share of their packets, drawn at random.
+    pub fn lose(&mut self, cause: Cause, cuts: Vec<Cut>, share: f64) -> Result<()> {
+        self.shares.insert(cause, share);
+        self.cut([(cause, cuts)])
+    }
+
     /// Lifts a cause's cuts, if it has any.
     pub fn heal(&mut self, cause: Cause) -> Result<()> {
         self.cuts.remove(&cause).map_or(Ok(()), |_| self.apply())
@@ -65,7 +74,13 @@ impl Filter {
         let mut script = String::from("add table ip surefoot\ndelete table ip surefoot\n");
         if !cuts.is_empty() {
             script += "table ip surefoot {\nchain faults {\ntype filter hook input priority 0;\n";
-            script.extend(cuts.iter().map(|cut| cut.matching(self.sandbox.network()) + " drop\n"));
+            for (cause, cuts) in &self.cuts {
+                let some = |share: f64| format!("numgen random mod 10000 < {:.0}", share * 1e4);
+                let some = self.shares.get(cause).copied().map(some).unwrap_or_default();
+                let rule =
+                    |cut: &Cut| format!("{} {some} drop\n", cut.matching(self.sandbox.network()));
+                script.extend(cuts.iter().map(rule));
+            }
             script += "}\n}\n";
         }
         self.sandbox.on_every_host(&|| run_tool(Command::new("nft").args(["--file", "-"]), &script))
@@ -76,8 +91,10 @@ impl Cut {
     fn matching(self, network: &str) -> String {
         match self {
             Cut::Datagrams(from, to) => {
-                let (from, to) = (from.matching("saddr", network), to.matching("daddr", network));
-                format!("ip protocol udp {from} {to}")
+                format!("ip protocol udp {}", Cut::Packets(from, to).matching(network))
+            }
+            Cut::Packets(from, to) => {
+                format!("{} {}", from.matching("saddr", network), to.matching("daddr", network))
             }
             Cut::From(address) => format!("ip saddr {address}"),
             Cut::To(address) => format!("ip daddr {address}"),
@@ -92,6 +109,8 @@ impl End {
         match self {
             End::Host(address) => format!("ip {field} {address}"),
             End::ServersBut(address) => format!("ip {field} {network} ip {field} != {address}"),
+            End::Zone(zone) => format!("ip {field} {}", zone.network()),
+            End::ZonesBut(zone) => format!("ip {field} {network} ip {field} != {}", zone.network()),
             End::Clients => format!("ip {field} != {network}"),
         }
     }

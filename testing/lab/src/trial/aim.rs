@@ -54,6 +54,15 @@ pub fn aim(
             let servers = beside.iter().map(|server| server.config.id).collect();
             return Ok(Struck { servers, etcd_member, shards_before: status.shards.clone() });
         }
+        Target::Zone => {
+            let member = rig.store.as_ref().context("there is no store")?.aim()? as u8 + 1;
+            rig.etcd.as_ref().context("there is no etcd")?.lead_from(member)?;
+            let is_inside =
+                |id: &ServerId| rig.sandbox.zone_of(id.0 as u8) == rig.sandbox.zone_of(member);
+            let servers = rig.servers.iter().map(|it| it.config.id).filter(is_inside).collect();
+            let shards_before = status.shards.clone();
+            return Ok(Struck { servers, etcd_member: Some(member), shards_before });
+        }
         Target::Heir(_) => heir(earlier()?, rig, status),
         Target::Peer(_) => closest_peer_with_players(earlier()?, rig, status),
         Target::Relay | Target::View | Target::Store => None,

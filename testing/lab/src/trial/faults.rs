@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use surefoot_load::scenario::{self, Action, Disk, Fault};
+use surefoot_load::scenario::{self, Action, Disk, Fault, Target};
 use surefoot_load::{Hit, Scenario};
 use surefoot_node::map::ServerId;
 use surefoot_server::api::{AbsentServers, AcceptLoss, ClusterStatus};
@@ -14,6 +14,7 @@ use surefoot_server::api::{AbsentServers, AcceptLoss, ClusterStatus};
 use super::aim::{self, Struck};
 use super::store_faults;
 use super::throttle::{self, MEASURED_FOR, Reading};
+use super::zones;
 use crate::generator::Generators;
 use crate::rig::{Cause, Cut, End, Life, Rig};
 
@@ -38,6 +39,8 @@ enum Step {
     MendStore(usize, usize),
     /// Stop or wake a server that is being starved.
     Stutter(usize, bool),
+    /// Cut or mend the links of a partition that flaps.
+    Flap(usize, bool),
     /// Start a server again, with the disk that this fault calls for.
     Revive(usize, ServerId),
     Strike(usize),
@@ -113,6 +116,7 @@ impl<'a> Faults<'a> {
             }
             Step::Undo(index) => self.hold(index, rig, false)?,
             Step::Stutter(index, stop) => self.stutter(index, stop, rig, generators.elapsed()),
+            Step::Flap(index, on) => self.flap(index, on, rig, generators.elapsed())?,
             Step::Revive(index, id) => self.revive(index, id, rig, generators.elapsed())?,
             Step::Strike(index) => {
                 let outcome = self.strike(index, rig, status, generators);
@@ -173,6 +177,7 @@ impl<'a> Faults<'a> {
                         .extend(ids.iter().map(|&id| (now + lasts, Step::Revive(index, id))));
                 }
             }
+            Action::Partition if fault.flap().is_some() => self.flap(index, true, rig, now)?,
             Action::Add => {}
             Action::Promote => rig.store.as_ref().context("there is no store")?.promote()?,
             Action::Starve => self.stutter(index, true, rig, now),
@@ -194,6 +199,18 @@ impl<'a> Faults<'a> {
             _ => {
                 self.hold(index, rig, true)?;
                 self.timetable.extend(fault.lasts().map(|lasts| (now + lasts, Step::Undo(index))));
+            }
+        }
+        if let (Target::Zone, Some((store, number))) =
+            (&fault.target, rig.store.as_ref().zip(etcd_member))
+        {
+            store.expect_return();
+            if let Some(machine) =
+                store.machine_beside(number).filter(|_| fault.action != Action::Partition)
+            {
+                store_faults::strike(index, fault, Some(machine), rig, self.can_filter)?;
+                let mend = |lasts| (now + lasts, Step::MendStore(index, machine));
+                self.timetable.extend(fault.lasts().map(mend));
             }
         }
         Ok(Strike { index, at: now, servers: ids })
@@ -240,8 +257,10 @@ impl<'a> Faults<'a> {
         let isolates = fault.action == Action::Partition && cuts_off_from_cluster(fault.drop);
         // A filter cannot tell which member a connection between members comes from, so one
         // that is cut off is frozen instead.
-        let freezes_member =
-            struck.etcd_member.is_some() && (isolates || fault.action == Action::Pause);
+        let zone = struck.etcd_member.filter(|_| fault.target == Target::Zone);
+        let zone = zone.and_then(|member| rig.sandbox.zone_of(member));
+        let freezes_member = struck.etcd_member.is_some()
+            && (isolates && zone.is_none() || fault.action == Action::Pause);
         if let Some(etcd) = &mut rig.etcd
             && (freezes_member || fault.action == Action::CoordinatorOutage)
         {
@@ -249,8 +268,14 @@ impl<'a> Faults<'a> {
         }
         match (fault.action, on) {
             (Action::Partition, true) => {
-                let cuts = partition(fault.drop, struck, rig);
-                rig.filter.cut([(Cause::Partition(index), cuts)])?;
+                let cuts = match zone {
+                    Some(zone) => zones::partition(fault.drop, zone),
+                    None => partition(fault.drop, struck, rig),
+                };
+                match fault.loss {
+                    Some(share) => rig.filter.lose(Cause::Partition(index), cuts, share)?,
+                    None => rig.filter.cut([(Cause::Partition(index), cuts)])?,
+                }
             }
             (Action::Partition, false) => rig.filter.heal(Cause::Partition(index))?,
             _ => {}
@@ -284,6 +309,17 @@ impl<'a> Faults<'a> {
             }
         }
         Ok(())
+    }
+
+    fn flap(&mut self, index: usize, on: bool, rig: &mut Rig, now: Duration) -> Result<()> {
+        let fault = &self.list[index];
+        let (down, up) = fault.flap().unwrap_or_default();
+        let end = fault.lasts().map_or(Duration::MAX, |lasts| fault.at() + lasts);
+        if on || now + up < end {
+            let next = if on { end.min(now + down) } else { now + up };
+            self.timetable.insert((next, Step::Flap(index, !on)));
+        }
+        self.hold(index, rig, on)
     }
 
     fn stutter(&mut self, index: usize, stop: bool, rig: &mut Rig, now: Duration) {
@@ -326,8 +362,8 @@ fn await_crash(rig: &mut Rig) -> Result<ServerId> {
 }
 
 fn cuts_off_from_cluster(drop: scenario::Cut) -> bool {
-    use scenario::Cut::{ClusterBothWays, ClusterToTarget, TargetToCluster};
-    matches!(drop, ClusterBothWays | TargetToCluster | ClusterToTarget)
+    use scenario::Cut::{ClusterBothWays, ClusterToTarget, Everything, TargetToCluster};
+    matches!(drop, Everything | ClusterBothWays | TargetToCluster | ClusterToTarget)
 }
 
 /// "The cluster" is the other servers, etcd and the store. The HTTP API stays reachable, as it would on a
@@ -339,12 +375,14 @@ fn partition(drop: scenario::Cut, struck: &Struck, rig: &Rig) -> Vec<Cut> {
         let etcd = rig.etcd_address_of(id);
         let outward = [Cut::Datagrams(target, others), Cut::To(etcd)];
         let inward = [Cut::Datagrams(others, target), Cut::From(etcd)];
+        let clients = [Cut::Datagrams(target, End::Clients), Cut::Datagrams(End::Clients, target)];
         match drop {
+            scenario::Cut::Everything => [outward, inward, clients].concat(),
             scenario::Cut::ClusterBothWays => [outward, inward].concat(),
             scenario::Cut::TargetToCluster => outward.into(),
             scenario::Cut::ClusterToTarget => inward.into(),
-            scenario::Cut::TargetToClients => vec![Cut::Datagrams(target, End::Clients)],
-            scenario::Cut::ClientsToTarget => vec![Cut::Datagrams(End::Clients, target)],
+            scenario::Cut::TargetToClients => vec![clients[0]],
+            scenario::Cut::ClientsToTarget => vec![clients[1]],
             scenario::Cut::OneLinkBothWays => {
                 let link = |peer| [Cut::Datagrams(target, peer), Cut::Datagrams(peer, target)];
                 peer.into_iter().flat_map(link).collect()

@@ -35,7 +35,9 @@ impl Needs {
         rig::check_views(play.views, scenario)?;
         ensure!(play.views == 0 || options.fleet.io == Io::Sockets, "--views needs --io sockets");
 
-        let needs_etcd = aims_at(Target::Coordinator) || has(Action::CoordinatorOutage);
+        check_zones(scenario, options)?;
+        let needs_etcd =
+            aims_at(Target::Coordinator) || aims_at(Target::Zone) || has(Action::CoordinatorOutage);
         let has_patroni = options.store == StoreKind::Postgres;
         let fitting =
             if needs_etcd || has_patroni { Coordinator::Etcd } else { Coordinator::Embedded };
@@ -74,6 +76,11 @@ impl Needs {
                 is_embedded && has(Action::Partition),
                 "no partition cuts the embedded coordinator off",
             ),
+            (options.zones.is_some() && !has_patroni, "the embedded store was in no zone"),
+            (
+                options.zones.is_some() && has(Action::Partition) && !aims_at(Target::Zone),
+                "in zones, a server that is partitioned alone still reaches etcd and the store",
+            ),
             (medium == Medium::Memory, "the disks were in memory, so that one could be filled"),
         ];
         let notes = caveats.iter().filter(|(applies, _)| *applies).map(|it| it.1.into()).collect();
@@ -89,6 +96,24 @@ impl Needs {
             Blueprint { options, coordinator, cores, medium, clock_library, shaped, world };
         Ok(Needs { blueprint, can_filter, notes })
     }
+}
+
+fn check_zones(scenario: &Scenario, options: &cli::Cluster) -> Result<()> {
+    let (faults, fleet) = (|| scenario.faults.iter(), &options.fleet);
+    let has_sockets = fleet.io == Io::Sockets && fleet.route.relay_io == Io::Sockets;
+    ensure!(has_sockets || faults().all(|it| it.loss.is_none()), "a fault's `loss` needs sockets");
+    if options.zones.is_none() {
+        ensure!(faults().all(|it| it.target != Target::Zone), "a fault in a zone needs --zones");
+        return Ok(());
+    }
+    let servers =
+        usize::from(fleet.servers) + faults().filter(|it| it.action == Action::Add).count();
+    let most = Sandbox::MOST_IN_ZONES;
+    ensure!(servers <= most.into(), "--zones takes {most} servers at most");
+    ensure!(has_sockets, "--zones needs sockets");
+    let throttles_network = faults().any(|it| it.resource.and_then(throttle::direction).is_some());
+    ensure!(!throttles_network, "--zones cannot throttle a network");
+    Ok(())
 }
 
 /// The directions in which the scenario throttles links. Fails if that cannot be done here.

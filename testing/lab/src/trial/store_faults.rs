@@ -45,7 +45,9 @@ pub fn undo(
     rig: &mut Rig,
     random: &mut impl Rng,
 ) -> Result<bool> {
-    let machine = &mut rig.store.as_mut().context("there is no store")?.machines[number];
+    let store = rig.store.as_mut().context("there is no store")?;
+    let is_in_zone = store.machine_beside(number as u8 + 1).is_some();
+    let machine = &mut store.machines[number];
     match fault.action {
         Action::Pause => machine.signal(Signal::CONT),
         Action::Partition => rig.filter.heal(Cause::Partition(index))?,
@@ -53,7 +55,10 @@ pub fn undo(
             machine.disk.prepare(fault.disk, random)?;
             rig.filter.heal(Cause::DeadStore(number))?;
             machine.faults = 0;
-            machine.start()?;
+            match is_in_zone {
+                true => rig.sandbox.in_zone_of(number as u8 + 1, || machine.start())?,
+                false => machine.start()?,
+            }
         }
         _ => return Ok(false),
     }

@@ -36,6 +36,12 @@ pub struct Fault {
     /// Which packets a partition drops.
     #[serde(default)]
     pub drop: Cut,
+    /// What share of those it drops. By default, all.
+    pub loss: Option<f64>,
+    /// With these two, a partition flaps: see [`Fault::flap`].
+    pub down_s: Option<Span>,
+    /// See `down_s`.
+    pub up_s: Option<Span>,
     /// How far a `clock_step` moves the wall clock. By default, an hour back.
     pub by_s: Option<i32>,
     /// What a `throttle` limits: see [`Fault::throttle`].
@@ -142,6 +148,8 @@ pub enum Target {
     Coordinator,
     /// The player store's process, or PostgreSQL's primary.
     Store,
+    /// Everything in the zone that has etcd's leader and PostgreSQL's primary.
+    Zone,
     /// Whatever the fault with this ID hit.
     Same(String),
     /// The server that took over the most from the target of the fault with this ID.
@@ -182,6 +190,8 @@ pub enum Cut {
     ClientsToTarget,
     /// All between the target and one of its peers.
     OneLinkBothWays,
+    /// All between the target and the other servers or the players.
+    Everything,
 }
 
 /// What is promised across a fault, besides safety.
@@ -207,6 +217,9 @@ impl Fault {
             target,
             disk: Disk::default(),
             drop: Cut::default(),
+            loss: None,
+            down_s: None,
+            up_s: None,
             by_s: None,
             resource: None,
             share: None,
@@ -224,6 +237,11 @@ impl Fault {
     /// stopped or restarting server starts again.
     pub fn lasts(&self) -> Option<Duration> {
         self.for_s.map(|span| seconds(span.low))
+    }
+
+    /// For how long the links of a partition that flaps are down, and then up.
+    pub fn flap(&self) -> Option<(Duration, Duration)> {
+        Some((seconds(self.down_s?.low), seconds(self.up_s?.low)))
     }
 
     /// Its limit, if it is a `throttle`.
@@ -268,13 +286,14 @@ impl TryFrom<String> for Target {
             ("view", _) => Target::View,
             ("coordinator", _) => Target::Coordinator,
             ("store", _) => Target::Store,
+            ("zone", _) => Target::Zone,
             (_, Some(("same", id))) => Target::Same(id.into()),
             (_, Some(("heir", id))) => Target::Heir(id.into()),
             (_, Some(("peer", id))) => Target::Peer(id.into()),
             _ => {
                 return Err(format!(
                     "unknown target `{text}`, expected busiest, random, all, relay, view, \
-                     coordinator, store, same:ID, heir:ID or peer:ID"
+                     coordinator, store, zone, same:ID, heir:ID or peer:ID"
                 ));
             }
         })

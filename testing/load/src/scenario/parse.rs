@@ -34,8 +34,11 @@ impl FromStr for Scenario {
             if fault.id.is_empty() {
                 fault.id = format!("fault-{number}");
             }
-            for span in
-                std::iter::once(&mut fault.at_s).chain(&mut fault.for_s).chain(&mut fault.queue_ms)
+            for span in std::iter::once(&mut fault.at_s)
+                .chain(&mut fault.for_s)
+                .chain(&mut fault.queue_ms)
+                .chain(&mut fault.down_s)
+                .chain(&mut fault.up_s)
             {
                 *span = Span::exactly(span.draw(&mut rng));
             }
@@ -46,7 +49,7 @@ impl FromStr for Scenario {
         }
         check_populations(&scenario, &source)?;
         check_references(&scenario, &source)?;
-        check_throttles(&scenario, &source)?;
+        check_fault_keys(&scenario, &source)?;
         scenario.faults.sort_by_key(super::Fault::at);
         Ok(scenario)
     }
@@ -130,11 +133,16 @@ fn check_references(scenario: &Scenario, source: &Source) -> Result<(), Scenario
             let problem = "the store can be hit by kill, pause, partition and restart";
             return Err(source.error("fault", index, "action", problem.into()));
         }
+        let for_zone = [Action::Kill, Action::Pause, Action::Partition];
+        if fault.target == super::Target::Zone && !for_zone.contains(&fault.action) {
+            let problem = "a zone can be hit by kill, pause and partition";
+            return Err(source.error("fault", index, "action", problem.into()));
+        }
     }
     Ok(())
 }
 
-fn check_throttles(scenario: &Scenario, source: &Source) -> Result<(), ScenarioError> {
+fn check_fault_keys(scenario: &Scenario, source: &Source) -> Result<(), ScenarioError> {
     for (index, it) in scenario.faults.iter().enumerate() {
         let is_throttle = it.action == Action::Throttle;
         let end = it.at() + it.lasts().unwrap_or_default();
@@ -144,7 +152,18 @@ fn check_throttles(scenario: &Scenario, source: &Source) -> Result<(), ScenarioE
             is_throttle && other.resource == it.resource && other.at() < end && it.at() < other_end
         });
         let only = "a `throttle` needs it, and no other action takes it";
+        let (is_partition, partitions_only) =
+            (it.action == Action::Partition, "only a `partition` takes it");
         let rules = [
+            (!is_partition && it.loss.is_some(), "loss", partitions_only),
+            (
+                it.loss.is_some_and(|it| !(0.0..=0.999).contains(&it)),
+                "loss",
+                "must be from 0 to 0.999",
+            ),
+            (!is_partition && it.down_s.is_some(), "down_s", partitions_only),
+            (it.down_s.is_some() && it.up_s.is_none(), "down_s", "needs `up_s`"),
+            (it.up_s.is_some() && it.down_s.is_none(), "up_s", "needs `down_s`"),
             (is_throttle != it.resource.is_some(), "resource", only),
             (is_throttle != it.share.is_some(), "share", only),
             (it.share.is_some_and(|it| !it.is_normal() || it < 0.0), "share", "must be above 0"),

@@ -66,9 +66,9 @@ impl Store {
     pub fn start(plan: &StorePlan) -> Result<Store> {
         let StorePlan { kind, sandbox, workspace, cores, .. } = *plan;
         let host = sandbox.store_address(None);
-        let listen = if let Sandbox::Shared(_) = sandbox { host } else { Ipv4Addr::UNSPECIFIED };
+        let listen = |host| if sandbox.has_aliases() { Ipv4Addr::UNSPECIFIED } else { host };
         if kind == StoreKind::Embedded {
-            let bind = (listen, EMBEDDED_PORT).into();
+            let bind = (listen(host), EMBEDDED_PORT).into();
             let mut machine = Machine::embedded(plan.program, bind, cores, workspace)?;
             let watch = Watch::embedded((host, EMBEDDED_PORT).into())?;
             machine.until(|| watch.primary().is_some())?;
@@ -79,10 +79,12 @@ impl Store {
         let (mut machines, mut members) = (Vec::new(), Vec::new());
         for (ports, number) in POSTGRES_PORTS.into_iter().zip(PATRONI_PORTS).zip(1..) {
             let alias = sandbox.address(Role::Etcd, 10 + number);
-            let (host, listen, password) = (host.into(), listen.into(), password.clone());
+            let host = sandbox.postgres_address(number, None);
+            let (host, listen, password) = (host.into(), listen(host).into(), password.clone());
             let etcd = etcd.endpoints_at(alias);
             let member = Patroni { number, host, listen, ports, etcd, password };
-            let mut machine = Machine::patroni(&member, cores, workspace)?;
+            let mut machine =
+                sandbox.in_zone_of(number, || Machine::patroni(&member, cores, workspace))?;
             machine.cuts.extend([Cut::To(alias), Cut::From(alias)]);
             machines.push(machine);
             members.push(member);
@@ -95,12 +97,20 @@ impl Store {
         Ok(Store { machines, members, kind, watch })
     }
 
-    /// What a server is told, if it reaches the store at `host`.
-    pub fn config(&self, host: Ipv4Addr) -> StoreConfig {
+    /// What a server is told.
+    pub fn config(&self, sandbox: &Sandbox, server: u8) -> StoreConfig {
+        let host = sandbox.store_address(Some(server));
+        let address =
+            |(number, port)| (sandbox.postgres_address(number, Some(server)), port).into();
         match self.kind {
             StoreKind::Embedded => StoreConfig::embedded((host, EMBEDDED_PORT).into()),
-            StoreKind::Postgres => Patroni::config(POSTGRES_PORTS.map(|it| (host, it).into())),
+            StoreKind::Postgres => Patroni::config((1..).zip(POSTGRES_PORTS).map(address)),
         }
+    }
+
+    /// The machine that is in the same zone as the server with this number, if any is.
+    pub fn machine_beside(&self, number: u8) -> Option<usize> {
+        self.members.iter().position(|member| member.number == number)
     }
 
     /// The primary, or during a failover, a machine that may become it.
