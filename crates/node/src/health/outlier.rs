@@ -19,8 +19,8 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(120);
 /// Each relapse doubles the probation, so many times at most.
 const MOST_DOUBLINGS: u32 = 4;
 
-/// Why a worker steps aside. If it has several causes, it gives the first.
-#[derive(Clone, Copy, PartialEq, Eq, Enum)]
+/// Why a worker steps aside, the gravest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Enum)]
 pub(crate) enum Cause {
     /// Many of its packets to or from the other servers are lost.
     Loss,
@@ -95,7 +95,7 @@ impl OutlierPolicy {
             let is_upheld = |since| now - since >= patience || self.is_aside_for(cause);
             if !self.since[cause].is_some_and(is_upheld) {
                 self.until[cause].take_if(|until| now >= *until);
-            } else if has_begun || !is_informed || can_be_spared(view) {
+            } else if has_begun || !is_informed || can_be_spared(view, cause) {
                 if !std::mem::replace(&mut has_begun, true) {
                     self.begin(now);
                 }
@@ -106,7 +106,7 @@ impl OutlierPolicy {
         // A worker whose trouble may be over is better than none to a fleet that is overloaded.
         let is_needed =
             !found[cause] && view.fit_elsewhere().all(|(_, load)| load.level >= REFUSING_LEVEL);
-        if is_informed && (is_needed || !can_be_spared(view)) {
+        if is_informed && (is_needed || !can_be_spared(view, cause)) {
             self.until.clear();
             return None;
         }
@@ -120,15 +120,18 @@ impl OutlierPolicy {
     }
 }
 
-/// Half of the servers that are up may be aside at once, and those with the lowest IDs go first.
-/// So neither a fault that many share, nor cheats who ask to be carried, can empty the fleet.
-fn can_be_spared(view: &ClusterView) -> bool {
-    let is_aside = |it| (0..Cause::LENGTH).any(|cause| Cause::from_usize(cause).terms().0 == it);
+/// Half of the servers that are up may be aside at once: those with the gravest causes, and then the
+/// lowest IDs. So neither a fault that many share, nor cheats who ask to be carried, can empty the fleet.
+fn can_be_spared(view: &ClusterView, ours: Cause) -> bool {
     let (mut up, mut ahead) = (BTreeSet::new(), BTreeSet::new());
+    let me = view.me().worker.server;
     for (peer, load) in view.alive() {
-        up.insert(peer.worker.server);
-        if peer.worker.server < view.me().worker.server && is_aside(load.condition) {
-            ahead.insert(peer.worker.server);
+        let (server, mut causes) = (peer.worker.server, (0..Cause::LENGTH).map(Cause::from_usize));
+        up.insert(server);
+        if server != me
+            && causes.any(|it| it.terms().0 == load.condition && (it, server) < (ours, me))
+        {
+            ahead.insert(server);
         }
     }
     ahead.len() < up.len() / 2 && view.elsewhere(Condition::Fit).next().is_some()

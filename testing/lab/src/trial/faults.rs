@@ -201,19 +201,30 @@ impl<'a> Faults<'a> {
                 self.timetable.extend(fault.lasts().map(|lasts| (now + lasts, Step::Undo(index))));
             }
         }
-        if let (Target::Zone, Some((store, number))) =
-            (&fault.target, rig.store.as_ref().zip(etcd_member))
-        {
-            store.expect_return();
-            if let Some(machine) =
-                store.machine_beside(number).filter(|_| fault.action != Action::Partition)
-            {
-                store_faults::strike(index, fault, Some(machine), rig, self.can_filter)?;
-                let mend = |lasts| (now + lasts, Step::MendStore(index, machine));
-                self.timetable.extend(fault.lasts().map(mend));
-            }
+        if let (Target::Zone, Some(number)) = (&fault.target, etcd_member) {
+            self.strike_store_in_zone(index, number, rig, now)?;
         }
         Ok(Strike { index, at: now, servers: ids })
+    }
+
+    /// `number` is that of any machine in the zone. A partition has cut the store's off already.
+    fn strike_store_in_zone(
+        &mut self,
+        index: usize,
+        number: u8,
+        rig: &mut Rig,
+        now: Duration,
+    ) -> Result<()> {
+        let (fault, store) = (&self.list[index], rig.store.as_ref().context("there is no store")?);
+        store.expect_return();
+        if let Some(machine) = store.machine_beside(number)
+            && fault.action != Action::Partition
+        {
+            store_faults::strike(index, fault, Some(machine), rig, self.can_filter)?;
+            let mend = |lasts| (now + lasts, Step::MendStore(index, machine));
+            self.timetable.extend(fault.lasts().map(mend));
+        }
+        Ok(())
     }
 
     fn strike_store(&mut self, index: usize, rig: &mut Rig, crowd: &Generators) -> Result<Strike> {
