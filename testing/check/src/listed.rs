@@ -27,6 +27,11 @@ pub(crate) struct Listed {
 }
 
 impl Listed {
+    /// Whether all that it knows is that `steps` have no command.
+    pub fn is_only_empty(&self, steps: Steps) -> bool {
+        self.applied.is_empty() && self.told == [steps]
+    }
+
     #[inline]
     pub fn covers(&self, steps: Steps) -> bool {
         self.told.iter().any(|told| told.start <= steps.start && steps.end <= told.end)
