@@ -1,7 +1,7 @@
 //! What an input costs a generator and the servers, without the kernel: a real crowd, relay and
 //! workers take turns on one thread, on a made-up clock, so every run does the very same work.
 //!
-//!     cargo run --release -p surefoot-cost --example input_cost -- [SESSIONS] [TIMED_MS] [DELAY_MS]
+//!     cargo run --release -p surefoot-cost --example input_cost -- [SESSIONS] [TIMED_MS] [DELAY_MS] [LEAN_SHARE]
 //!
 //! `cargo xtask cost` counts the instructions inside [`timed_players`] and [`timed_servers`].
 
@@ -58,6 +58,7 @@ fn main() {
         saved_on_disk: false,
     };
     let mut rig = Rig::<Skyreach>::new(plan, argument(3, 0) as usize);
+    rig.lean = std::env::args().nth(4).map(|it| it.parse().unwrap()).unwrap_or_default();
     for _ in 0..plan.untimed_ms() {
         rig.advance();
         rig.serve();

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::{Loaded, Playtest, Time};
-use surefoot_load::{Crowd, DeviceAddress};
+use surefoot_load::{Crowd, DeviceAddress, LeanShare};
 use surefoot_node::MemoryStore;
 use surefoot_node::map::{Placement, Version};
 use surefoot_node::store::Answer;
@@ -33,6 +33,8 @@ type Network = Vec<(SocketAddr, SocketAddr, Vec<u8>)>;
 pub struct Rig<G: Playtest> {
     plan: Plan,
     game: Loaded<G>,
+    /// Of the players, if it is set before they start.
+    pub lean: LeanShare,
     now: Time,
     pub(crate) servers: Vec<Server<G>>,
     store: MemoryStore,
@@ -58,6 +60,7 @@ impl<G: Playtest> Rig<G> {
             delayed: vec![Network::new(); delay_ms].into(),
             plan,
             game,
+            lean: LeanShare::default(),
         }
     }
 
@@ -108,6 +111,7 @@ impl<G: Playtest> Rig<G> {
         };
         let mut crowd = Crowd::new(self.game.clone(), setup, &self.servers[0].worker.status());
         crowd.reuse_predictions();
+        crowd.allow_lean(self.lean);
         let (seeds, shape) = (vec![ports(0).players], Shape::for_mtu(self.plan.mtu));
         let setup =
             surefoot_relay::Setup { seeds, keys: relay_keys(), shape, limits: Limits::default() };

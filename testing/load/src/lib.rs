@@ -21,6 +21,7 @@ mod wheel;
 
 pub use crowd::{Crowd, DeviceAddress, Hit, Setup};
 pub use offline::OfflinePlayers;
+pub use player::LeanShare;
 pub use report::{Replay, Report, Rigour, ServerSide};
 pub use scenario::{Scenario, ScenarioError};
 pub use tally::Tally;

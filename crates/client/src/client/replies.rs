@@ -85,19 +85,7 @@ impl<G: Game> Client<G> {
                     self.recover_from(reply.form);
                     return Err(Rejected::Malformed);
                 };
-                if was_full {
-                    self.pace.resume(now);
-                }
-                match reconciled.input_made_at {
-                    None => {
-                        let past = self.pace.restart(now, &reply.account, self.round_trip.least());
-                        prediction.skip(&self.game, now, past);
-                    }
-                    // A filler may have reached such a tick sooner than our packet did.
-                    Some(_) if was_full || tick <= prediction.unplayed_until => {}
-                    Some(made_at) => self.round_trip.measure(now, made_at),
-                }
-                self.pace.observe(&reply.account, prediction.predicted_tick(), &self.round_trip);
+                self.steer(now, reply, reconciled.input_made_at, was_full);
                 match (reconciled.correction_mm, &mut self.connection) {
                     (Some(jump_mm), _) => self.smoothing.absorb(now, jump_mm),
                     (None, Some(connection)) => connection.wants_state = false,
@@ -125,6 +113,33 @@ impl<G: Game> Client<G> {
             }
             None => return Ok(()),
         }
+        self.note_state(now, reply);
+        Ok(())
+    }
+
+    /// Sets the pace by a reply that has been adopted. `input_made_at` is `None` if the server got to
+    /// its tick first.
+    #[inline]
+    pub(super) fn steer(&mut self, now: Time, reply: &Reply, input_made_at: Option<Time>, was_full: bool) {
+        let Some(prediction) = &mut self.prediction else { return };
+                if was_full {
+                    self.pace.resume(now);
+                }
+                match input_made_at {
+                    None => {
+                        let past = self.pace.restart(now, &reply.account, self.round_trip.least());
+                        prediction.skip(&self.game, now, past);
+                    }
+                    // A filler may have reached such a tick sooner than our packet did.
+                    Some(_) if was_full || reply.account.tick <= prediction.unplayed_until => {}
+                    Some(made_at) => self.round_trip.measure(now, made_at),
+                }
+                self.pace.observe(&reply.account, prediction.predicted_tick(), &self.round_trip);
+    }
+
+    /// The owner has been heard, so the connection works.
+    #[inline]
+    pub(super) fn note_state(&mut self, now: Time, reply: &Reply) {
         self.round_trip.skipped_ticks = reply.account.skipped_ticks;
         if let (Some(connection), Some(prediction)) = (&mut self.connection, &self.prediction) {
             let waited = connection.owners_share(now, prediction.waited_ns(now));
@@ -134,7 +149,6 @@ impl<G: Game> Client<G> {
             self.pace.resume(now);
         }
         self.drop_needless_login();
-        Ok(())
     }
 
     /// A state has come on the old connection.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use surefoot_load::scenario::{Action, Fault, Target};
-use surefoot_load::{Replay, Rigour, Scenario};
+use surefoot_load::{LeanShare, Replay, Rigour, Scenario};
 use surefoot_node::map::ServerId;
 use surefoot_node::settings::Replies;
 use surefoot_relay::Shape;
@@ -62,6 +62,7 @@ pub struct Keys {
     pub floor: bool,
     pub rigour: Rigour,
     pub replay: Replay,
+    pub lean: LeanShare,
     pub world: Option<PathBuf>,
     pub set: Vec<String>,
 }
@@ -118,6 +119,7 @@ impl Default for Keys {
             floor: true,
             rigour: Rigour::Full,
             replay: Replay::Own,
+            lean: LeanShare::default(),
             world: None,
             set: Vec::new(),
         }

@@ -106,6 +106,7 @@ impl Generators {
                 (ready.clone(), signal.clone(), all.couriers.admin_calls.clone());
             let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
             let (start_at, replay, ledger) = (plan.start_at, plan.play.replay, ledger.clone());
+            let lean = plan.play.lean;
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
                     let mut crowd = Crowd::new(game, setup, &status);
@@ -113,6 +114,7 @@ impl Generators {
                     ledger.into_iter().for_each(|ledger| crowd.keep_ledger(ledger));
                     crowd.expect_offline_players(offline);
                     crowd.read_through_api();
+                    crowd.allow_lean(lean);
                     if replay == Replay::Predicted {
                         crowd.reuse_predictions();
                     }

@@ -112,6 +112,7 @@ impl<G: Playtest> VirtualUser<G> {
 
     /// The run is over, ready or not.
     pub fn finish(&mut self, now: Time, stage: &mut Stage<G>) {
+        self.end_lean(stage);
         self.sessions.iter_mut().for_each(|session| session.checker.finish(&mut stage.audit));
         let lost = self.sessions.iter().filter(|session| stage.audit.has_lost(session.id));
         stage.books.tally.populations[self.device.meter.population()].sessions_lost +=

@@ -45,6 +45,7 @@ impl<G: Playtest> VirtualUser<G> {
         response: &Response,
         stage: &mut Stage<G>,
     ) -> bool {
+        self.end_lean(stage);
         let session = self.sessions.iter_mut().find(|session| session.id == admin_call.session);
         let (Some(session), &Request::Command { key, .. }) = (session, &admin_call.request) else {
             return true;

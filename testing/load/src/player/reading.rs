@@ -35,7 +35,8 @@ impl<G: Playtest> VirtualUser<G> {
     /// Reads the present player, if its checker has to be told of its commands.
     #[inline]
     pub(super) fn read_if_awaited(&mut self, now: Time, stage: &mut Stage<G>) {
-        if let Some(session) = self.sessions.get_mut(self.current)
+        if self.device.lean.is_none()
+            && let Some(session) = self.sessions.get_mut(self.current)
             && session.checker.awaits_commands()
             && !std::mem::replace(&mut session.is_being_read, true)
         {
@@ -54,6 +55,7 @@ impl<G: Playtest> VirtualUser<G> {
     }
 
     pub fn commands_listed(&mut self, list: &CommandList, stage: &mut Stage<G>) {
+        self.end_lean(stage);
         if let Some(session) = self.sessions.iter_mut().find(|it| it.id == list.session) {
             session.checker.log_listed(&mut stage.audit, list.tick, &list.log);
         }
@@ -66,6 +68,7 @@ impl<G: Playtest> VirtualUser<G> {
         log: &CommandLog,
         stage: &mut Stage<G>,
     ) {
+        self.end_lean(stage);
         if let Some(session) = self.sessions.iter_mut().find(|it| it.id == id) {
             let keys = log.applied.iter().map(|it| it.0).collect();
             session.checker.import_asked(&mut stage.audit, state, keys);
@@ -83,6 +86,7 @@ impl<G: Playtest> VirtualUser<G> {
         found: Option<&Player>,
         stage: &mut Stage<G>,
     ) {
+        self.end_lean(stage);
         if let Some(session) = self.sessions.iter_mut().find(|session| session.id == id) {
             session.checker.read_back(&mut stage.audit, during.start, during.end, found);
         }

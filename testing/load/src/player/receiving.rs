@@ -7,6 +7,7 @@ use surefoot_client::{Client, Ending, Event, Refusal};
 use surefoot_game::{Playtest, Time};
 use surefoot_wire::notice::Notice;
 use surefoot_wire::parts::is_part;
+use surefoot_wire::state::Form;
 use surefoot_wire::{Key, Kind};
 
 use super::device::{Answered, Device, Purpose, Session};
@@ -31,6 +32,9 @@ impl<G: Playtest> Device<G> {
     ) {
         stage.books.tally.populations[self.meter.population()].traffic.received(packet);
         if now < self.down_until || !self.fits(from, packet, stage) {
+            return;
+        }
+        if self.deliver_to_lean(now, from, packet, session, stage) {
             return;
         }
         let Some(link) = &mut self.link else {
@@ -70,6 +74,7 @@ impl<G: Playtest> Device<G> {
         let was_playing = self.joining.is_none();
         let checked_before = stage.audit.findings().states_checked;
         let (mut adopted, mut was_corrected, mut refusal) = (false, false, None);
+        let mut is_plain = false;
         // A packet that does not open is an old connection's, or a stray.
         _ = client.handle_datagram(self.rhythm.local(now), from, packet, |event| {
             session.checker.client_event(&mut stage.audit, now, id, from, &event);
@@ -78,7 +83,10 @@ impl<G: Playtest> Device<G> {
                 link.reassembly = Default::default();
             }
             match event {
-                Event::Heard(reply, _) => meter.heard(now, reply, &mut stage.books),
+                Event::Heard(reply, as_predicted) => {
+                    meter.heard(now, reply, &mut stage.books);
+                    is_plain = as_predicted.is_some() && reply.form == Form::Steps && reply.marks.is_empty();
+                }
                 Event::Confirmed { corrected, .. } => {
                     (adopted, was_corrected) = (true, corrected);
                     // Once play has ended no input is made, so fillers are bound to come.
@@ -112,6 +120,7 @@ impl<G: Playtest> Device<G> {
         if let Some(why) = refusal {
             self.refused(now, why, session, stage);
         }
+        self.consider_lean(is_plain, session, stage);
     }
 
     fn key(&mut self) -> Option<Key> {
@@ -129,7 +138,7 @@ impl<G: Playtest> Device<G> {
     }
 
     /// Notes which server answers, and counts the session there once a second.
-    fn locate(
+    pub(super) fn locate(
         &mut self,
         now: Time,
         from: SocketAddr,

@@ -24,6 +24,8 @@ impl Tally {
             scenario: plan.name.clone(),
             seed: plan.seed,
             rigour,
+            lean_share: self.lean_share.get(),
+            lean_states: self.lean_states,
             replay: if self.crowds_trusting_predictions > 0 {
                 Replay::Predicted
             } else {

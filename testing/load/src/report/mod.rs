@@ -90,6 +90,10 @@ pub struct Report {
     pub rigour: Rigour,
     /// `predicted` if any part of the load trusted its clients' predictions.
     pub replay: Replay,
+    /// The share of the honest players on clean links that were lean, in the part that had most.
+    pub lean_share: f64,
+    /// How many of `states_checked` they checked by their own codes, and did not pass to a client.
+    pub lean_states: u64,
     /// One for each part of each promise that the scenario tested.
     pub verdicts: Vec<Verdict>,
     /// How many times a safety promise was broken.

@@ -3,6 +3,7 @@
 mod cheats;
 mod files;
 mod judging;
+mod lean;
 mod lives;
 mod mtus;
 mod replay;

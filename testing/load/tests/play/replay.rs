@@ -5,7 +5,7 @@ use std::mem::offset_of;
 
 use skyreach::{Command, Input, Skyreach, State};
 use surefoot_game::bytemuck::bytes_of_mut;
-use surefoot_game::{Blocks, Game, SessionId};
+use surefoot_game::{Blocks, Coder, Game, SessionId};
 
 use crate::rig::Rig;
 
@@ -18,23 +18,25 @@ pub enum Planted {
     Nothing,
     /// Each step flips one bit, in each byte of the state in turn.
     EveryByte,
+    /// Each 20th step flips one bit, in each of these bytes in turn.
+    Bytes { first: usize, count: usize },
     /// A step now and then is made with an input that nobody sent.
     WrongInput,
     /// A step now and then leaves the state as it was.
     SkippedStep,
 }
 
-/// Skyreach as the servers run it.
-pub struct Rules(pub Skyreach, pub Planted);
+/// Skyreach as the servers run it. They reply with step codes if `CODES`, and else with deltas.
+pub struct Rules<const CODES: bool>(pub Skyreach, pub Planted);
 
-impl Game for Rules {
+impl<const CODES: bool> Game for Rules<CODES> {
     const NAME: &'static str = Skyreach::NAME;
     const VERSION: u32 = Skyreach::VERSION;
     type State = State;
     type Input = Input;
     type Command = Command;
 
-    fn new(world_seed: u64) -> Rules {
+    fn new(world_seed: u64) -> Self {
         Rules(Skyreach::new(world_seed), Planted::Nothing)
     }
     fn spawn(&self, session: SessionId) -> State {
@@ -49,14 +51,24 @@ impl Game for Rules {
             Planted::SkippedStep if input.yaw.is_multiple_of(100) => {}
             _ => self.0.step(state, input),
         }
-        if matches!(self.1, Planted::EveryByte) && step < size_of::<State>() {
+        let flipped = match self.1 {
+            Planted::EveryByte => Some(step),
+            Planted::Bytes { first, count } if step % 20 == 19 && step / 20 < count => Some(first + step / 20),
+            _ => None,
+        };
+        if let Some(nth) = flipped.filter(|nth| *nth < size_of::<State>()) {
             // The count of steps comes last, since it chooses the byte.
             let first = offset_of!(State, steps) + size_of::<u32>();
-            bytes_of_mut(state)[(first + step) % size_of::<State>()] ^= 1;
+            bytes_of_mut(state)[(first + nth) % size_of::<State>()] ^= 1;
         }
     }
     fn footprint(_: &State) -> Blocks {
         Blocks::ALL
+    }
+    fn extrapolate(coder: &mut impl Coder) {
+        if CODES {
+            Skyreach::extrapolate(coder);
+        }
     }
     fn filler(&self, state: &State) -> Input {
         self.0.filler(state)

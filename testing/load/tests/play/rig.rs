@@ -50,6 +50,7 @@ pub struct Rig {
     pub generator_freezes_s: (f64, f64),
     pub records: bool,
     pub reuses_predictions: bool,
+    pub lean: f64,
     pub planted: Planted,
     scenario: Scenario,
 }
@@ -60,16 +61,16 @@ pub struct Outcome {
     pub record: Vec<Line>,
 }
 
-struct Server {
-    worker: Worker<Rules>,
+struct Server<const CODES: bool> {
+    worker: Worker<Rules<CODES>>,
     out: Outbox,
     disk: MemoryDisk,
 }
 
-struct World {
+struct World<const CODES: bool> {
     now: Time,
     cluster: Cluster,
-    servers: BTreeMap<u16, Server>,
+    servers: BTreeMap<u16, Server<CODES>>,
     versions: BTreeMap<ShardId, Version>,
     store: MemoryStore,
     /// By due time and order of sending.
@@ -123,6 +124,7 @@ impl Rig {
             generator_freezes_s: (0.0, 0.0),
             records: false,
             reuses_predictions: false,
+            lean: 0.0,
             planted: Planted::Nothing,
             scenario: scenario.parse().unwrap(),
         }
@@ -137,9 +139,14 @@ impl Rig {
         Rig { meddle: Box::new(meddle), ..self }
     }
 
-    pub fn play(mut self) -> Outcome {
+    pub fn play(self) -> Outcome {
+        self.play_by::<false>()
+    }
+
+    /// See [`Rules`].
+    pub fn play_by<const CODES: bool>(mut self) -> Outcome {
         let game = Loaded::<Skyreach>::new(1);
-        let mut world = World::new(&game, self.planted, self.max_sessions_per_worker);
+        let mut world = World::<CODES>::new(&game, self.planted, self.max_sessions_per_worker);
         while world.now < WARM_UP.into() {
             world.pass();
         }
@@ -152,6 +159,7 @@ impl Rig {
         if self.reuses_predictions {
             crowds.iter_mut().for_each(Crowd::reuse_predictions);
         }
+        crowds.iter_mut().for_each(|it| it.allow_lean(self.lean.try_into().unwrap()));
         let (mut struck, mut now) = (0, Time(0));
         while !crowds.iter().all(Crowd::is_finished) {
             now = (world.now - WARM_UP.into()).into();
@@ -182,7 +190,7 @@ impl Rig {
         Outcome { report, tally, record }
     }
 
-    fn crowd(&self, part: u32, game: &Loaded<Skyreach>, world: &World) -> Crowd<Skyreach> {
+    fn crowd<const CODES: bool>(&self, part: u32, game: &Loaded<Skyreach>, world: &World<CODES>) -> Crowd<Skyreach> {
         let setup = Setup {
             scenario: Scenario {
                 seats: Some(self.max_sessions_per_worker),
@@ -200,7 +208,7 @@ impl Rig {
         Crowd::new(game.clone(), setup, &world.status())
     }
 
-    fn exchange(&mut self, now: Time, world: &mut World, crowds: &mut [Crowd<Skyreach>]) {
+    fn exchange<const CODES: bool>(&mut self, now: Time, world: &mut World<CODES>, crowds: &mut [Crowd<Skyreach>]) {
         for (part, crowd) in crowds.iter_mut().enumerate() {
             while crowd.next_deadline() <= now {
                 crowd.advance(now, |from, to, bytes| {
@@ -227,7 +235,7 @@ impl Rig {
         }
     }
 
-    fn collect(&mut self, now: Time, world: &mut World, asker: &mut Crowd<Skyreach>) {
+    fn collect<const CODES: bool>(&mut self, now: Time, world: &mut World<CODES>, asker: &mut Crowd<Skyreach>) {
         for server in world.servers.keys().copied().collect::<Vec<_>>() {
             let out = &mut world.servers.get_mut(&server).unwrap().out;
             out.responses.drain(..).for_each(|(id, it)| asker.handle_response(now, id, &it));
@@ -237,10 +245,10 @@ impl Rig {
         }
     }
 
-    fn launch(
+    fn launch<const CODES: bool>(
         &mut self,
         now: Time,
-        world: &mut World,
+        world: &mut World<CODES>,
         to_player: bool,
         player: SocketAddr,
         server: u16,
@@ -256,8 +264,8 @@ impl Rig {
     }
 }
 
-impl World {
-    fn new(game: &Loaded<Skyreach>, planted: Planted, max_sessions_per_worker: u32) -> World {
+impl<const CODES: bool> World<CODES> {
+    fn new(game: &Loaded<Skyreach>, planted: Planted, max_sessions_per_worker: u32) -> Self {
         let id = game.identity();
         let cluster = Cluster { id: 1, shards: 32, shard_key: [3; 16], game: id, world_seed: 1 };
         let incarnation = Incarnation(1);

@@ -1,0 +1,105 @@
+//! Nobody can tell a lean player from a real one. Each run is played with and without them, and must
+//! have the same datagrams at the same times, and the same report, down to each violation.
+
+use std::cell::RefCell;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::rc::Rc;
+
+use skyreach::State;
+use surefoot_game::fixed::Rng;
+use surefoot_load::{LeanShare, Report};
+
+use crate::replay::Planted;
+use crate::rig::{Passing, Rig};
+
+const SESSIONS: u32 = 20;
+const KILL: &str = "[[fault]]\nat_s = 5\naction = 'kill'\n";
+
+type Meddler = fn(&Passing, &mut Rng) -> Option<u64>;
+
+/// Returns the report, and the share of its states that lean players checked.
+#[track_caller]
+fn play_both(keys: &str, planted: Planted, meddle: Meddler) -> (Report, f64) {
+    let [(real, real_traffic), (lean, lean_traffic)] = [0.0, 0.9].map(|lean| {
+        let rig = Rig::new(&format!("duration_s = 15\nmeasure_from_s = 1\n[defaults]\n{keys}"));
+        let rig = rig.with(|it| (it.sessions, it.planted, it.lean) = (SESSIONS, planted, lean));
+        let traffic = Rc::new(RefCell::new(DefaultHasher::new()));
+        let (hasher, mut rng) = (traffic.clone(), Rng::new(1));
+        let rig = rig.meddling(move |it| {
+            let datagram = (it.at_s.to_bits(), it.device_address, it.server, it.bytes);
+            datagram.hash(&mut *hasher.borrow_mut());
+            meddle(it, &mut rng)
+        });
+        (rig.play_by::<true>().report, traffic.borrow().finish())
+    });
+    let share = lean.lean_states as f64 / lean.players.states_checked as f64;
+    assert_eq!((real.lean_states, lean.lean_share), (0, 0.9));
+    let lean = Report { lean_share: 0.0, lean_states: 0, ..lean };
+    assert_eq!(serde_json::json!(lean), serde_json::json!(real));
+    assert_eq!(lean_traffic, real_traffic, "the datagrams differ");
+    (real, share)
+}
+
+#[test]
+fn lean_players_pace_and_fail_over_as_real_ones_do() {
+    let keys = format!("clock_error_ppm = [-8000, 8000]\nframe_hz = [30, 240]\n{KILL}");
+    for meddle in [|_, _| Some(0), |_, _| Some(25)] as [Meddler; 2] {
+        let (report, lean) = play_both(&keys, Planted::Nothing, meddle);
+        assert!(report.faults[0].victims > 0 && report.violations == 0);
+        assert!((0.85..=0.9).contains(&lean), "{lean}");
+    }
+}
+
+#[test]
+fn lean_players_meet_loss_reordering_and_silence_as_real_ones_do() {
+    let (report, lean) = play_both(KILL, Planted::Nothing, |it, rng| match rng.between(0, 200) {
+        _ if (8.0..8.3).contains(&it.at_s) || (10.0..13.0).contains(&it.at_s) => None,
+        0 => None,
+        1 => Some(rng.between(10, 2_000) as u64),
+        _ => Some(3),
+    });
+    assert!(report.players.inputs_applied < report.players.inputs_scheduled);
+    assert!(report.violations == 0 && lean > 0.6, "{lean}");
+}
+
+#[test]
+fn lean_players_come_go_and_take_commands_as_real_ones_do() {
+    let keys = "stay_s = [3, 6]\nleave_silently_share = 0.3\nreplacement_is_returning_share = 0.5\n\
+                reconnect_every_s = 4\nchange_source_port_every_s = 3\n\
+                [[event]]\nat_s = 4\naction = 'command'\n";
+    let (report, lean) = play_both(keys, Planted::Nothing, |_, _| Some(7));
+    assert!(report.players.corrections > 0);
+    assert!(report.violations == 0 && lean > 0.7, "{lean}");
+}
+
+#[test]
+fn a_lean_player_finds_a_wrong_step() {
+    for planted in [Planted::WrongInput, Planted::SkippedStep] {
+        for meddle in [|_, _| Some(0), |_, _| Some(25)] as [Meddler; 2] {
+            let (report, lean) = play_both("", planted, meddle);
+            assert!(report.violations >= u64::from(SESSIONS) * 10 && lean > 0.6, "{lean}");
+        }
+    }
+}
+
+#[test]
+fn a_lean_player_finds_a_wrong_bit_in_any_byte() {
+    // So that a player is lean again by the next, only each 20th step is wrong.
+    const BYTES_PER_RUN: usize = 64;
+    for first in (0..size_of::<State>()).step_by(BYTES_PER_RUN) {
+        let count = BYTES_PER_RUN.min(size_of::<State>() - first);
+        let rig = Rig::new("duration_s = 14\n[defaults]\njoin_s = 0\n").with(|rig| {
+            (rig.sessions, rig.lean, rig.planted) = (2, 0.5, Planted::Bytes { first, count });
+        });
+        let report = rig.play_by::<true>().report;
+        assert!(report.violations >= 2 * count as u64, "from byte {first}");
+        assert!(report.lean_states >= 10 * count as u64, "from byte {first}");
+    }
+}
+
+#[test]
+fn a_tenth_of_the_crowd_must_be_real() {
+    for text in ["0.91", "1", "-0.1", "NaN", "90%", ""] {
+        assert!(text.parse::<LeanShare>().unwrap_err().contains("from 0 to 0.9"), "{text}");
+    }
+}
