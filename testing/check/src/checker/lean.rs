@@ -13,7 +13,7 @@ use std::mem::offset_of;
 use smallvec::SmallVec;
 use surefoot_client::{Client, Padded};
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Lead, Playtest, Tick, Time, prefetch, prefetch_start};
+use surefoot_game::{Lead, Playtest, SessionId, Tick, Time, prefetch, prefetch_start};
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::state::{Form, Reply};
 use surefoot_wire::{Epoch, steps};
@@ -39,6 +39,7 @@ struct Expected {
 /// Meanwhile the checker and the client's states are out of date, and must not be used.
 #[repr(C)] // What every turn touches stays together, ahead of the states.
 pub struct Lean<G: Playtest> {
+    session: SessionId,
     confirmed: Tick,
     fillers: u64,
     epoch: Epoch,
@@ -142,18 +143,14 @@ impl<G: Playtest> Lean<G> {
         reply: &Reply,
     ) -> bool {
         let Some((count, bytes)) = self.confirmed_by(reply) else { return false };
-        let in_time = self.allowance.check(now, &reply.account);
+        let account = &reply.account;
+        audit.judge(self.session, account.tick, self.allowance.check(now, account));
         let mut asked = Time(0);
         for answered in &self.expected[..count] {
             (self.confirmed, asked) = (self.confirmed + 1, answered.sent);
             self.allowance.not_past(self.confirmed, asked);
         }
-        for verdict in [in_time, self.lag.check((asked, now), self.epoch, &reply.account)] {
-            // The checker is not in the cache.
-            if verdict.is_err() {
-                audit.judge(checker.session, self.confirmed, verdict);
-            }
-        }
+        audit.judge(self.session, self.confirmed, self.lag.check((asked, now), self.epoch, account));
         audit.count(&Ok(()), true);
         drop_front(&mut self.expected, count);
         drop_front(&mut self.codes, bytes);
@@ -166,6 +163,7 @@ impl<G: Playtest> Lean<G> {
     }
 
     #[cold]
+    #[inline(never)]
     fn hand_over(&mut self, audit: &mut Audit<G>, checker: &mut Checker<G>) {
         checker.take_over(audit, &self.steps[..STEPS_PER_HANDOVER], &self.handover);
         self.steps.drain(..STEPS_PER_HANDOVER);
@@ -208,6 +206,7 @@ impl<G: Playtest> Checker<G> {
             && same::<G>(&chain.state, state);
         let (epoch, _) = self.heard.filter(|_| is_plain)?;
         let mut lean = Box::new(Lean {
+            session: self.session,
             confirmed,
             fillers: chain.fillers,
             epoch,
