@@ -145,7 +145,9 @@ impl<G: Playtest> Rig<G> {
                 bytes.extend_from_slice(packet);
             });
         }
-        packets.drain(..).for_each(|(to, it)| crowd.handle_datagram(played, to, here, &mut bytes[it]));
+        packets
+            .drain(..)
+            .for_each(|(to, it)| crowd.handle_datagram(played, to, here, &mut bytes[it]));
         let mut send = |to, bundle: &[u8]| up.push((here, to, bundle.into()));
         while relay.is_ready(now) && crowd.next_deadline() <= played {
             bytes.clear();
@@ -154,7 +156,9 @@ impl<G: Playtest> Rig<G> {
                 bytes.extend_from_slice(packet);
             });
             relay.expect(packets.iter().map(|it| it.0));
-            packets.drain(..).for_each(|(from, it)| relay.handle_player(now, from, &bytes[it], &mut send));
+            packets
+                .drain(..)
+                .for_each(|(from, it)| relay.handle_player(now, from, &bytes[it], &mut send));
         }
         relay.end_pass(now, send);
         self.delayed.push_back(up);

@@ -120,21 +120,27 @@ impl<G: Game> Client<G> {
     /// Sets the pace by a reply that has been adopted. `input_made_at` is `None` if the server got to
     /// its tick first.
     #[inline]
-    pub(super) fn steer(&mut self, now: Time, reply: &Reply, input_made_at: Option<Time>, was_full: bool) {
+    pub(super) fn steer(
+        &mut self,
+        now: Time,
+        reply: &Reply,
+        input_made_at: Option<Time>,
+        was_full: bool,
+    ) {
         let Some(prediction) = &mut self.prediction else { return };
-                if was_full {
-                    self.pace.resume(now);
-                }
-                match input_made_at {
-                    None => {
-                        let past = self.pace.restart(now, &reply.account, self.round_trip.least());
-                        prediction.skip(&self.game, now, past);
-                    }
-                    // A filler may have reached such a tick sooner than our packet did.
-                    Some(_) if was_full || reply.account.tick <= prediction.unplayed_until => {}
-                    Some(made_at) => self.round_trip.measure(now, made_at),
-                }
-                self.pace.observe(&reply.account, prediction.predicted_tick(), &self.round_trip);
+        if was_full {
+            self.pace.resume(now);
+        }
+        match input_made_at {
+            None => {
+                let past = self.pace.restart(now, &reply.account, self.round_trip.least());
+                prediction.skip(&self.game, now, past);
+            }
+            // A filler may have reached such a tick sooner than our packet did.
+            Some(_) if was_full || reply.account.tick <= prediction.unplayed_until => {}
+            Some(made_at) => self.round_trip.measure(now, made_at),
+        }
+        self.pace.observe(&reply.account, prediction.predicted_tick(), &self.round_trip);
     }
 
     /// The owner has been heard, so the connection works.

@@ -150,7 +150,11 @@ impl<G: Playtest> Lean<G> {
             (self.confirmed, asked) = (self.confirmed + 1, answered.sent);
             self.allowance.not_past(self.confirmed, asked);
         }
-        audit.judge(self.session, self.confirmed, self.lag.check((asked, now), self.epoch, account));
+        audit.judge(
+            self.session,
+            self.confirmed,
+            self.lag.check((asked, now), self.epoch, account),
+        );
         audit.count(&Ok(()), true);
         drop_front(&mut self.expected, count);
         drop_front(&mut self.codes, bytes);

@@ -85,7 +85,9 @@ impl<G: Playtest> Device<G> {
             match event {
                 Event::Heard(reply, as_predicted) => {
                     meter.heard(now, reply, &mut stage.books);
-                    is_plain = as_predicted.is_some() && reply.form == Form::Steps && reply.marks.is_empty();
+                    is_plain = as_predicted.is_some()
+                        && reply.form == Form::Steps
+                        && reply.marks.is_empty();
                 }
                 Event::Confirmed { corrected, .. } => {
                     (adopted, was_corrected) = (true, corrected);

@@ -26,10 +26,9 @@ impl Tally {
             rigour,
             lean_share: self.lean_share.get(),
             lean_states: self.lean_states,
-            replay: if self.crowds_trusting_predictions > 0 {
-                Replay::Predicted
-            } else {
-                Replay::Own
+            replay: match self.crowds_trusting_predictions {
+                0 => Replay::Own,
+                _ => Replay::Predicted,
             },
             violations: self.violations,
             violation_examples: self.violation_examples.clone(),

@@ -53,7 +53,9 @@ impl<const CODES: bool> Game for Rules<CODES> {
         }
         let flipped = match self.1 {
             Planted::EveryByte => Some(step),
-            Planted::Bytes { first, count } if step % 20 == 19 && step / 20 < count => Some(first + step / 20),
+            Planted::Bytes { first, count } if step % 20 == 19 && step / 20 < count => {
+                Some(first + step / 20)
+            }
             _ => None,
         };
         if let Some(nth) = flipped.filter(|nth| *nth < size_of::<State>()) {

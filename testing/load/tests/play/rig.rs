@@ -190,7 +190,12 @@ impl Rig {
         Outcome { report, tally, record }
     }
 
-    fn crowd<const CODES: bool>(&self, part: u32, game: &Loaded<Skyreach>, world: &World<CODES>) -> Crowd<Skyreach> {
+    fn crowd<const CODES: bool>(
+        &self,
+        part: u32,
+        game: &Loaded<Skyreach>,
+        world: &World<CODES>,
+    ) -> Crowd<Skyreach> {
         let setup = Setup {
             scenario: Scenario {
                 seats: Some(self.max_sessions_per_worker),
@@ -208,7 +213,12 @@ impl Rig {
         Crowd::new(game.clone(), setup, &world.status())
     }
 
-    fn exchange<const CODES: bool>(&mut self, now: Time, world: &mut World<CODES>, crowds: &mut [Crowd<Skyreach>]) {
+    fn exchange<const CODES: bool>(
+        &mut self,
+        now: Time,
+        world: &mut World<CODES>,
+        crowds: &mut [Crowd<Skyreach>],
+    ) {
         for (part, crowd) in crowds.iter_mut().enumerate() {
             while crowd.next_deadline() <= now {
                 crowd.advance(now, |from, to, bytes| {
@@ -235,7 +245,12 @@ impl Rig {
         }
     }
 
-    fn collect<const CODES: bool>(&mut self, now: Time, world: &mut World<CODES>, asker: &mut Crowd<Skyreach>) {
+    fn collect<const CODES: bool>(
+        &mut self,
+        now: Time,
+        world: &mut World<CODES>,
+        asker: &mut Crowd<Skyreach>,
+    ) {
         for server in world.servers.keys().copied().collect::<Vec<_>>() {
             let out = &mut world.servers.get_mut(&server).unwrap().out;
             out.responses.drain(..).for_each(|(id, it)| asker.handle_response(now, id, &it));
