@@ -129,6 +129,9 @@ impl<G: Playtest> Chain<G> {
     /// Whether a copy that left the known history before `tick`, and then applied the commands in
     /// `past`, gives the first state of an era up to `heir`.
     pub fn was_salvaged(&self, game: &G, tick: Tick, past: &[Applied], heir: Era) -> bool {
+        // Nobody may have seen a state of that era.
+        let seen = self.firsts.iter().map(|it| it.tick.era());
+        let heir = seen.filter(|it| *it >= heir).min().unwrap_or(heir);
         let firsts = Vec::from_iter(self.firsts.iter().filter(|it| {
             let (era, steps) = (it.tick.era(), it.tick.since(it.tick.era().first_tick()));
             let is_imported = || self.imports_in(game, era).next().is_some();

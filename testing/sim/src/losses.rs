@@ -122,6 +122,9 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn restore(&mut self) {
+        if self.has_old_coordinator() {
+            return;
+        }
         let shards = Vec::from_iter(self.coordinator.shards());
         let era_of = |&shard: &ShardId| (shard, self.coordinator.placement(shard).era);
         let eras = BTreeMap::from_iter(shards.iter().map(era_of));

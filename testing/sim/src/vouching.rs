@@ -90,6 +90,11 @@ impl<G: Playtest> World<G> {
         self.reaches_coordinator(id) && self.caller(id).is_some_and(|it| it.roll_call.is_sure())
     }
 
+    /// A server drops every proposal to such a coordinator, and an operator's go through a server.
+    pub fn has_old_coordinator(&self) -> bool {
+        self.vouching.is_old
+    }
+
     /// Called in each pass of one of the server's workers.
     pub fn call_roll(&mut self, id: ServerId) {
         let (now, is_connected) = (self.now, self.reaches_coordinator(id));

@@ -221,6 +221,24 @@ fn no_tick_is_used_twice_though_the_whole_site_is_put_back_again_and_again() {
     }
 }
 
+/// Both starts count to the same incarnations, and would count to the same epoch.
+#[test]
+fn the_sealed_disks_of_another_start_from_the_same_copy_are_no_proof() {
+    let mut cluster = Cluster::playing();
+    stop_all(&mut cluster);
+    let copy = Site::of(&cluster);
+    let [tested, live] = [(); 2].map(|()| {
+        copy.clone().put_back(&mut cluster);
+        start_all(&mut cluster);
+        play_in_next_era(&mut cluster);
+        stop_all(&mut cluster);
+        Site::of(&cluster)
+    });
+    Site { disks: tested.disks, ..live }.put_back(&mut cluster);
+    start_all(&mut cluster);
+    assert_stalled(&mut cluster);
+}
+
 #[test]
 fn nor_if_the_copy_was_taken_while_an_operators_word_waited() {
     let mut cluster = Cluster::playing();

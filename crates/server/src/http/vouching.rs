@@ -59,13 +59,11 @@ pub async fn vouch(
             format!("nothing was done: {}", StoreHealth::Foreign.advice().unwrap_or_default());
         return Err(Refusal::new(StatusCode::CONFLICT, why));
     }
-    if let Some(ShardId(id)) = stored.as_ref().and_then(|it| forgotten_epoch(&hub.coordinator, it))
-    {
+    let forgotten = stored.as_ref().and_then(|it| forgotten_epoch(&hub.coordinator, it));
+    if forgotten.is_some() || !open.doubt.contradicted.is_empty() {
         if !accepts_loss {
-            let why = format!(
-                "nothing was done: shard {id} has written to the player store in an epoch that the \
-                 coordinator lacks. Bring its latest data back, or run `surefoot accept-loss`"
-            );
+            let why = "nothing was done: a shard has written to the player store in an epoch that the \
+                       coordinator lacks. Bring its latest data back, or run `surefoot accept-loss`";
             return Err(Refusal::new(StatusCode::CONFLICT, why));
         }
         // It is an old copy for certain, so no shard is spared.

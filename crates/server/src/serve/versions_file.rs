@@ -223,12 +223,15 @@ fn digest(contents: &Contents) -> Result<String> {
 /// The disks may have been put back together with the coordinator, and then only the store can tell.
 fn check_store_until_vouched(Hub { coordinator, store, cluster, .. }: &Hub) {
     while !coordinator.was_ever_vouched_for() && !coordinator.is_given_up() {
-        let found = store.describe().map(|it| it.filter(|it| it.cluster.id == cluster.id));
-        coordinator.note_store_check(match found {
-            Ok(Some(it)) if forgotten_epoch(coordinator, &it).is_some() => StoreCheck::KnowsBetter,
-            Ok(Some(_)) => StoreCheck::Agrees,
-            Ok(None) | Err(_) => StoreCheck::Unanswered,
-        });
+        // What the store has said stands while it is away.
+        if let Some(found) =
+            store.describe().ok().flatten().filter(|it| it.cluster.id == cluster.id)
+        {
+            coordinator.note_store_check(match forgotten_epoch(coordinator, &found) {
+                Some(_) => StoreCheck::KnowsBetter,
+                None => StoreCheck::Agrees,
+            });
+        }
         sleep(SAVE_EVERY);
     }
 }

@@ -31,7 +31,9 @@ impl<G: Playtest> Checker<G> {
             let earlier = self.reads.0.iter().filter(|it| it.tick.era() < era);
             let read = earlier.max_by_key(|it| it.tick).map(|it| (it.tick, it.state));
             let start = read.unwrap_or((head, self.chain.state));
-            let budget = if is_excused { EXCUSED_BUDGET_STEPS } else { BUDGET_STEPS };
+            let follows_loss = audit.last_loss_of(self.session).is_none_or(|it| it > head.era());
+            let budget =
+                if is_excused && follows_loss { EXCUSED_BUDGET_STEPS } else { BUDGET_STEPS };
             self.chain.continuity(&audit.game, start, (account, state), budget)
         });
         if continuity == Some(Continuity::Continues) {

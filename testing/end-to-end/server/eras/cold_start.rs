@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use surefoot_game::SessionId;
@@ -76,6 +78,9 @@ fn a_doubt_that_rests_on_the_store_outlasts_the_store_and_a_restart() {
     (0..3).for_each(|server| rig.start(server));
     assert_doubts(&rig, "servers 0, 1, 2 have found a later leader's write in the player store");
     rig.kill_store();
+    sleep(Duration::from_secs(2));
+    let refusal = rig.cli(&["resume", "--yes"]).unwrap_err();
+    assert!(refusal.contains("in an epoch that the coordinator lacks"), "{refusal}");
     rig.stop_all();
     (0..3).for_each(|server| rig.start(server));
     assert_doubts(&rig, "servers 0, 1, 2 have not reached the player store");
