@@ -4,7 +4,7 @@ Mended.
 
 ## How it showed
 
-An attack with real processes found three faults with one cause, each in two runs of two.
+[An attack with real processes](../reports/attack-on-the-rule.md) found three faults with one cause, each in two runs of two.
 
 - Sealed disks and etcd were put back, and PostgreSQL was not. It came up 6 s after the servers. 40 and 39 of 40 players went back, nobody was told, and `status` exited with 0.
 - A cold backup was started on other machines, and reached the live store only after its start. Without any operator's word, it superseded every shard of the original. Stopping the clone did not help, nor did any of the three words, and after a restart no server of the original would start.
@@ -32,6 +32,8 @@ If the store knows better, the servers run and stall, `resume` refuses, and `acc
 
 A second attack found that this way out was closed if the store had restarted since etcd's copy. Its marks are then unlisted, as a clone's are. `accept-loss` said that every shard was served again, and none was, in three runs of three.
 Both words now refuse a `foreign` store and name `adopt-store`, which ends that stall and keeps every row. `a_store_that_has_restarted_since_the_coordinators_copy_is_adopted_with_its_rows` tests it.
+
+A review found that servers forgot what the store had said once it went away, and then took a `resume` that they had just refused. What the store has said now stands.
 
 ## Tests
 

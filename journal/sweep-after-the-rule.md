@@ -1,0 +1,15 @@
+# 100,000 seeds after the rule of seals
+
+Seeds 3,000,000 to 3,099,999 ran on `e9ad2c6d`, with old disks, an old coordinator and an old store among the default faults. They took about four core-hours. **Eleven failed.**
+Each was traced, and run again on that commit with only the change below.
+
+| Seeds | Said | Cause | Change |
+| --- | --- | --- | --- |
+| 3005997 | A shard moved for ever | **The node.** The candidate had once held two uncommitted bytes more than the best replica, and had dropped them. It refused every snapshot as a step back, and its news of copying kept anybody from displacing it | A candidate compares a snapshot only with what it holds. That replaces the exception for an operator's word. There is no test but the seed, which means something else on later commits |
+| 3050768 | A tick had two states | **The simulator.** Its operator wrote a restore's era straight into an old coordinator that nobody had vouched for. A deposed leader took the new version for the failure of its last proposal, and committed without the joint quorum. A real restore goes through a server, which drops every proposal while it is in doubt | The simulated operator does not restore, or accept a store's loss, on an old coordinator |
+| 3030911, 3060016, 3083685 | A client crossed a loss untold | **The checker.** After any accepted loss it gave up the search for unseen steps early, and called the era a break. With the full budget it finds the steps | The small budget is only for an era that follows a loss of that shard |
+| 3043856, 3098151 | The same | **The checker.** The client had seen only tick 0, and the player's other client was told | [Already excused](replaced-tests-twenty-sixth-check.md) |
+| 3021453 | A false receipt | **The checker.** It guessed a command's place in a salvaged copy from a receipt of an earlier salvage. Nobody was given a false one | Such a receipt is no place |
+| 3050227, 3077648, 3082552 | A state could not be judged | **The checker.** Some hundreds of steps before a new era were unseen, and its search ran out | TOOMANY |
+
+The second row shows what the doubt protects: any write to an old coordinator can be taken for an answer.
