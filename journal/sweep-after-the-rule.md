@@ -10,6 +10,6 @@ Each was traced, and run again on that commit with only the change below.
 | 3030911, 3060016, 3083685 | A client crossed a loss untold | **The checker.** After any accepted loss it gave up the search for unseen steps early, and called the era a break. With the full budget it finds the steps | The small budget is only for an era that follows a loss of that shard |
 | 3043856, 3098151 | The same | **The checker.** The client had seen only tick 0, and the player's other client was told | [Already excused](replaced-tests-twenty-sixth-check.md) |
 | 3021453 | A false receipt | **The checker.** It guessed a command's place in a salvaged copy from a receipt of an earlier salvage. Nobody was given a false one | Such a receipt is no place |
-| 3050227, 3077648, 3082552 | A state could not be judged | **The checker.** Some hundreds of steps before a new era were unseen, and its search ran out | TOOMANY |
+| 3050227, 3077648, 3082552 | A state could not be judged | **The checker.** Its search for the unseen steps before a new era ran out. Two needed 8 and 12 million tries. The third had only 13 steps, but inputs and fillers took turns, and 1,500 million tries were too few | Short paths are searched first, and the budget is 20 million |
 
 The second row shows what the doubt protects: any write to an old coordinator can be taken for an answer.

@@ -13,6 +13,9 @@ use crate::listed::Applied;
 use crate::origin::MOST_FILLERS_BEFORE_REST;
 use crate::search::{MAX_UNSEEN_STEPS, make_step, same};
 
+/// Every mix of inputs and fillers can be tried for so many steps.
+const FEW_STEPS: u64 = 16;
+
 /// What a search for the unseen steps found.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Continuity {
@@ -32,6 +35,8 @@ struct Search<'a, G: Playtest> {
     goal: (Tick, &'a G::State),
     /// How many more steps may be tried.
     budget: usize,
+    /// No path goes on from this tick.
+    horizon: Tick,
     /// Whether some path went untried for want of changes of lane.
     cut_short: bool,
 }
@@ -53,18 +58,14 @@ impl<G: Playtest> Chain<G> {
         let on_the_way = |it: &&Applied| start.0 < it.0.tick && it.0.tick <= account.tick;
         let commands = listed.filter(on_the_way).copied().collect();
         let goal = (account.tick, state);
-        let mut search = Search { game, chain: self, commands, goal, budget, cut_short: true };
-        // A server takes runs of inputs, so the true path seldom changes lane.
-        for changes in 0.. {
-            if !std::mem::take(&mut search.cut_short) {
-                break;
-            } else if [Some(0), None].into_iter().any(|it| search.follow(start, it, changes)) {
-                return Continuity::Continues;
-            } else if search.budget == 0 {
-                return Continuity::TooManyPaths;
-            }
+        let horizon = Tick(0);
+        let mut search =
+            Search { game, chain: self, commands, goal, budget, horizon, cut_short: true };
+        // On a jittery link, a few steps can change lane more often than a search of all lengths reaches.
+        match search.run(start, start.0 + FEW_STEPS, budget / 8) {
+            Continuity::Continues => Continuity::Continues,
+            _ => search.run(start, Tick(u64::MAX), budget),
         }
-        Continuity::Broken
     }
 
     /// Whether the state of a new era goes on from one that came before the head.
@@ -79,6 +80,21 @@ impl<G: Playtest> Chain<G> {
 }
 
 impl<G: Playtest> Search<'_, G> {
+    fn run(&mut self, start: (Tick, G::State), horizon: Tick, budget: usize) -> Continuity {
+        (self.horizon, self.budget, self.cut_short) = (horizon, budget, true);
+        // A server takes runs of inputs, so the true path seldom changes lane.
+        for changes in 0.. {
+            if !std::mem::take(&mut self.cut_short) {
+                break;
+            } else if [Some(0), None].into_iter().any(|it| self.follow(start, it, changes)) {
+                return Continuity::Continues;
+            } else if self.budget == 0 {
+                return Continuity::TooManyPaths;
+            }
+        }
+        Continuity::Broken
+    }
+
     fn follow(
         &mut self,
         (mut tick, mut state): (Tick, G::State),
@@ -88,7 +104,7 @@ impl<G: Playtest> Search<'_, G> {
         for _ in 0..MOST_FILLERS_BEFORE_REST {
             if self.ends_era_at(tick, state) {
                 return true;
-            } else if self.budget == 0 {
+            } else if self.budget == 0 || tick == self.horizon {
                 return false;
             }
             let payloads = Vec::from_iter(self.chain.pending.at(tick + 1).map(|it| it.1));

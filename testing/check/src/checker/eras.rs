@@ -9,7 +9,7 @@ use crate::violation::{Objection, Verdict, broken};
 use crate::{Audit, Promise, Undecided};
 
 /// How many steps are tried to find the way into an era that must be no loss.
-const BUDGET_STEPS: usize = 4_000_000;
+const BUDGET_STEPS: usize = 20_000_000;
 /// The same, if an accepted loss would excuse the era. After a real loss, every search is in vain.
 const EXCUSED_BUDGET_STEPS: usize = 5_000;
 
