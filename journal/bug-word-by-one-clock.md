@@ -13,7 +13,9 @@ Until the calendar has caught up, each later era is just one more than the last,
 
 ## Fix
 
-Every word takes the date that the servers agree on, as a token does.
+The server that takes a word asks the others for their dates, and uses the median.
+
+The first fix used the median that gossip gives, as a token does. Its test passed once and then failed: the word came 90 ms after the start, and 15 ms before that worker had compared any clock.
 
 ## Test
 

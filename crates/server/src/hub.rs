@@ -22,6 +22,9 @@ use crate::view_servers::ViewServers;
 use crate::worker::{Control, Handle, Report};
 use crate::{Config, Secrets};
 
+/// Where a server tells the others the date by its own clock. It is not part of the public API.
+pub const DATE_PATH: &str = "/internal/v1/date";
+
 pub struct Hub {
     pub config: Config,
     pub cluster: Cluster,
@@ -72,7 +75,24 @@ impl Hub {
         recent.as_ref().map(|(_, servers)| servers.clone())
     }
 
-    /// The date for a new token or era: this machine's, unless the other servers have outvoted it.
+    /// The date for a new era: the median of the clocks of the servers that answer. An operator's
+    /// word can come right after a start, before gossip has shown that this machine's is wrong.
+    pub async fn median_unix_s(&self) -> u64 {
+        let date_of = async |server: ServerId| {
+            let call =
+                self.call(Method::GET, server, DATE_PATH)?.timeout(Duration::from_millis(500));
+            call.send().await.ok()?.json::<u64>().await.ok()
+        };
+        let members = self.coordinator.read(|map| Vec::from_iter(map.members.keys().copied()));
+        let others = members.into_iter().filter(|it| *it != self.me.id).map(date_of);
+        let mut dates = vec![crate::unix_ms()];
+        let asked_at = BootInstant::now();
+        dates.extend(join_all(others).await.into_iter().flatten());
+        dates.sort_unstable();
+        (dates[dates.len() / 2] + asked_at.elapsed().as_millis() as u64) / 1_000
+    }
+
+    /// The date for a new token: this machine's, unless the other servers have outvoted it.
     pub async fn unix_ms(&self) -> u64 {
         let mut recent = self.recent_date.lock().await;
         if recent.is_none_or(|(at, _)| at.elapsed() > Duration::from_secs(1))

@@ -154,7 +154,7 @@ fn the_store_keeps_an_operator_from_resuming_on_an_old_coordinator_and_its_rows_
     (0..3).for_each(|server| rig.start(server));
     assert_stalls(&rig, 1, "server 3 has not answered; servers 0, 1, 2 have crashed");
     rig.start_store();
-    wait_for_health(&rig, StoreHealth::Ready);
+    wait_for_health(&rig, StoreHealth::Unlisted);
     assert!(say(&rig, 1, "resume").unwrap_err().contains("in an epoch that the coordinator lacks"));
     say(&rig, 1, "accept-loss").unwrap();
     // The store has restarted too, so the salvaged shards cannot tell it from an old copy.

@@ -80,7 +80,7 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
     } else if let Some(stall) = crate::stalls::headline(&status(hub).await?.shards) {
         return Err(Refusal::new(StatusCode::CONFLICT, stall));
     }
-    let era = hub.coordinator.read(Map::highest_era).max(after).next(hub.unix_ms().await / 1_000);
+    let era = hub.coordinator.read(Map::highest_era).max(after).next(hub.median_unix_s().await);
     tracing::warn!(era = era.0, "an operator is starting a new era, for a restore");
     let shards: Vec<_> = (0..hub.cluster.shards).map(ShardId).collect();
     enter_era(hub, &shards, era).await?;
@@ -89,7 +89,7 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
 
 /// Steps can be given up only in a later era than their own, or their ticks would be used again.
 pub(super) async fn leave_era(hub: &Hub, shard: ShardId) -> Answer<()> {
-    let era = hub.coordinator.read(Map::highest_era).next(hub.unix_ms().await / 1_000);
+    let era = hub.coordinator.read(Map::highest_era).next(hub.median_unix_s().await);
     tracing::warn!(era = era.0, shard = shard.0, "an operator is giving up unreplayed steps");
     enter_era(hub, &[shard], era).await
 }
@@ -102,7 +102,7 @@ async fn give_up_writes(hub: &Arc<Hub>) -> Answer<Vec<ShardId>> {
         return Ok(shards);
     }
     let highest = hub.coordinator.read(Map::highest_era).max(store.highest_era());
-    let era = highest.next(hub.unix_ms().await / 1_000);
+    let era = highest.next(hub.median_unix_s().await);
     tracing::warn!(era = era.0, shards = shards.len(), "an operator is accepting the store's loss");
     enter_era(hub, &shards, era).await?;
     let (from, to) = (Some(hub.cluster.id), hub.cluster.clone());
@@ -167,7 +167,7 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         old_eras.extend(resuming.map(|(&shard, _)| (shard, Era(0))));
     });
     loop {
-        let unix_s = hub.unix_ms().await / 1_000;
+        let unix_s = hub.median_unix_s().await;
         // Versions first: a shard that recovers after it was judged must fail its compare.
         let map = hub.coordinator.read(Map::clone);
         let status = status(hub).await?;

@@ -100,6 +100,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
         .route(patch::PROGRESS_PATH, post(patch::progress))
         .route(route::LEADERS_PATH, get(leaders))
+        .route(crate::hub::DATE_PATH, get(async || Json(crate::unix_ms())))
 }
 
 /// The API's OpenAPI description, as `docs/openapi.json` holds it.

@@ -70,7 +70,7 @@ pub async fn vouch(
         open.doubt.vouchers.clear();
     }
     let highest = stored.map(|it| it.highest_era()).unwrap_or_default();
-    let era = hub.coordinator.read(Map::highest_era).max(highest).next(hub.unix_ms().await / 1_000);
+    let era = hub.coordinator.read(Map::highest_era).max(highest).next(hub.median_unix_s().await);
     tracing::warn!(era = era.0, accepts_loss, "an operator is vouching, though {}", open.doubt);
     let deadline = Instant::now() + PATIENCE;
     while !hub.coordinator.propose_on_operators_word(&open, era, accepts_loss) {

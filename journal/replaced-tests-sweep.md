@@ -1,0 +1,10 @@
+# Tests that changed after the sweep and the second attack
+
+| Test or judge | Change | Why |
+| --- | --- | --- |
+| The lab's meter | A datagram that another follows at the same moment counts only for the inputs that it reaches | [Trains](bug-large-inputs-on-poor-links.md) |
+| The simulator's `Restore`, and its acceptance of a store's loss | Not made while the coordinator is an old copy | [Seed 3050768](sweep-after-the-rule.md) |
+| The checker's search into a new era | Larger budgets, and short paths first | Six seeds of that sweep |
+| The checker's `places_in_copy` | A receipt of an earlier salvage is no place | Seed 3021453 |
+| The checker's `was_salvaged` | If nobody saw the salvaged era, it looks at the next that was seen | `--faults deposed-survivor`, seed 8200347 |
+| `the_store_keeps_an_operator_from_resuming_on_an_old_coordinator_and_its_rows_are_kept` | Before the word, it waits for the store to be `unlisted`, not `ready` | A store that restarts under a doubted coordinator is `unlisted`. The test passed only if it looked before the workers had noticed |
