@@ -197,6 +197,17 @@ fn no_shard_stalls_however_many_players_end_servers_at_once() {
 }
 
 #[test]
+fn a_patch_loses_nothing_and_migrates_each_player_once() {
+    use Fault::*;
+    for faults in [vec![Patch], vec![Patch, Crash, Pause, LaggingWatch, Split, DiskStall]] {
+        check(
+            Fixed { story: Some(Story::Beyond), faults: Some(faults), ..Fixed::default() },
+            0..100,
+        );
+    }
+}
+
+#[test]
 fn shards_whose_disks_have_gone_back_stall() {
     check(Fixed { faults: Some(vec![Fault::OldDisks]), ..Fixed::default() }, 0..20);
 }
