@@ -12,6 +12,9 @@ impl<G: Game> Shard<G> {
     pub fn settle(&mut self, cx: &mut Context<G>, out: &mut Outbox) -> bool {
         if let Some(mut serving) = self.serving(cx, out) {
             patch::share_states(&mut serving);
+        } else if self.is_mine(cx.env.now) {
+            // The map may name us before we hear of it, and our log lacks the states.
+            return false;
         }
         let (core, me) = (&mut self.core, cx.env.me);
         let is_settled = core.replica.as_mut().is_some_and(|it| it.settle(cx));
