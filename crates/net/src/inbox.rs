@@ -25,9 +25,17 @@ pub(crate) struct Envelope {
     pub from: SocketAddr,
     pub to: Option<IpAddr>,
     pub len: usize,
+    /// Less than `len` if it is a run of datagrams, of which all but the last have this length.
+    pub segment_bytes: usize,
 }
 
-/// Room for [`BATCH`] datagrams. One inbox can serve several endpoints in turn.
+impl Envelope {
+    pub fn datagrams(&self) -> usize {
+        if self.segment_bytes < self.len { self.len.div_ceil(self.segment_bytes) } else { 1 }
+    }
+}
+
+/// Room for [`BATCH`] datagrams, or runs of them. One inbox can serve several endpoints in turn.
 pub struct Inbox {
     arena: Box<[u8]>,
     stride: usize,
@@ -43,9 +51,11 @@ impl Default for Inbox {
 }
 
 impl Inbox {
-    /// An inbox for datagrams up to this size ([`MAX_DATAGRAM_BYTES`] at most). Larger ones are dropped.
+    /// An inbox for datagrams up to this size. Larger ones are dropped. With [`MAX_DATAGRAM_BYTES`]
+    /// it has room for any datagram, and for any run of them.
     pub fn new(max_datagram_bytes: usize) -> Self {
-        let max_datagram_bytes = max_datagram_bytes.min(MAX_DATAGRAM_BYTES);
+        let max_datagram_bytes =
+            if max_datagram_bytes < MAX_DATAGRAM_BYTES { max_datagram_bytes } else { 1 << 16 };
         // An odd number of lines, or the slots' first bytes would all compete for one cache set.
         let stride = (max_datagram_bytes.div_ceil(CACHE_LINE_BYTES) | 1) * CACHE_LINE_BYTES;
         let arena = vec![0; stride * BATCH].into();
@@ -65,12 +75,15 @@ impl Inbox {
 
     /// The last batch, in order of arrival.
     pub fn iter_mut(&mut self) -> impl Iterator<Item = Datagram<'_>> {
-        self.arena.chunks_exact_mut(self.stride).zip(&self.envelopes).filter_map(
-            |(slot, envelope)| {
-                envelope.map(|Envelope { from, to, len }| Datagram {
-                    from,
-                    to,
-                    bytes: &mut slot[..len],
+        let slots = self.arena.chunks_exact_mut(self.stride).zip(&self.envelopes);
+        slots.filter_map(|(slot, envelope)| Some((slot, (*envelope)?))).flat_map(
+            |(slot, Envelope { from, to, len, segment_bytes })| {
+                let mut left = Some(&mut slot[..len]);
+                std::iter::from_fn(move || {
+                    let run = left.take()?;
+                    let (bytes, rest) = run.split_at_mut(segment_bytes.min(run.len()));
+                    left = Some(rest).filter(|rest| !rest.is_empty());
+                    Some(Datagram { from, to, bytes })
                 })
             },
         )

@@ -25,6 +25,11 @@ pub struct SocketOptions {
     /// then has no need to draw an ID for each IPv4 packet, which saves about 5% of its time.
     /// Right for a players' port, whose datagrams fit an MTU of 1,280.
     pub dont_fragment: bool,
+    /// Datagrams of one length for one peer go through the kernel as one run (`UDP_SEGMENT`), if they
+    /// have at least this many bytes. On the wire they are as they would have been.
+    pub send_runs_from: Option<usize>,
+    /// Take such runs from the kernel whole (`UDP_GRO`). The [`Inbox`] must be for [`MAX_DATAGRAM_BYTES`].
+    pub receive_runs: bool,
     /// AF_XDP only: frames of 2 KiB to receive in, for each port of the interface. At 3,000
     /// sessions the default lasts 13 ms. More slow every packet a little: the rings go through them
     /// all in turn, and they fall out of the cache (`journal/xdp.md`).
@@ -38,6 +43,8 @@ impl Default for SocketOptions {
             buffer_bytes: 16 << 20,
             report_destination: false,
             dont_fragment: false,
+            send_runs_from: None,
+            receive_runs: false,
             xdp_frames: 4096,
         }
     }
@@ -73,6 +80,9 @@ impl UdpEndpoint {
         if options.report_destination {
             sys::report_destination(socket.as_fd(), address.is_ipv6())?;
         }
+        if options.receive_runs {
+            sys::receive_runs(socket.as_fd())?;
+        }
         if options.dont_fragment {
             // PROBE rather than DO, so that a forged ICMP message cannot shrink what we may send.
             sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE)?;
@@ -86,7 +96,7 @@ impl UdpEndpoint {
             max_datagram_bytes: options.max_datagram_bytes,
             sources: None,
             receiver: Receiver::new(),
-            sender: Sender::new(options.max_datagram_bytes),
+            sender: Sender::new(options.send_runs_from),
             counters: Counters::default(),
         })
     }
@@ -124,7 +134,7 @@ impl UdpEndpoint {
         for &envelope in envelopes {
             match envelope {
                 Some(envelope) => {
-                    count += 1;
+                    count += envelope.datagrams();
                     self.counters.received_bytes += envelope.len as u64;
                 }
                 None => self.counters.truncated += 1,

@@ -43,6 +43,45 @@ fn several_batches_arrive_whole_and_in_order() {
     assert_eq!(sender.counters().sent_bytes, receiver.counters().received_bytes);
 }
 
+fn in_runs() -> SocketOptions {
+    let report_destination = true;
+    SocketOptions {
+        send_runs_from: Some(100),
+        receive_runs: true,
+        report_destination,
+        ..Default::default()
+    }
+}
+
+#[test]
+fn runs_arrive_as_the_datagrams_that_were_sent_whether_or_not_they_are_taken_whole() {
+    let lengths = [&[1400; 70][..], &[9, 1400, 1401, 1401, 0, 200, 100, 200], &[100; 150]].concat();
+    for address in ["127.0.0.1:0", "[::1]:0"] {
+        let mut sender = bind(address, in_runs());
+        let (from, ip) = (sender.local_addr(), sender.local_addr().ip());
+        let mut receivers = [true, false]
+            .map(|receive_runs| bind(address, SocketOptions { receive_runs, ..in_runs() }));
+        let expected =
+            Vec::from_iter(lengths.iter().zip(0..).map(|(len, n)| (from, Some(ip), vec![n; *len])));
+        let mut send = |receivers: &[UdpEndpoint]| {
+            for (_, _, bytes) in &expected {
+                receivers.iter().for_each(|to| sender.send_from(ip, to.local_addr(), bytes));
+            }
+            sender.flush();
+        };
+        send(&receivers);
+        for receiver in &mut receivers {
+            assert_eq!(drain(receiver, Inbox::new(MAX_DATAGRAM_BYTES)), expected);
+            assert_eq!(receiver.counters().received, lengths.len() as u64);
+        }
+        send(&receivers);
+        let mut inbox = Inbox::new(MAX_DATAGRAM_BYTES);
+        assert!(wait_readable(&[&receivers[0]], Duration::from_secs(5)));
+        assert!(receivers[0].receive(&mut inbox) > inbox.used(), "no run came whole");
+        assert_eq!(sender.counters().sent, 4 * lengths.len() as u64);
+    }
+}
+
 #[test]
 fn a_bad_datagram_loses_no_other() {
     let (mut sender, mut receiver) = (plain(), plain());

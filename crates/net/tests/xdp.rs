@@ -5,7 +5,8 @@ use std::net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use surefoot_net::{
-    Counters, Endpoint, Inbox, SocketOptions, XdpEndpoint, XdpError, XdpInterface, wait_readable,
+    Counters, Endpoint, Inbox, SocketOptions, UdpEndpoint, XdpEndpoint, XdpError, XdpInterface,
+    wait_readable,
 };
 use surefoot_testbed::echo::{Plan, Rig};
 use surefoot_testbed::{HUB_IP, PLAYER_INTERFACE, Shape, Testbed};
@@ -194,6 +195,22 @@ fn servers_reach_each_other_and_the_hub() {
         sender.send_to(&[0; 60_000], receiver.local_addr().unwrap()).unwrap();
         assert_eq!(receiver.recv(&mut [0; 60_000]).unwrap(), 60_000);
     }
+}
+
+#[test]
+fn a_run_that_must_be_fragmented_goes_as_single_datagrams() {
+    let testbed = testbed();
+    let _workers = start_server::<2>(&testbed, 0);
+    route_over_player_link();
+    let receiver = testbed.server(0).run(|| UdpSocket::bind(worker_address(0, 9))).unwrap();
+    receiver.set_read_timeout(Some(PATIENCE)).unwrap();
+    let options =
+        SocketOptions { max_datagram_bytes: 2000, send_runs_from: Some(1), ..Default::default() };
+    let mut sender = UdpEndpoint::bind((HUB_IP, 0).into(), options).unwrap();
+    (0..3).for_each(|_| sender.send(worker_address(0, 9).into(), &[0; 2000]));
+    sender.flush();
+    (0..3).for_each(|_| assert_eq!(receiver.recv(&mut [0; 9000]).unwrap(), 2000));
+    assert_eq!((sender.counters().sent, sender.counters().send_errors), (3, 0));
 }
 
 #[test]

@@ -7,8 +7,8 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use surefoot_game::Time;
-use surefoot_net::{Endpoint, Inbox, SocketOptions, UdpEndpoint};
-use surefoot_wire::bundle::MAX_BUNDLE_BYTES;
+use surefoot_net::{Endpoint, Inbox, MAX_DATAGRAM_BYTES, SocketOptions, UdpEndpoint};
+use surefoot_wire::bundle::{LEAST_RUN_BYTES, MAX_BUNDLE_BYTES};
 
 use crate::{Relay, Setup};
 
@@ -34,9 +34,14 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> RelayIo<P, S> {
             Some(seed) if seed.is_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
-        let options = SocketOptions { max_datagram_bytes: MAX_BUNDLE_BYTES, ..Default::default() };
+        let options = SocketOptions {
+            max_datagram_bytes: MAX_BUNDLE_BYTES,
+            send_runs_from: Some(LEAST_RUN_BYTES),
+            receive_runs: true,
+            ..Default::default()
+        };
         let servers = UdpEndpoint::bind((source.unwrap_or(any), 0).into(), options)?;
-        let inbox = Inbox::new(MAX_BUNDLE_BYTES);
+        let inbox = Inbox::new(MAX_DATAGRAM_BYTES);
         Ok(RelayIo { relay: Relay::new(now, setup, random_seed), servers, inbox })
     }
 
@@ -47,14 +52,14 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> RelayIo<P, S> {
     }
 
     /// Reads a batch of bundles, and hands each packet in them to `to_player`.
-    /// Returns how many bundles there were: after [`surefoot_net::BATCH`], more may be waiting.
+    /// Returns how many bundles, or runs of them, there were: after [`surefoot_net::BATCH`], more may be waiting.
     #[inline]
     pub fn receive(&mut self, now: Time, mut to_player: impl FnMut(P, &mut [u8])) -> usize {
-        let received = self.servers.receive(&mut self.inbox);
+        self.servers.receive(&mut self.inbox);
         for bundle in self.inbox.iter_mut() {
             self.relay.handle_server(now, bundle.from, bundle.bytes, &mut to_player);
         }
-        received
+        self.inbox.used()
     }
 
     /// Runs the timers, and sends the bundles that are due.

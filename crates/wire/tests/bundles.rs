@@ -68,6 +68,17 @@ proptest! {
     }
 
     #[test]
+    fn bundles_of_small_packets_are_all_full_but_the_last(
+        parcels in vec((0..CONNECTION_ID_LIMIT, vec(any::<u8>(), 16..70)), 100..200),
+    ) {
+        let mut unbundler = Unbundler::new(Direction::Up, keyring(&[1]));
+        let (all, full) = (bundles(Shape::default(), &parcels), usize::from(Shape::default().bytes));
+        prop_assert!(all.iter().rev().skip(1).all(|bundle| bundle.len() == full));
+        let arrived = all.iter().flat_map(|bundle| open(&mut unbundler, bundle).unwrap());
+        prop_assert_eq!(Vec::from_iter(arrived), parcels);
+    }
+
+    #[test]
     fn in_any_order_each_opens_exactly_once(order in vec(0..100usize, 0..300)) {
         let (all, mut unbundler) = (numbered(100), Unbundler::new(Direction::Up, keyring(&[1])));
         for (nth, index) in order.iter().enumerate() {

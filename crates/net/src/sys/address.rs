@@ -1,6 +1,8 @@
-//! The kernel's layouts for a peer's address and for our own, kept as plain bytes.
+//! The kernel's layouts for a peer's address and for control messages, kept as plain bytes.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+
+use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut, pod_read_unaligned};
 
 /// A `sockaddr_in6`, or a `sockaddr_in` with room to spare.
 #[derive(Clone, Copy, Default)]
@@ -42,47 +44,79 @@ impl PeerAddress {
     }
 }
 
-/// A `cmsghdr` followed by an `in_pktinfo` or an `in6_pktinfo`.
-#[derive(Clone, Copy, Default)]
+/// A `cmsghdr`.
+#[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-pub(super) struct LocalAddress {
+struct Header {
     len: usize,
     level: i32,
     kind: i32,
-    /// IPv4: interface, source, destination. IPv6: address, interface.
-    info: [[u8; 4]; 5],
 }
 
-impl LocalAddress {
-    pub fn new(source: IpAddr) -> Self {
-        const HEADER_BYTES: usize = std::mem::offset_of!(LocalAddress, info);
-        let mut info = [[0; 4]; 5];
-        let (level, kind, info_bytes) = match source {
+/// Room for two control messages: our own address, and the length of each datagram in a run.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Control {
+    pub words: [u64; 8],
+    /// How many of their bytes are in use.
+    pub len: usize,
+}
+
+impl Control {
+    pub fn add_source(&mut self, source: IpAddr) {
+        match source {
+            // The interface, the source and the destination.
             IpAddr::V4(ip) => {
-                info[1] = ip.octets();
-                (libc::IPPROTO_IP, libc::IP_PKTINFO, size_of::<libc::in_pktinfo>())
+                let info = [[0; 4], ip.octets(), [0; 4]];
+                self.add(libc::IPPROTO_IP, libc::IP_PKTINFO, info.as_flattened());
             }
+            // The address and the interface.
             IpAddr::V6(ip) => {
-                info[..4].as_flattened_mut().copy_from_slice(&ip.octets());
-                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, size_of::<libc::in6_pktinfo>())
+                let mut info = [0; size_of::<libc::in6_pktinfo>()];
+                info[..16].copy_from_slice(&ip.octets());
+                self.add(libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, &info);
             }
-        };
-        Self { len: HEADER_BYTES + info_bytes, level, kind, info }
-    }
-
-    /// The message's length; 0 for the default, which is no message.
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn destination(&self) -> Option<IpAddr> {
-        match (self.level, self.kind) {
-            (libc::IPPROTO_IP, libc::IP_PKTINFO) => Some(Ipv4Addr::from(self.info[2]).into()),
-            (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => {
-                let octets = self.info.as_flattened().first_chunk::<16>()?;
-                Some(Ipv6Addr::from(*octets).to_canonical())
-            }
-            _ => None,
         }
+    }
+
+    pub fn add_segment_bytes(&mut self, bytes: u16) {
+        self.add(libc::SOL_UDP, libc::UDP_SEGMENT, &bytes.to_ne_bytes());
+    }
+
+    #[inline]
+    fn add(&mut self, level: i32, kind: i32, data: &[u8]) {
+        let len = size_of::<Header>() + data.len();
+        let message = &mut bytes_of_mut(&mut self.words)[self.len..][..len];
+        message[..size_of::<Header>()].copy_from_slice(bytes_of(&Header { len, level, kind }));
+        message[size_of::<Header>()..].copy_from_slice(data);
+        self.len += len.next_multiple_of(size_of::<usize>());
+    }
+
+    /// The data of the message of that level and kind.
+    #[inline]
+    fn find<const N: usize>(&self, wanted: (i32, i32)) -> Option<[u8; N]> {
+        let mut rest = bytes_of(&self.words).get(..self.len)?;
+        loop {
+            let Header { len, level, kind } = pod_read_unaligned(rest.get(..size_of::<Header>())?);
+            let data = rest.get(size_of::<Header>()..len)?;
+            if (level, kind) == wanted {
+                return data.first_chunk().copied();
+            }
+            rest = rest.get(len.next_multiple_of(size_of::<usize>())..)?;
+        }
+    }
+
+    #[inline]
+    pub fn destination(&self) -> Option<IpAddr> {
+        if let Some([.., a, b, c, d]) = self.find::<12>((libc::IPPROTO_IP, libc::IP_PKTINFO)) {
+            return Some(Ipv4Addr::new(a, b, c, d).into());
+        }
+        let octets = self.find::<16>((libc::IPPROTO_IPV6, libc::IPV6_PKTINFO))?;
+        Some(Ipv6Addr::from(octets).to_canonical())
+    }
+
+    /// The length of each datagram but the last, if several have come as one.
+    #[inline]
+    pub fn segment_bytes(&self) -> Option<usize> {
+        self.find((libc::SOL_UDP, libc::UDP_GRO)).map(|bytes| u32::from_ne_bytes(bytes) as usize)
     }
 }

@@ -5,17 +5,17 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr::null_mut;
 
-use super::address::{LocalAddress, PeerAddress};
+use super::address::{Control, PeerAddress};
 use super::check;
 use crate::inbox::Envelope;
-use crate::{BATCH, Counters};
+use crate::{BATCH, Counters, MAX_DATAGRAM_BYTES};
 
 /// What one header points to.
 #[derive(Clone, Copy)]
 struct Parts {
     payload: libc::iovec,
     peer: PeerAddress,
-    local: LocalAddress,
+    control: Control,
 }
 
 struct Headers {
@@ -34,7 +34,7 @@ impl Headers {
     }
 
     /// Points header `index` at its parts and at `payload`.
-    fn aim(&mut self, index: usize, payload: &mut [u8], local_bytes: usize) {
+    fn aim(&mut self, index: usize, payload: &mut [u8]) {
         let (header, parts) = (&mut self.headers[index].msg_hdr, &mut self.parts[index]);
         parts.payload =
             libc::iovec { iov_base: payload.as_mut_ptr().cast(), iov_len: payload.len() };
@@ -42,8 +42,8 @@ impl Headers {
         header.msg_iovlen = 1;
         header.msg_name = (&raw mut parts.peer).cast();
         header.msg_namelen = size_of::<PeerAddress>() as _;
-        header.msg_control = (&raw mut parts.local).cast();
-        header.msg_controllen = local_bytes as _;
+        header.msg_controllen = parts.control.len.min(size_of_val(&parts.control.words)) as _;
+        header.msg_control = (&raw mut parts.control.words).cast();
     }
 }
 
@@ -66,7 +66,9 @@ impl Receiver {
     ) -> io::Result<&[Option<Envelope>]> {
         let mut offered = 0;
         for buffer in buffers.take(BATCH) {
-            self.headers.aim(offered, buffer, size_of::<LocalAddress>());
+            let control = &mut self.headers.parts[offered].control;
+            control.len = size_of_val(&control.words);
+            self.headers.aim(offered, buffer);
             offered += 1;
         }
         let Headers { headers, parts } = &mut *self.headers;
@@ -78,34 +80,53 @@ impl Receiver {
         })?;
         self.envelopes.clear();
         self.envelopes.extend(headers.iter().zip(parts).take(count).map(|(header, parts)| {
+            let len = header.msg_len as usize;
+            parts.control.len = header.msg_hdr.msg_controllen as _;
             (header.msg_hdr.msg_flags & libc::MSG_TRUNC == 0).then(|| Envelope {
                 from: parts.peer.get(),
-                to: if header.msg_hdr.msg_controllen > 0 {
-                    parts.local.destination()
-                } else {
-                    None
-                },
-                len: header.msg_len as usize,
+                to: parts.control.destination(),
+                len,
+                segment_bytes: parts.control.segment_bytes().unwrap_or(len),
             })
         }));
         Ok(&self.envelopes)
     }
 }
 
+/// The most datagrams in a run that older kernels take.
+const MAX_SEGMENTS: usize = 64;
+
+/// Datagrams for one peer that go through the kernel as one, which cuts them apart at the end.
+/// All but the last have the same length. Most runs have only one.
+struct Run {
+    from: Option<IpAddr>,
+    to: SocketAddr,
+    segment_bytes: usize,
+    datagrams: usize,
+    payloads: Vec<u8>,
+}
+
 /// Gathers datagrams, and sends them as a batch.
 pub(crate) struct Sender {
     headers: Box<Headers>,
-    /// The queued payloads, end to end.
-    payloads: Vec<u8>,
+    runs: Vec<Run>,
     queued: usize,
+    /// A datagram of this length or more may be followed by others in its run.
+    least_segment_bytes: usize,
+    /// The runs that can still grow. Each is the last for its peer, so no datagram overtakes another.
+    open: Vec<usize>,
 }
 
 impl Sender {
-    pub fn new(max_datagram_bytes: usize) -> Self {
+    pub fn new(least_segment_bytes: Option<usize>) -> Self {
+        let to = SocketAddr::from(([0; 4], 0));
+        let run = |_| Run { from: None, to, segment_bytes: 0, datagrams: 0, payloads: Vec::new() };
         Self {
             headers: Headers::new(),
-            payloads: Vec::with_capacity(BATCH * max_datagram_bytes),
+            runs: (0..BATCH).map(run).collect(),
             queued: 0,
+            least_segment_bytes: least_segment_bytes.unwrap_or(usize::MAX),
+            open: Vec::with_capacity(BATCH),
         }
     }
 
@@ -114,46 +135,76 @@ impl Sender {
     }
 
     pub fn push(&mut self, from: Option<IpAddr>, to: SocketAddr, bytes: &[u8]) {
-        self.headers.parts[self.queued] = Parts {
-            payload: libc::iovec { iov_base: null_mut(), iov_len: bytes.len() },
-            peer: PeerAddress::new(to),
-            local: from.map(LocalAddress::new).unwrap_or_default(),
-        };
-        self.payloads.extend_from_slice(bytes);
-        self.queued += 1;
+        let open = self.open.iter().position(|index| self.runs[*index].to == to);
+        let joined = open.map(|at| self.open.swap_remove(at)).filter(|index| {
+            let run = &self.runs[*index];
+            run.from == from
+                && (1..=run.segment_bytes).contains(&bytes.len())
+                && run.datagrams < MAX_SEGMENTS
+                && run.payloads.len() + bytes.len() <= MAX_DATAGRAM_BYTES
+        });
+        let index = joined.unwrap_or(self.queued);
+        let run = &mut self.runs[index];
+        if joined.is_none() {
+            (run.from, run.to, run.segment_bytes, run.datagrams) = (from, to, bytes.len(), 0);
+            run.payloads.clear();
+            self.queued += 1;
+        }
+        run.payloads.extend_from_slice(bytes);
+        run.datagrams += 1;
+        if bytes.len() == run.segment_bytes && bytes.len() >= self.least_segment_bytes {
+            self.open.push(index);
+        }
     }
 
     /// Sends everything queued, and counts each datagram as sent or as an error.
     pub fn flush(&mut self, socket: BorrowedFd, counters: &mut Counters) {
-        let mut rest = &mut self.payloads[..];
-        for index in 0..self.queued {
-            let Parts { payload, local, .. } = self.headers.parts[index];
-            let (bytes, after) = rest.split_at_mut(payload.iov_len);
-            self.headers.aim(index, bytes, local.len());
-            rest = after;
-        }
-        let mut unsent = &mut self.headers.headers[..self.queued];
+        let mut unsent = &mut self.runs[..std::mem::take(&mut self.queued)];
+        self.open.clear();
         while !unsent.is_empty() {
-            let (fd, flags) = (socket.as_raw_fd(), libc::MSG_DONTWAIT as _);
-            // SAFETY: these headers were just aimed, with true lengths, at our own parts and payloads.
-            let result =
-                check(unsafe { libc::sendmmsg(fd, unsent.as_mut_ptr(), unsent.len() as _, flags) });
-            let done = match result {
-                Ok(sent @ 1..) => {
-                    counters.sent += sent as u64;
-                    counters.sent_bytes +=
-                        unsent[..sent].iter().map(|h| u64::from(h.msg_len)).sum::<u64>();
-                    sent
-                }
-                // The kernel stops at the first datagram that fails. The rest may well be fine.
-                _ => {
-                    counters.send_errors += 1;
-                    1
-                }
-            };
-            unsent = &mut unsent[done..];
+            let sent = self.headers.send(socket, unsent, counters);
+            // The kernel stops at the first run that fails. The rest may well be fine.
+            let Some((failed, rest)) = unsent[sent..].split_first_mut() else { break };
+            self.headers.send_singly(socket, failed, counters);
+            unsent = rest;
         }
-        self.payloads.clear();
-        self.queued = 0;
+    }
+}
+
+impl Headers {
+    /// Returns how many of the runs were sent, and counts those.
+    fn send(&mut self, socket: BorrowedFd, runs: &mut [Run], counters: &mut Counters) -> usize {
+        for (index, run) in runs.iter_mut().enumerate() {
+            let Parts { peer, control, .. } = &mut self.parts[index];
+            (*peer, control.len) = (PeerAddress::new(run.to), 0);
+            if let Some(source) = run.from {
+                control.add_source(source);
+            }
+            if run.datagrams > 1 {
+                control.add_segment_bytes(run.segment_bytes as u16);
+            }
+            self.aim(index, &mut run.payloads);
+        }
+        let (fd, count, flags) = (socket.as_raw_fd(), runs.len() as _, libc::MSG_DONTWAIT as _);
+        // SAFETY: so many headers were just aimed, with true lengths, at our own parts and at `runs`.
+        let result = check(unsafe { libc::sendmmsg(fd, self.headers.as_mut_ptr(), count, flags) });
+        let sent = &runs[..result.unwrap_or(0)];
+        counters.sent += sent.iter().map(|run| run.datagrams as u64).sum::<u64>();
+        counters.sent_bytes += sent.iter().map(|run| run.payloads.len() as u64).sum::<u64>();
+        sent.len()
+    }
+
+    /// The kernel takes no run by a route that fragments, that has IPsec, or whose device makes no
+    /// checksums. It may still take the datagrams.
+    #[cold]
+    fn send_singly(&mut self, socket: BorrowedFd, failed: &Run, counters: &mut Counters) {
+        let mut sent = 0;
+        if failed.datagrams > 1 {
+            for payload in failed.payloads.chunks(failed.segment_bytes) {
+                let single = Run { datagrams: 1, payloads: payload.into(), ..*failed };
+                sent += self.send(socket, &mut [single], counters);
+            }
+        }
+        counters.send_errors += (failed.datagrams - sent) as u64;
     }
 }

@@ -99,7 +99,8 @@ impl XdpEndpoint {
                 Hop { interface, our_mac: to.mac, next_mac: from.mac, our_ip },
             );
             let to = report_destination.then_some(our_ip.into());
-            inbox.push(Some(Envelope { from: from.address.into(), to, len: payload.len() }));
+            let (from, len) = (from.address.into(), payload.len());
+            inbox.push(Some(Envelope { from, to, len, segment_bytes: len }));
             counters.received += 1;
             counters.received_bytes += payload.len() as u64;
         });

@@ -16,6 +16,10 @@ const HEADER_BYTES: usize = 2 + 7 + 6;
 /// The receiver, the link's sequence, two times, the flags, and the note.
 const MAX_PREAMBLE_BYTES: usize = 7 + 1 + 2 * 4 + 4 + 1;
 
+/// The code of a frame that takes the rest of its datagram.
+pub(super) const PADDING: u8 = 241;
+const MOST_PADDING_BYTES: usize = 40;
+
 /// A datagram's flags. The time for which its echo was held stands above them.
 pub(super) const ASKS_ECHO: u32 = 1;
 const HAS_ECHO: u32 = 2;
@@ -62,9 +66,16 @@ pub(super) struct Echo {
 }
 
 impl Envelope {
-    /// Appends a whole datagram, encrypted.
+    /// Appends a whole datagram, encrypted. One that has nearly `full_bytes` is padded to that.
     #[inline]
-    pub fn write(self, keys: &Keyring, preamble: &Preamble, messages: &[u8], out: &mut Vec<u8>) {
+    pub fn write(
+        self,
+        keys: &Keyring,
+        preamble: &Preamble,
+        messages: &[u8],
+        full_bytes: usize,
+        out: &mut Vec<u8>,
+    ) {
         let ((key_id, key), start) = (keys.current(), out.len());
         out.put(&key_id);
         write_peer(out, self.from);
@@ -74,6 +85,10 @@ impl Envelope {
         out.put_u8(self.place.sequence);
         preamble.write(out);
         out.put(messages);
+        let room = full_bytes.saturating_sub(out.len() - start + TAG_BYTES);
+        if room <= MOST_PADDING_BYTES {
+            out.resize(out.len() + room, PADDING);
+        }
         key.encrypt(&nonce, out, start, start + HEADER_BYTES);
     }
 

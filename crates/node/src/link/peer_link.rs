@@ -9,7 +9,7 @@ use surefoot_wire::{Keyring, Rejected};
 
 use super::datagram::*;
 use super::failure_detector::FailureDetector;
-use super::message::Frame;
+use super::message::{Frame, Message};
 use super::order::{Place, Resequencer};
 use super::repetition::{Repetition, Room, note_of_copy};
 use crate::map::Peer;
@@ -20,6 +20,8 @@ use crate::tuning::HEARTBEAT;
 const UNANSWERED_AFTER: Duration = Duration::from_millis(75);
 /// Heartbeats, votes and fences are no longer than this.
 const URGENT_BYTES: usize = 128;
+/// A smaller piece of the log would not be worth its header.
+const LEAST_PIECE_BYTES: usize = 12;
 
 pub(super) struct PeerLink {
     pub peer: Peer,
@@ -51,6 +53,8 @@ pub(super) struct Sender<'a> {
     pub surveyed: u32,
     /// Only a calm worker sends copies.
     pub is_calm: bool,
+    /// The length of a full datagram.
+    pub full_bytes: usize,
     pub out: &'a mut Datagrams<SocketAddr>,
 }
 
@@ -101,8 +105,31 @@ impl PeerLink {
     pub fn queue(&mut self, frame: &Frame, max_body_bytes: usize) {
         let start = self.queued.len();
         frame.write(&mut self.queued);
-        if self.queued.len() - self.cuts.last().unwrap_or(&0) > max_body_bytes {
-            self.cuts.push(start);
+        let body_bytes = self.queued.len() - self.cuts.last().unwrap_or(&0);
+        if body_bytes > max_body_bytes {
+            self.cut(start, frame, body_bytes - max_body_bytes);
+        }
+    }
+
+    /// Begins a datagram, since the last `frame`, at `start`, has so many bytes too many. The log is cut
+    /// to fill this one, because datagrams of one length can go through the kernel together.
+    fn cut(&mut self, start: usize, frame: &Frame, excess: usize) {
+        match *frame {
+            Frame::Shard { shard, epoch, message: Message::Append { offset, bytes } }
+                if bytes.len() > excess + LEAST_PIECE_BYTES =>
+            {
+                let piece = |offset, bytes| Frame::Shard {
+                    shard,
+                    epoch,
+                    message: Message::Append { offset, bytes },
+                };
+                let (head, tail) = bytes.split_at(bytes.len() - excess);
+                self.queued.truncate(start);
+                piece(offset, head).write(&mut self.queued);
+                self.cuts.push(self.queued.len());
+                piece(offset + head.len(), tail).write(&mut self.queued);
+            }
+            _ => self.cuts.push(start),
         }
     }
 
@@ -128,6 +155,8 @@ impl PeerLink {
             let (bytes, wish) = (OVERHEAD_BYTES + messages.len(), self.order.loss.doublings());
             let (times, note) = self.repetition.plan(now, bytes, wish, room);
             self.traffic += bytes;
+            let is_in_run = times == 1 && until < self.queued.len();
+            let full_bytes = if is_in_run { sender.full_bytes } else { 0 };
             let flags = self.flags(now, sender.surveyed) | flag(ASKS_ECHO, asks_echo);
             let (time, echo) = (now.micros() as u32, self.detector.echo(now));
             for note in (0..times).map(|nth| note_of_copy(note, nth, times)) {
@@ -136,7 +165,8 @@ impl PeerLink {
                 let place = Place { number: *sender.last_number, sequence: self.sequence };
                 let envelope = Envelope { from: sender.me, to: self.peer, place };
                 let preamble = Preamble { time, echo, flags, note };
-                let write = |out: &mut _| envelope.write(sender.keys, &preamble, messages, out);
+                let write =
+                    |out: &mut _| envelope.write(sender.keys, &preamble, messages, full_bytes, out);
                 sender.out.push(self.address, write);
             }
         }

@@ -42,6 +42,7 @@ impl<G: Game> Worker<G> {
         while !frames.is_empty() {
             let cx = &mut self.cx;
             match Frame::read(&mut frames)? {
+                Frame::Padding => {}
                 Frame::Carried(piece) => self.handle_piece(from, piece, out),
                 Frame::Gossip(gossip) => {
                     // Otherwise we could neither follow such a server nor help it to take over.

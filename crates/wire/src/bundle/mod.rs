@@ -22,6 +22,8 @@ pub const MAX_BUNDLE_BYTES: usize = 65_000;
 /// The size that follows from an MTU stops here. A datagram's fixed cost is by then spread over
 /// hundreds of inputs, and a larger one would only lose more at once.
 pub const LARGEST_USEFUL_BYTES: u16 = 16_000;
+/// A datagram this long is a bundle that is worth sending in one run with the next.
+pub const LEAST_RUN_BYTES: usize = crate::MAX_PACKET_BYTES + 1;
 /// The MTU that relays and servers assume of the network between them. Some clouds have no more.
 pub const DEFAULT_MTU: u16 = 1_460;
 /// The headers of IPv6 and UDP. Those of IPv4 are smaller.
