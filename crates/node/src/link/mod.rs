@@ -1,7 +1,7 @@
 //! Talking to other workers, and telling when one has stopped answering.
 
-mod copy_induced_loss;
 pub mod datagram;
+mod delivery;
 mod failure_detector;
 pub mod links;
 mod loss;
@@ -9,7 +9,6 @@ pub mod message;
 mod order;
 pub mod parcel;
 mod peer_link;
-mod policing;
 mod repetition;
 pub mod rtt;
 pub mod survey;
