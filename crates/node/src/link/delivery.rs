@@ -10,12 +10,12 @@ use surefoot_game::Time;
 use crate::tuning::INTERVAL;
 
 /// A rate is measured over an interval and so many datagrams, or else over the longest window.
-const WINDOW_DATAGRAMS: u32 = 48;
+const WINDOW_DATAGRAMS: u32 = 24;
 const LONGEST_WINDOW: Duration = Duration::from_millis(400);
 /// What is sent must change by this factor to show anything.
-const LEAST_CHANGE: f64 = 1.7;
+const LEAST_CHANGE: f64 = 2.5;
 /// Delivery that follows less of that change than this has met a limit.
-const LEAST_ELASTICITY: f64 = 0.4;
+const LEAST_ELASTICITY: f64 = 0.25;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 
 /// The receiver's measurements.
@@ -47,7 +47,7 @@ impl Delivery {
         let (was_offered, was_delivered) = self.reference.unwrap_or((offered, delivered));
         let change = (offered / was_offered).ln();
         if !is_losing || 20 * self.lost < sent {
-            self.reference = Some((offered, delivered));
+            self.reference = None;
             self.is_limited.take_if(|_| now - self.lost_at > FORGOTTEN_AFTER);
         } else {
             self.lost_at = now;

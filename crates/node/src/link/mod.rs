@@ -9,6 +9,7 @@ pub mod message;
 mod order;
 pub mod parcel;
 mod peer_link;
+mod policing;
 mod repetition;
 pub mod rtt;
 pub mod survey;

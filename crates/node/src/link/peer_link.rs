@@ -11,7 +11,7 @@ use super::datagram::*;
 use super::failure_detector::FailureDetector;
 use super::message::{Frame, Message};
 use super::order::{Place, Resequencer};
-use super::repetition::{Repetition, Room};
+use super::repetition::{Repetition, Room, note_of_copy};
 use crate::map::Peer;
 use crate::outbox::Datagrams;
 use crate::tuning::HEARTBEAT;
@@ -157,9 +157,9 @@ impl PeerLink {
             self.traffic += bytes;
             let is_in_run = times == 1 && until < self.queued.len();
             let full_bytes = if is_in_run { sender.full_bytes } else { 0 };
-            let flags = self.flags(sender.surveyed) | flag(ASKS_ECHO, asks_echo);
+            let flags = self.flags(now, sender.surveyed) | flag(ASKS_ECHO, asks_echo);
             let (time, echo) = (now.micros() as u32, self.detector.echo(now));
-            for _ in 0..times {
+            for note in (0..times).map(|nth| note_of_copy(note, nth, times)) {
                 *sender.last_number += 1;
                 self.sequence = self.sequence.wrapping_add(1);
                 let place = Place { number: *sender.last_number, sequence: self.sequence };
@@ -181,7 +181,7 @@ impl PeerLink {
             self.queued.len() <= URGENT_BYTES && self.detector.is_silent(now, UNANSWERED_AFTER);
         match is_calm {
             _ if is_urgent && (is_calm || self.is_policed()) => Room::Blind,
-            _ if self.says(IS_POLICED) => Room::None,
+            _ if self.says(IS_POLICED) => Room::Policed,
             true if self.says(LOSES_BY_CHANCE) => Room::Plenty,
             true => Room::Unknown,
             false => Room::None,
@@ -189,14 +189,14 @@ impl PeerLink {
     }
 
     /// What we tell the peer of our losses.
-    fn flags(&self, surveyed: u32) -> u32 {
+    fn flags(&self, now: Time, surveyed: u32) -> u32 {
         // Nobody is to step aside on our word for loss that may be a shortage.
-        let withheld = flag(HAS_CLEAN_LINK, self.repetition.has_found_limit());
+        let withheld = flag(HAS_CLEAN_LINK, self.repetition.policing.is_suspected(now));
         surveyed & !withheld
             | flag(LOSES_MANY, self.order.loss.is_heavy)
             | flag(STILL_LOSES, self.order.loss.goes_on())
             | flag(IS_POLICED, self.repetition.has_found_limit())
-            | flag(LOSES_BY_CHANCE, self.repetition.delivery.is_limited == Some(false))
+            | flag(LOSES_BY_CHANCE, self.repetition.policing.is_noise(now))
     }
 
     /// Reads a datagram's preamble. For a new echo, returns how long it spent in queues. The
@@ -212,11 +212,12 @@ impl PeerLink {
         let (bytes, lost) =
             (OVERHEAD_BYTES + body.rest().len(), std::mem::take(&mut self.order.loss.uncounted));
         self.repetition.delivery.note(now, bytes, lost, self.order.loss.doublings() > 0);
-        let is_hopeless = self.order.loss.is_hopeless && !self.repetition.has_found_limit();
+        let is_hopeless =
+            self.order.loss.is_hopeless && self.repetition.delivery.is_limited != Some(true);
         // An echo now and then would keep a hopeless link alive, and its shards where they cannot be
         // served. But if neither end has a better link, there is nowhere for them to go.
         let is_cut = is_hopeless && surveyed & preamble.flags & HAS_ONLY_LOSSY_LINKS == 0;
-        if !self.repetition.hear(preamble.time, preamble.note) || is_cut {
+        if !self.repetition.hear(now, preamble.time, preamble.note) || is_cut {
             *body = Reader::new(&[]);
         }
         (self.heard_at, self.their_flags) = (Some(now), preamble.flags);

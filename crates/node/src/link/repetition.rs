@@ -10,10 +10,15 @@ use std::time::Duration;
 use surefoot_game::Time;
 
 use super::delivery::Delivery;
+use super::policing::Policing;
 use crate::tuning::{INTERVAL, LOSSY_LINK_BYTES_PER_S};
 
 const WISH_MASK: u8 = 0b11;
+const FIRST_COPY: u8 = 4;
+const LAST_COPY: u8 = 8;
 const SERIAL_SHIFT: u32 = 4;
+/// A policed link sends one datagram in so many twice, to find out whether it still is.
+const PROBE_EVERY: u8 = 16;
 
 /// What one end of a link keeps. The ends tell each other in a *note* of one byte, which is left out
 /// if it is zero: how often the other is to double its datagrams, which one this is a copy of, and
@@ -27,7 +32,10 @@ pub(super) struct Repetition {
     spent_until: Time,
     /// The sender's time and serial of the last datagram that may have copies.
     taken: Option<(u32, u8)>,
-    /// Of the way here.
+    /// Counts the datagrams between two probes.
+    unprobed: u8,
+    /// Both are of the way here.
+    pub policing: Policing,
     pub delivery: Delivery,
 }
 
@@ -39,8 +47,19 @@ pub(super) enum Room {
     Unknown,
     /// Nothing comes back, so neither would a wish for copies.
     Blind,
-    /// The worker is not calm, or the link has met its limit.
+    Policed,
+    /// The worker is not calm.
     None,
+}
+
+/// The note of the `nth` of so many `times` that a datagram is sent.
+pub(super) fn note_of_copy(note: u8, nth: u32, times: u32) -> u8 {
+    match nth {
+        _ if times == 1 => note,
+        0 => note | FIRST_COPY,
+        _ if nth + 1 == times => note | LAST_COPY,
+        _ => note,
+    }
 }
 
 impl Repetition {
@@ -52,6 +71,10 @@ impl Repetition {
             // Where traffic is dense, the next datagram shows a rare loss at once.
             Room::Plenty if self.wished > 1 => (1 << self.wished) - 1,
             Room::Plenty | Room::Unknown => self.spend(now, bytes, self.wished),
+            Room::Policed => {
+                self.unprobed = (self.unprobed + 1) % PROBE_EVERY;
+                u32::from(self.unprobed == 0)
+            }
             Room::None => 0,
         };
         if copies == 0 {
@@ -73,7 +96,7 @@ impl Repetition {
     /// Whether datagrams are lost on the way here because they are too many.
     #[inline]
     pub fn has_found_limit(&self) -> bool {
-        self.delivery.is_limited == Some(true)
+        self.policing.is_detected || self.delivery.is_limited == Some(true)
     }
 
     /// Whether the other end is losing enough to ask for copies.
@@ -84,10 +107,19 @@ impl Repetition {
     /// Takes the note of a datagram that was sent at `their_time`, and returns whether its messages
     /// are new. Copies are sent in a row, and a link keeps their order.
     #[inline]
-    pub fn hear(&mut self, their_time: u32, note: u8) -> bool {
+    pub fn hear(&mut self, now: Time, their_time: u32, note: u8) -> bool {
         self.wished = note & WISH_MASK;
         let this = (their_time, note >> SERIAL_SHIFT);
-        this.1 == 0 || self.taken.replace(this) != Some(this)
+        let is_new = this.1 == 0 || self.taken.replace(this) != Some(this);
+        if is_new {
+            self.policing.end_row(now);
+        }
+        if note & FIRST_COPY != 0 {
+            self.policing.note_first_copy();
+        } else if note & LAST_COPY != 0 {
+            self.policing.note_last_copy(now);
+        }
+        is_new
     }
 }
 
@@ -106,7 +138,7 @@ mod tests {
         let (mut sender, mut receiver) = (asked_for_eight(), Repetition::default());
         for _ in 0..200 {
             let (times, note) = sender.plan(Time(0), 100, 0, Room::Unknown);
-            assert_eq!((0..times).filter(|_| receiver.hear(0, note)).count(), 1);
+            assert_eq!((0..times).filter(|_| receiver.hear(Time(0), 0, note)).count(), 1);
         }
     }
 
@@ -118,5 +150,56 @@ mod tests {
         let copies: u32 =
             (0..10_000).map(|ms| sender.plan(at(ms), 1_000, 0, Room::Unknown).0 - 1).sum();
         assert!((2_500..2_700).contains(&copies), "{copies} kB in 10 s");
+    }
+
+    /// Sends so many rows, a millisecond apart, and returns when the last was sent.
+    fn send_rows(to: &mut Repetition, rows: u32, mut arrives: impl FnMut(u32) -> bool) -> Time {
+        let (mut sender, mut now) = (asked_for_eight(), Time(0));
+        for row in 0..rows {
+            now += Duration::from_millis(1);
+            let (times, note) = sender.plan(now, 1_000, 0, Room::Plenty);
+            assert_eq!(times, 8, "noise has no budget");
+            for nth in (0..times).filter(|nth| arrives(*nth)) {
+                to.hear(now, row, note_of_copy(note, nth, times));
+            }
+        }
+        now
+    }
+
+    #[test]
+    fn noise_is_not_taken_for_a_policer_even_if_it_comes_in_bursts() {
+        for (percent, mean_run) in [(10, 1), (50, 1), (90, 1), (20, 5), (70, 20)] {
+            let (mut receiver, mut rng, mut is_lost) = (Repetition::default(), Rng::new(0), false);
+            for _ in 0..5_000 {
+                send_rows(&mut receiver, 4, |_| {
+                    if rng.between(1, mean_run) == 1 {
+                        is_lost = rng.between(0, 99) < percent;
+                    }
+                    !is_lost
+                });
+                assert!(!receiver.policing.is_detected, "{percent}% in runs of {mean_run}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_link_is_policed_until_its_loss_ends_or_looks_like_noise() {
+        let policed = || {
+            let mut receiver = Repetition::default();
+            let now = send_rows(&mut receiver, 30, |nth| nth < 3);
+            assert!(receiver.policing.is_detected && !receiver.policing.is_noise(now));
+            receiver
+        };
+        let mut receiver = policed();
+        let now = send_rows(&mut receiver, 10, |nth| nth > 3);
+        assert!(!receiver.policing.is_detected && receiver.policing.is_noise(now));
+
+        let mut policing = policed().policing;
+        for (second, is_losing, is_detected) in
+            [(9, true, true), (13, false, true), (15, false, false)]
+        {
+            policing.review(Duration::from_secs(second).into(), is_losing);
+            assert_eq!(policing.is_detected, is_detected);
+        }
     }
 }

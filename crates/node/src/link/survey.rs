@@ -47,7 +47,8 @@ impl LossSurvey {
         let heard = links.filter(|it| it.heard_at().is_some_and(|at| now - at < LOSS_SHOWS_WITHIN));
         for link in heard.clone().filter(|link| link.detector.is_watched(now)) {
             if link.is_lossy() {
-                let blames_us = link.says(HAS_CLEAN_LINK) && !link.repetition.has_found_limit();
+                let blames_us =
+                    link.says(HAS_CLEAN_LINK) && !link.repetition.policing.is_suspected(now);
                 survey.lossy.push((link.peer, blames_us));
                 survey.goes_on |= link.order.loss.goes_on() || link.says(STILL_LOSES);
             } else if link.order.loss.is_light() {
@@ -75,9 +76,10 @@ impl LossSurvey {
 
 impl Shortage {
     /// Goes by the traffic since the last call.
-    pub(super) fn of<'a>(_now: Time, links: impl Iterator<Item = &'a mut PeerLink>) -> Shortage {
+    pub(super) fn of<'a>(now: Time, links: impl Iterator<Item = &'a mut PeerLink>) -> Shortage {
         let (mut all, mut suspect, mut losing, mut is_detected) = (0, 0, 0, false);
         for link in links {
+            link.repetition.policing.review(now, link.order.loss.doublings() > 0);
             let traffic = std::mem::take(&mut link.traffic);
             all += traffic;
             is_detected |= link.is_policed();
