@@ -6,6 +6,10 @@ const MEMORY: f32 = 32.0;
 const LONGEST_GAP: u8 = 4;
 /// The same, for a gap that follows another at once.
 const LONGEST_SECOND_GAP: u8 = 24;
+/// The steady share is an average over about so many, so that noise of 70% stays below `MOST_FROM`.
+const LONG_MEMORY: f32 = 128.0;
+const MOST_FROM: f32 = 0.82;
+const ABOUT_HALF: f32 = 0.55;
 const HEAVY_FROM: f32 = 0.3;
 const HEAVY_UNTIL: f32 = 0.1;
 /// Beyond each of these shares, datagrams are worth doubling once more. That leaves a few percent.
@@ -23,8 +27,7 @@ const UNBROKEN_RUN: u8 = 8;
 #[derive(Default)]
 pub(super) struct Loss {
     share: f32,
-    /// Those lost since the rate of delivery last counted them.
-    pub uncounted: u32,
+    steady_share: f32,
     pub is_heavy: bool,
     is_noticeable: bool,
     mean_gap: f32,
@@ -49,6 +52,17 @@ impl Loss {
         }
     }
 
+    /// Whether so many are lost that copies hardly make up for it.
+    #[inline]
+    pub fn is_most(&self) -> bool {
+        !self.is_about_half_or_less() && (self.steady_share > MOST_FROM || self.is_hopeless)
+    }
+
+    #[inline]
+    pub fn is_about_half_or_less(&self) -> bool {
+        self.share < ABOUT_HALF
+    }
+
     pub fn is_light(&self) -> bool {
         self.share < HEAVY_UNTIL
     }
@@ -61,7 +75,6 @@ impl Loss {
     /// A datagram has come, after `gap` that did not.
     #[inline]
     pub fn note(&mut self, gap: u8) {
-        self.uncounted += u32::from(gap);
         let gap = gap.min(if self.run == 1 { LONGEST_SECOND_GAP } else { LONGEST_GAP });
         self.mean_gap =
             (self.mean_gap + (f32::from(gap) - self.mean_gap) / GAP_MEMORY).max(f32::EPSILON);
@@ -69,9 +82,11 @@ impl Loss {
             self.mean_gap > if self.is_hopeless { HOPELESS_UNTIL } else { HOPELESS_FROM };
         for _ in 0..gap {
             self.share += (1.0 - self.share) / MEMORY;
+            self.steady_share += (1.0 - self.steady_share) / LONG_MEMORY;
         }
         // Left to itself, the share would sink into the denormal numbers, which are slow.
         self.share = (self.share - self.share / MEMORY).max(f32::EPSILON);
+        self.steady_share = (self.steady_share - self.steady_share / LONG_MEMORY).max(f32::EPSILON);
         self.is_heavy = self.share > if self.is_heavy { HEAVY_UNTIL } else { HEAVY_FROM };
         self.is_noticeable =
             self.share > if self.is_noticeable { DOUBLE_UNTIL } else { DOUBLE_FROM[0] };

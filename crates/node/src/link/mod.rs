@@ -1,7 +1,7 @@
 //! Talking to other workers, and telling when one has stopped answering.
 
+mod copy_induced_loss;
 pub mod datagram;
-mod delivery;
 mod failure_detector;
 pub mod links;
 mod loss;

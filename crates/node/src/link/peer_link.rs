@@ -209,11 +209,8 @@ impl PeerLink {
         body: &mut Reader,
     ) -> Result<Option<Duration>, Rejected> {
         let preamble = Preamble::read(body)?;
-        let (bytes, lost) =
-            (OVERHEAD_BYTES + body.rest().len(), std::mem::take(&mut self.order.loss.uncounted));
-        self.repetition.delivery.note(now, bytes, lost, self.order.loss.doublings() > 0);
-        let is_hopeless =
-            self.order.loss.is_hopeless && self.repetition.delivery.is_limited != Some(true);
+        self.repetition.induced_loss.note(now, &self.order.loss, body.rest().len());
+        let is_hopeless = self.order.loss.is_hopeless && !self.repetition.induced_loss.is_limited();
         // An echo now and then would keep a hopeless link alive, and its shards where they cannot be
         // served. But if neither end has a better link, there is nowhere for them to go.
         let is_cut = is_hopeless && surveyed & preamble.flags & HAS_ONLY_LOSSY_LINKS == 0;

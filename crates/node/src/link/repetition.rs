@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use surefoot_game::Time;
 
-use super::delivery::Delivery;
+use super::copy_induced_loss::CopyInducedLoss;
 use super::policing::Policing;
 use crate::tuning::{INTERVAL, LOSSY_LINK_BYTES_PER_S};
 
@@ -36,7 +36,7 @@ pub(super) struct Repetition {
     unprobed: u8,
     /// Both are of the way here.
     pub policing: Policing,
-    pub delivery: Delivery,
+    pub induced_loss: CopyInducedLoss,
 }
 
 /// How freely a link may send copies.
@@ -96,7 +96,7 @@ impl Repetition {
     /// Whether datagrams are lost on the way here because they are too many.
     #[inline]
     pub fn has_found_limit(&self) -> bool {
-        self.policing.is_detected || self.delivery.is_limited == Some(true)
+        self.policing.is_detected || self.induced_loss.is_limited()
     }
 
     /// Whether the other end is losing enough to ask for copies.
