@@ -57,7 +57,7 @@ With real servers, the schedule `all-links-lossy` held with seed 14300. Its long
 | Two replicas of six servers lose 88% | 2.3 s, and 2.7 s with the earlier rules |
 | Those two lose 92% to 98% both ways | From 4.6 s to the end of the run, as before or better |
 
-Eight copies leave two datagrams in three lost at 95%. No further fix has been built. `many_players_do_not_pause_for_long_while_every_link_loses_nine_packets_in_ten` is expected to fail.
+Eight copies leave two datagrams in three lost at 95%. [A budget of bytes for each link](link-budget.md) made it worse. `many_players_do_not_pause_for_long_while_every_link_loses_nine_packets_in_ten` is expected to fail.
 
 ## Cost
 

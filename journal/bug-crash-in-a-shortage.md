@@ -21,6 +21,8 @@ So while the fleet was not calm, commits that still moved counted as on time, an
 
 A fix probably needs clients that give up some of their inputs when they are told to, which is a change of the client protocol.
 
+[A budget of bytes for each link](link-budget.md) did not help either.
+
 ## Test
 
 `a_crash_while_the_network_is_short_pauses_nobody_for_long`, in `games/heavy/bin/tests/known_issues.rs`, is expected to fail. It uses the simulator with policers, where one seed in five shows it. With queues, one of 60 did.

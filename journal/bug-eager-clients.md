@@ -29,6 +29,8 @@ In the test cluster, a leader kept its window however long the queue was, and th
 Those clients alone can send more than the link carries, and it drops their packets and the log alike before a server sees either. A server could only send players away, which T6 forbids too.
 Giving the servers' own traffic priority in that queue was not tried.
 
+[A budget of bytes for each link](link-budget.md) did not help either.
+
 ## Test
 
 The node's `overload::clients_that_never_slow_down_do_not_pause_for_long_behind_a_narrow_link` is expected to fail. It first shows that the project's client plays on.

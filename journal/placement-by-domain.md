@@ -1,0 +1,54 @@
+# Placement and admission by failure domain
+
+## The problem
+
+| Case | Before |
+| --- | --- |
+| A server of 8 workers joins four of 2 | Six of its workers never led a shard, since worker *i* chose only worker *i* of others |
+| Zones of 4, 4 and 1 servers | The lone server followed 257 of 288 shards |
+| Growth from 4 servers to 32 | Ended at 1 to 15 shards each, since balance compared only neighbours |
+| A full cluster loses a zone | Fell to 63% on time or less, and stayed there. Admission had kept a fifth free |
+
+## Options for the copyset
+
+A ring of workers would use every worker, but `node.neighbours` must bound the flows between *machines*. Pairing by remainder, at both levels, is simple, but in zones of 21 and 20 servers two of them would inherit 1.5 times their share.
+
+**Chosen: parts of a line.** A zone is a line that its servers divide by size, and a server is one that its workers divide. A worker uses those that lie across from its own part, weighted by the overlap.
+A cluster without zones is the case in which each server is a domain, and with equal servers it draws the same peers as before.
+
+A third zone for each shard is only a preference, since [two followers in one other zone](quorum.md) are as safe. It gives way when a zone's workers would follow over 1.5 times the mean.
+
+## Balance
+
+A shard still goes to a follower if that helps. Otherwise it may go to the worker's opposite in the order of burden, which every worker works out alike from gossip, so no herd forms.
+
+On paper we found that a full cluster would never use a zone that has returned: the survivors are too busy to be calm, and balance waited for two thirds to be. So a calm worker with under half its share of the shards now opens balance too.
+
+## Admission
+
+A worker keeps free the share of the largest domain. When that is lost, each shard needs a replica in each of two others, so the smallest bounds the load too. There we assume that following costs at most a quarter of leading with its two follows.
+In the run below, 38 more follows cost 7% of a core, where 32 led shards and their follows cost 25%. That is 0.24.
+
+## Results
+
+Real servers on five shared cores, one run each. No state was wrong, and none was lost.
+
+| Case | Now |
+| --- | --- |
+| The larger server | All 16 workers lead 15 to 18 shards |
+| Zones of 4, 4 and 1 | The lone server follows 98, which is 1.5 times the mean |
+| Growth to 32, with 1,500 players | 7 to 9 shards each after 16 s. The busiest has 1.41 times the mean of players, and we had aimed at 1.25 |
+
+That miss stays. With 47 players on a server, chance alone gives the busiest of 32 about 1.3 times the mean. An idle cluster evens out shards, and not players, so that logins move nothing.
+
+## Relays with several addresses
+
+Behind a relay that each zone saw at another address, a handover paused some players for 4 s. A silent client answers only challenges for the address that it asks for, if any such come. The followers in its old zone sent those, and the new leader's were for another address.
+The tag by which a client knows its address now leaves out a relay's IP. The relay's port, which is fresh at each start, and the connection ID remain. The longest pause fell to 127 ms, and no input was dropped.
+
+We did not put a name in each bundle and send replies by it: a copied bundle could then draw away the replies of all of a relay's players. A NAT that gives a relay another *port* towards each zone still has the pause.
+
+## Servers that come and go
+
+We wanted a drained server to leave the majority by default, and to be free to rejoin. But an accepted loss must count every server that ever left as unaware, or [a lease](lease.md) could outlive it. After one rolling restart that would be all of them.
+So retirement stays final, and `retire_on_stop` is a setting. With it, half of 12 servers were replaced twice and etcd was then frozen for 8 s: the longest pause was 361 ms, where all play had stopped.
