@@ -1,6 +1,7 @@
 //! The round in which a leader visits each of its sessions, to count it and to give it fillers.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use surefoot_game::Time;
 use surefoot_wire::Slot;
@@ -19,6 +20,9 @@ pub(super) struct Sweep {
     /// The sessions whose grace may run out before the next round, and how many ticks that is away.
     nearly_due: Vec<(Slot, usize)>,
     fillers_held_until: Time,
+    /// When it last ran, and when it last ran again after an outage of the shard.
+    ran_at: Time,
+    resumed_at: Time,
 }
 
 impl Sweep {
@@ -33,6 +37,18 @@ impl Sweep {
 
     pub fn holds_fillers(&self, now: Time) -> bool {
         now < self.fillers_held_until
+    }
+
+    /// Notes that the shard is being served. It was not while its worker was frozen, or it stalled.
+    pub fn begin_tick(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.ran_at, now) > FILLER_HOLD {
+            self.resumed_at = now;
+        }
+    }
+
+    /// For how long the shard has been served, however slowly.
+    pub fn served_for(&self, now: Time) -> Duration {
+        now - self.resumed_at
     }
 
     /// This tick's part of so many slots.
