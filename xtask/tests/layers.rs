@@ -11,7 +11,7 @@ const LAB: &str = "testing/lab";
 const LAYERS: &[&str] = &[
     "admin commands counters disk incident map outbox settings status store",
     "tuning",
-    "budget dirty guard interval memory_disk memory_store wall_clock",
+    "budget guard interval memory_disk memory_store shard_set wall_clock",
     "state",
     "link disk_queue",
     "gossip",
@@ -23,6 +23,7 @@ const LAYERS: &[&str] = &[
     "dry_run rescue serve",
     "carrier",
     "shard",
+    "shards",
     "control status_report",
     "worker",
     "players_port",

@@ -25,6 +25,10 @@ impl Interval {
         self.last_ns.is_none_or(|last_ns| now - Time(last_ns.get()) >= period)
     }
 
+    pub fn due_at(self, period: Duration) -> Time {
+        self.last_ns.map_or(Time(0), |last_ns| Time(last_ns.get()) + period)
+    }
+
     /// Returns whether it is due. If it is, the next period begins now.
     #[inline]
     pub fn fire(&mut self, now: Time, period: Duration) -> bool {

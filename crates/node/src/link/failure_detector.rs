@@ -107,6 +107,13 @@ impl FailureDetector {
         self.is_check_due || self.is_watched(now)
     }
 
+    /// Whether it has nothing to send or to report until it is next watched, checked or heard.
+    #[inline]
+    pub fn is_idle(&self, now: Time) -> bool {
+        !(self.wants_echo(now) || self.owes_echo || self.is_suspected)
+            && self.checked_since.is_none()
+    }
+
     #[inline]
     pub fn owes_echo(&self) -> bool {
         self.owes_echo

@@ -27,6 +27,8 @@ pub(super) struct PeerLink {
     pub peer: Peer,
     /// Whether the peer is in this worker's failure domain.
     pub is_near: bool,
+    /// Whether it is in the list of those that a pass looks at.
+    pub is_in_use: bool,
     pub detector: FailureDetector,
     pub order: Resequencer,
     pub repetition: Repetition,
@@ -63,6 +65,7 @@ impl PeerLink {
         PeerLink {
             peer,
             is_near: false,
+            is_in_use: false,
             detector: FailureDetector::new(now),
             order: Resequencer::default(),
             repetition: Repetition::default(),

@@ -104,6 +104,22 @@ impl Players {
         replica.sessions.len().saturating_sub(self.census.playing as usize)
     }
 
+    /// Whether nobody waits for anything, and the store needs no write. `replica` has no player.
+    pub fn is_quiet<G: Game>(&self, replica: &Replica<G>, vitals: &Vitals) -> bool {
+        self.census.playing == 0
+            && self.sweep.has_counted_nobody()
+            && self.pending.is_empty()
+            && self.awaiting_lease.is_empty()
+            && !self.reads.awaits_write()
+            && !self.is_deserted
+            && self.store.is_quiet(vitals.store.listed.mark)
+            && replica.sessions.stored.era == replica.sessions.era
+    }
+
+    pub fn store_check_due(&self) -> Time {
+        self.store.check_due()
+    }
+
     pub fn fail_requests(self, out: &mut Outbox) {
         let requests = self.pending.into_requests().chain(self.reads.into_requests());
         out.responses.extend(requests.map(|id| (id, Response::Failed(Failure::NotLeader))));

@@ -117,6 +117,18 @@ impl StoreSync {
         self.check_timer.fire(now, CHECK_EVERY)
     }
 
+    pub fn check_due(&self) -> Time {
+        self.check_timer.due_at(CHECK_EVERY)
+    }
+
+    /// Whether no write is under way, the last has left `mark`, and the store has no complaint.
+    pub fn is_quiet(&self, mark: RunMark) -> bool {
+        matches!(self.write, Write::DueAt(_))
+            && self.unconfirmed_since.is_none()
+            && self.has_left(mark)
+            && !(self.is_behind || self.is_superseded)
+    }
+
     pub fn is_write_due(&self, now: Time) -> bool {
         matches!(self.write, Write::DueAt(at) if at <= now)
     }

@@ -60,6 +60,10 @@ impl Sweep {
         &mut self.census
     }
 
+    pub fn has_counted_nobody(&self) -> bool {
+        self.census.playing == 0
+    }
+
     pub fn note_visit(&mut self, slot: usize) {
         self.next_slot = slot + 1;
     }

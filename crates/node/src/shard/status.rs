@@ -23,12 +23,6 @@ impl<G: Game> Shard<G> {
         matches!(&self.role, Role::Candidate(candidate) if candidate.has_proof())
     }
 
-    /// Whether [`Shard::end_pass`] has nothing to do until a message or a placement comes.
-    #[inline]
-    pub fn is_idle(&self) -> bool {
-        self.core.is_empty() && matches!(self.role, Role::Follower(_))
-    }
-
     /// Whether this worker leads it, and yet confirms nothing.
     pub fn is_stuck(&self, cx: &Context<G>) -> bool {
         self.leading().is_some_and(|it| {

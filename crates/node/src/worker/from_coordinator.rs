@@ -41,10 +41,7 @@ impl<G: Game> Worker<G> {
         out: &mut Outbox,
     ) {
         self.cx.env.now = now;
-        if let Some(shard) = self.shards.get_mut(usize::from(shard.0)) {
-            self.dirty.add(shard.core.id);
-            shard.handle_placement(&mut self.cx, version, placement, out);
-        }
+        self.shards.handle_placement(&mut self.cx, shard, (version, placement), out);
     }
 
     /// Says whether the coordinator answers, which only the status depends on.

@@ -9,7 +9,6 @@ use crate::link::message::Frame;
 use crate::link::parcel::{Parcel, Piece};
 use crate::map::Peer;
 use crate::outbox::Outbox;
-use crate::shard::era_sum;
 
 impl<G: Game> Worker<G> {
     /// Takes a datagram from the peers' port, and decrypts it in place.
@@ -59,10 +58,10 @@ impl<G: Game> Worker<G> {
                 }
                 Frame::Member(member) => from_coordinator::admit(cx, &member),
                 Frame::AskEras { asked_at } => {
-                    cx.io.links.send(from, &Frame::Eras { asked_at, sum: era_sum(&self.shards) });
+                    cx.io.links.send(from, &Frame::Eras { asked_at, sum: self.shards.era_sum() });
                 }
                 Frame::Eras { asked_at, sum } => {
-                    let is_ahead = sum > era_sum(&self.shards);
+                    let is_ahead = sum > self.shards.era_sum();
                     cx.lease_check.handle_eras(from.worker, asked_at, is_ahead);
                     if !is_ahead {
                         cx.renewal.note_agreement(from.worker.server, asked_at);
@@ -71,7 +70,6 @@ impl<G: Game> Worker<G> {
                 Frame::Shard { shard, epoch, message } => {
                     let shard = self.shards.get_mut(usize::from(shard.0));
                     let shard = shard.ok_or(Dropped::Malformed)?;
-                    self.dirty.add(shard.core.id);
                     if let Err(why) = shard.handle_message(cx, from, epoch, message, out) {
                         cx.io.counters.dropped[why] += 1;
                     }

@@ -10,7 +10,7 @@ use crate::health::controller::{Controller, Pass};
 use crate::health::vitals::Census;
 use crate::outbox::Outbox;
 use crate::settings::Saved;
-use crate::shard::{Shard, era_sum};
+use crate::shard::Shard;
 
 /// How far the disk trails when replies do not wait for it.
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
@@ -41,7 +41,8 @@ impl<G: Game> Worker<G> {
         if self.cx.lease_check.is_in_doubt() {
             self.resolve_doubt();
         }
-        if self.tick_timer.fire(now, TICK) {
+        let is_tick = self.tick_timer.fire(now, TICK);
+        if is_tick {
             self.run_timers(out);
         }
         if self.cx.renewal.is_awaited() {
@@ -51,10 +52,10 @@ impl<G: Game> Worker<G> {
         let steps = steps_to_catch_up(&cx.vitals.controller, gap, pass);
         self.is_catching_up = cx.budget.deferred_steps.has_run_out();
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
-        self.dirty.retain(|at| {
-            self.shards[at].end_pass(cx, out);
-            !self.shards[at].is_idle()
-        });
+        self.shards.for_each_awake(|shard| shard.end_pass(cx, out));
+        if is_tick {
+            self.shards.lull(cx);
+        }
         self.is_catching_up |= cx.budget.deferred_steps.has_run_out();
         if cx.env.settings.saved == Saved::Disk || self.write_timer.fire(now, LAZY_WRITE_EVERY) {
             cx.io.disk.hurry();
@@ -77,7 +78,7 @@ impl<G: Game> Worker<G> {
         let is_given_up = |it: &Shard<G>| it.is_mine(now) && it.core.placement.loss_accepted;
         if self.leads_nothing() {
             self.cx.lease_check.dismiss();
-        } else if !self.shards.iter().any(is_given_up) {
+        } else if !self.shards.awake().any(is_given_up) {
             self.cx.lease_check.ask_peers(now, &mut self.cx.io.links, self.cx.gossip.view());
         }
     }
@@ -91,14 +92,15 @@ impl<G: Game> Worker<G> {
         cx.io.disk.excuse(cx.env.now, gap);
         cx.vitals.store.excuse(cx.env.now, gap);
         cx.vitals.hold_fillers(cx.env.now);
-        self.shards.iter_mut().for_each(|shard| shard.core.excuse(cx.env.now));
+        self.shards.for_each_awake(|shard| shard.core.excuse(cx.env.now));
     }
 
     fn run_timers(&mut self, out: &mut Outbox) {
         let cx = &mut self.cx;
-        let (mut census, mut led, mut expected) = (Census::default(), 0, (0, 0));
-        let mut checkpointed = 0;
-        for shard in &mut self.shards {
+        self.shards.run_dormant_timers(cx);
+        let mut led = self.shards.dormant_led();
+        let (mut census, mut expected, mut checkpointed) = (Census::default(), (0, led), 0);
+        self.shards.for_each_awake(|shard| {
             shard.run_timers(cx, out);
             if let Some(its) = shard.census() {
                 census.playing += its.playing;
@@ -110,13 +112,13 @@ impl<G: Game> Worker<G> {
                 expected = (expected.0 + shard.sessions(), expected.1 + 1);
             }
             if let Some(replica) =
-                shard.core.replica.as_mut().filter(|replica| replica.is_checkpoint_due(cx.env.now))
+                shard.core.replica.as_mut().filter(|it| it.checkpoint_due() <= cx.env.now)
                 && checkpointed < CHECKPOINT_SESSIONS
             {
                 replica.begin_checkpoint(cx);
                 checkpointed += 1 + replica.sessions.len();
             }
-        }
+        });
         cx.vitals.expected = expected;
         out.to_store.extend(cx.vitals.store.poll_probe(cx.env.now, cx.env.cluster.id));
         self.control.run(cx, &mut self.shards, census, led);
@@ -126,7 +128,7 @@ impl<G: Game> Worker<G> {
     fn hurry_renewal(&mut self) {
         let Context { lease, renewal, gossip, io, env, .. } = &mut self.cx;
         if std::mem::take(&mut renewal.has_news) {
-            lease.renew_by_peers(env.now, gossip.view(), renewal, era_sum(&self.shards));
+            lease.renew_by_peers(env.now, gossip.view(), renewal, self.shards.era_sum());
         }
         renewal.ask_if_awaited(env.now, &mut io.links, gossip.view(), *lease);
     }
