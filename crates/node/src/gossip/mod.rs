@@ -1,6 +1,7 @@
 //! Who is in the cluster, and what each worker last said of itself.
 
 mod rounds;
+mod rumour;
 mod view;
 
 pub(crate) use self::rounds::{DOWN_AFTER, Gossip};

@@ -45,11 +45,14 @@ impl<G: Game> Worker<G> {
                 Frame::Carried(piece) => self.handle_piece(from, piece, out),
                 Frame::Gossip(gossip) => {
                     // Otherwise we could neither follow such a server nor help it to take over.
-                    for server in cx.gossip.hear(cx.env.now, gossip)? {
+                    for server in cx.gossip.hear(cx.env.now, (from, gossip), &mut cx.io.links)? {
                         if cx.vitals.load.lacks_coordinator {
                             cx.io.links.send(from, &Frame::AskMember(server));
                         }
                     }
+                }
+                Frame::AskReports(wanted) => {
+                    cx.gossip.answer(cx.env.now, (from, wanted), &mut cx.io.links)?;
                 }
                 Frame::AskMember(server) => {
                     if let Some(member) = cx.gossip.view().members().find(|it| it.id == server) {

@@ -1,0 +1,232 @@
+//! What is known of one worker, and how gossip tells it.
+//!
+//! That a worker lives must reach everybody about once a second, and takes a few bytes: its *round*.
+//! Its *report* takes ten times as many, and changes seldom. So each worker passes a report on once,
+//! and one that hears a round whose report it lacks asks the teller.
+
+use surefoot_game::Time;
+use surefoot_wire::Rejected;
+use surefoot_wire::codec::{Reader, Writer};
+
+use crate::link::datagram::{read_peer, write_peer};
+use crate::map::{Peer, WorkerId};
+use crate::status::{Condition, IdFilter, Load, StoreHealth};
+
+const MAX_TOLD_BYTES: usize = 110;
+/// A worker's sessions are news once they have changed by one part in so many.
+const SESSIONS_PRECISION: u32 = 32;
+
+pub(super) struct Rumour {
+    pub peer: Peer,
+    /// The latest of the worker's rounds that has been heard of.
+    pub latest_round: u64,
+    /// When that came, moved on by the time for which this worker has not run since.
+    pub heard_at: Time,
+    /// Its wall clock, less this worker's time. Only a server's first worker tells it.
+    pub clock_offset_ms: Option<u64>,
+    /// The first and the last round in which it is known to have reported the next two fields.
+    pub reported_in: u64,
+    pub round: u64,
+    pub load: Load,
+    /// The sum of the eras in its map, which rises with each of them. It is 0 while the worker
+    /// cannot speak for its server's ID.
+    pub era_sum: u64,
+    /// Whether the report has yet to be passed on.
+    pub is_news: bool,
+}
+
+/// What a message of gossip says of one worker.
+pub(super) enum Told {
+    Down { lease_quorum: u16 },
+    Up { round: u64, reported_in: u64, unix_ms: Option<u64>, report: Option<(Load, u64)> },
+}
+
+impl Rumour {
+    pub fn new(now: Time, peer: Peer) -> Rumour {
+        Rumour {
+            peer,
+            latest_round: 0,
+            heard_at: now,
+            clock_offset_ms: None,
+            reported_in: 0,
+            round: 0,
+            load: Load::default(),
+            era_sum: 0,
+            is_news: false,
+        }
+    }
+
+    pub fn unix_ms(&self, now: Time) -> Option<u64> {
+        self.clock_offset_ms.map(|offset| offset.saturating_add(now.millis()))
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.load.condition == Condition::Down
+    }
+
+    /// Begins a round of this worker's own. Mere drift is reported only every `drift_rounds`.
+    pub fn renew(&mut self, now: Time, (load, era_sum): (Load, u64), drift_rounds: u64) {
+        self.round += 1;
+        // It is always news, since a worker that has gone deaf cannot be asked.
+        (self.latest_round, self.heard_at, self.is_news) = (self.round, now, true);
+        let has_changed = match self.round - self.reported_in >= drift_rounds {
+            true => load != self.load,
+            false => !is_drift(&self.load, &load),
+        };
+        if has_changed || era_sum != self.era_sum {
+            (self.reported_in, self.load, self.era_sum) = (self.round, load, era_sum);
+        }
+    }
+
+    pub fn give_up(&mut self) {
+        self.load = Load { lease_quorum: self.load.lease_quorum, ..Load::default() };
+        (self.round, self.reported_in) = (self.latest_round, 0);
+    }
+
+    /// Returns whether the teller has a report that this lacks.
+    pub fn hear(&mut self, now: Time, told: Told) -> bool {
+        match told {
+            Told::Down { lease_quorum } => {
+                self.load.lease_quorum = self.load.lease_quorum.max(lease_quorum);
+                false
+            }
+            Told::Up { round, .. } if round <= self.round => false,
+            Told::Up { round, reported_in, unix_ms, report } => {
+                if round > self.latest_round {
+                    (self.latest_round, self.heard_at) = (round, now);
+                    self.clock_offset_ms = unix_ms.map(|it| it.saturating_sub(now.millis()));
+                }
+                if let Some(report) = report.filter(|_| reported_in != self.reported_in) {
+                    (self.load, self.era_sum) = report;
+                    (self.reported_in, self.is_news) = (reported_in, true);
+                }
+                if reported_in == self.reported_in {
+                    self.round = round;
+                }
+                self.round < round
+            }
+        }
+    }
+
+    /// The peer is named only if it is not the worker after the `last`.
+    fn write(&self, now: Time, last: Option<Peer>, has_report: bool, out: &mut Vec<u8>) {
+        let is_named = last.and_then(next_worker) != Some(self.peer);
+        let round = if self.is_down() { 0 } else { self.round };
+        out.put_varint(round << 1 | u64::from(is_named));
+        if is_named {
+            write_peer(out, self.peer);
+        }
+        if self.is_down() {
+            return out.put_varint(self.load.lease_quorum);
+        }
+        let (age, unix_ms) = (round - self.reported_in, self.unix_ms(now));
+        out.put_varint(age << 2 | u64::from(unix_ms.is_some()) << 1 | u64::from(has_report));
+        unix_ms.into_iter().for_each(|it| out.put_varint(it));
+        if has_report {
+            write_load(&self.load, out);
+            out.put_varint(self.era_sum);
+        }
+    }
+}
+
+/// Whether two loads differ only in measurements, which nobody needs at once.
+fn is_drift(old: &Load, new: &Load) -> bool {
+    let rest = |load: &Load| Load {
+        sessions: 0,
+        session_limit: 0,
+        capacity: 0,
+        mean_sessions: 0,
+        mean_busy_percent: 0,
+        busy_percent: 0,
+        unsaved: u32::from(load.unsaved > 0 && load.condition == Condition::Draining),
+        ..*load
+    };
+    rest(old) == rest(new)
+        && old.sessions.abs_diff(new.sessions) <= old.sessions / SESSIONS_PRECISION
+}
+
+fn next_worker(peer: Peer) -> Option<Peer> {
+    let index = peer.worker.index.checked_add(1)?;
+    Some(Peer { worker: WorkerId { index, ..peer.worker }, ..peer })
+}
+
+/// Makes messages of these rumours, each with its report or without.
+pub(super) fn pack<'a>(
+    now: Time,
+    rumours: impl Iterator<Item = (&'a Rumour, bool)>,
+    max_bytes: usize,
+) -> Vec<Vec<u8>> {
+    let (mut messages, mut last) = (Vec::<Vec<u8>>::new(), None);
+    // A server that has just started may have to accept the loss of a worker that is down.
+    for (rumour, has_report) in rumours.filter(|(it, _)| !it.is_down() || it.load.lease_quorum > 0)
+    {
+        let has_room = |message: &mut Vec<u8>| message.len() + MAX_TOLD_BYTES <= max_bytes;
+        let mut out = messages.pop_if(has_room).unwrap_or_default();
+        let last = last.replace(rumour.peer).filter(|_| !out.is_empty());
+        rumour.write(now, last, has_report, &mut out);
+        messages.push(out);
+    }
+    messages
+}
+
+/// Reads what a message says of the worker after the `last`.
+pub(super) fn read(reader: &mut Reader, last: Option<Peer>) -> Result<(Peer, Told), Rejected> {
+    let head: u64 = reader.varint()?;
+    let peer = match head & 1 {
+        1 => read_peer(reader)?,
+        _ => last.and_then(next_worker).ok_or(Rejected::Malformed)?,
+    };
+    let round = head >> 1;
+    if round == 0 {
+        return Ok((peer, Told::Down { lease_quorum: reader.varint()? }));
+    }
+    let flags: u64 = reader.varint()?;
+    let reported_in = round.checked_sub(flags >> 2).ok_or(Rejected::Malformed)?;
+    let unix_ms = if flags & 2 != 0 { Some(reader.varint()?) } else { None };
+    let report = if flags & 1 != 0 { Some((read_load(reader)?, reader.varint()?)) } else { None };
+    Ok((peer, Told::Up { round, reported_in, unix_ms, report }))
+}
+
+fn write_load(load: &Load, out: &mut Vec<u8>) {
+    out.put_u8(load.condition as u8);
+    out.put_varint(load.sessions);
+    out.put_varint(load.shards);
+    out.put_varint(load.session_limit);
+    out.put_varint(load.capacity);
+    out.put_varint(load.mean_sessions);
+    out.put_u8(load.mean_busy_percent);
+    out.put_u8(load.level);
+    out.put_u8(load.calm.into());
+    out.put_u8(load.busy_percent);
+    out.put_u8(load.store as u8);
+    out.put_varint(load.unsaved);
+    out.put_varint(load.lease_quorum);
+    out.put_u8(load.outvoted.into());
+    out.put_u8(load.followers);
+    out.put_u8(load.lacks_coordinator.into());
+    out.put_varint(load.unserved.0);
+    out.put_varint(load.unheard.0);
+}
+
+fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
+    Ok(Load {
+        condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
+        sessions: reader.varint()?,
+        shards: reader.varint()?,
+        session_limit: reader.varint()?,
+        capacity: reader.varint()?,
+        mean_sessions: reader.varint()?,
+        mean_busy_percent: reader.u8()?,
+        level: reader.u8()?,
+        calm: reader.bool()?,
+        busy_percent: reader.u8()?,
+        store: StoreHealth::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
+        unsaved: reader.varint()?,
+        lease_quorum: reader.varint()?,
+        outvoted: reader.bool()?,
+        followers: reader.u8()?,
+        lacks_coordinator: reader.bool()?,
+        unserved: IdFilter(reader.varint()?),
+        unheard: IdFilter(reader.varint()?),
+    })
+}
