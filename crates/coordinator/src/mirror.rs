@@ -23,6 +23,7 @@ pub(crate) struct Mirror {
 struct Contents {
     entries: BTreeMap<String, Entry>,
     listeners: Vec<Listener>,
+    changes: u64,
     /// Only keys that begin so are followed.
     followed: &'static str,
 }
@@ -35,13 +36,19 @@ impl Mirror {
             if contents.entries.get(&entry.key).is_none_or(|known| known.version < entry.version) {
                 contents.listeners.iter_mut().for_each(|listener| listener(&entry));
                 contents.entries.insert(entry.key.clone(), entry);
+                contents.changes += 1;
             }
         }
     }
 
     /// Drops a key that is spent. Listeners are not told.
     pub fn remove(&self, key: &str) {
-        self.contents.lock().entries.remove(key);
+        let mut contents = self.contents.lock();
+        contents.changes += u64::from(contents.entries.remove(key).is_some());
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.contents.lock().changes
     }
 
     pub fn follow_only(&self, prefix: &'static str) {

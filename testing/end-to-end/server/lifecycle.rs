@@ -104,7 +104,7 @@ fn a_backup_restores_in_place_and_into_a_new_cluster() {
     assert!(restored.iter().zip(&later).all(|(restored, later)| restored.tick > later.tick));
 
     rig.stop_and_erase_all();
-    rig.configs.iter_mut().for_each(|config| config.cluster.shards = 7);
+    rig.configs.iter_mut().for_each(|config| config.cluster.shards = Some(7));
     rig.start_all();
     rig.cli(&["restore", "saved"]).unwrap();
     assert_eq!(states(&rig.admin(2).players(&sessions(8)).unwrap()), states(&saved));
@@ -142,13 +142,26 @@ fn restore_sample(sample: &str) -> String {
 #[test]
 fn a_backup_has_every_page_of_a_large_shard() {
     let mut rig = Rig::new(2);
-    rig.configs.iter_mut().for_each(|config| config.cluster.shards = 2);
+    rig.configs.iter_mut().for_each(|config| config.cluster.shards = Some(2));
     rig.start_all();
     let admin = rig.admin(0);
     for session in sessions(700) {
         admin.send_command(session, &teleport("exist", 0.0)).unwrap();
     }
     assert!(rig.cli(&["backup", "saved"]).unwrap().contains("700 players"));
+}
+
+#[test]
+fn a_server_that_names_no_number_of_shards_takes_the_clusters_and_status_warns_of_too_few() {
+    let mut rig = Rig::new(2);
+    rig.configs.iter_mut().for_each(|config| config.cluster.shards = Some(6));
+    rig.start_all();
+    rig.stop_all();
+    rig.configs.iter_mut().for_each(|config| config.cluster.shards = None);
+    rig.start_all();
+    Player::playing(&rig.admin(0), SessionId(0));
+    let printed = rig.cli(&["status"]).unwrap_or_else(|printed| printed);
+    assert!(printed.contains("6 shards are too few for 4 workers, which can be 75%"), "{printed}");
 }
 
 #[test]

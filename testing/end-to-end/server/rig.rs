@@ -56,7 +56,7 @@ impl Rig {
             let mut config = Config::new(ServerId(id), dir.path().join(format!("data-{id}")));
             (config.players, config.peers) = (at(27_000).into(), at(27_300).into());
             (config.admin, config.workers) = (at(27_600).into(), 2);
-            (config.cluster.shards, config.node.founding_servers) = (32, servers.max(2));
+            (config.cluster.shards, config.node.founding_servers) = (Some(32), servers.max(2));
             config.secrets = Some(dir.path().join("secrets.toml"));
             config.coordinator = CoordinatorConfig::embedded(dir.path().join("coordinator"));
             config.store = StoreConfig::embedded(store_address());

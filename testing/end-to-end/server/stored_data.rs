@@ -48,7 +48,7 @@ fn unpacked(sample: &str) -> Rig {
     run(tar.args(["--no-same-owner", "-xzf"]).arg(archive).arg("-C").arg(rig.file(""))).unwrap();
     let build = rig.cli(&["build"]).unwrap();
     for config in &mut rig.configs {
-        (config.cluster.shards, config.admit_build) = (4, Some(build.trim().into()));
+        (config.cluster.shards, config.admit_build) = (Some(4), Some(build.trim().into()));
     }
     rig
 }

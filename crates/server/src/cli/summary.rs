@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use comfy_table::presets::NOTHING;
 use comfy_table::{CellAlignment, Table};
-use surefoot_node::status::{Exposure, Load, ServerStatus};
+use surefoot_node::status::{Condition, Exposure, Load, ServerStatus};
 
 use crate::api::{ClusterStatus, HEALTH_NAMES, StoreStatus, condition_name, health_name};
 use crate::{members, stalls, unix_ms};
 
 const FAILOVERS_SHOWN: usize = 5;
+/// With fewer, one shard more or less makes too great a difference between two workers.
+const LEAST_SHARDS_PER_WORKER: usize = 4;
 
 pub fn describe(status: &ClusterStatus) -> String {
     let ClusterStatus { game, game_version, world_seed, seen_by, .. } = status;
@@ -34,6 +36,9 @@ pub fn describe(status: &ClusterStatus) -> String {
         let failure = if exposure == Exposure::TooFewZones { "zone's loss" } else { "crash" };
         lines.push(format!("One {failure} could stop {count} shards: {}.", exposure.advice()));
     }
+    let loads = status.servers.iter().flat_map(|it| &it.loads);
+    let workers = loads.filter(|it| it.condition == Condition::Fit).count();
+    lines.extend(too_few_shards(status.shards.len(), workers));
     if status.is_stalled() || status.coordinator_in_doubt {
         lines.extend(stalls::describe(&status.shards));
         lines.push(stalls::REMEDY.into());
@@ -46,6 +51,15 @@ pub fn describe(status: &ClusterStatus) -> String {
         ));
     }
     lines.join("\n")
+}
+
+fn too_few_shards(shards: usize, workers: usize) -> Option<String> {
+    (shards < LEAST_SHARDS_PER_WORKER * workers).then(|| {
+        let usable_percent = 100 * shards / (shards.div_ceil(workers) * workers).max(1);
+        format!(
+            "{shards} shards are too few for {workers} workers, which can be {usable_percent}% used at best, and share a crash unevenly. See \"Shards\" in docs/capacity.md."
+        )
+    })
 }
 
 /// The whole cluster in one line.

@@ -133,11 +133,18 @@ impl VersionsFile {
     }
 
     fn keep_saving(&self) {
-        let mut failures = Failures::default();
+        let (mut failures, mut saved_for) = (Failures::default(), None);
         loop {
             sleep(SAVE_EVERY);
+            let seen = Some((self.coordinator.changes(), self.coordinator.was_ever_vouched_for()));
+            if seen == saved_for {
+                continue;
+            }
             match self.save(|| (self.coordinator.versions_for(self.id), false)) {
-                Ok(()) => _ = failures.clear(),
+                Ok(()) => {
+                    failures.clear();
+                    saved_for = seen;
+                }
                 Err(error) if failures.is_new(&error) => tracing::warn!("{error:#}"),
                 Err(_) => {}
             }

@@ -103,7 +103,7 @@ impl Default for Keys {
             sessions: 0,
             servers: 3,
             workers: 1,
-            shards: Config::new(ServerId(0), "").cluster.shards,
+            shards: surefoot_server::config::DEFAULT_SHARDS,
             mtu: 1_500,
             path: Way::Bundled,
             replies: Replies::Delta,
@@ -221,7 +221,7 @@ impl Keys {
     fn configure(&self) -> Result<Config> {
         let mut config = Config::new(ServerId(0), "");
         config.coordinator = CoordinatorConfig::embedded("unused");
-        (config.workers, config.cluster.shards) = (self.workers, self.shards);
+        (config.workers, config.cluster.shards) = (self.workers, Some(self.shards));
         (config.node.mtu, config.node.founding_servers) = (self.mtu, self.servers.into());
         (config.node.replies, config.gather_us) = (self.replies, GATHER_US);
         let file = tempfile::NamedTempFile::new()?;
