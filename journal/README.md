@@ -19,6 +19,8 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [The two stores](store-backends.md) | How PostgreSQL and `surefoot store` keep the contract, and the ways in which a commit can seem safe and not be |
 | [The store's run](store-runs.md) | How a shard that has lost its log notices an old store, or a clone's, without a record of each write. Also unsafe commits, the saves of online players, and patroni on etcd's v3 API. [The tests that changed](replaced-tests-store.md) |
 | [Placement without a planner](no-planner.md) | Gossip, circles of followers, and the receiver's last word |
+| [Paying only for one's own](own-share.md) | Dormant shards, links in use, gossip of changes, leases from a bare majority, and the default number of shards. [The tests that changed](replaced-tests-scale.md) |
+| [Storms](storms.md) | A bound on returning players, timeouts in an overload, refusals "despite room", and 10,000 logins a second |
 | [A limping server](limping.md) | One that is alive but too slow steps aside by itself |
 | [overload.md](overload.md) | One controller in place of 35 mechanisms. It replaces limping and shedding |
 | [Near the limit](no-ejection-for-lateness.md) | Why lateness no longer ejects, how balance and admission were calmed, and what poor links lose across a throttle |

@@ -35,6 +35,8 @@ pub(crate) struct Losses {
     pub restored: bool,
     /// The leaders that were cut off when their shards' loss was accepted, and the new eras.
     old_leaders: BTreeMap<ShardId, (WorkerId, Era)>,
+    /// Each server's latest incarnation when an operator last began an era of the shard.
+    witnesses: BTreeMap<ShardId, BTreeMap<ServerId, Incarnation>>,
     /// The era that had begun when each question to one of those was asked.
     eras_asked: BTreeMap<RequestId, Era>,
 }
@@ -194,11 +196,19 @@ impl<G: Playtest> World<G> {
         let is_by_server = after.active != before.active;
         let has_restarted =
             before.active.iter().flat_map(ReplicaSet::members).any(|it| !self.is_running(it));
+        if !is_by_server && after.era > before.era {
+            let latest = self.servers.iter().map(|it| it.last_incarnation);
+            self.losses.witnesses.insert(shard, (0..).map(ServerId).zip(latest).collect());
+        }
+        // A process that started after an operator's word cannot tell that its era is still unused.
+        let witnesses = self.losses.witnesses.get(&shard).filter(|_| before.loss_accepted);
+        let missed_word =
+            witnesses.zip(after.active.as_ref()).is_some_and(|(saw, set)| !covers(saw, set.leader));
         if is_by_server && after.last_loss != before.last_loss {
             self.breach("S1", format!("a server of shard {} changed its last loss", shard.0));
         } else if is_by_server && after.era > before.era {
             self.outcome.starts_from_seals += 1;
-            if self.plan.story == Story::Within || !has_restarted {
+            if self.plan.story == Story::Within || !(has_restarted || missed_word) {
                 self.breach("needless era", format!("a server of shard {} began one", shard.0));
             }
         }

@@ -179,8 +179,11 @@ impl<G: Playtest> Device<G> {
     }
 
     fn refused(&mut self, now: Time, why: Refusal, session: &mut Session<G>, stage: &mut Stage<G>) {
+        // The read-back brings back everybody who has ever played, which may be many times the room.
+        let is_read_back = self.joining.as_ref().is_some_and(|it| it.purpose == Purpose::ReadBack);
         // A cap on sessions is no reserve, and holds for everyone.
         if why == Refusal::Full
+            && !is_read_back
             && session.played_at.take().is_some_and(|at| now - at < RETURNING_WITHIN)
         {
             let joins = &mut stage.books.tally.populations[self.meter.population()].joins;

@@ -1,0 +1,45 @@
+# A worker pays only for its own shards and peers
+
+## The problem, and how we knew
+
+At `f130a716`, with no player at all, each of four workers took 35% of a core at 4,096 shards. One that held nothing took 9.5% and sent 491 KB/s in a fleet of 644.
+Every tick visited every shard, every pass every link, and every round of gossip told all that was known of every worker. So the number of shards was a trap both ways.
+
+## Shards
+
+| Option | Why not, or why |
+| --- | --- |
+| List the shards that a worker holds | Helps a large fleet only. Four workers hold three quarters of all shards each |
+| Visit quiet shards every 100 ms | By the old cost of a visit, over 2% of a core for 3,072 shards, and each failover up to 100 ms later. Not built |
+| **Dormant shards, woken by events** | Chosen |
+
+A shard with no player, nothing in flight and a settled replica set lies dormant. `Shards` hands a shard out for change only by waking it, so no caller can forget to.
+What its timers did meanwhile is done once for each distinct replica set: the heartbeats, and the checks between followers. A peer that fails, a new member, a new run of the store or a stop wakes them all, which costs what every tick used to.
+Checkpoints and the checks of the store have an alarm. A missed wake can only delay, as a slow worker would.
+
+A follower used to be called stuck by the time since its last ack, which each pass renewed while nothing was awaited. It is now stuck only if something is awaited.
+
+The first build still took 5.7% at 4,096 shards, against 2.3% at 16. An eighth of that was a thread that copied every key of the coordinator four times a second, to see whether any had changed. It now reads a counter first.
+Placement had asked the same question for each of a thousand shards with the same followers.
+
+## Links
+
+A pass walks only the links that have something queued, owe an echo, or are watched.
+
+## Gossip
+
+That a worker lives must reach all others within 1.2 s, so some bytes for each worker are unavoidable while every worker has the whole view. But they can be four in place of 35.
+
+| Option | Why not, or why |
+| --- | --- |
+| One worker gossips for its server | The others would need the whole view from it anyway. An echo from a sibling would also hide that the server is cut off. Not built |
+| Send only changes, for a few rounds | One that misses them never learns. Not built |
+| **Rounds always; a report once, and on request** | Chosen |
+
+A busy worker's measurements change in every round, so it reports mere drift less often as the fleet grows: every round up to 31 workers, and every 1.5 s among 240. Its condition, shards, level, eras, and 3% more or fewer sessions are reported at once.
+No lease rests on gossip. What a takeover reads from it, the sum of the eras and the size of a lease's quorum, errs on the safe side when it is late.
+
+## Leases
+
+A read through the API, and a login's first state, wait for a majority to answer a fresh question. That majority is what makes them safe, so it stays.
+A round now asks two more members than it needs, those that answered last, and everybody only if the round before has not succeeded. A worker asks at most 2,000 questions a second, where it was 5,000.
