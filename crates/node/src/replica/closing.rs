@@ -58,7 +58,7 @@ impl Closing {
     ) {
         if cx.vitals.is_closed {
             let is_needed = is_stuck.unwrap_or(self.needed_for(cx.env.now).is_none())
-                && core.replica.as_mut().is_some_and(|it| !self.is_stored(it, cx));
+                && core.replica.as_mut().is_some_and(|it| !self.is_stored(it));
             self.search.advance((core, cx), is_needed, out);
         }
     }
@@ -80,7 +80,7 @@ impl Closing {
         if let Some(replica) = core.replica.as_mut().filter(|it| it.log.position() <= theirs)
             && players == 0
         {
-            self.stored = Some(fingerprint(replica, cx));
+            self.stored = Some(fingerprint(replica));
         }
     }
 
@@ -127,8 +127,8 @@ impl Closing {
     }
 
     /// Whether the store is known to have every player of our replica as it is now.
-    pub fn is_stored<G: Game>(&self, replica: &mut Replica<G>, cx: &mut Context<G>) -> bool {
-        self.stored.is_some_and(|stored| stored == fingerprint(replica, cx))
+    pub fn is_stored<G: Game>(&self, replica: &mut Replica<G>) -> bool {
+        self.stored.is_some_and(|stored| stored == fingerprint(replica))
     }
 
     /// How many players the leader needs us for, unless it is silent.
@@ -145,8 +145,8 @@ pub(crate) fn audience<G: Game>(core: &ShardCore<G>) -> Vec<Peer> {
 }
 
 /// Changes with any player's version.
-fn fingerprint<G: Game>(replica: &mut Replica<G>, cx: &mut Context<G>) -> u64 {
-    replica.catch_up(&mut cx.trays);
+fn fingerprint<G: Game>(replica: &mut Replica<G>) -> u64 {
+    replica.sessions.count_steps();
     let each = replica.sessions.sessions();
     each.map(|it| mix(mix(mix(it.id.0) ^ it.tick.0) ^ u64::from(it.revision)))
         .fold(0, u64::wrapping_add)

@@ -87,7 +87,7 @@ impl StoreSearch {
         replica: &mut Replica<G>,
         cx: &mut Context<G>,
     ) -> Vec<SessionId> {
-        replica.catch_up(&mut cx.trays);
+        replica.sessions.count_steps();
         // An operator may be about to replace a store that lacks another shard's write.
         let is_trusted = !cx.vitals.store.may_be_behind(cx.env.now);
         let missing = replica.sessions.sessions().filter(|it| {

@@ -28,7 +28,7 @@ impl<G: Game> Shard<G> {
         let Some(replica) = &mut self.core.replica else { return 0 };
         let missing = self.closing.search.missing(replica, cx).len();
         match &self.role {
-            _ if self.closing.is_stored(replica, cx) => 0,
+            _ if self.closing.is_stored(replica) => 0,
             Role::Leader(leading) => leading.players.unsaved(replica).min(missing),
             _ => self.closing.needed_for(cx.env.now).unwrap_or(missing),
         }

@@ -76,7 +76,7 @@ impl<G: Game> Stepper<'_, G> {
             || nth.is_multiple_of(snapshot_every::<G>() as u64)
             || guard.wants_state(nth)
         {
-            self.log_result(is_filler);
+            self.log_result(used, is_filler);
         } else if is_filler {
             log_inputs::<G>(self.batch, self.last_inputs, self.log);
             Entry::<G>::Filler(self.slot, step).write(&mut self.log.tail);
@@ -92,11 +92,14 @@ impl<G: Game> Stepper<'_, G> {
 
     /// Logs the step that the session has just made by the state that it gave.
     #[cold]
-    fn log_result(&mut self, is_filler: bool) {
+    fn log_result(&mut self, input: G::Input, is_filler: bool) {
         log_inputs::<G>(self.batch, self.last_inputs, self.log);
         let mut state = Vec::with_capacity(size_of::<G::State>());
         pack_state(&self.session.state, &mut state);
-        let entry: Entry<G> = Entry::Stepped { slot: self.slot, is_filler, state: &state };
+        let base = self.last_inputs.base_after(self.slot, input);
+        self.last_inputs.set(self.slot, base);
+        let entry: Entry<G> =
+            Entry::Stepped { slot: self.slot, is_filler, base: Some(base), state: &state };
         entry.write(&mut self.log.tail);
     }
 }
