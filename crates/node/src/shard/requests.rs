@@ -1,7 +1,7 @@
 //! Where a player's packet, an API request or the store's answer goes, by the shard's role.
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, Lead};
+use surefoot_game::{Game, Lead, prefetch_blocks};
 use surefoot_wire::Slot;
 use surefoot_wire::input::Header;
 use surefoot_wire::lanes::Opened;
@@ -18,12 +18,14 @@ use crate::store;
 
 impl<G: Game> Shard<G> {
     /// Starts to fetch from memory what [`Shard::handle_inputs`] will touch.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, slot: Slot, lead: Lead) {
-        if let (Some(leading), Some(replica)) = (self.leading(), &self.core.replica)
-            && let Some(session) = replica.sessions.get(slot)
-        {
-            session.prefetch(lead);
+        let (Some(leading), Some(replica)) = (self.leading(), &self.core.replica) else { return };
+        if lead == Lead::Far {
+            replica.sessions.prefetch(slot);
+            leading.players.prefetch_local(slot, &[], lead);
+        } else if let Some(session) = replica.sessions.get(slot) {
+            prefetch_blocks(bytes_of(&session.state), session.likely_footprint);
             leading.players.prefetch_local(slot, bytes_of(&session.state), lead);
         }
     }

@@ -174,11 +174,6 @@ pub(crate) fn pack_state<State: Pod>(state: &State, out: &mut Vec<u8>) {
     }
 }
 
-/// Whether [`unpack_state`] would succeed, at a small part of its cost.
-pub(super) fn is_whole_state<State: Pod>(packed: &[u8]) -> bool {
-    for_each_run::<State>(packed, |_, _| {}).is_ok()
-}
-
 /// Reads what [`pack_state`] wrote.
 pub(super) fn unpack_state<State: Pod>(packed: &[u8]) -> Result<State, Rejected> {
     let (mut state, mut word) = (State::zeroed(), 0);
@@ -251,6 +246,6 @@ mod tests {
         let (state, mut packed) = (Rng::new(1).any::<[u8; 1_203]>(), Vec::new());
         pack_state(&state, &mut packed);
         assert_eq!(unpack_state(&packed), Ok(state));
-        assert!(!is_whole_state::<[u8; 1_203]>(&packed[..packed.len() - 1]));
+        assert!(unpack_state::<[u8; 1_203]>(&packed[..packed.len() - 1]).is_err());
     }
 }

@@ -9,15 +9,13 @@ use super::{PlayerPacket, Worker};
 use crate::counters::Dropped;
 use crate::outbox::{Outbox, PlayerAddress};
 
-/// A session's footprint is fetched this many packets before its turn.
-const FETCH_AHEAD: usize = 2;
-
 impl<G: Game> Worker<G> {
-    /// Takes packets from the players' port in order, and decrypts them in place.
+    /// Takes packets from the players' port in order. It may overwrite them.
     ///
-    /// Left to itself, an input would spend much of its time waiting for its session's memory. So
-    /// that is fetched while earlier packets are handled: first the slot, then the head of the
-    /// session, and then the parts of its state that a step touches.
+    /// Left to itself, an input would spend much of its time waiting for its session's memory. So the
+    /// heads of a group's sessions are fetched while the group before is handled. They are asked for
+    /// together, because each may first need a walk of the page tables, which holds up all that follows
+    /// it but another walk. The parts of a state that a step touches are fetched one packet ahead.
     pub fn handle_players(&mut self, now: Time, batch: &mut [PlayerPacket], out: &mut Outbox) {
         self.cx.env.now = now;
         let mut places = std::mem::take(&mut self.places);
@@ -27,10 +25,10 @@ impl<G: Game> Worker<G> {
         (0..BATCH).for_each(|at| self.prefetch(places.get(at), Lead::Far));
         for at in 0..batch.len() {
             if at % BATCH == 0 {
+                (at + BATCH..at + 2 * BATCH).for_each(|at| self.prefetch(places.get(at), Lead::Far));
                 self.open_copies(&batch[at..], &mut opener);
             }
-            self.prefetch(places.get(at + FETCH_AHEAD), Lead::Near);
-            self.prefetch(places.get(at + BATCH), Lead::Far);
+            self.prefetch(places.get(at + 1), Lead::Near);
             let packet = &mut batch[at];
             let takes_turns = self.cx.env.guard.is_timing() || self.has_kept_packets();
             if takes_turns && self.keep_if_costly(places[at], packet, out) {
@@ -62,7 +60,7 @@ impl<G: Game> Worker<G> {
         opener.open();
     }
 
-    #[inline]
+    #[inline(always)]
     fn prefetch(&self, place: Option<&Option<(ShardId, Slot)>>, lead: Lead) {
         if let Some(&Some((shard, slot))) = place {
             self.shards[usize::from(shard.0)].prefetch(slot, lead);
@@ -80,12 +78,11 @@ impl<G: Game> Worker<G> {
         self.handle_players(now, &mut [PlayerPacket { from, bytes }], out);
     }
 
-    /// The session that a packet names, whose slot this starts to fetch. It is only a hint.
-    #[inline]
+    /// The session that a packet names, if there is such a shard. It is only a hint.
+    #[inline(always)]
     fn locate(&self, packet: &[u8]) -> Option<(ShardId, Slot)> {
         let Header { shard, slot, .. } = Header::read(packet).ok()?;
-        self.shards.get(usize::from(shard.0))?.core.replica.as_ref()?.sessions.prefetch_slot(slot);
-        Some((shard, slot))
+        (usize::from(shard.0) < self.shards.len()).then_some((shard, slot))
     }
 
     pub(super) fn route_player(
