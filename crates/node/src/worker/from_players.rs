@@ -25,7 +25,8 @@ impl<G: Game> Worker<G> {
         (0..BATCH).for_each(|at| self.prefetch(places.get(at), Lead::Far));
         for at in 0..batch.len() {
             if at % BATCH == 0 {
-                (at + BATCH..at + 2 * BATCH).for_each(|at| self.prefetch(places.get(at), Lead::Far));
+                (at + BATCH..at + 2 * BATCH)
+                    .for_each(|at| self.prefetch(places.get(at), Lead::Far));
                 self.open_copies(&batch[at..], &mut opener);
             }
             self.prefetch(places.get(at + 1), Lead::Near);

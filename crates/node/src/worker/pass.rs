@@ -150,6 +150,10 @@ fn steps_to_catch_up(controller: &Controller, gap: Duration, pass: Pass) -> usiz
 /// is their carrier.
 #[inline]
 fn hand_to_carriers<G: Game>(cx: &mut Context<G>, out: &mut Outbox) {
+    let is_any_carried = out.to_players.addresses().iter().any(|to| to.carrier.is_some());
+    if !is_any_carried && out.made_for_players.is_none() {
+        return;
+    }
     out.to_players.divert(|to, packet| {
         if to.carrier == Some(cx.env.me.worker) {
             return false;

@@ -64,7 +64,13 @@ impl<G: Game> Stepper<'_, G> {
                 used
             },
         );
-        let used = stepped.inspect_err(|_| copy_blocks::<G>(blocks, before, &mut session.state))?;
+        let used = match stepped {
+            Ok(used) => used,
+            Err(incident) => {
+                copy_blocks::<G>(blocks, before, &mut session.state);
+                return Err(incident);
+            }
+        };
         let (has_commands, is_filler) = (session.has_pending_commands(), input.is_none());
         session.count_step(self.clock, is_filler);
         let changed = session.digest.update(blocks, bytes_of(before), bytes_of(&session.state));
