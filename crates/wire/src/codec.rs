@@ -126,6 +126,32 @@ pub(crate) fn expand(truncated: u64, bits: u32, expected: u64) -> u64 {
     expected.wrapping_add_signed(distance)
 }
 
+/// Copies `from` to the start of `to`, in four pieces that may overlap. From one piece's length to
+/// four, that needs no branch, where `memcpy` would often guess wrong.
+#[inline(always)]
+pub fn copy_in_pieces<const PIECE: usize>(from: &[u8], to: &mut [u8]) {
+    let (len, to) = (from.len(), &mut to[..from.len()]);
+    if !(PIECE..=4 * PIECE).contains(&len) {
+        return to.copy_from_slice(from);
+    }
+    for nth in 0..4 {
+        let at = (nth * PIECE).min(len - PIECE);
+        to[at..at + PIECE].copy_from_slice(&from[at..at + PIECE]);
+    }
+}
+
+/// Appends `bytes` by [`copy_in_pieces`].
+#[inline(always)]
+pub fn put_in_pieces<const PIECE: usize>(out: &mut Vec<u8>, bytes: &[u8]) {
+    if !(PIECE..=4 * PIECE).contains(&bytes.len()) {
+        return out.put(bytes);
+    }
+    let start = out.len();
+    out.put([[0; PIECE]; 4].as_flattened());
+    copy_in_pieces::<PIECE>(bytes, &mut out[start..]);
+    out.truncate(start + bytes.len());
+}
+
 /// The mirror image of [`Reader`].
 #[expect(missing_docs, reason = "each writes what the Reader method of that name reads")]
 pub trait Writer: Sized {

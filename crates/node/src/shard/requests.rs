@@ -42,7 +42,7 @@ impl<G: Game> Shard<G> {
     ) -> Result<(), Dropped> {
         match self.serving(cx, out) {
             Some(mut serving) => inputs::handle_inputs(&mut serving, from, header, packet, copy),
-            None => self.carrier.handle_inputs((&mut self.core, cx), *from, header, packet, out),
+            None => self.carrier.handle_inputs((&mut self.core, cx), *from, packet, out),
         }
     }
 

@@ -95,7 +95,7 @@ impl<G: Game> Worker<G> {
     ) -> Result<(), Dropped> {
         match Kind::of(packet)? {
             Kind::Input | Kind::Probe => {
-                let header = Header::read(packet)?;
+                let Ok(header) = Header::read(packet) else { return Err(Dropped::Malformed) };
                 let shard = self.shards.get_mut(usize::from(header.shard.0));
                 let shard = shard.ok_or(Dropped::UnknownSession)?;
                 let outcome = shard.handle_inputs(&mut self.cx, from, header, packet, copy, out);
@@ -104,7 +104,7 @@ impl<G: Game> Worker<G> {
                 if matches!(outcome, Err(Dropped::UnknownSession | Dropped::Forged))
                     && shard.is_leader()
                 {
-                    self.gate.reset(self.cx.env.now, *from, header, out);
+                    self.gate.reset(self.cx.env.now, *from, Header::read(packet)?, out);
                 }
                 outcome
             }
