@@ -37,7 +37,7 @@ impl StateDigest {
 
     /// Turns the digest of `before` into that of `after`. They may differ only within `blocks`,
     /// and nothing else is read. Returns the blocks in which they do differ.
-    #[inline]
+    #[inline(always)]
     pub fn update(&mut self, blocks: Blocks, before: &[u8], after: &[u8]) -> Blocks {
         let ((old, old_rest), (new, new_rest)) = (before.as_chunks(), after.as_chunks());
         let whole = blocks.0 & Blocks::holding(0..size_of_val(new)).0;
@@ -62,10 +62,12 @@ fn sum(state: &[Block]) -> u32 {
 }
 
 /// What the sum gains from `before` to `after`, within `blocks`, and which of those differ.
-#[inline]
+#[inline(always)]
 fn change(blocks: Blocks, before: &[Block], after: &[Block]) -> (u32, Blocks) {
     #[cfg(target_arch = "x86_64")]
     if let Some(cpu) = archmage::SimdToken::summon() {
+        return avx512::change(cpu, blocks, before, after);
+    } else if let Some(cpu) = archmage::SimdToken::summon() {
         return avx2::change(cpu, blocks, before, after);
     }
     let changed = ones(blocks.0.into()).filter(|&nth| before[nth] != after[nth]);
@@ -150,6 +152,43 @@ mod avx2 {
     #[inline]
     fn total(sums: Words) -> u32 {
         cast::<_, [u64; 4]>(sums).into_iter().fold(0, u64::wrapping_add) as u32
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx512 {
+    use std::arch::x86_64::{
+        __m512i as Words, _mm512_add_epi64 as add, _mm512_cmpneq_epi64_mask as differences,
+        _mm512_mul_epu32 as multiply, _mm512_reduce_add_epi64 as total,
+        _mm512_setzero_si512 as zero, _mm512_srli_epi64 as shift_down,
+        _mm512_sub_epi64 as subtract, _mm512_xor_si512 as xor,
+    };
+
+    use archmage::{X64V4xToken, arcane};
+    use surefoot_game::bytemuck::cast;
+
+    use super::{Block, Blocks, KEYS, ones};
+
+    /// A block is one register. Hashing one that has not changed costs less than a wrong guess at that.
+    #[arcane]
+    pub fn change(
+        _: X64V4xToken,
+        blocks: Blocks,
+        before: &[Block],
+        after: &[Block],
+    ) -> (u32, Blocks) {
+        let (mut sums, mut changed, before) = (zero(), 0, &before[..after.len()]);
+        let hash = |keyed| {
+            let product = multiply(keyed, shift_down::<32>(keyed));
+            xor(product, shift_down::<32>(product))
+        };
+        for nth in ones(blocks.0.into()) {
+            let (old, new, keys): (Words, Words, Words) =
+                (cast(before[nth]), cast(after[nth]), cast(KEYS[nth % KEYS.len()]));
+            changed |= u32::from(differences(old, new) != 0) << nth;
+            sums = add(sums, subtract(hash(xor(new, keys)), hash(xor(old, keys))));
+        }
+        (total(sums) as u32, Blocks(changed))
     }
 }
 

@@ -82,11 +82,19 @@ fn crypt<const ENCRYPT: bool>(
         let (second, mask) = window(at, header_len);
         s = update(s, and(pair(load(packet, at), load(packet, second)), mask));
     }
-    for at in (header_len..end).step_by(PAIR_BYTES) {
+    let keystream = |s: [Pair; 4]| xor(xor(swap(s[2]), s[1]), and(s[2], s[3]));
+    let (whole, rest) = packet[header_len..end].as_chunks_mut::<PAIR_BYTES>();
+    for bytes in whole {
+        let read = cast(*bytes);
+        let made = xor(read, keystream(s));
+        *bytes = cast(made);
+        s = update(s, if ENCRYPT { read } else { made });
+    }
+    let at = end - rest.len();
+    if at < end {
         let (second, mask) = window(at, end);
-        let z = xor(xor(swap(s[2]), s[1]), and(s[2], s[3]));
         let read = pair(load(packet, at), load(packet, second));
-        let made = xor(read, and(z, mask));
+        let made = xor(read, and(keystream(s), mask));
         let [low, high] = cast(made);
         store(packet, at, low);
         store(packet, second, high);

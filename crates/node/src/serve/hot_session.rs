@@ -114,7 +114,7 @@ impl HotSession {
 
     /// Takes an authentic packet, which came after `missed` that did not. Returns whether so many
     /// have now gone unanswered that the client must begin to wait for the lease.
-    #[inline]
+    #[inline(always)]
     pub fn count_unanswered(&mut self, header: Header, report: &Report, missed: u32) -> bool {
         let unanswered =
             missed.saturating_add(u32::from(self.unanswered) + u32::from(header.probe));
