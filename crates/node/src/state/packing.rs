@@ -8,12 +8,14 @@
 //! run  widths (four bits for each column)  rows (lowest bit first, padded to a whole byte)
 //! ```
 
-use surefoot_game::bytemuck::{Pod, bytes_of, bytes_of_mut};
+use surefoot_game::MAX_INPUT_BYTES;
+use surefoot_game::bytemuck::{Pod, bytes_of, bytes_of_mut, pod_read_unaligned};
 use surefoot_wire::Rejected;
 use surefoot_wire::codec::{Reader, Writer};
 
 /// So many columns are moved at once.
 const WORD_BYTES: usize = 8;
+const MOST_ROW_WORDS: usize = MAX_INPUT_BYTES.div_ceil(WORD_BYTES);
 /// A word that does not begin on a byte lies within this many.
 const WINDOW_BYTES: usize = 16;
 /// How many of a state's words share their widths.
@@ -65,32 +67,153 @@ fn store<Row: Pod>(row: &mut Row, start: usize, word: u64) {
     bytes_of_mut(row)[start..start + len].copy_from_slice(&word.to_le_bytes()[..len]);
 }
 
+/// The bits that each column of a word takes.
+#[derive(Clone, Copy, Default)]
+struct Layout {
+    /// In each byte, its column's width.
+    widths: u64,
+    /// In each byte, as many of the lowest bits.
+    mask: u64,
+    bits: usize,
+}
+
+/// Moves the bits of a word's columns together and apart.
+trait Shifter: Copy {
+    fn gather(self, word: u64, layout: Layout) -> u64;
+    fn spread(self, packed: u64, layout: Layout) -> u64;
+}
+
+#[derive(Clone, Copy)]
+struct Portable;
+
+impl Shifter for Portable {
+    #[inline(always)]
+    fn gather(self, word: u64, layout: Layout) -> u64 {
+        let columns = word.to_be_bytes().into_iter().zip(layout.widths.to_be_bytes());
+        columns.fold(0, |packed, (value, width)| packed << width | u64::from(value))
+    }
+
+    #[inline(always)]
+    fn spread(self, mut packed: u64, layout: Layout) -> u64 {
+        let mut word = 0;
+        for (column, width) in layout.widths.to_le_bytes().into_iter().enumerate() {
+            word |= (packed & 0xff) << (8 * column);
+            packed >>= width;
+        }
+        word & layout.mask
+    }
+}
+
+/// Asking for VAES too leaves out the older processors of AMD, on which these instructions are slow.
+#[cfg(target_arch = "x86_64")]
+mod bmi2 {
+    use std::arch::x86_64::{_pdep_u64, _pext_u64};
+
+    use archmage::{X64V3CryptoToken, arcane};
+
+    use super::{Layout, Shifter};
+
+    impl Shifter for X64V3CryptoToken {
+        #[inline(always)]
+        fn gather(self, word: u64, layout: Layout) -> u64 {
+            extract(self, word, layout.mask)
+        }
+
+        #[inline(always)]
+        fn spread(self, packed: u64, layout: Layout) -> u64 {
+            deposit(self, packed, layout.mask)
+        }
+    }
+
+    #[arcane]
+    fn extract(_: X64V3CryptoToken, word: u64, mask: u64) -> u64 {
+        _pext_u64(word, mask)
+    }
+
+    #[arcane]
+    fn deposit(_: X64V3CryptoToken, packed: u64, mask: u64) -> u64 {
+        _pdep_u64(packed, mask)
+    }
+
+    /// Compiles `work` for such a processor, so that those two are inlined into it.
+    #[arcane]
+    pub fn run<T>(_: X64V3CryptoToken, work: impl FnOnce() -> T) -> T {
+        work()
+    }
+}
+
+impl Layout {
+    #[inline(always)]
+    fn new(widths: u64) -> Layout {
+        // Each byte's mask is built from its width's bits. Those that are moved never leave the byte.
+        let mut mask = (widths >> 3 & LOW_BITS) * 0xff;
+        let mut low = 0;
+        for bit in 0..3 {
+            let has = (widths >> bit & LOW_BITS) * 0xff;
+            low |= (low << (1 << bit) | (LOW_BITS * ((1 << (1 << bit)) - 1))) & has;
+        }
+        mask |= low;
+        Layout { widths, mask, bits: (widths.wrapping_mul(LOW_BITS) >> 56) as usize }
+    }
+
+    /// Those of a row's words.
+    #[inline(always)]
+    fn all<Row: Pod>(widths: &Row) -> [Layout; MOST_ROW_WORDS] {
+        let mut all = [Layout::default(); _];
+        for start in (0..size_of::<Row>()).step_by(WORD_BYTES) {
+            all[start / WORD_BYTES] = Layout::new(load(widths, start));
+        }
+        all
+    }
+}
+
 /// Appends `rows` as one run. The reader must be told how many they are.
 #[inline]
 pub(super) fn pack<Row: Pod>(rows: &[Row], out: &mut Vec<u8>) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(cpu) = archmage::SimdToken::summon() {
+        return bmi2::run(
+            cpu,
+            #[inline(always)]
+            || pack_by(cpu, rows, out),
+        );
+    }
+    pack_by(Portable, rows, out);
+}
+
+#[inline(always)]
+fn pack_by<Row: Pod>(shifter: impl Shifter, rows: &[Row], out: &mut Vec<u8>) {
     let mut widths = rows.iter().fold(Row::zeroed(), |all, row| combine(&all, row, |a, b| a | b));
-    let widths = bytes_of_mut(&mut widths);
-    widths.iter_mut().for_each(|bits| *bits = 8 - bits.leading_zeros() as u8);
+    bytes_of_mut(&mut widths).iter_mut().for_each(|bits| *bits = 8 - bits.leading_zeros() as u8);
+    let (layouts, widths) = (Layout::all(&widths), bytes_of(&widths));
     widths.chunks(2).for_each(|pair| out.put_u8(pair[0] | pair.get(1).map_or(0, |it| it << 4)));
 
     let (mut at, end) = (out.len(), out.len() + packed_bytes(widths, rows.len()));
     out.resize(end + WINDOW_BYTES, 0);
-    let (mut unfinished, mut unfinished_bits) = (0, 0);
+    let (bytes, mut unfinished, mut unfinished_bits) = (&mut out[..], 0, 0);
     for row in rows {
         for start in (0..size_of::<Row>()).step_by(WORD_BYTES) {
-            let (mut word, mut bits) = (0, 0);
-            let columns = start..size_of::<Row>().min(start + WORD_BYTES);
-            for (value, width) in bytes_of(row)[columns.clone()].iter().zip(&widths[columns]) {
-                word |= u64::from(*value) << bits;
-                bits += usize::from(*width);
+            let layout = layouts[start / WORD_BYTES];
+            let (word, bits) =
+                (shifter.gather(load(row, start), layout), layout.bits + unfinished_bits);
+            if is_short::<Row>() {
+                let window = unfinished | word << unfinished_bits;
+                bytes[at..][..WORD_BYTES].copy_from_slice(&window.to_le_bytes());
+                unfinished = window >> (bits & !7);
+            } else {
+                let window = u128::from(unfinished) | u128::from(word) << (unfinished_bits % 8);
+                bytes[at..][..WINDOW_BYTES].copy_from_slice(&window.to_le_bytes());
+                unfinished = (window >> (bits & !7)) as u64;
             }
-            let window = unfinished | u128::from(word) << (unfinished_bits % 8);
-            out[at..at + WINDOW_BYTES].copy_from_slice(&window.to_le_bytes());
-            bits += unfinished_bits;
-            (at, unfinished, unfinished_bits) = (at + bits / 8, window >> (bits & !7), bits % 8);
+            (at, unfinished_bits) = (at + bits / 8, bits % 8);
         }
     }
     out.truncate(end);
+}
+
+/// Whether a row lies within one word, wherever in a byte it begins.
+const fn is_short<Row>() -> bool {
+    size_of::<Row>() < WORD_BYTES
 }
 
 #[inline]
@@ -103,8 +226,6 @@ pub(super) struct Rows<'a, Row> {
     widths: Row,
     /// It may go on beyond the run, which spares the last rows a slower way of reading.
     bytes: &'a [u8],
-    next_bit: usize,
-    left: usize,
 }
 
 impl<'a, Row: Pod> Rows<'a, Row> {
@@ -117,19 +238,53 @@ impl<'a, Row: Pod> Rows<'a, Row> {
         }
         let bytes = reader.rest();
         reader.bytes(packed_bytes(bytes_of(&widths), count))?;
-        Ok(Rows { widths, bytes, next_bit: 0, left: count })
+        Ok(Rows { widths, bytes })
+    }
+
+    /// Fills `out`, which is as long as the run, with what `convert` makes of each row.
+    #[inline]
+    pub fn unpack<T>(&self, out: &mut [T], convert: impl FnMut(Row) -> T) {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(cpu) = archmage::SimdToken::summon() {
+            return bmi2::run(
+                cpu,
+                #[inline(always)]
+                || self.unpack_by(cpu, out, convert),
+            );
+        }
+        self.unpack_by(Portable, out, convert);
     }
 
     #[inline(always)]
-    fn peek_word(&self) -> u64 {
-        let rest = &self.bytes[self.next_bit / 8..];
-        // A short row lies within one word, wherever in a byte it begins.
-        if let Some(word) = rest.first_chunk().filter(|_| size_of::<Row>() < WORD_BYTES) {
-            return u64::from_le_bytes(*word) >> (self.next_bit % 8);
+    fn unpack_by<T>(
+        &self,
+        shifter: impl Shifter,
+        out: &mut [T],
+        mut convert: impl FnMut(Row) -> T,
+    ) {
+        let (layouts, bytes, mut next_bit) = (Layout::all(&self.widths), self.bytes, 0);
+        for place in out {
+            let mut row = Row::zeroed();
+            for start in (0..size_of::<Row>()).step_by(WORD_BYTES) {
+                let layout = layouts[start / WORD_BYTES];
+                store(&mut row, start, shifter.spread(word_at::<Row>(bytes, next_bit), layout));
+                next_bit += layout.bits;
+            }
+            *place = convert(row);
         }
-        let window = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
-        (u128::from_le_bytes(window) >> (self.next_bit % 8)) as u64
     }
+}
+
+#[inline(always)]
+fn word_at<Row>(bytes: &[u8], bit: usize) -> u64 {
+    if is_short::<Row>()
+        && let Some(word) = bytes.get(bit / 8..bit / 8 + WORD_BYTES)
+    {
+        return u64::from_le(pod_read_unaligned(word)) >> (bit % 8);
+    }
+    let rest = &bytes[bit / 8..];
+    let window = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
+    (u128::from_le_bytes(window) >> (bit % 8)) as u64
 }
 
 #[cold]
@@ -137,27 +292,6 @@ fn padded(bytes: &[u8]) -> [u8; WINDOW_BYTES] {
     let mut window = [0; WINDOW_BYTES];
     window[..bytes.len()].copy_from_slice(bytes);
     window
-}
-
-impl<Row: Pod> Iterator for Rows<'_, Row> {
-    type Item = Row;
-
-    #[inline(always)]
-    fn next(&mut self) -> Option<Row> {
-        self.left = self.left.checked_sub(1)?;
-        let mut row = Row::zeroed();
-        for start in (0..size_of::<Row>()).step_by(WORD_BYTES) {
-            let (mut packed, mut word) = (self.peek_word(), 0);
-            for column in start..size_of::<Row>().min(start + WORD_BYTES) {
-                let bits = bytes_of(&self.widths)[column];
-                word |= (packed & ((1 << bits) - 1)) << (8 * (column - start));
-                packed >>= bits;
-                self.next_bit += usize::from(bits);
-            }
-            store(&mut row, start, word);
-        }
-        Some(row)
-    }
 }
 
 /// Appends a state, with each word as its difference from the word before. That shrinks zeros and
@@ -176,26 +310,17 @@ pub(crate) fn pack_state<State: Pod>(state: &State, out: &mut Vec<u8>) {
 
 /// Reads what [`pack_state`] wrote.
 pub(super) fn unpack_state<State: Pod>(packed: &[u8]) -> Result<State, Rejected> {
-    let (mut state, mut word) = (State::zeroed(), 0);
-    for_each_run::<State>(packed, |first, run| {
-        for (row, at) in run.zip(first..) {
-            word = sum(&word, &row);
-            store(&mut state, at * WORD_BYTES, word);
-        }
-    })?;
-    Ok(state)
-}
-
-#[inline]
-fn for_each_run<State>(
-    packed: &[u8],
-    mut visit: impl FnMut(usize, Rows<u64>),
-) -> Result<(), Rejected> {
+    let (mut state, mut previous) = (State::zeroed(), 0);
     let (mut reader, words) = (Reader::new(packed), size_of::<State>().div_ceil(WORD_BYTES));
     for first in (0..words).step_by(WORDS_PER_RUN) {
-        visit(first, Rows::read(&mut reader, WORDS_PER_RUN.min(words - first))?);
+        let run = &mut [0; WORDS_PER_RUN][..WORDS_PER_RUN.min(words - first)];
+        Rows::<u64>::read(&mut reader, run.len())?.unpack(run, |row| row);
+        for (row, at) in run.iter().zip(first..) {
+            previous = sum(&previous, row);
+            store(&mut state, at * WORD_BYTES, previous);
+        }
     }
-    if reader.is_empty() { Ok(()) } else { Err(Rejected::Malformed) }
+    if reader.is_empty() { Ok(state) } else { Err(Rejected::Malformed) }
 }
 
 #[cfg(test)]
@@ -216,7 +341,13 @@ mod tests {
             let (rows, mut packed) = (rows::<N>(&mut rng, count), Vec::new());
             pack(&rows, &mut packed);
             let mut reader = Reader::new(&packed);
-            assert!(Rows::<[u8; N]>::read(&mut reader, count).unwrap().eq(rows));
+            let run = Rows::<[u8; N]>::read(&mut reader, count).unwrap();
+            let [mut read, mut read_portably] = [(); 2].map(|()| vec![[0; N]; count]);
+            run.unpack(&mut read, |row| row);
+            run.unpack_by(Portable, &mut read_portably, |row| row);
+            let mut packed_portably = Vec::new();
+            pack_by(Portable, &rows, &mut packed_portably);
+            assert_eq!((&read, &read_portably, &packed_portably), (&rows, &rows, &packed));
             assert!(reader.is_empty());
             let cut = &mut Reader::new(&packed[..packed.len() - 1]);
             assert!(Rows::<[u8; N]>::read(cut, count).is_err());
