@@ -56,6 +56,7 @@ impl<G: Game> Rescue<G> {
             }
             sessions.apply(&entry)?;
         }
+        sessions.catch_up();
         position.offset = position.offset + held.log.len();
         let known = self.0.get(&held.shard).map(|(_, best)| best.stored);
         let stored = sessions.stored.max(known.unwrap_or_default());
