@@ -26,9 +26,6 @@ use crate::{Audit, Checker, ClientId, Sent};
 /// The checker is given a state this often, so that ending a [`Lean`] replays no more steps.
 const STEPS_PER_HANDOVER: usize = 64;
 
-static TRY: std::sync::LazyLock<u8> =
-    std::sync::LazyLock::new(|| std::env::var("TRY").map_or(0, |it| it.parse().unwrap()));
-
 /// What the reply to one input must hold.
 #[derive(Clone, Copy)]
 struct Expected {
@@ -82,11 +79,7 @@ impl<G: Playtest> Lean<G> {
             Lead::Far => prefetch_start(self, offset_of!(Self, state)),
             Lead::Near => {
                 self.steps.last().into_iter().for_each(|last| prefetch_start(last, 128));
-                match *TRY {
-                    1 => self.state.used().iter().for_each(surefoot_game::prefetch_once),
-                    2 => prefetch_start(&self.state, 9 * 64),
-                    _ => prefetch(self.state.used()),
-                }
+                prefetch(self.state.used());
             }
         }
     }
@@ -107,19 +100,11 @@ impl<G: Playtest> Lean<G> {
     #[inline]
     pub fn input_sent(&mut self, audit: &mut Audit<G>, sent: Time, input: G::Input) {
         let (game, Scratch { before, code }) = (&*audit.game, &mut audit.scratch);
-        let footprint = (*TRY == 2).then(|| G::footprint(self.state.state()));
-        if let Some(blocks) = footprint {
-            let (old, new) = (bytes_of_mut(before.state_mut()), bytes_of(self.state.state()));
-            for (_, window) in blocks.windows(new.len()) {
-                old[window.clone()].copy_from_slice(&new[window]);
-            }
-        } else {
-            *before.state_mut() = *self.state.state();
-        }
+        *before.state_mut() = *self.state.state();
         game.step(self.state.state_mut(), &input);
         let is_within_limits = game.check_limits(before.state(), self.state.state(), 1).is_ok();
         // A server trusts the game's footprint. This does not, so a step that strays is found.
-        let changed = footprint.unwrap_or_else(|| self.state.differences(before));
+        let changed = self.state.differences(before);
         let (before, after) = (bytes_of_mut(before.state_mut()), bytes_of(self.state.state()));
         self.digest.update(changed, before, after);
         steps::encode::<G>(changed, before, after, code);
