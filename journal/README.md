@@ -48,6 +48,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Touching less memory](footprint.md) | A step's footprint, lazier followers, and a generator that keeps up |
 | [One step for each input](one-step-client.md) | The client's prediction as the lab's replay, and where a generator's time goes |
 | [What the load costs](generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile |
+| [Lean players](lean-players.md) | Checking a reply by its step code, and why that made the generator only a fifth cheaper |
 | [What an input costs](input-cost.md) | Counting instructions, a cheaper digest, and an aim that was missed |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
 | [Patch day](patch-day.md) | A patch is a stop in order and a start from seals, and a state is migrated when somebody needs it. [A test that changed](replaced-tests-patches.md) |
