@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder, Response};
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -107,6 +108,12 @@ impl AdminClient {
     /// machine that dies closes no connection, so only a time-out moves the call on to another.
     pub fn with_command_patience(self, command_patience: Duration) -> AdminClient {
         AdminClient { command_patience, ..self }
+    }
+
+    /// Clients that each begin with another of the servers, and share their connections.
+    pub(crate) fn one_for_each_server(&self) -> Vec<AdminClient> {
+        let beginning_with = |at: usize| AdminClient { preferred: Arc::new(at.into()), ..self.clone() };
+        (0..self.urls.len()).map(beginning_with).collect()
     }
 
     /// Every server and shard.
@@ -259,9 +266,11 @@ impl AdminClient {
     /// Restores up to [`MAX_BULK`] exported players.
     pub fn import(&self, players: &[Player], restore: Restore) -> Result<Imported, AdminError> {
         // The server may have to pass the players on, over a slow link.
-        let bytes = serde_json::to_vec(players).map_or(0, |it| it.len());
-        let patience = self.command_patience + crate::route::SLOWEST_BYTE * bytes as u32;
-        let finish = |it: RequestBuilder| it.query(&restore).json(players).timeout(patience);
+        let body = serde_json::to_vec(players).expect("players are plain data");
+        let patience = self.command_patience + crate::route::SLOWEST_BYTE * body.len() as u32;
+        let finish = |it: RequestBuilder| {
+            it.query(&restore).header(CONTENT_TYPE, "application/json").body(body.clone()).timeout(patience)
+        };
         Ok(self.send(Method::POST, "/v1/import", finish)?.json()?)
     }
 

@@ -2,6 +2,7 @@
 
 mod adopt;
 mod backup;
+mod backup_file;
 mod merge;
 mod patch;
 mod remote;
@@ -123,7 +124,7 @@ enum Command {
     SaveDisks(save_disks::SaveDisks),
     /// Write every player's saved state to a file, while play goes on
     Backup {
-        /// Where to write it
+        /// Where to write it. A name that ends in .zst has it compressed
         file: PathBuf,
         /// Leave out players whose stored bytes cannot be read, or whose steps do not replay. The servers log their IDs
         #[arg(long)]

@@ -1,0 +1,195 @@
+//! A backup's file: JSON lines with a header, every player, and a checksum of all before it. The whole
+//! may be compressed with Zstandard.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Lines, Seek, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use surefoot_game::Identity;
+use surefoot_service::file::Draft;
+
+use super::say;
+use crate::api::{ClusterStatus, Player};
+use crate::unix_ms;
+
+/// A chunk ends at the first of these limits.
+const CHUNK_LINES: usize = 1_024;
+const CHUNK_BYTES: usize = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Line {
+    SurefootBackup { world: World, taken_unix_ms: u64 },
+    Player(Box<Player>),
+    End { blake3: String },
+}
+
+/// What a state's bytes mean.
+#[derive(Serialize, Deserialize)]
+pub struct World {
+    game: String,
+    pub version: u32,
+    seed: u64,
+    /// The first backups had none.
+    identity: Option<Identity>,
+}
+
+impl From<&ClusterStatus> for World {
+    fn from(status: &ClusterStatus) -> World {
+        let (game, identity) = (status.game.clone(), Some(status.identity));
+        World { game, version: status.game_version, seed: status.world_seed, identity }
+    }
+}
+
+impl World {
+    /// Checks that states of these sizes, from this world, mean the same in the running cluster, or
+    /// can be migrated there.
+    pub fn check(&self, state_sizes: &BTreeSet<usize>, status: &ClusterStatus) -> Result<()> {
+        let ours = (&self.game, self.version, self.seed);
+        let theirs = (&status.game, status.game_version, status.world_seed);
+        let is_same_world = (ours.0, ours.2) == (theirs.0, theirs.2);
+        // A patch need not raise the version to change a level or a rule.
+        let has_same_layout =
+            self.identity.is_some_and(|it| it.layout.state == status.identity.layout.state);
+        let may_be_patched =
+            self.version == status.game_version && status.patches > 0 && has_same_layout;
+        if is_same_world && (self.version < status.game_version || may_be_patched) {
+            return Ok(());
+        }
+        ensure!(ours == theirs, "its game, version and seed are {ours:?}, not {theirs:?}");
+        if let Some(identity) = self.identity {
+            return Ok(identity.check(&status.identity)?);
+        }
+        let wanted = status.state_bytes;
+        if let Some(size) = state_sizes.iter().find(|size| **size != wanted) {
+            bail!("the layout differs: it has a state of {size} bytes, not {wanted}");
+        }
+        say("This backup is too old to name its rules and world file, so those are not checked.")
+    }
+}
+
+/// Takes players from many threads. The file appears only once it is whole.
+pub struct Writer {
+    is_compressed: bool,
+    output: Mutex<(Draft, blake3::Hasher)>,
+}
+
+impl Writer {
+    pub fn create(file: &Path, world: World) -> Result<Writer> {
+        let draft = Draft::of(file).with_context(|| format!("cannot write {}", file.display()))?;
+        let is_compressed = file.extension().is_some_and(|it| it.eq_ignore_ascii_case("zst"));
+        let writer = Writer { is_compressed, output: Mutex::new((draft, blake3::Hasher::new())) };
+        writer.write_lines([Line::SurefootBackup { world, taken_unix_ms: unix_ms() }])?;
+        Ok(writer)
+    }
+
+    pub fn write(&self, players: Vec<Player>) -> Result<()> {
+        self.write_lines(players.into_iter().map(|player| Line::Player(player.into())))
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        let blake3 = self.output.get_mut().1.finalize().to_string();
+        self.write_lines([Line::End { blake3 }])?;
+        Ok(self.output.into_inner().0.replace()?)
+    }
+
+    /// Each call makes a frame of its own, so that threads compress side by side.
+    fn write_lines(&self, lines: impl IntoIterator<Item = Line>) -> Result<()> {
+        let mut text = Vec::new();
+        for line in lines {
+            serde_json::to_writer(&mut text, &line)?;
+            text.push(b'\n');
+        }
+        let frame = self.is_compressed.then(|| zstd::bulk::compress(&text, 0)).transpose()?;
+        let (draft, hasher) = &mut *self.output.lock();
+        hasher.update(&text);
+        Ok(draft.write_all(frame.as_ref().unwrap_or(&text))?)
+    }
+}
+
+/// Gives the players' lines in chunks, for many threads to parse. Only when it has ended without
+/// an error is the file known to be intact.
+pub struct Reader<'a> {
+    lines: Lines<Box<dyn BufRead + Send + 'a>>,
+    /// The line that has been read ahead, since the last one is no player. `None` after the end.
+    next_line: Option<String>,
+    lines_taken: usize,
+    hasher: blake3::Hasher,
+}
+
+/// Lines with their numbers.
+pub struct Chunk(Vec<(usize, String)>);
+
+impl Reader<'_> {
+    /// Reads `file` from its start, as far as its header.
+    pub fn open(mut file: &File) -> Result<(World, Reader<'_>)> {
+        file.rewind().context("it is read twice, so it cannot be a pipe")?;
+        let mut bytes = BufReader::with_capacity(CHUNK_BYTES, file);
+        let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+        let text: Box<dyn BufRead + Send> = match bytes.fill_buf()?.starts_with(&magic) {
+            true => Box::new(BufReader::with_capacity(CHUNK_BYTES, zstd::Decoder::with_buffer(bytes)?)),
+            false => Box::new(bytes),
+        };
+        let mut lines = text.lines();
+        let next_line = Some(lines.next().context("it is empty")?.with_context(|| damaged(1))?);
+        let mut reader = Reader { lines, next_line, lines_taken: 0, hasher: blake3::Hasher::new() };
+        match reader.take_line()?.map(|text| parse(1, &text)).transpose()? {
+            Some(Line::SurefootBackup { world, .. }) => Ok((world, reader)),
+            _ => bail!("it has no header"),
+        }
+    }
+
+    /// The next line, unless that is the last, which is checked instead.
+    fn take_line(&mut self) -> Result<Option<String>> {
+        let Some(text) = self.next_line.take() else { return Ok(None) };
+        self.lines_taken += 1;
+        let following = self.lines.find(|it| !it.as_ref().is_ok_and(String::is_empty)).transpose();
+        self.next_line = following.context("it is damaged or cut short")?;
+        if self.next_line.is_some() {
+            self.hasher.update(text.as_bytes()).update(b"\n");
+            return Ok(Some(text));
+        }
+        let Line::End { blake3 } = parse(self.lines_taken, &text)? else { bail!("it is cut short") };
+        ensure!(blake3 == self.hasher.finalize().to_string(), "its checksum is wrong");
+        Ok(None)
+    }
+
+    fn take_chunk(&mut self) -> Result<Option<Chunk>> {
+        let (mut lines, mut bytes) = (Vec::new(), 0);
+        while lines.len() < CHUNK_LINES && bytes < CHUNK_BYTES && let Some(text) = self.take_line()? {
+            bytes += text.len();
+            lines.push((self.lines_taken, text));
+        }
+        Ok((!lines.is_empty()).then_some(Chunk(lines)))
+    }
+}
+
+impl Iterator for Reader<'_> {
+    type Item = Result<Chunk>;
+
+    fn next(&mut self) -> Option<Result<Chunk>> {
+        self.take_chunk().transpose()
+    }
+}
+
+impl Chunk {
+    pub fn players(self) -> Result<Vec<Player>> {
+        let player = |(number, text): (usize, String)| match parse(number, &text)? {
+            Line::Player(player) => Ok(*player),
+            _ => bail!("line {number} is no player, but more lines follow it"),
+        };
+        self.0.into_iter().map(player).collect()
+    }
+}
+
+fn parse(number: usize, text: &str) -> Result<Line> {
+    serde_json::from_str(text).with_context(|| damaged(number))
+}
+
+fn damaged(line: usize) -> String {
+    format!("line {line} is damaged, or this is no backup")
+}
