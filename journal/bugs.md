@@ -18,6 +18,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`store-late`](bug-store-late.md) | Mended |
 | [`word-by-one-clock`](bug-word-by-one-clock.md) | Mended |
 | [`twin-starts`](bug-twin-starts.md) | Mended |
+| [`spared-shard`](bug-spared-shard.md) | Mended |
 | [`adopted-twice`](bug-adopted-twice.md) | Mended |
 | [`merged-clone`](bug-merged-clone.md) | Mended |
 | [`clone-on-live-store`](bug-clone-on-live-store.md) | Mended |

@@ -5,7 +5,7 @@
 //!
 //! - a server that is not in doubt, and so has been connected ever since it was sure;
 //! - every member, each of which remembers all that it has seen and has found that here;
-//! - an operator, who first moves each shard that may have gone on elsewhere to a new era.
+//! - an operator, who first moves every shard to a new era.
 //!
 //! The second is enough because the first write that a copy lacks, of those that anybody acted on,
 //! was seen by a member that the copy lists: that member made it, or answered the server that did.
@@ -164,7 +164,7 @@ impl RollCall {
         }
     }
 
-    /// An operator vouches. All that [`Doubt::in_new_era`] gives must have been written.
+    /// An operator vouches. All that [`in_new_era`] gives must have been written.
     pub fn take_operators_word(&mut self) {
         self.become_sure();
     }
@@ -234,27 +234,23 @@ impl Doubt {
         let groups = [&self.vouchers, &self.forgetful, &self.without_store, &self.contradicted];
         groups.iter().map(|it| it.len()).sum()
     }
+}
 
-    /// What an operator writes before vouching, if the shard may have gone on in a way that the
-    /// coordinator has forgotten, and is not in `era` yet. It gets a new era and a new epoch.
-    ///
-    /// Any one replica may have led it, with others that could not reach the coordinator and so saw
-    /// nothing there. So only a shard whose replicas all vouch is spared.
-    pub fn in_new_era(&self, placement: &Placement, era: Era, is_loss: bool) -> Option<Placement> {
-        let is_spared = placement.active.as_ref().is_some_and(|replica_set| {
-            let mut involved = replica_set.members().chain(placement.claim.map(|claim| claim.by));
-            involved.all(|peer| self.vouchers.contains(&peer.worker.server))
-        });
-        if is_spared || placement.era >= era {
-            return None;
-        }
-        // Logins, nonces and replicas are ordered by their epochs, so none that was forgotten may be
-        // used again. An era counts seconds, and no shard has changed hands once in each.
-        let last = placement.latest_claim().unwrap_or(Claim { epoch: Epoch(0), by: NOBODY });
-        let claim = Some(Claim { epoch: Epoch(era.0.max(last.epoch.0 + 1)), ..last });
-        let last_loss = if is_loss || placement.is_salvaging() { era } else { placement.last_loss };
-        Some(Placement { era, last_loss, claim, ..placement.clone() })
+/// What an operator writes for each shard before vouching, unless it is in `era` already: a new era and
+/// a new epoch, since it may have gone on in a way that the coordinator has forgotten.
+///
+/// That holds even if all of its replicas vouch. A proposal of their leader's may have named another
+/// follower unseen by them, and that one may have taken over.
+pub fn in_new_era(placement: &Placement, era: Era, is_loss: bool) -> Option<Placement> {
+    if placement.era >= era {
+        return None;
     }
+    // Logins, nonces and replicas are ordered by their epochs, so none that was forgotten may be
+    // used again. An era counts seconds, and no shard has changed hands once in each.
+    let last = placement.latest_claim().unwrap_or(Claim { epoch: Epoch(0), by: NOBODY });
+    let claim = Some(Claim { epoch: Epoch(era.0.max(last.epoch.0 + 1)), ..last });
+    let last_loss = if is_loss || placement.is_salvaging() { era } else { placement.last_loss };
+    Some(Placement { era, last_loss, claim, ..placement.clone() })
 }
 
 impl fmt::Display for Doubt {

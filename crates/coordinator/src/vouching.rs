@@ -13,7 +13,7 @@ use surefoot_node::map::{Member, Proposal, ServerId, WorkerId};
 use surefoot_wire::ShardId;
 
 use crate::records::write;
-use crate::roll_call::{Doubt, Post, RollCall, StoreCheck};
+use crate::roll_call::{Doubt, Post, RollCall, StoreCheck, in_new_era};
 use crate::{Coordinator, Entry, Record, Versions};
 
 /// How soon a break is noticed, and a write that was lost is repeated.
@@ -155,14 +155,14 @@ impl Coordinator {
         self.kv.trouble().or_else(|| Some(self.doubt()?.doubt.to_string()))
     }
 
-    /// Proposes what [`Doubt::in_new_era`] gives, though the coordinator is not vouched for. Returns
+    /// Proposes what [`in_new_era`] gives, though the coordinator is not vouched for. Returns
     /// whether nothing is left to propose.
     pub fn propose_on_operators_word(&self, open: &OpenDoubt, era: Era, is_loss: bool) -> bool {
         let proposals = self.read(|map| {
             let shards = (0..map.cluster.as_ref().map_or(0, |it| it.shards)).map(ShardId);
             Vec::from_iter(shards.filter_map(|shard| {
                 let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
-                let placement = open.doubt.in_new_era(&placement, era, is_loss)?;
+                let placement = in_new_era(&placement, era, is_loss)?;
                 Some(Proposal { shard, expected, placement })
             }))
         });

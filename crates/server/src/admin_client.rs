@@ -112,7 +112,8 @@ impl AdminClient {
 
     /// Clients that each begin with another of the servers, and share their connections.
     pub(crate) fn one_for_each_server(&self) -> Vec<AdminClient> {
-        let beginning_with = |at: usize| AdminClient { preferred: Arc::new(at.into()), ..self.clone() };
+        let beginning_with =
+            |at: usize| AdminClient { preferred: Arc::new(at.into()), ..self.clone() };
         (0..self.urls.len()).map(beginning_with).collect()
     }
 
@@ -269,7 +270,10 @@ impl AdminClient {
         let body = serde_json::to_vec(players).expect("players are plain data");
         let patience = self.command_patience + crate::route::SLOWEST_BYTE * body.len() as u32;
         let finish = |it: RequestBuilder| {
-            it.query(&restore).header(CONTENT_TYPE, "application/json").body(body.clone()).timeout(patience)
+            it.query(&restore)
+                .header(CONTENT_TYPE, "application/json")
+                .body(body.clone())
+                .timeout(patience)
         };
         Ok(self.send(Method::POST, "/v1/import", finish)?.json()?)
     }

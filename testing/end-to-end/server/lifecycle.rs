@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use surefoot_client::Status;
 use surefoot_coordinator::Coordinator;
-use surefoot_game::SessionId;
+use surefoot_game::{Era, SessionId};
 use surefoot_node::map::Proposal;
 use surefoot_node::status::ShardHealth;
 use surefoot_server::Secrets;
@@ -109,6 +109,34 @@ fn a_backup_restores_in_place_and_into_a_new_cluster() {
     rig.cli(&["restore", "saved"]).unwrap();
     assert_eq!(states(&rig.admin(2).players(&sessions(8)).unwrap()), states(&saved));
     Player::playing(&rig.admin(0), SessionId(0));
+}
+
+#[test]
+fn a_compressed_backup_of_many_pages_restores_and_a_cut_one_changes_nothing() {
+    let rig = Rig::started(3);
+    let (admin, all) = (rig.admin(0), sessions(5_000));
+    let played = play_and_leave(&rig, &sessions(8));
+    let copy = |(session, like): (&SessionId, &api::Player)| api::Player {
+        session: *session,
+        ..like.clone()
+    };
+    let saved = Vec::from_iter(all.iter().zip(played.iter().cycle()).map(copy));
+    admin.accept_loss(api::AcceptLoss::All { after: Era(0) }).unwrap();
+    for batch in saved.chunks(1_000) {
+        admin.import(batch, api::Restore { after: Some(Era(0)) }).unwrap();
+    }
+    assert!(rig.cli(&["backup", "saved.zst"]).unwrap().contains("5000 players"));
+    let later = play_and_leave(&rig, &sessions(8));
+
+    let bytes = fs::read(rig.file("saved.zst")).unwrap();
+    assert!(bytes.len() < saved.len() * saved[0].state.len());
+    fs::write(rig.file("cut.zst"), &bytes[..bytes.len() - 5]).unwrap();
+    assert!(rig.cli(&["restore", "cut.zst"]).unwrap_err().contains("cut short"));
+    assert_eq!(admin.players(&sessions(8)).unwrap(), later);
+
+    fs::rename(rig.file("saved.zst"), rig.file("renamed")).unwrap();
+    assert!(rig.cli(&["restore", "renamed"]).unwrap().contains("5000 of 5000"));
+    assert_eq!(states(&admin.players(&all).unwrap()), states(&saved));
 }
 
 #[test]

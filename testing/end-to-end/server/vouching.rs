@@ -85,7 +85,9 @@ fn a_restart_of_all_etcd_while_a_member_is_missing_stops_no_play_and_waits_for_a
     wait_until("all use it", || {
         (0..4).all(|server| rig.admin(server).status().is_ok_and(|it| it.coordinator_reachable))
     });
-    assert_eq!(eras(&rig), before, "the missing server holds no replica");
+    assert!(eras(&rig).iter().zip(&before).all(|(now, before)| now > before));
+    wait_until("it plays in the new era", || player.seen().tick.era() > before[0]);
+    assert!(!player.seen().told_of_loss);
     assert_fails_over(&mut rig, &player, || {});
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use surefoot_coordinator::roll_call::{Doubt, Post, RollCall};
+use surefoot_coordinator::roll_call::{Doubt, Post, RollCall, in_new_era};
 use surefoot_game::{Era, Playtest, Time};
 use surefoot_node::map::{Incarnation, Placement, Proposal, ServerId, Version};
 use surefoot_wire::{Epoch, ShardId};
@@ -214,21 +214,7 @@ impl<G: Playtest> World<G> {
 
     /// What `surefoot resume` and `surefoot accept-loss` do first.
     pub fn vouch_as_operator(&mut self, accepts_loss: bool) {
-        let Some((id, mut doubt)) = self.doubter() else { return };
-        let granted =
-            |it: &Placement| (it.era, it.latest_claim().map(|it| it.epoch).unwrap_or_default());
-        let mut terms = self
-            .store
-            .contents
-            .describe()
-            .into_iter()
-            .flat_map(|it| it.serials)
-            .zip(&self.coordinator.placements);
-        if terms
-            .any(|(it, (_, placement))| it.epoch.0 > 0 && (it.era, it.epoch) > granted(placement))
-        {
-            doubt.vouchers.clear();
-        }
+        let Some((id, doubt)) = self.doubter() else { return };
         self.log(format!("the operator vouches, with a loss: {accepts_loss}, since {doubt}"));
         self.vouching.is_old = false;
         self.outcome.vouchings += 1;
@@ -243,7 +229,7 @@ impl<G: Playtest> World<G> {
         for shard in self.coordinator.shards() {
             let (expected, before) =
                 (self.coordinator.version(shard), self.coordinator.placement(shard));
-            if let Some(placement) = doubt.in_new_era(before, era, accepts_loss) {
+            if let Some(placement) = in_new_era(before, era, accepts_loss) {
                 self.write(Proposal { shard, expected, placement });
             }
         }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{BufRead, BufReader, Lines, Seek, Write};
+use std::io::{BufRead, BufReader, BufWriter, Lines, Seek, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -118,7 +118,8 @@ pub struct Reader<'a> {
     /// The line that has been read ahead, since the last one is no player. `None` after the end.
     next_line: Option<String>,
     lines_taken: usize,
-    hasher: blake3::Hasher,
+    /// BLAKE3 is several times slower on single lines.
+    hasher: BufWriter<blake3::Hasher>,
 }
 
 /// Lines with their numbers.
@@ -131,12 +132,15 @@ impl Reader<'_> {
         let mut bytes = BufReader::with_capacity(CHUNK_BYTES, file);
         let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
         let text: Box<dyn BufRead + Send> = match bytes.fill_buf()?.starts_with(&magic) {
-            true => Box::new(BufReader::with_capacity(CHUNK_BYTES, zstd::Decoder::with_buffer(bytes)?)),
+            true => {
+                Box::new(BufReader::with_capacity(CHUNK_BYTES, zstd::Decoder::with_buffer(bytes)?))
+            }
             false => Box::new(bytes),
         };
         let mut lines = text.lines();
         let next_line = Some(lines.next().context("it is empty")?.with_context(|| damaged(1))?);
-        let mut reader = Reader { lines, next_line, lines_taken: 0, hasher: blake3::Hasher::new() };
+        let hasher = BufWriter::with_capacity(256 << 10, blake3::Hasher::new());
+        let mut reader = Reader { lines, next_line, lines_taken: 0, hasher };
         match reader.take_line()?.map(|text| parse(1, &text)).transpose()? {
             Some(Line::SurefootBackup { world, .. }) => Ok((world, reader)),
             _ => bail!("it has no header"),
@@ -150,17 +154,23 @@ impl Reader<'_> {
         let following = self.lines.find(|it| !it.as_ref().is_ok_and(String::is_empty)).transpose();
         self.next_line = following.context("it is damaged or cut short")?;
         if self.next_line.is_some() {
-            self.hasher.update(text.as_bytes()).update(b"\n");
+            writeln!(self.hasher, "{text}")?;
             return Ok(Some(text));
         }
-        let Line::End { blake3 } = parse(self.lines_taken, &text)? else { bail!("it is cut short") };
-        ensure!(blake3 == self.hasher.finalize().to_string(), "its checksum is wrong");
+        let Line::End { blake3 } = parse(self.lines_taken, &text)? else {
+            bail!("it is cut short")
+        };
+        self.hasher.flush()?;
+        ensure!(blake3 == self.hasher.get_ref().finalize().to_string(), "its checksum is wrong");
         Ok(None)
     }
 
     fn take_chunk(&mut self) -> Result<Option<Chunk>> {
         let (mut lines, mut bytes) = (Vec::new(), 0);
-        while lines.len() < CHUNK_LINES && bytes < CHUNK_BYTES && let Some(text) = self.take_line()? {
+        while lines.len() < CHUNK_LINES
+            && bytes < CHUNK_BYTES
+            && let Some(text) = self.take_line()?
+        {
             bytes += text.len();
             lines.push((self.lines_taken, text));
         }

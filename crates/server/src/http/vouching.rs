@@ -41,10 +41,10 @@ pub async fn lasting_doubt(hub: &Hub) -> Answer<Option<OpenDoubt>> {
     }
 }
 
-/// Moves each shard that may have gone on elsewhere to a new era, and then vouches. Returns those.
+/// Moves every shard to a new era, and then vouches. Returns the shards.
 pub async fn vouch(
     hub: &Arc<Hub>,
-    mut open: OpenDoubt,
+    open: OpenDoubt,
     accepts_loss: bool,
     absent_are_stopped: bool,
 ) -> Answer<BTreeSet<ShardId>> {
@@ -60,14 +60,10 @@ pub async fn vouch(
         return Err(Refusal::new(StatusCode::CONFLICT, why));
     }
     let forgotten = stored.as_ref().and_then(|it| forgotten_epoch(&hub.coordinator, it));
-    if forgotten.is_some() || !open.doubt.contradicted.is_empty() {
-        if !accepts_loss {
-            let why = "nothing was done: a shard has written to the player store in an epoch that the \
-                       coordinator lacks. Bring its latest data back, or run `surefoot accept-loss`";
-            return Err(Refusal::new(StatusCode::CONFLICT, why));
-        }
-        // It is an old copy for certain, so no shard is spared.
-        open.doubt.vouchers.clear();
+    if !accepts_loss && (forgotten.is_some() || !open.doubt.contradicted.is_empty()) {
+        let why = "nothing was done: a shard has written to the player store in an epoch that the \
+                   coordinator lacks. Bring its latest data back, or run `surefoot accept-loss`";
+        return Err(Refusal::new(StatusCode::CONFLICT, why));
     }
     let highest = stored.map(|it| it.highest_era()).unwrap_or_default();
     let era = hub.coordinator.read(Map::highest_era).max(highest).next(hub.median_unix_s().await);

@@ -9,6 +9,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use surefoot_game::SessionId;
 use surefoot_node::status::ShardStatus;
+use surefoot_server::api::AbsentServers;
 
 use crate::api::teleport;
 use crate::player::Player;
@@ -116,6 +117,18 @@ fn a_store_that_has_restarted_since_the_coordinators_copy_is_adopted_with_its_ro
     rig.start_all();
     assert!(rig.admin(0).player(ONLINE).unwrap().is_some());
     assert!(Player::playing(&rig.admin(0), ONLINE).seen().told_of_loss);
+}
+
+/// The absent server may have become any shard's follower, and then its leader, in a forgotten map.
+#[test]
+fn a_word_on_a_doubted_coordinator_spares_no_shard() {
+    let mut rig = Rig::started(5);
+    rig.stop_all();
+    (0..4).for_each(|server| rig.start(server));
+    assert_doubts(&rig, "server 4 has not answered");
+    let absent = AbsentServers { absent_are_stopped: true, ..AbsentServers::default() };
+    let moved = rig.admin(0).resume(absent).unwrap();
+    assert_eq!(moved.len(), rig.admin(0).status().unwrap().shards.len());
 }
 
 #[test]
