@@ -24,10 +24,14 @@ A shard still goes to a follower if that helps. Otherwise it may go to the worke
 
 On paper we found that a full cluster would never use a zone that has returned: the survivors are too busy to be calm, and balance waited for two thirds to be. So a calm worker with under half its share of the shards now opens balance too.
 
+The first trial of a lossy zone made 899 moves for balance in 76 s. Its workers hovered at 25% busy, where a cluster stops being idle and shards are weighed differently. Each worker now says itself whether it is in use, and is idle again only at half that load.
+
 ## Admission
 
 A worker keeps free the share of the largest domain. When that is lost, each shard needs a replica in each of two others, so the smallest bounds the load too. There we assume that following costs at most a quarter of leading with its two follows.
 In the run below, 38 more follows cost 7% of a core, where 32 led shards and their follows cost 25%. That is 0.24.
+
+A zone that returns is empty, and would admit newcomers up to its limit while the others are still half as much over theirs. The cluster would end too full for the next loss. So a worker subtracts the others' excess from its own limit.
 
 ## Results
 

@@ -9,7 +9,7 @@ Complaints could move a shard too. To keep cheats from abusing that took hearsay
 
 ## The design
 
-Sensors only say whether this worker has a trouble that the others have not. `health/outlier.rs` has one table of patience and probation, one back-off and one cap: half of the servers that are up, the lowest IDs first.
+Sensors only say whether this worker has a trouble that the others have not. `health/outlier.rs` has one table of patience and probation, one back-off and one cap: half of the servers that are up, the gravest causes first.
 
 - **Links within a failure domain show nothing.** Neither loss nor isolation is judged by them. So a sick zone finds itself sick, by the code that a sick server uses.
 - **Isolation is a cause like the others.** A worker that was cut off and has lost its shards takes none for 5 s, and each further cut starts that again.
@@ -22,6 +22,8 @@ Other rules also keep their own limit of one server, so that a rolling upgrade d
 
 - The first version counted only echoes from other zones for the check after a freeze too. A leader whose one voter was cut off for a second then doubted its map, and stayed silent for as long as etcd was away. `a_follower_in_the_leaders_zone_saves_nothing` caught it. The two now have separate clocks.
 - A worker that is cut off sees no fit server, so the cap would cancel its probation just when it is needed. The cap is applied only once gossip has had time to reach it.
+- With real servers, a lossy zone's shards still moved up to 13 times. PostgreSQL's primary was in that zone, so the store failed one healthy worker after another, and each took itself for the only one: 262 moves. They also pushed a lossy server back in, since the cap went by IDs alone.
+  Now the cap goes by cause first, and a worker blames itself for the store only if two thirds of the others are fit and reach it. The simulator had missed this, since its store is in no zone.
 
 ## What the moves had hidden
 

@@ -197,6 +197,7 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_u8(load.mean_busy_percent);
     out.put_u8(load.level);
     out.put_u8(load.calm.into());
+    out.put_u8(load.is_in_use.into());
     out.put_u8(load.busy_percent);
     out.put_u8(load.store as u8);
     out.put_varint(load.unsaved);
@@ -219,6 +220,7 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         mean_busy_percent: reader.u8()?,
         level: reader.u8()?,
         calm: reader.bool()?,
+        is_in_use: reader.bool()?,
         busy_percent: reader.u8()?,
         store: StoreHealth::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
         unsaved: reader.varint()?,
