@@ -24,6 +24,8 @@ Other rules also keep their own limit of one server, so that a rolling upgrade d
 - A worker that is cut off sees no fit server, so the cap would cancel its probation just when it is needed. The cap is applied only once gossip has had time to reach it.
 - With real servers, a lossy zone's shards still moved up to 13 times. PostgreSQL's primary was in that zone, so the store failed one healthy worker after another, and each took itself for the only one: 262 moves. They also pushed a lossy server back in, since the cap went by IDs alone.
   Now the cap goes by cause first, and a worker blames itself for the store only if two thirds of the others are fit and reach it. The simulator had missed this, since its store is in no zone.
+- In 2 of 2,500 seeds, a zone that flapped twice a second moved one shard up to 7 times. Both followers were in that zone, agreed that the leader was lost, and deposed it. A claimant had only to have heard from outside within 240 ms, which is true at 220 ms of any cut. It is now 120 ms.
+  A leader's probation also begins after a cut that is just long enough to depose it.
 
 ## What the moves had hidden
 

@@ -12,7 +12,7 @@ use crate::link::datagram::{read_peer, write_peer};
 use crate::map::{Peer, WorkerId};
 use crate::status::{Condition, IdFilter, Load, StoreHealth};
 
-const MAX_TOLD_BYTES: usize = 110;
+const MAX_TOLD_BYTES: usize = 111;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
 
