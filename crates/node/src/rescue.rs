@@ -20,6 +20,7 @@ use crate::state::session::Session;
 use crate::state::session::stored::{note_rescued_version, read_rescued_version};
 use crate::state::session_table::SessionTable;
 use crate::state::snapshot::Snapshot;
+use crate::state::thinning;
 use crate::store::{Row, Serial};
 
 /// The best replica of each shard, among those that it has been given.
@@ -48,7 +49,8 @@ impl<G: Game> Rescue<G> {
     pub fn add(&mut self, held: &Recovered, game_version: u32) -> Result<(), Rejected> {
         let Snapshot { mut position, mut sessions, .. } =
             Snapshot::<G>::read(&held.checkpoint, &held.log, game_version)?;
-        let mut log = Reader::new(&held.log);
+        let (restored, _) = thinning::restore::<G>(&held.log);
+        let mut log = Reader::new(&restored);
         while !log.is_empty() {
             let entry = Entry::read(&mut log).ok_or(Rejected::Malformed)??;
             if let Entry::Epoch(epoch) = entry {
@@ -57,7 +59,7 @@ impl<G: Game> Rescue<G> {
             sessions.apply(&entry)?;
         }
         sessions.catch_up();
-        position.offset = position.offset + held.log.len();
+        position.offset = position.offset + restored.len();
         let known = self.0.get(&held.shard).map(|(_, best)| best.stored);
         let stored = sessions.stored.max(known.unwrap_or_default());
         if self.0.get(&held.shard).is_none_or(|(best, _)| *best < position) {

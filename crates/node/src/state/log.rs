@@ -128,10 +128,15 @@ impl Log {
             return;
         }
         let room = self.tail.len().max(usual_bytes);
-        self.tail.drain(..spare);
+        self.forget_before(offset);
         if self.tail.capacity() > 2 * room {
             self.tail.shrink_to(room);
         }
+    }
+
+    /// `offset` must lie within the tail.
+    pub fn forget_before(&mut self, offset: LogOffset) {
+        self.tail.drain(..offset.since(self.start).expect("it is not before the tail"));
         self.start = offset;
         let gone = self.epochs[1..].partition_point(|next| next.offset < self.start);
         self.epochs.drain(..gone);

@@ -4,6 +4,7 @@ use surefoot_wire::digest::StateDigest;
 use super::*;
 use crate::state::input_batch::{InputBatch, Step};
 use crate::state::packing::pack_state;
+use crate::state::thinning::{Thinner, restore};
 
 const SLOTS: u16 = 300;
 
@@ -43,13 +44,21 @@ struct Pair {
     /// Whether it logs states and evictions as earlier builds did.
     is_earlier_build: bool,
     rng: Rng,
+    /// All that has been sent.
+    log: Vec<u8>,
 }
 
 impl Pair {
     fn new(seed: u64) -> Pair {
         let (leader, follower, rng) = (SessionTable::new(), SessionTable::new(), Rng::new(seed));
-        let mut pair =
-            Pair { leader, batch: InputBatch::EMPTY, follower, is_earlier_build: false, rng };
+        let mut pair = Pair {
+            leader,
+            batch: InputBatch::EMPTY,
+            follower,
+            is_earlier_build: false,
+            log: Vec::new(),
+            rng,
+        };
         (0..SLOTS).for_each(|slot| pair.enter(Slot(slot)));
         pair
     }
@@ -60,6 +69,7 @@ impl Pair {
             Entry::<Hasher>::Inputs(self.batch.pack(&mut self.leader.last_inputs)).write(&mut log);
         }
         entry.write(&mut log);
+        self.log.extend(&log);
         let mut log = Reader::new(&log);
         while !log.is_empty() {
             self.follower.apply(&Entry::read(&mut log).unwrap().unwrap()).unwrap();
@@ -186,4 +196,24 @@ fn a_batch_that_names_an_empty_slot_is_refused_whole() {
     }
     pair.enter(Slot(5));
     pair.assert_a_takeover_would_match();
+}
+
+#[test]
+fn a_thinned_log_gives_the_same_replica_after_each_write_and_has_the_same_offsets() {
+    let (mut pair, mut thinner) = (Pair::new(3), Thinner::<Hasher>::new());
+    let (mut disk, mut written) = (Vec::new(), 0);
+    for _ in 0..60 {
+        (0..20_000 >> pair.rng.between(0, 10)).for_each(|_| pair.do_anything());
+        pair.record(&Entry::Clock(1));
+        thinner.write(&pair.log[std::mem::replace(&mut written, pair.log.len())..], &mut disk);
+        let (restored, exact_from) = restore::<Hasher>(&disk);
+        assert!(restored[exact_from..] == pair.log[exact_from..]);
+        let mut entries = Reader::new(&restored);
+        pair.follower = SessionTable::new();
+        while let Some(entry) = Entry::read(&mut entries) {
+            pair.follower.apply(&entry.unwrap()).unwrap();
+        }
+        pair.assert_a_takeover_would_match();
+    }
+    assert!(disk.len() < written * 3 / 4, "{} of {written} bytes", disk.len());
 }
