@@ -53,7 +53,6 @@ impl<G: Game> Worker<G> {
         self.is_catching_up = cx.budget.deferred_steps.has_run_out();
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.shards.for_each_awake(|shard| shard.end_pass(cx, out));
-        cx.io.disk.end_pass();
         if is_tick {
             self.shards.lull(cx);
         }
