@@ -23,7 +23,8 @@ Other rules also keep their own limit of one server, so that a rolling upgrade d
 - The first version counted only echoes from other zones for the check after a freeze too. A leader whose one voter was cut off for a second then doubted its map, and stayed silent for as long as etcd was away. `a_follower_in_the_leaders_zone_saves_nothing` caught it. The two now have separate clocks.
 - A worker that is cut off sees no fit server, so the cap would cancel its probation just when it is needed. The cap is applied only once gossip has had time to reach it.
 - With real servers, a lossy zone's shards still moved up to 13 times. PostgreSQL's primary was in that zone, so the store failed one healthy worker after another, and each took itself for the only one: 262 moves. They also pushed a lossy server back in, since the cap went by IDs alone.
-  Now the cap goes by cause first, and a worker blames itself for the store only if two thirds of the others are fit and reach it. The simulator had missed this, since its store is in no zone.
+  Now the cap goes by cause first, and a worker blames itself for the store only if over two thirds of the workers in other domains reach it, and lose no packets. The simulator had missed this, since its store is in no zone.
+  Our first mend asked that those be fit as well. Then one server on probation kept another of three from stepping aside, which broke S11 in 1 seed of 300. To ask only that the store saves for them left 59 moves.
 - In 2 of 2,500 seeds, a zone that flapped twice a second moved one shard up to 7 times. Both followers were in that zone, agreed that the leader was lost, and deposed it. A claimant had only to have heard from outside within 240 ms, which is true at 220 ms of any cut. It is now 120 ms.
   A leader's probation also begins after a cut that is just long enough to depose it.
 

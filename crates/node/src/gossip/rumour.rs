@@ -12,7 +12,7 @@ use crate::link::datagram::{read_peer, write_peer};
 use crate::map::{Peer, WorkerId};
 use crate::status::{Condition, IdFilter, Load, StoreHealth};
 
-const MAX_TOLD_BYTES: usize = 111;
+const MAX_TOLD_BYTES: usize = 112;
 /// A worker's sessions are news once they have changed by one part in so many.
 const SESSIONS_PRECISION: u32 = 32;
 
@@ -197,6 +197,7 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_u8(load.mean_busy_percent);
     out.put_u8(load.level);
     out.put_u8(load.calm.into());
+    out.put_u8(load.is_losing.into());
     out.put_u8(load.is_in_use.into());
     out.put_u8(load.busy_percent);
     out.put_u8(load.store as u8);
@@ -220,6 +221,7 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         mean_busy_percent: reader.u8()?,
         level: reader.u8()?,
         calm: reader.bool()?,
+        is_losing: reader.bool()?,
         is_in_use: reader.bool()?,
         busy_percent: reader.u8()?,
         store: StoreHealth::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
