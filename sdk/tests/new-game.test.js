@@ -46,11 +46,50 @@ test('from nothing to a game in a browser, with a second player in sight', async
     await sh(`'${root}/sdk/tests/node_modules/.bin/tsc' --noEmit --strict --module nodenext --target es2022 web/types.ts`, { cwd: game });
   });
 
-  await t.test('changed rules are refused the saved world, and play in a fresh one', async () => {
+  const rules = join(game, 'src/lib.rs');
+  const original = readFileSync(rules, 'utf8');
+  const edit = (change) => writeFileSync(rules, change(readFileSync(rules, 'utf8')));
+  const addField = (source) =>
+    source.replace('pub velocity: [i32; 2],', '$& pub bounces: u32,').replace('velocity: [0; 2]', '$&, ..*state');
+
+  await t.test('a player stays where it was through the patches of the guide, and a change between two runs', async (t) => {
+    const guide = readFileSync(join(root, 'docs/patching.md'), 'utf8');
+    const [oldLayout, forwards, back] = Array.from(guide.matchAll(/```rust\n([^`]+)```/g), ([, code]) => code);
+    const raise = (source, version, migrate) => source.replace('VERSION: u32 = 1;', () => `VERSION: u32 = ${version};\n${migrate}`);
+    const { page, reach, session } = await joinIn(await openTab(t, browser), cluster);
+    await page.keyboard.down('ArrowRight');
+    await reach('it has moved', (now) => now.confirmed.position_m[0] > 0.5);
+    await page.keyboard.up('ArrowRight');
+    const released = await reach('it is playing', (now) => now.confirmed);
+    const { confirmed } = await reach('it is at rest', (now) => now.confirmed.tick > released.confirmed.tick + 300);
+    const isWhereItWas = async () => {
+      const returned = await joinIn(page, cluster);
+      assert.deepEqual((await returned.read()).confirmed.position_m, confirmed.position_m);
+      const other = await joinIn(await openTab(t, browser), cluster);
+      await other.reach('a view server shows it', (now) => session in now.neighbours);
+      await other.page.close();
+    };
+
+    const second = raise(addField(original).replace('30_000', '20_000'), 2, forwards) + oldLayout;
+    for (const source of [second, raise(original, 3, back)]) {
+      edit(() => source);
+      t.diagnostic(await sh(`cargo surefoot patch --dir '${world}'`, { cwd: game, env }));
+      await page.getByText(/reload this page/).waitFor();
+      await isWhereItWas();
+    }
+
+    await page.goto('about:blank');
     await cluster.stop();
-    const rules = join(game, 'src/lib.rs');
-    writeFileSync(rules, readFileSync(rules, 'utf8').replace('FULL_THRUST: i64 = 8', 'FULL_THRUST: i64 = 7'));
-    await assert.rejects(sh(`cargo surefoot play --dir '${world}' --port ${firstPort()}`, { cwd: game, env }), /the rules differ/);
+    edit((source) => source.replace('FULL_THRUST: i64 = 8', 'FULL_THRUST: i64 = 7'));
+    cluster = await startCluster(['cargo', 'surefoot', 'play'], { cwd: game, env, world });
+    await page.addInitScript(`sessionStorage.session = '${session}'`);
+    await isWhereItWas();
+  });
+
+  await t.test('a new field without a migration is refused the saved world, and plays in a fresh one', async () => {
+    await cluster.stop();
+    edit(addField);
+    await assert.rejects(sh(`cargo surefoot play --dir '${world}' --port ${firstPort()}`, { cwd: game, env }), /write `migrate`/);
     cluster = await startCluster(['cargo', 'surefoot', 'play', '--fresh'], { cwd: game, env, world });
     await cluster.whole();
   });

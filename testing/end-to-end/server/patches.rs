@@ -2,11 +2,13 @@
 
 use std::process::Command;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use skyreach_bin::next::Next;
 use surefoot_client::{Refusal, Status};
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, SessionId};
+use surefoot_server::api::ClusterStatus;
+use surefoot_server::{AdminClient, Secrets};
 
 use crate::player::Player;
 use crate::rig::{Rig, run};
@@ -170,4 +172,38 @@ fn backups_from_before_and_after_a_patch_restore_into_a_new_cluster_of_the_new_v
         rig.cli(&["restore", backup]).unwrap();
         assert_eq!(rig.admin(0).player(PLAYER).unwrap().unwrap().state, bytes_of(&expected));
     }
+}
+
+#[test]
+fn up_patches_the_world_that_another_build_has_saved() {
+    let rig = Rig::new(0);
+    let in_dir = |program, words: &str| {
+        let mut command = Command::new(program);
+        command.args(words.split(' ')).arg("--dir").arg(rig.file("up"));
+        command
+    };
+    let [before, after] = [(OLD, 1), (NEXT, 2)].map(|(program, version)| {
+        let mut up = in_dir(program, "up --servers 3 --port 31000").spawn().unwrap();
+        wait_until("it is open", || {
+            let json = run(&mut in_dir(program, "status --json")).unwrap_or_default();
+            serde_json::from_str::<ClusterStatus>(&json)
+                .is_ok_and(|it| it.is_protected() && it.identity.version == version && !it.patching)
+        });
+        if program == OLD {
+            let token = run(&mut in_dir(program, "token 7")).unwrap();
+            let player = Player::knocking(token.parse().unwrap());
+            wait_until("it has a state", || !player.seen().state.is_empty());
+            player.plays_on();
+        }
+        let addresses = std::fs::read_to_string(rig.file("up/cluster")).unwrap();
+        let addresses = Vec::from_iter(addresses.split(',').map(|it| it.parse().unwrap()));
+        let secrets = Secrets::load(Some(&rig.file("up/secrets.toml"))).unwrap();
+        let player = AdminClient::new(&addresses, &secrets.admin[0]).unwrap().player(PLAYER);
+        kill_process(Pid::from_child(&up), Signal::INT).unwrap();
+        assert!(up.wait().unwrap().success());
+        player.unwrap().unwrap()
+    });
+    let kept = &after.state[..before.state.len()];
+    assert!(after.tick > before.tick && after.state.len() == size_of::<<Next as Game>::State>());
+    assert_ne!(kept, &bytes_of(&Next::new(1).spawn(PLAYER))[..kept.len()]);
 }
