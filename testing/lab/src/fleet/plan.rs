@@ -103,7 +103,7 @@ impl Default for Keys {
             sessions: 0,
             servers: 3,
             workers: 1,
-            shards: surefoot_server::config::DEFAULT_SHARDS,
+            shards: surefoot_server::config::default_shards(1),
             mtu: 1_500,
             path: Way::Bundled,
             replies: Replies::Delta,
