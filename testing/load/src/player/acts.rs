@@ -38,7 +38,10 @@ impl<G: Playtest> VirtualUser<G> {
             Act::Replace => self.replace(at, kind, stage),
             Act::Leave => self.leave(now, None, kind, stage),
             Act::MakeRoom { turn } if turn == self.turn => {
-                self.leave(now, Some(Act::Replace), kind, stage);
+                match kind.stay_until_joined && self.device.is_joining() {
+                    true => self.timetable.add(now + surefoot_game::TICK, act),
+                    false => self.leave(now, Some(Act::Replace), kind, stage),
+                }
             }
             Act::Forget if is_playing => {
                 self.vanish(now, stage);

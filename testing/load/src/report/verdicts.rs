@@ -231,7 +231,7 @@ impl Judge {
         if joins.judged > 0 {
             let share = ratio(joins.prompt, joins.judged);
             let finding = format!(
-                "{} of {} joins answered within 2 s (at least 99%); {} refused, {} despite room",
+                "{} of {} joins answered within 2 s (at least 99%); {} refused, {} of them within the load that should fit",
                 percent(share),
                 joins.judged,
                 joins.refused,

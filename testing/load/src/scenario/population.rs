@@ -56,6 +56,8 @@ pub struct Population {
     pub rejoin_s: Option<Span>,
     /// How long to play before leaving and being replaced.
     pub stay_s: Option<Span>,
+    /// Whether a stay goes on until the login has got a state, so that a short one hides no slow login.
+    pub stay_until_joined: bool,
     /// How many leave without a goodbye.
     pub leave_silently_share: Share,
     /// How many replacements have played before.
@@ -290,6 +292,7 @@ impl Default for Population {
             leave_s: None,
             rejoin_s: None,
             stay_s: None,
+            stay_until_joined: false,
             leave_silently_share: Span::default(),
             replacement_is_returning_share: Span::default(),
             reconnect_every_s: None,
