@@ -9,3 +9,4 @@
 | The checker's `was_salvaged` | If nobody saw the salvaged era, it looks at the next that was seen | `--faults deposed-survivor`, seed 8200347 |
 | `the_store_keeps_an_operator_from_resuming_on_an_old_coordinator_and_its_rows_are_kept` | Before the word, it waits for the store to be `unlisted`, not `ready` | A store that restarts under a doubted coordinator is `unlisted`. The test passed only if it looked before the workers had noticed |
 | `a_restart_of_all_etcd_while_a_member_is_missing_stops_no_play_and_waits_for_a_word` | After `resume`, every shard is in a new era and no loss is told. It expected the old eras | [That was a bug](bug-spared-shard.md) |
+| The simulator's watch on short headers' nonces | Kept for each worker | Seed 4903006: epochs 2 and 32,774,406 end in the same two bits. Each leader's first reply has a long header, which is still watched across workers |

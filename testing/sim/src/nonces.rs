@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use surefoot_node::map::WorkerId;
 use surefoot_wire::codec::Reader;
 use surefoot_wire::state::Form;
 use surefoot_wire::{Kind, Rejected};
@@ -18,8 +19,9 @@ pub(crate) struct Nonces {
     /// The last number of a State or a Part, whichever worker sent it. They are kept by the player's
     /// address, and then by the packet's first byte and its epoch.
     states: BTreeMap<SocketAddr, BTreeMap<(u8, u32), u64>>,
-    /// The same for the ticks of short headers, as far as they show them.
-    ticks: BTreeMap<(SocketAddr, u16), u16>,
+    /// The same for the ticks of short headers, as far as they show them. They show only two bits of the
+    /// epoch, so the worker tells a deposed leader's late replies from its successor's.
+    ticks: BTreeMap<(WorkerId, SocketAddr, u16), u16>,
 }
 
 impl Nonces {
@@ -30,12 +32,17 @@ impl Nonces {
         Ok(std::mem::replace(last, number) < number)
     }
 
-    pub fn is_fresh_for_player(&mut self, to: SocketAddr, packet: &[u8]) -> Result<bool, Rejected> {
+    pub fn is_fresh_for_player(
+        &mut self,
+        from: WorkerId,
+        to: SocketAddr,
+        packet: &[u8],
+    ) -> Result<bool, Rejected> {
         match Kind::of(packet)? {
             // A short header has the lowest two bits of the epoch and ten of the tick.
             Kind::State if Form::of_short(packet).is_some() => {
                 let header = u16::from_be_bytes(Reader::new(packet).array()?);
-                let last = self.ticks.insert((to, header >> 10 & 3), header % 1024);
+                let last = self.ticks.insert((from, to, header >> 10 & 3), header % 1024);
                 return Ok(
                     last.is_none_or(|last| (1..512).contains(&(header.wrapping_sub(last) % 1024)))
                 );
@@ -45,7 +52,7 @@ impl Nonces {
                 let (epochs, epoch) = (self.states.entry(to).or_default(), header.varint()?);
                 let last = epochs.entry((packet[0], epoch)).or_default();
                 // There may be any number of ticks between two runs of short headers.
-                self.ticks.remove(&(to, epoch as u16 & 3));
+                self.ticks.remove(&(from, to, epoch as u16 & 3));
                 let number = header.varint()?;
                 return Ok(std::mem::replace(last, number) < number);
             }
