@@ -124,6 +124,8 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [The check of the promises](replaced-tests-promises.md) | Each schedule and rule of the judge that changed with protocol 6 and eras that are no loss |
 | [Tests of the API](replaced-tests-api.md) | Those that changed with tombstones in backups, kicks and `only-visit` |
 | [A twenty-sixth check](replaced-tests-twenty-sixth-check.md) | All that changed with the one rule and protocol 6: five judges and nine groups of tests that had become laxer. Also the hunt for all planted bugs |
+| [A twenty-seventh check](replaced-tests-twenty-seventh-check.md) | What changed with the sweep, zones, patches and AF_XDP. One gap in the witness is left open |
+| [A review of lanes and rings](review-of-lanes-and-rings.md) | The cipher in four lanes, the replay window and the new `unsafe`, read by somebody who wrote none of it |
 
 | For studios | |
 | --- | --- |

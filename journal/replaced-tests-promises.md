@@ -51,3 +51,11 @@ Eight forgeries are new, and two sound records that must hold.
 - The forgery `era-undoes-deletion` dated its deletion before the player's first state, and so forged nothing.
 - A restore deletes a player again, which broke A4 and O10 until the record held backups' tombstones.
 - `unseen-restore` first always ended with `accept-loss`. But servers refuse to start if the store shows a later leader, and the guide then leaves only a new cluster.
+
+## With patches
+
+| Change | Why |
+| --- | --- |
+| Tally has versions. A migration adds one to two fields, and each version steps with that offset. The recorder takes it off and counts it | So the old judges see a patch as a restart, unchanged. A migration that is missed or doubled shows in the count, and a step by the wrong version breaks the chain. Without a patch the count must be 0, so no byte goes unjudged |
+| A refusal for the game's version breaks C4, where it broke T5 | It is right only for a client of an earlier version, or during a patch |
+| `unseen-restore` always ends with `accept-loss` again | A server that the store contradicts now starts, so the guide's second way must work. The branch that opened a new cluster is gone, which is stricter |

@@ -3,7 +3,7 @@
 import time
 
 from cluster import ETCD, RELAYS, STORE, VIEW, Cluster, within
-from schedules import crash, excusing, one, one_at_a_time, pause, reopen, schedule
+from schedules import crash, excusing, one, one_at_a_time, pause, schedule
 from words import accept_loss, is_in_doubt, recovers, recovers_or_stalls, resume, stalls
 
 
@@ -121,12 +121,6 @@ def unseen_restore(c: Cluster) -> None:
         c.hold("L3", c.cli("status")[0] == 3, "shards are served on a restored etcd")
         wake()
         time.sleep(3)
-        if c.awake() == [survivor]:  # The store has shown the others a later leader, so only a new cluster can go on.
-            c.kill(*c.ids)
-            c.kill(*ETCD, disk="empty")()
-            pause(c, 3)
-            reopen(c, False, "adopt-store")
-        else:
-            c.hold("L3", accept_loss(c)[0] == 0, "accept-loss failed")
-            c.kill(*RELAYS)()
-            recovers_or_stalls(c)
+        c.hold("L3", accept_loss(c)[0] == 0, "accept-loss failed")
+        c.kill(*RELAYS)()
+        recovers_or_stalls(c)
