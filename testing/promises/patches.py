@@ -101,6 +101,7 @@ def patch_faults(c: Cluster) -> None:
 @schedule()
 def patch_taken_back(c: Cluster) -> None:
     """A version that was never open must leave no trace, and the same patch must work later."""
+    stage(c, 1)
     stage(c, 2)
     with excusing(c, "beyond"):
         began = time.time()
