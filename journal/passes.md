@@ -58,3 +58,50 @@ Both debts now draw on one budget, of 1,500 steps for each pass, which are made 
 
 **The first version was too mean.** It granted nothing after a pass that left any packet in the queue, and the pause grew from 285 ms to 330 to 660. Our guess is that the tenth of the crowd that sends in one instant
 always arrives in such a pass. It now stops only when the queue has not been empty for a whole tick.
+
+## We misread that table
+
+By its CPU column, larger datagrams saved 3% and longer passes nothing, and we nearly dropped both. But a core that is full uses all of its time whatever it gets done. What differed was the share of
+inputs that got a reply of their own: 83, 88 and 90% with B and S; 89, 89 and 94% with longer passes; 94, 97 and 93% with large datagrams. A profile of full heirs, at 24,000 sessions from 20 generators, then had 22% of
+a worker's time in the kernel. Since then we compare at one load near the limit, by that share and by lateness, and use CPU only where no core is full.
+
+## Runs of datagrams
+
+An earlier probe had put UDP segmentation at about 5%, since runs were two or three long. They grow with the pass, so it pays most just when a worker is behind.
+
+- The kernel cuts a run into pieces of one length. So a link cuts an append in two to fill its datagram, and a bundle with under 80 bytes free is padded. Between servers that took 25.5 bytes an input against 25.2.
+  A full bundle grows by about 20 bytes in 1,400, by arithmetic. Players' own datagrams are as they were.
+- The copies that a lossy link sends are never in a run. A virtual network may drop a run whole, and they exist to be lost apart.
+- The kernel refuses a run on a route that must fragment. Those datagrams then go singly, as before.
+- A players' port sends runs but does not take them. Relays flush every millisecond, so theirs are short, and direct players have none.
+
+With passes of 3 ms and two generators, which is the best case, the kernel's part of a worker fell from 327 ns an input to 128 (one profile each, on a busy machine).
+
+**Relays gain little.** On AF_XDP, 86% of a relay's time is now the kernel's, nearly all of it the veth's sending and the far end's receiving. Its own code takes 0.5 µs an input. Only a real NIC can say more.
+**The kernel's share on sockets did not fall.** It is three quarters of a worker's time, and flat: no function has over 4%. Each reply is for another peer, so there is no run to make.
+
+## One append and one ack for each peer: not built
+
+The aim was that a pass costs no more with 32 shards a worker than with 4. **That is missed:** it costs about 6% more, both on sockets (8.8 to 9.2 µs against 8.2 to 8.6) and bundled.
+These are percentages of the six servers' cores, in profiles of full heirs, one each:
+
+| | 32 shards | 4 shards |
+| --- | --- | --- |
+| The game's step and collisions, which measure the work done | 9.5 | 10.1 |
+| Writing, routing and reading appends and acks | 1.8 | about 0.4 |
+| Ending each shard's pass, and giving its log to the disk | 1.9 | about 0.5 |
+| Packing each shard's batch, and checking it on the followers | 3.1 | 1.5 |
+| Sweeping each shard by the clock | 1.3 | 0.7 |
+
+Appends and acks already share a datagram for each peer. One message for each peer would save part of the second row: under 2%. The rest comes from each shard having a log, a commit point and replies of its own.
+To merge those, one log would have to be split whenever a shard moves. We made passes longer instead, which thins all four rows.
+
+## A lazy successor: not kept
+
+The idea was one prompt follower, and a successor anywhere in the fleet that gets the log seldom. A dead server's players would then spread over all the others: 1.19 times the capacity on 20 servers, by arithmetic.
+
+- **Laziness itself saved nothing that we could see.** With the successor's log sent once a tick, CPU was 8.55 to 9.08 µs against 8.82 to 9.19 on sockets, and 2.36 to 2.44 against 2.22 to 2.32 bundled.
+  The bundled median rose by 0.6 ms, since the first of two acks had become the only one.
+- **A successor that is in no quorum breaks T4.** The prompt follower's death would stop its leader's players for the 220 ms that it takes to be sure. That is 7% of the 3 s in which 1% may be late.
+  The version that we measured left the quorum alone, and sent to the successor at once if the other fell silent, so it needed no model check.
+- **What is left of the gain is more heirs,** and `node.neighbours` gives that already.
