@@ -69,13 +69,13 @@ a worker's time in the kernel. Since then we compare at one load near the limit,
 
 An earlier probe had put UDP segmentation at about 5%, since runs were two or three long. They grow with the pass, so it pays most just when a worker is behind.
 
-- The kernel cuts a run into pieces of one length. So a link cuts an append in two to fill its datagram, and a bundle with under 80 bytes free is padded. Between servers that took 25.5 bytes an input against 25.2.
-  A full bundle grows by about 20 bytes in 1,400, by arithmetic. Players' own datagrams are as they were.
+- The kernel cuts a run into pieces of one length, and a last that may be shorter. So a link cuts an append in two to fill its datagram. That took 25.5 bytes an input against 25.2, without IP's headers, of which there are fewer.
+- **We first padded bundles too** (`6ffc5ae9`). That sent relays 35.81 bytes an input where there had been 35.30, and no input was to take more. Bundles now go in pairs, the second cut to the length of the first, which needs no padding.
 - The copies that a lossy link sends are never in a run. A virtual network may drop a run whole, and they exist to be lost apart.
 - The kernel refuses a run on a route that must fragment. Those datagrams then go singly, as before.
 - A players' port sends runs but does not take them. Relays flush every millisecond, so theirs are short, and direct players have none.
 
-With passes of 3 ms and two generators, which is the best case, the kernel's part of a worker fell from 327 ns an input to 128 (one profile each, on a busy machine).
+With padding, passes of 3 ms and two generators, which is the best case, the kernel's part of a worker fell from 327 ns an input to 128 (one profile each, on a busy machine).
 
 **Relays gain little.** On AF_XDP, 86% of a relay's time is now the kernel's, nearly all of it the veth's sending and the far end's receiving. Its own code takes 0.5 µs an input. Only a real NIC can say more.
 **The kernel's share on sockets did not fall.** It is three quarters of a worker's time, and flat: no function has over 4%. Each reply is for another peer, so there is no run to make.

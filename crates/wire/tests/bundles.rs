@@ -68,12 +68,13 @@ proptest! {
     }
 
     #[test]
-    fn bundles_of_small_packets_are_all_full_but_the_last(
+    fn bundles_of_small_packets_come_in_pairs_whose_second_is_no_longer(
         parcels in vec((0..CONNECTION_ID_LIMIT, vec(any::<u8>(), 16..70)), 100..200),
     ) {
         let mut unbundler = Unbundler::new(Direction::Up, keyring(&[1]));
         let (all, full) = (bundles(Shape::default(), &parcels), usize::from(Shape::default().bytes));
-        prop_assert!(all.iter().rev().skip(1).all(|bundle| bundle.len() == full));
+        prop_assert!(all.iter().rev().skip(1).all(|bundle| bundle.len() > full - 150));
+        prop_assert!(all.chunks_exact(2).all(|pair| pair[0].len() >= pair[1].len()));
         let arrived = all.iter().flat_map(|bundle| open(&mut unbundler, bundle).unwrap());
         prop_assert_eq!(Vec::from_iter(arrived), parcels);
     }

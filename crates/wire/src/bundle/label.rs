@@ -12,9 +12,6 @@ pub const CONNECTION_ID_LIMIT: u32 = 1 << 21;
 /// Those below this fit the shorter label.
 pub const SHORT_ID_LIMIT: u32 = 1 << (8 * LABEL_BYTES as u32 - SHORT_LENGTH_BITS);
 
-/// A label of these claims more bytes than any padding has, and so ends the bundle.
-pub(super) const PADDING: u8 = 0xff;
-
 /// A label begins with the length, less the tag that every encrypted packet has. This value says that
 /// the label is long, and has the real length at its end.
 const LONG: u64 = (1 << SHORT_LENGTH_BITS) - 1;

@@ -96,7 +96,7 @@ impl Unbundler {
 impl<'a> Iterator for Contents<'a> {
     type Item = (Option<ConnectionId>, &'a mut [u8]);
 
-    /// A label that runs past the end, as padding does, ends the bundle.
+    /// A label that runs past the end, which no honest sender writes, ends the bundle.
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         let parcels = std::mem::take(&mut self.rest);
