@@ -105,3 +105,38 @@ The idea was one prompt follower, and a successor anywhere in the fleet that get
 - **A successor that is in no quorum breaks T4.** The prompt follower's death would stop its leader's players for the 220 ms that it takes to be sure. That is 7% of the 3 s in which 1% may be late.
   The version that we measured left the quorum alone, and sent to the successor at once if the other fell silent, so it needed no model check.
 - **What is left of the gain is more heirs,** and `node.neighbours` gives that already.
+
+## Runs, longer passes and a profile, each by itself
+
+An idle 32-core EPYC VM, one trial at a time, in shuffled order, at a load just over the limit. The build also had the followers that decode nothing. The host took much time in the first round.
+*Fresh* is the share of inputs that got a reply of their own, which must be 95%. *On time* is at the worst server, and must be 99%. Each row adds to the one above.
+
+| | Fresh, % | On time, % | p99, ms | CPU, µs | Held |
+| --- | --- | --- | --- | --- | --- |
+| **Bundled,** 29,000 on six servers | 60, 72, 65 | 67.5, 80.4, 76.0 | 245, 92, 163 | 2.05, 1.93, 1.94 | 0 |
+| Runs to peers, and pairs of bundles | 65, 80, 73 | 67.6, 81.0, 78.6 | 249, 120, 182 | 1.95, 1.84, 1.86 | 0 |
+| Twice the packets in a pass | 82, 90, 87 | 75.5, 89.0, 83.3 | 60, 68, 111 | 2.03, 1.82, 1.90 | 0 |
+| Profile-guided | 84, 96, 98 | 81.7, 99.0, 99.1 | 138, 17, 13 | 1.94, 1.83, 1.74 | 1 |
+| **Sockets,** 9,000 on eight servers, with runs | 87, 89, 85 | 98.3, 99.3, 96.0 | 19, 18, 20 | 8.23, 7.99, 8.11 | 0 |
+| Twice the packets in a pass | 87, 96, 93 | 92.1, 99.3, 98.4 | 22, 17, 19 | 8.54, 7.88, 8.09 | 1 |
+| Seven heirs, not four | 90, 96, 92 | 96.7, 99.5, 97.9 | 21, 16, 19 | 8.41, 8.11, 8.35 | 1 |
+| Profile-guided | 93, 98, 98 | 97.7, 99.8, 99.6 | 19, 15, 15 | 8.33, 7.92, 7.86 | 2 |
+| **AF_XDP,** 14,800 on four servers of two workers | 83, 86, 87 | 98.6, 99.1, 96.6 | 20, 19, 22 | 4.47, 4.39, 4.30 | 0 |
+| Runs, and twice the packets in a pass | 94, 92, 89 | 99.8, 99.7, 99.5 | 17, 17, 18 | 4.20, 4.26, 4.36 | 0 |
+| Profile-guided | 98, 98, 92 | 100, 100, 99.6 | 14, 14, 17 | 4.07, 4.05, 4.27 | 2 |
+
+- **Longer passes are kept.** An earlier study had found them worse, when a reply took three passes. On sockets a full one now takes 4 ms, and in the noisy round that cost time. So this is as long as they should get.
+- **`node.neighbours` stays at 4.** Seven heirs should carry 9% more than four, by arithmetic. They shortened the pause (579, 535 and 524 ms against 845, 580 and 657), but three more peers took 3% more CPU in the quiet rounds, and no more runs held.
+  More peers also make it likelier that two crashes at once hit one shard.
+- **The profile is from other traffic** than this: home networks, other frame rates, players who leave, 800 sessions. It used to be from `capacity.toml` itself.
+
+## Admission
+
+The aim was that the default lets in 90% of what the search finds. **It is missed.** Offered far more than fits, with a kill:
+
+| | Bundled, six servers: let in | On time at the worst server, % | Sockets, eight servers: let in | On time, % |
+| --- | --- | --- | --- | --- |
+| 330 ns an input kept for a takeover, and survivors 85% busy. An earlier build, which held 21,000 and 7,200 | 15,779 | 100 | 6,831 | 100 |
+| Nothing kept, and 92% busy. The build above; on sockets with seven heirs | 22,779, 22,699, 25,557 | **98.0, 96.7, 92.4** | 6,634, 8,039, 7,369 | 99.9, 100, 99.7 |
+
+So 92% breaks T1 when bundled, and we went back to 85%. We did not trace how much of that was the 15,000 who were refused and kept asking. The 330 ns are gone, since a takeover's steps now wait for spare time.
