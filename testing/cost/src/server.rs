@@ -29,8 +29,8 @@ pub struct Plan {
     /// Their shards.
     #[arg(long, default_value_t = 36)]
     pub shards: u16,
-    /// How long they join and play before the timing begins.
-    #[arg(long, default_value_t = 6_000)]
+    /// How long they join and play before the timing begins. The default gives it its share of checkpoints.
+    #[arg(long, default_value_t = 8_000)]
     pub warm_ms: u64,
     /// How long the timing lasts, on the made-up clock.
     #[arg(long, default_value_t = 5_000)]

@@ -71,6 +71,11 @@ impl HotSession {
         }
     }
 
+    #[inline]
+    pub fn prefetch_changes(&self) {
+        self.unconfirmed.prefetch_heads();
+    }
+
     /// The client has given a sign of life that no replay could.
     #[inline]
     pub fn hear(&mut self, now: Time) {

@@ -76,6 +76,11 @@ impl Players {
         }
     }
 
+    #[inline]
+    pub fn prefetch_changes(&self, slot: Slot) {
+        self.locals.get(usize::from(slot.0)).inspect(|local| local.hot.prefetch_changes());
+    }
+
     /// Whether the store has seen a later leader of the shard.
     #[inline]
     pub fn is_superseded(&self) -> bool {

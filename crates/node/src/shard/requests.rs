@@ -30,6 +30,12 @@ impl<G: Game> Shard<G> {
         }
     }
 
+    /// What deltas are made from lies behind one more pointer, so this comes between the two leads.
+    #[inline]
+    pub fn prefetch_changes(&self, slot: Slot) {
+        self.leading().inspect(|leading| leading.players.prefetch_changes(slot));
+    }
+
     #[inline(always)]
     pub fn handle_inputs(
         &mut self,

@@ -8,6 +8,8 @@
 //! run  widths (four bits for each column)  rows (lowest bit first, padded to a whole byte)
 //! ```
 
+use std::marker::PhantomData;
+
 use surefoot_game::MAX_INPUT_BYTES;
 use surefoot_game::bytemuck::{Pod, bytes_of, bytes_of_mut, pod_read_unaligned};
 use surefoot_wire::Rejected;
@@ -218,12 +220,14 @@ const fn is_short<Row>() -> bool {
 
 #[inline]
 fn packed_bytes(widths: &[u8], rows: usize) -> usize {
-    (widths.iter().map(|bits| usize::from(*bits)).sum::<usize>() * rows).div_ceil(8)
+    (usize::from(widths.iter().map(|bits| u16::from(*bits)).sum::<u16>()) * rows).div_ceil(8)
 }
 
 /// The rows of one run.
 pub(super) struct Rows<'a, Row> {
-    widths: Row,
+    /// The columns' widths, two to a byte.
+    pairs: &'a [u8],
+    row: PhantomData<Row>,
     /// It may go on beyond the run, which spares the last rows a slower way of reading.
     bytes: &'a [u8],
 }
@@ -232,13 +236,22 @@ impl<'a, Row: Pod> Rows<'a, Row> {
     /// Takes a run of `count` rows off `reader`. It fails only if there are too few bytes.
     #[inline]
     pub fn read(reader: &mut Reader<'a>, count: usize) -> Result<Self, Rejected> {
-        let (pairs, mut widths) = (reader.bytes(size_of::<Row>().div_ceil(2))?, Row::zeroed());
-        for (column, bits) in bytes_of_mut(&mut widths).iter_mut().enumerate() {
-            *bits = (pairs[column / 2] >> (column % 2 * 4) & 0xf).min(8);
+        let pairs = reader.bytes(size_of::<Row>().div_ceil(2))?;
+        let run = Rows { pairs, bytes: reader.rest(), row: PhantomData };
+        reader.bytes(packed_bytes(bytes_of(&run.widths()), count))?;
+        Ok(run)
+    }
+
+    #[inline(always)]
+    fn widths(&self) -> Row {
+        let mut widths = Row::zeroed();
+        let (whole, odd) = bytes_of_mut(&mut widths).as_chunks_mut();
+        let pairs = &self.pairs[..size_of::<Row>().div_ceil(2)];
+        for (widths, pair) in whole.iter_mut().zip(pairs) {
+            *widths = [(pair & 0xf).min(8), (pair >> 4).min(8)];
         }
-        let bytes = reader.rest();
-        reader.bytes(packed_bytes(bytes_of(&widths), count))?;
-        Ok(Rows { widths, bytes })
+        odd.fill((pairs[pairs.len() - 1] & 0xf).min(8));
+        widths
     }
 
     /// Fills `out`, which is as long as the run, with what `convert` makes of each row.
@@ -262,7 +275,7 @@ impl<'a, Row: Pod> Rows<'a, Row> {
         out: &mut [T],
         mut convert: impl FnMut(Row) -> T,
     ) {
-        let (layouts, bytes, mut next_bit) = (Layout::all(&self.widths), self.bytes, 0);
+        let (layouts, bytes, mut next_bit) = (Layout::all(&self.widths()), self.bytes, 0);
         for place in out {
             let mut row = Row::zeroed();
             for start in (0..size_of::<Row>()).step_by(WORD_BYTES) {

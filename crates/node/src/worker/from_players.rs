@@ -27,6 +27,11 @@ impl<G: Game> Worker<G> {
             if at % BATCH == 0 {
                 (at + BATCH..at + 2 * BATCH)
                     .for_each(|at| self.prefetch(places.get(at), Lead::Far));
+                if self.cx.env.extrapolation == 0 {
+                    for (shard, slot) in places[at..].iter().take(BATCH).flatten() {
+                        self.shards[usize::from(shard.0)].prefetch_changes(*slot);
+                    }
+                }
                 self.open_copies(&batch[at..], &mut opener);
             }
             self.prefetch(places.get(at + 1), Lead::Near);
