@@ -33,3 +33,28 @@ No state is of the new version until the world opens, and that is why going back
 | The new build reads the old log | It cannot replay the old rules' steps |
 | The command uploads the program | The admin token, which every backend holds, would run any code on every server |
 | No notice for clients, but only a reset and a refused login | We built this first. The old servers are gone 0.1 s after they close, so it told 135 clients of 1,000, even on loopback. It remains for a notice that is lost |
+
+## With a fault at each stage
+
+Seconds until 99% of 1,000 clients played again, with 2,000 more offline. Each fault lasts 3 s. One run each, of a debug build on five shared cores, with four servers, etcd and the embedded store.
+No run lost a state or a command, or told anybody of a loss. With no fault it took 1.1 s.
+
+| What fails | Checking | Closing | Switching | Starting | Opening |
+| --- | --- | --- | --- | --- | --- |
+| A server | 3.4 | 4.5 | 2.4 | 2.0 | 1.8 |
+| etcd | 1.4 | 4.1 | 4.5 | 4.6 | 2.1 |
+| The store | 1.4 | 3.4 | 3.7 | 3.9 | 4.2 |
+| The command | 1.1 | 4.5 | 3.7 | 3.8 | 1.1 |
+
+## What the simulator found
+
+**A leader that had not yet heard of its own term said that it was settled.** It took itself for a spare, so it never logged its states. A follower that was added during the switch then had deferred steps, and the new build could not read its disk.
+With the leader's disk lost too, the shard stalled. That was one seed in 2,000. Now nobody is settled while taking a shard over.
+
+Two mends came first, and the seed failed with each: waiting for learners, and waiting for a leader whom *its own* map names.
+
+**The checker cried loss** where a real loss was followed by a patch: it searched the second era with the small budget that is meant for the first. With the full budget it finds the path.
+
+## What a new user found
+
+Going back from a cluster's first patch was refused, since nobody had staged the old build. A server cannot stage itself, because under systemd it may not write programs. So the guide stages both, and `patch` warns.

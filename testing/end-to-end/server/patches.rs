@@ -97,7 +97,8 @@ fn going_back_before_the_world_has_opened_loses_nothing() {
     let rig = Rig::started(3);
     let player = Player::playing(&rig.admin(0), PLAYER);
     stage(&rig, NEXT);
-    as_server(&rig, 0, NEXT, "patch --keep-closed").unwrap();
+    let printed = as_server(&rig, 0, NEXT, "patch --keep-closed").unwrap();
+    assert!(printed.contains("To go back, run its `stage` first"), "{printed}");
     assert_eq!(player.seen().status, Status::Refused(Refusal::Patching));
     assert_eq!(rig.command(&["status"]).output().unwrap().status.code(), Some(3));
     assert_eq!(rig.admin(0).status().unwrap().game_version, 2);
@@ -206,4 +207,16 @@ fn up_patches_the_world_that_another_build_has_saved() {
     let kept = &after.state[..before.state.len()];
     assert!(after.tick > before.tick && after.state.len() == size_of::<<Next as Game>::State>());
     assert_ne!(kept, &bytes_of(&Next::new(1).spawn(PLAYER))[..kept.len()]);
+}
+
+#[test]
+fn staging_needs_no_file_of_settings() {
+    let rig = Rig::new(0);
+    let of_server = "--set data=d --set coordinator.dir=c --set store.url=surefoot://127.0.0.1:1";
+    let names = [("--releases views", "views"), (of_server, "d/releases")].map(|(flags, dir)| {
+        run(Command::new(NEXT).current_dir(rig.file("")).arg("stage").args(flags.split(' ')))
+            .unwrap();
+        std::fs::read_dir(rig.file(dir)).unwrap().next().unwrap().unwrap().file_name()
+    });
+    assert_eq!(names[0], names[1]);
 }

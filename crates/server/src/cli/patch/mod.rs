@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use surefoot_game::{Game, Loaded};
+use surefoot_node::map::ServerId;
 
 use self::fleet::Fleet;
 pub use self::stages::Choices;
@@ -45,6 +46,12 @@ struct Target {
 
 #[derive(Args)]
 pub struct Stage {
+    /// Stage for a view server, which has the same flag, and no configuration
+    #[arg(long, value_name = "DIR", conflicts_with = "set")]
+    releases: Option<PathBuf>,
+    /// With --releases: the servers' cluster.world_seed, if they set it
+    #[arg(long, value_name = "N", requires = "releases")]
+    world_seed: Option<u64>,
     #[command(flatten)]
     target: Target,
 }
@@ -81,23 +88,32 @@ pub struct Candidate<G> {
 }
 
 impl Target {
+    fn file_of_up(&self) -> Option<PathBuf> {
+        Some(up::config_file(&self.dir, 1)).filter(|it| self.config.is_none() && it.exists())
+    }
+
     fn config(&self) -> Result<Config> {
-        let file = self.config.clone().unwrap_or_else(|| up::config_file(&self.dir, 1));
+        let file = self.config.clone().or_else(|| self.file_of_up());
         ensure!(
-            self.config.is_some() || file.exists(),
+            file.is_some() || !self.set.is_empty(),
             "`surefoot up` has not run in {}: give --config or --dir",
             self.dir.display()
         );
         // Neither command is a server, and a file that all servers share names none.
         let set = Vec::from_iter(["id=0".into()].into_iter().chain(self.set.iter().cloned()));
-        let config = Config::load(Some(&file), &set)?;
+        let config = Config::load(file.as_deref(), &set)?;
         Ok(Config { world: self.world.clone().or(config.world), ..config })
     }
 }
 
 impl Stage {
     pub fn run<G: Game>(self) -> Result<()> {
-        let config = self.target.config()?;
+        let Stage { releases, world_seed, target } = self;
+        let mut config = match releases {
+            Some(_) => Config { releases, world: target.world, ..Config::new(ServerId(0), "") },
+            None => target.config()?,
+        };
+        config.cluster.world_seed = world_seed.unwrap_or(config.cluster.world_seed);
         let candidate = Candidate::<G>::load(&config)?;
         candidate.stage(&config)?;
         say(&format!("Staged {} in {}.", candidate.release.name(), config.staging().0.display()))
@@ -111,7 +127,7 @@ impl Patch {
         let config = Config { secrets: secrets.or(config.secrets), ..config };
         let candidate = Candidate::<G>::load(&config)?;
         // All the servers of `up` are on this machine.
-        if target.config.is_none() && !dry_run {
+        if target.file_of_up().is_some() && !dry_run {
             candidate.stage(&config)?;
         }
         let wait = Duration::from_secs(wait_s);

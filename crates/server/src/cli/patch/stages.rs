@@ -122,6 +122,11 @@ impl Run<'_> {
             "this release is not staged on servers {lacking}: run this build's `stage` there, with \
              the same world file"
         );
+        let is_old = |it: &String| *it != name && Release::named(it, self.last_played()).is_some();
+        let is_open = *self.record.stage() == Stage::Open;
+        if is_open && !answers.values().all(|it| it.staged.iter().any(is_old)) {
+            say("The old build is not staged on every server. To go back, run its `stage` first.")?;
+        }
         Ok(())
     }
 
