@@ -26,6 +26,8 @@ On paper we found that a full cluster would never use a zone that has returned: 
 
 The first trial of a lossy zone made 899 moves for balance in 76 s. Its workers hovered at 25% busy, where a cluster stops being idle and shards are weighed differently. Each worker now says itself whether it is in use, and is idle again only at half that load.
 
+A rolling restart of an idle cluster left the last servers with shards but no players, since donors gave their fullest shards. To prefer the others changed nothing. Now no move may take an idle donor further from its share of the players. The figures below are from before that.
+
 ## Admission
 
 A worker keeps free the share of the largest domain. When that is lost, each shard needs a replica in each of two others, so the smallest bounds the load too. There we assume that following costs at most a quarter of leading with its two follows.
@@ -44,6 +46,28 @@ Real servers on five shared cores, one run each. No state was wrong, and none wa
 | Growth to 32, with 1,500 players | 7 to 9 shards each after 16 s. The busiest has 1.41 times the mean of players, and we had aimed at 1.25 |
 
 That miss stays. With 47 players on a server, chance alone gives the busiest of 32 about 1.3 times the mean. An idle cluster evens out shards, and not players, so that logins move nothing.
+
+### The lab's trials of zones
+
+Nine servers, three zones 2 ms apart, etcd and PostgreSQL shared five or eight cores. They had 250 players, far below what they admit. No run had a wrong state or a loss.
+
+| Trial | Other work on the cores | Longest pause | On time | Most moves of a shard | Even again after |
+| --- | --- | --- | --- | --- | --- |
+| `zone-deaf` | Little | 1,126 ms | 99.6% | 1 | 6.5 s |
+| `zone-flaps` | Little | 635 ms | 99.9% | 1 | 6.9 s |
+| `zone-lossy` | 53% | 507 ms | 59% | 4 | 19 s |
+| `zone-lossy` | 81% | 5,040 ms | 2% | 3 | Never |
+| `zone-dies` | 84% | 1,161 ms | 2% | 4 | Never |
+| `zone-mute` | 82% | 1,275 ms | 1% | 3 | Never |
+| `zone-cut` | 85% | 23,549 ms | 1% | 1 | Never |
+
+Only the first two passed. The last four had about 1.3 cores in all, and must be run again on an idle machine.
+The third shows a real weakness. etcd's leader was in the lossy zone and won a second election, so hardly anything was written for 6 s. The zone could not hand over, and 60 shards moved because their leaders took etcd's silence for their own.
+A successor could first prove that it has the coordinator. That is not built.
+
+### Without zones
+
+In the replay bench, with the development profile, the quorum, the placement and the policy together took 0.988, 1.027 and 1.003 times as long for an input as the build without them. The bytes were the same.
 
 ## Relays with several addresses
 

@@ -35,6 +35,8 @@ A shard with both followers in one other zone survives any zone's loss. So a sma
 With `Learners::ByZone` it also checks that two zones have held what is saved, and that any zone's loss leaves a proof.
 It finds a counterexample to each of three flaws: a learner's ack counts, a learner acts without an old voter, and a voter shares the leader's zone.
 
+The simulator catches the last of those as a planted bug, in 2 of 100 seeds with four servers. With only `zone-crash` it missed it in 300, since placement keeps followers elsewhere until another zone has been away.
+
 ## Four replicas, saved on three
 
 Two crashes in different zones at one moment can still take a leader and a voter. To survive any two, an entry must be on the leader and two of three voters, and a takeover hears the leader or any two.
