@@ -43,3 +43,35 @@ No lease rests on gossip. What a takeover reads from it, the sum of the eras and
 
 A read through the API, and a login's first state, wait for a majority to answer a fresh question. That majority is what makes them safe, so it stays.
 A round now asks two more members than it needs, those that answered last, and everybody only if the round before has not succeeded. A worker asks at most 2,000 questions a second, where it was 5,000.
+
+## What it gained
+
+Single runs, on four cores of a busy machine. The figures for `f130a716` are from another day, so only the large differences mean anything. The change to leases was not measured.
+
+| With no players | `f130a716` | Now |
+| --- | --- | --- |
+| A server of one worker, among four with 4,096 shards | 35% of a core | 4.7% |
+| A worker that holds nothing, among 644 of which 640 have stopped | 9.5%, 491 KB/s | 2.3%, 55 KB/s |
+
+About 1.5% is the idle loop itself, which wakes every 4 ms. A worker that has stopped takes half the gossip of a live one, so the second row is a lower bound. A test holds 240 live workers to 60 KB/s each.
+
+## The default number of shards
+
+We had hoped that dormancy would make 4,096 free. It does so only while they are empty.
+
+| Run | Result |
+| --- | --- |
+| 3,000 players on three workers, through a kill, with 256 shards | 14.2 s of CPU, and a pause of 514 ms |
+| The same with 1,024 | 22.7 s, and 789 ms |
+| Founding 4,096, with four servers and etcd on four cores | 9 to 12 s |
+| The same on one core | Unsettled after 40 s. Leaders took a slow etcd for a lost one, and handed 2,213 shards over |
+
+A busy shard costs its timers in each tick, and an append and two acks in each pass that has an input. A failover costs writes to etcd for each shard.
+So the default grows with the first server: 200 for each of its workers, from 256 to 1,200. Three servers then never have more for each worker than three of one worker had before, and servers of six workers can grow to 300 workers.
+
+## Seeds
+
+3,000 fresh seeds of the default mix passed, and 300 of islands among nine servers. New timing made an old seed find a fork at an operator's word, which had nothing to do with dormancy, and is mended.
+
+Two of 150 seeds with 20 servers broke the limit on flapping. **That is open, and older than this change.**
+`sim --servers 20 --story within --faults zone-lossy --seeds 7300000..7300024` failed 3 seeds before and 5 after, with 27,019 and 27,052 writes proposed.

@@ -9,7 +9,10 @@ Five crowds played in turn within a minute, and four of them then came back toge
 | None while the level is low, and refuse at level 2 | In a shortage of CPU or network, a player who lost its connection could never come back. Not built |
 | The measured capacity | An overloaded worker measures its capacity as just the sessions that it has, so this is the same. Not built |
 | The capacity plus what a worker takes on trust | Built first. A worker with room for 20 costly players took 37 |
-| **The greater of the two, and no overload lowers it** | Chosen |
+| The greater of the two, and no overload lowers it | Built second. It stopped the crowd at 7,800, but the others still paused for 11 s. The four workers shared one core, so each had measured far more room than it had |
+| **85% of the measured capacity; in an overload, the ordinary limit from before it** | Chosen. It took 4,650, and the longest pause was 445 ms. The crowd's sessions were gone 6 s after it vanished |
+
+These are single runs on four cores of a busy machine. There `f130a716` took 15,300, paused the others for 5.9 s, and needed 12 s to end the sessions.
 
 ## Those who have left
 
@@ -17,3 +20,25 @@ Nobody was timed out while fillers were held, and an overload holds them. So the
 
 We first let only a pause or a stall of over a second excuse a silence. `a_hold_on_fillers_that_never_ends_loses_no_time` failed, and was right: a worker that is behind and hears nobody may be the deaf one.
 A silent client is now timed out in an overload if its shard has been served for a second, and its worker hears some other player.
+
+## Refusals "despite room"
+
+Storms at 600 to 900 players a core had 1 to 8% of their logins refused, and the lab said "despite room". It knew of no room: without `--seats`, it takes the room for endless.
+With one datagram for each input, a search finds some 750 to 850 a core through a kill, and admission aims at 85% of that. So refusals in the upper part of that range are right.
+Whether admission is too cautious at 600 has not been measured.
+
+Such refusals still fail a trial, or a cluster could pass by admitting nobody. The verdict now says "within the load that should fit". Admission is unchanged.
+
+## Ten thousand logins a second
+
+In `scenarios/launch.toml`, 10,000 places are each taken for a second by a player who was only in the store, while 5,000 others play.
+
+A short stay hid slow logins: the lab does not judge one that is given up within 2 s. An overloaded rehearsal kept T5 while 35,000 of 52,000 never got in. `stay_until_joined` ends that.
+Slow logins now lower the rate instead, so read the number of logins beside the verdict.
+
+Rehearsals on four cores of a busy machine, with three workers and three nodes of PostgreSQL, one run each:
+
+| Logins a second | p99 | Refused | Those who play, on time |
+| --- | --- | --- | --- |
+| 560 | 45 ms | 0 | 99.1% |
+| 1,570 | 230 ms | 0 | 59%, while compilers shared the cores |
