@@ -26,7 +26,7 @@ On paper we found that a full cluster would never use a zone that has returned: 
 
 The first trial of a lossy zone made 899 moves for balance in 76 s. Its workers hovered at 25% busy, where a cluster stops being idle and shards are weighed differently. Each worker now says itself whether it is in use, and is idle again only at half that load.
 
-A rolling restart of an idle cluster left the last servers with shards but no players, since donors gave their fullest shards. To prefer the others changed nothing. Now no move may take an idle donor further from its share of the players. The figures below are from before that.
+A rolling restart of an idle cluster left the last servers with shards but no players, since donors gave their fullest shards. To prefer the others changed nothing. Now no move may take an idle donor further from its share of the players. Only the figure for growth below is from after that.
 
 ## Admission
 
@@ -43,9 +43,9 @@ Real servers on five shared cores, one run each. No state was wrong, and none wa
 | --- | --- |
 | The larger server | All 16 workers lead 15 to 18 shards |
 | Zones of 4, 4 and 1 | The lone server follows 98, which is 1.5 times the mean |
-| Growth to 32, with 1,500 players | 7 to 9 shards each after 16 s. The busiest has 1.41 times the mean of players, and we had aimed at 1.25 |
+| Growth to 32, with 1,500 players | The busiest has 1.13 times the mean of players, and each has 5 to 12 shards |
 
-That miss stays. With 47 players on a server, chance alone gives the busiest of 32 about 1.3 times the mean. An idle cluster evens out shards, and not players, so that logins move nothing.
+While an idle cluster evened out only its shards, growth ended at 1.41. We took that for chance, which gives the busiest of 32 about 1.3, and were wrong to think that nothing cheap would help.
 
 ### The lab's trials of zones
 
@@ -56,6 +56,7 @@ Nine servers, three zones 2 ms apart, etcd and PostgreSQL shared five or eight c
 | `zone-deaf` | Little | 1,126 ms | 99.6% | 1 | 6.5 s |
 | `zone-flaps` | Little | 635 ms | 99.9% | 1 | 6.9 s |
 | `zone-lossy` | 53% | 507 ms | 59% | 4 | 19 s |
+| `zone-cut` | 14% | 513 ms | 98.98% | 2 | 19 s |
 | `zone-lossy` | 81% | 5,040 ms | 2% | 3 | Never |
 | `zone-dies` | 84% | 1,161 ms | 2% | 4 | Never |
 | `zone-mute` | 82% | 1,275 ms | 1% | 3 | Never |
