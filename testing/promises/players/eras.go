@@ -151,11 +151,21 @@ func (s *Story) judgeUntold(e, confirmed *Event) {
 	if slices.ContainsFunc(s.of["delete"], func(it *Event) bool { return it.Began < e.At && (it.At > confirmed.At-5 || lossBefore(e.At)) }) {
 		checked["traceless"]++ // A deletion has ended that history.
 	} else if checked["untold"]++; isWhole {
-		s.hold("L1", !isTold, e, "it has lost nothing, but continues from tick %d, and had confirmed %d", e.Number, confirmed.Tick)
+		s.hold("L1", !isTold || s.isFirstOfUndoneEra(confirmed, first), e, "it has lost nothing, but continues from tick %d, and had confirmed %d", e.Number, confirmed.Tick)
 		s.hold("L1", e.Number == math.MaxUint64 || era(e.Number) < era(e.Tick), e, "it continues from tick %d, which is of no earlier era", e.Number)
 	} else {
 		s.hold("L1", isTold && lossBefore(e.At, "put-back"), e, "it lacks tick %d, which it had confirmed, and continues from %d with no loss flag", confirmed.Tick, e.Number)
 	}
+}
+
+// isFirstOfUndoneEra tells whether `confirmed` began an era that was put back, and of which `next` lacks a saved state.
+// Its bytes are those of the era before, so they alone do not show that loss.
+func (s *Story) isFirstOfUndoneEra(confirmed, next *Event) bool {
+	isPutBack := func(it *Event) bool { return it.Text == "put-back" && confirmed.At < it.Began && it.Began < next.At }
+	isLost := func(it *Event) bool {
+		return era(it.Tick) == era(confirmed.Tick) && !s.extends(s.stretchOf(next), next, it)
+	}
+	return confirmed.Tick&(1<<34-1) == 0 && slices.ContainsFunc(global["loss"], isPutBack) && slices.ContainsFunc(s.of["state"], isLost)
 }
 
 // judgePositions: a view's ticks lack their era, so one must fit some era in which the player was at about that time.
