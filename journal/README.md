@@ -49,6 +49,9 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [One step for each input](one-step-client.md) | The client's prediction as the lab's replay, and where a generator's time goes |
 | [What the load costs](generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile |
 | [Lean players](lean-players.md) | Checking a reply by its step code, and why that made the generator only a fifth cheaper |
+| [One straight path for an input](straight-path.md) | A replay bench, four packets to a register, fewer cache misses, and what is left above the floor |
+| [Followers that leave inputs packed](packed-backlog.md) | Tallies in place of decoding, and logged states that let older inputs be dropped unread |
+| [A journal that writes less](thinned-journal.md) | Leaving out the digests that no recovery can need |
 | [What an input costs](input-cost.md) | Counting instructions, a cheaper digest, and an aim that was missed |
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
 | [Patch day](patch-day.md) | A patch is a stop in order and a start from seals, and a state is migrated when somebody needs it. [A test that changed](replaced-tests-patches.md) |
@@ -122,6 +125,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twenty-fifth check](replaced-tests-twenty-fifth-check.md) | The simulator's referee of flapping, which excused too much, the test of floating point in C, the tests of older clients' logins, and the check of the promises |
 | [Protocol 6](replaced-tests-protocol-6.md) | The tests of older clients, and those that the limit of 1,200 bytes changed |
 | [The check of the promises](replaced-tests-promises.md) | Each schedule and rule of the judge that changed with protocol 6 and eras that are no loss |
+| [Tests of the backlog](replaced-tests-backlog.md) | Those that changed when followers stopped decoding inputs |
 | [Tests of the API](replaced-tests-api.md) | Those that changed with tombstones in backups, kicks and `only-visit` |
 | [A twenty-sixth check](replaced-tests-twenty-sixth-check.md) | All that changed with the one rule and protocol 6: five judges and nine groups of tests that had become laxer. Also the hunt for all planted bugs |
 | [A twenty-seventh check](replaced-tests-twenty-seventh-check.md) | What changed with the sweep, zones, patches and AF_XDP. One gap in the witness is left open |
