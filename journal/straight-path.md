@@ -96,3 +96,9 @@ One profile with 32 shards, before thinning. The floor is about 40% of this tota
 
 **Huge pages** for the whole heap still gave 0.938 and 0.912, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864`. That is not built in:
 it also keeps large buffers from going back to the kernel, and an earlier trial of real servers found half again as much memory and no gain. An allocator for the sessions alone would avoid that, and needs `unsafe`.
+
+## The count of instructions
+
+The servers' count fell from 6,479 to 6,140. Valgrind has neither AVX-512 nor VAES, so it counts the portable paths.
+The generator's was recorded as 9,834, and is now 10,507. On this machine `e9ad2c6d` already counted 10,261, for a reason that we did not trace.
+Of the rise since, 33 are in the client's `poll_transmit`, and 25 are the bundler's copy without a branch. Most of the rest is in the harness, which gained lean players. None of it was trimmed.
