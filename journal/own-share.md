@@ -73,5 +73,4 @@ So the default grows with the first server: 200 for each of its workers, from 25
 
 3,000 fresh seeds of the default mix passed, and 300 of islands among nine servers. New timing made an old seed find a fork at an operator's word, which had nothing to do with dormancy, and is mended.
 
-Two of 150 seeds with 20 servers broke the limit on flapping. **That is open, and older than this change.**
-`sim --servers 20 --story within --faults zone-lossy --seeds 7300000..7300024` failed 3 seeds before and 5 after, with 27,019 and 27,052 writes proposed.
+Two of 150 seeds with 20 servers broke the limit on flapping. [That is open](bug-lossy-zone-flaps.md), and older than this change.
