@@ -1,6 +1,6 @@
 # A twenty-seventh check of the replaced tests
 
-A reader who wrote none of it read each change of a test or a judge since `0b8e96f7` that these pages list: [the sweep](replaced-tests-sweep.md), [packets](replaced-tests-packets.md), [patches](replaced-tests-patches.md),
+A reader who wrote none of it read each change of a test or a judge from `0b8e96f7` to `9055b460` that these pages list: [the sweep](replaced-tests-sweep.md), [packets](replaced-tests-packets.md), [patches](replaced-tests-patches.md),
 [scale](replaced-tests-scale.md), [zones](replaced-tests-zones.md), and the ends of [the API's](replaced-tests-api.md) and [vouching's](replaced-tests-vouching.md). Also three that [the last check](replaced-tests-twenty-sixth-check.md) made itself.
 It compared the names of all tests too. What is not named under "Laxer" is as strict as it was.
 
@@ -13,6 +13,7 @@ It compared the names of all tests too. What is not named under "Laxer" is as st
 | `rover::a_server_with_another_layout_…` takes `carried` and `earlier` from the answer | Anything in those two lists | Accepted. Its subject is the refusal, and the state and the commands themselves are compared |
 | `a_server_that_players_have_turned_out_comes_back_…` overloads every other server | A server that stays aside while one other is full | Accepted. [The guide](../docs/overload.md#a-worker-that-fails-alone) now promises no more |
 | `--uncarried` and its test are gone | Any pause of a client that cannot be carried | Accepted. That promise was withdrawn, with a step in the changelog |
+| The simulator watches short headers' nonces for each worker | Two workers that share a key, an epoch and a tick | Accepted. Each must first send a long header, and those would collide |
 | No lasting fault strikes a zone's last server | Nothing that is promised | Accepted |
 
 ## As strict
@@ -30,6 +31,8 @@ It compared the names of all tests too. What is not named under "Laxer" is as st
 | The rig's wait for a stopped member; `packets::tokens`; the sample status | No assertion changed. The tokens still cover all 64 bits |
 | `one_lucky_probe_is_not_the_result`; the two of AF_XDP | Stricter, or replaced by a test that the refused case works |
 | The model's flaw, the lone cheat's tests, the referee, the deaf leader, `…play_on`, `fillers_do_not_silence_…` | Stricter |
+| `returning_players_use_the_reserve_and_no_more` | The band is as wide, and moved with the bound that it tests |
+| `new-game.test.js` | The old change of rules is still made, and must now keep the player. A refusal and `--fresh` are still tested |
 | The seeds of `of_those_whom_an_old_store_lacks_…` | A Join that repeats an earlier one byte for byte is a replay, which must gain nothing. The faults and the assertions are the same. Why it passed before is still untraced |
 
 ## Gone, and in no list
