@@ -1,6 +1,6 @@
 # The check of the promises, after protocol 6 and eras that are no loss
 
-What changed in [testing/promises](../testing/promises/README.md), and why each change is as strict. It was made from the protocol's page and the guides alone.
+What changed in [testing/promises](../testing/promises/README.md), and why each change is as strict. It was made from the protocol's page and the guides alone. [The report](../reports/promises-eras.md) has the runs.
 
 ## Schedules
 
@@ -59,4 +59,7 @@ Eight forgeries are new, and two sound records that must hold.
 | Tally has versions. A migration adds one to two fields, and each version steps with that offset. The recorder takes it off and counts it | So the old judges see a patch as a restart, unchanged. A migration that is missed or doubled shows in the count, and a step by the wrong version breaks the chain. Without a patch the count must be 0, so no byte goes unjudged |
 | A refusal for the game's version breaks C4, where it broke T5 | It is right only for a client of an earlier version, or during a patch |
 | `unseen-restore` always ends with `accept-loss` again | A server that the store contradicts now starts, so the guide's second way must work. The branch that opened a new cluster is gone, which is stricter |
-| A client whose last state was an era's first may be told of a loss, if that era was put back and the record has a state of it that is gone | A false alarm, in `whole-site` with seed 701. The judge said "it has lost nothing" of a player who had lost 120 steps and three commands, and the protocol demands that it be told. Somebody else has yet to check this change |
+| A client whose last state was an era's first may be told of a loss, if that era was put back and the record has a state of it that is gone | A false alarm, in `whole-site` with seed 701. The judge said "it has lost nothing" of a player who had lost 120 steps and three commands, and the protocol demands that it be told. A second reader has checked this change |
+
+**One false alarm is known.** A deletion explains a new life only if it was answered after the old life was first seen in that era. But a backup may take a state seconds before it ends.
+So a slow backup across a restart and a deletion breaks S1, A4 or O10. For that one comparison, the judge should date a backup by its start.
