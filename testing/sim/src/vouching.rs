@@ -92,7 +92,8 @@ impl<G: Playtest> World<G> {
 
     /// A server drops every proposal to such a coordinator, and an operator's go through a server.
     pub fn has_old_coordinator(&self) -> bool {
-        self.vouching.is_old
+        let mut running = self.servers.iter().filter_map(|it| it.process.as_ref());
+        self.vouching.is_old && !running.any(|it| it.caller.roll_call.is_sure())
     }
 
     /// Called in each pass of one of the server's workers.
