@@ -61,5 +61,5 @@ Eight forgeries are new, and two sound records that must hold.
 | `unseen-restore` always ends with `accept-loss` again | A server that the store contradicts now starts, so the guide's second way must work. The branch that opened a new cluster is gone, which is stricter |
 | A client whose last state was an era's first may be told of a loss, if that era was put back and the record has a state of it that is gone | A false alarm, in `whole-site` with seed 701. The judge said "it has lost nothing" of a player who had lost 120 steps and three commands, and the protocol demands that it be told. A second reader has checked this change |
 
-**One false alarm is known.** A deletion explains a new life only if it was answered after the old life was first seen in that era. But a backup may take a state seconds before it ends.
-So a slow backup across a restart and a deletion breaks S1, A4 or O10. For that one comparison, the judge should date a backup by its start.
+**One more false alarm.** A deletion explains a new life only if it was answered after the old life was first seen in that era. But a backup may take a state seconds before it ends.
+So a slow backup across a restart and a deletion broke S1, A4 or O10. For that one comparison, the judge now dates a backup by its start.
