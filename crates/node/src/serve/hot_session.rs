@@ -115,6 +115,8 @@ impl HotSession {
 
     pub fn note_overtaken_opened(&mut self, behind: u32) {
         self.overtaken &= !1_u32.unbounded_shl(behind);
+        // It was counted as missing, and shuffled trains must not pass for a silence.
+        self.unanswered = self.unanswered.saturating_sub(1);
     }
 
     /// Takes an authentic packet, which came after `missed` that did not. Returns whether so many
