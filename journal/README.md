@@ -28,6 +28,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Checked replays](checked-replays.md) | A digest with every step, so that a build with other rules cannot change history |
 | [Sealed disks](sealed-disks.md) | Why a server that the game ends no longer jumps out of the call, and why its restart is proof |
 | [One rule for going on](one-rule.md) | Why an unsealed disk is never proof, what `resume` says, and how an era can be no loss. [The tests that it replaced](replaced-tests-eras.md) |
+| [Backups of a large world](parallel-backups.md) | Many shards at once, and why they take turns in the file |
 | [100,000 seeds after the rule of seals](sweep-after-the-rule.md) | Eleven failures: one of the node, and ten of the apparatus. [The tests that changed](replaced-tests-sweep.md) |
 | [Vouching for the coordinator](vouching.md) | Why etcd counts as away after every break, who can end that, and what an operator's word does. [The tests that it replaced](replaced-tests-vouching.md) |
 | [The lease](lease.md) | How servers that are cut off together stop before a new era begins |

@@ -41,6 +41,21 @@ A fixed train of 8 could send 7.7 Mbit/s into a failover. So a train has at most
 
 Keeping the inputs beyond a gap at the owner, with no trains, was not built. It would send fewer bytes, but each long burst would still cost a round trip, which by arithmetic makes 5% of a mobile player's inputs late.
 
+### The test then failed
+
+It had passed once. It allows 36 of about 35,900 inputs to be lost, and Skyreach lost none in eight runs.
+
+| Build | Runs that lost more than 36 |
+| --- | --- |
+| As above | 8 of 8, with 38 to 161 |
+| Trains in a connection's first 5 s too | 2 of 12 |
+| And a train moves on by only half a packet | 7 of 30: no gain |
+| And an overtaken packet no longer counts as missing | 1 of 30 |
+| And trains for resends, and for the first packet that is too small | 1 of 54, with 54 |
+
+Twelve missing numbers make the owner take the client for one that has been through a silence, and drop its packets until the lease is renewed. Shuffled trains reached twelve again and again.
+**The last row is not zero, so the test can still fail about once in 50 runs.** We did not trace that run. A burst beside a shuffled train can still reach twelve.
+
 ## Cost
 
 A player with inputs of 100 bytes, on a link that loses bursts, sends up to three times the bytes: 2.9 Mbit/s at most. Inputs that fit one packet cost what they did.

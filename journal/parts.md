@@ -96,3 +96,8 @@ The heavy game's two failures are [an older bug](bug-large-inputs-on-poor-links.
 In Skyreach's, players on cable were as late as those on mobile links, which points to the shared disk's syncs. With the disks in memory (`TMPDIR=/dev/shm`) it passed, with 99.95%. It was not run on an idle disk.
 
 The reproduction with a C game behind a real router at 1,280 now passes, with no datagram too large. So did 3,000 fresh seeds of the simulator, from 7,200,000, whose network checks the limit both ways.
+
+### Again, with trains
+
+The twelve trials ran on `4f40b203` in the dev profile, six at a time, each on four cores and all on one disk. **Eleven passed.** The heavy game's `home-networks` had 99.6% on time with either meaning of `saved`, and Skyreach's 99.97%.
+The heavy game's `teleport` with `saved = "disk"` failed T4, with 96.8%.

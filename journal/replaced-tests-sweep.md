@@ -3,7 +3,7 @@
 | Test or judge | Change | Why |
 | --- | --- | --- |
 | The lab's meter | A datagram that another follows at the same moment counts only for the inputs that it reaches | [Trains](bug-large-inputs-on-poor-links.md) |
-| The simulator's `Restore`, and its acceptance of a store's loss | Not made while the coordinator is an old copy | [Seed 3050768](sweep-after-the-rule.md) |
+| The simulator's `Restore`, and its acceptance of a store's loss | Not made while the coordinator is an old copy of which no server is sure | [Seed 3050768](sweep-after-the-rule.md) |
 | The checker's search into a new era | Larger budgets, and short paths first | Six seeds of that sweep |
 | The checker's `places_in_copy` | A receipt of an earlier salvage is no place | Seed 3021453 |
 | The checker's `was_salvaged` | If nobody saw the salvaged era, it looks at the next that was seen | `--faults deposed-survivor`, seed 8200347 |

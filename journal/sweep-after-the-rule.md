@@ -13,3 +13,21 @@ Each was traced, and run again on that commit with only the change below.
 | 3050227, 3077648, 3082552 | A state could not be judged | **The checker.** Its search for the unseen steps before a new era ran out. Two needed 8 and 12 million tries. The third had only 13 steps, but inputs and fillers took turns, and 1,500 million tries were too few | Short paths are searched first, and the budget is 20 million |
 
 The second row shows what the doubt protects: any write to an old coordinator can be taken for an answer.
+
+## The second sweep
+
+Seeds 6,000,000 to 6,099,999 ran on `031d12f4`, which also draws zones' faults and patches. **Four failed,** none with a fork or a lost state.
+
+| Seed | Said | Cause |
+| --- | --- | --- |
+| 6086737 | Nobody could be read back | Our change above. The members had vouched by themselves, and the simulated operator still refused to accept the store's loss. It now refuses only while no server is sure. The seed was not run again |
+| 6069731 | S11: a command was kept out for 2.2 s | **Not confirmed.** By reading, the backend tried it once in a store's outage and once when a read timed out, and the judge counts the time between |
+| 6050729 | A state could not be judged | The search into a new era ran out. No player's count of steps had fallen |
+| 6090588 | A shard had six takeovers | Not traced. It may be [`lossy-zone-flaps`](bug-lossy-zone-flaps.md) |
+
+Of seeds 8,000,000 to 8,002,499 on `4f40b203`, 8002400 broke S10. A cheat's copy was salvaged from a deposed leader, and the checker could not replay the place that a command had there.
+The record shows no such receipt given to anybody, so this is probably the checker's fault. **That is not confirmed.**
+
+## The rule's size
+
+The commits of the rule and its mends took about 170 lines out of `crates/node/src` and `crates/server/src`. The largest were the disks (-780), the eras (+360), vouching (+217) and the store (-151).

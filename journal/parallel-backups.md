@@ -1,0 +1,18 @@
+# Backups of a large world
+
+Backup and restore sent one request at a time, and moved 6,700 and 8,100 Skyreach players a second on a slower machine. The aim is 40,000.
+
+Each row is 400,000 players with one state, on PostgreSQL with no standby, and four servers of one worker. The machine was busy, so the figures are rough.
+
+| Build | Backup, players a second | Restore |
+| --- | --- | --- |
+| 16 requests at once, a shard to each thread | 32,200; 30,800 | 10,000; 18,100 |
+| The shards take turns in the file, hex by SIMD, and BLAKE3 on large pieces | 81,700 | 43,200 |
+
+The last three were not timed apart. In the first restore, each batch was all of one shard and the servers were mostly idle. In the first backup, hex took about a third of the CPU.
+
+Putting `const-hex` in the place of `hex` everywhere looked harmless, but its serde writes `0x`. Two tests of old backups caught that, so only a player's state uses it.
+
+A file is compressed only if its name ends in `.zst`, since the guide has always said that a backup is JSON lines. Equal states compress absurdly well, so these runs say nothing of the ratio.
+
+A million different players, on an idle machine, have not been measured.
