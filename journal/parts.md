@@ -101,3 +101,4 @@ The reproduction with a C game behind a real router at 1,280 now passes, with no
 
 The twelve trials ran on `4f40b203` in the dev profile, six at a time, each on four cores and all on one disk. **Eleven passed.** The heavy game's `home-networks` had 99.6% on time with either meaning of `saved`, and Skyreach's 99.97%.
 The heavy game's `teleport` with `saved = "disk"` failed T4, with 96.8%.
+Alone on the machine and its disk, it passed three runs of three, each with 100% on time.
