@@ -132,7 +132,7 @@ An idle 32-core EPYC VM, one trial at a time, in shuffled order, at a load just 
 
 ## Admission
 
-The aim was that the default lets in 90% of what the search finds. **It is missed.** Offered far more than fits, with a kill:
+The aim was that the default lets in 90% of what the search finds. Offered far more than fits, with a kill:
 
 | | Bundled, six servers: let in | On time at the worst server, % | Sockets, eight servers: let in | On time, % |
 | --- | --- | --- | --- | --- |
@@ -140,3 +140,11 @@ The aim was that the default lets in 90% of what the search finds. **It is misse
 | Nothing kept, and 92% busy. The build above; on sockets with seven heirs | 22,779, 22,699, 25,557 | **98.0, 96.7, 92.4** | 6,634, 8,039, 7,369 | 99.9, 100, 99.7 |
 
 So 92% breaks T1 when bundled, and we went back to 85%. We did not trace how much of that was the 15,000 who were refused and kept asking. The 330 ns are gone, since a takeover's steps now wait for spare time.
+With that, bundled, admission [let in 91 to 95%](../reports/twice-the-players.md#bundled-at-set-loads) when offered just the capacity, and T1 and T4 held. We did not offer it more again.
+
+## What is left
+
+[The searches](../reports/twice-the-players.md) gave 1.28 times `f130a716` bundled, 1.15 on AF_XDP and 0.97 on sockets. All three aims are missed.
+
+- **Sockets gained nothing.** Just over its limit the old build mostly failed T2, and the new one mostly fails T1. Our guess is that passes of 512 datagrams have only traded one for the other. A limit by time, not by count, is the next thing to try.
+- **The pause is longer:** up to 773 ms at capacity, against about 300. Spare time was never searched with and without, so what it gains in capacity by itself is not known. A floor under its budget would shorten the pause.
