@@ -49,8 +49,7 @@ test('from nothing to a game in a browser, with a second player in sight', async
   const rules = join(game, 'src/lib.rs');
   const original = readFileSync(rules, 'utf8');
   const edit = (change) => writeFileSync(rules, change(readFileSync(rules, 'utf8')));
-  const addField = (source) =>
-    source.replace('pub velocity: [i32; 2],', '$& pub bounces: u32,').replace('velocity: [0; 2]', '$&, ..*state');
+  const addField = (source) => source.replace('pub events: Events<PlateCrossed>,', '$& pub bounces: u32,');
 
   await t.test('a player stays where it was through the patches of the guide, and a change between two runs', async (t) => {
     const guide = readFileSync(join(root, 'docs/patching.md'), 'utf8');

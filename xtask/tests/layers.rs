@@ -9,9 +9,9 @@ const LAB: &str = "testing/lab";
 
 /// A top-level module of the node may use those in earlier layers. Within a layer, only cycles are barred.
 const LAYERS: &[&str] = &[
-    "admin commands counters disk incident map outbox settings status store",
+    "admin commands counters disk events facts incident map outbox settings status store",
     "tuning",
-    "budget guard interval memory_disk memory_store shard_set wall_clock",
+    "budget guard interval memory_disk memory_store shard_set surroundings wall_clock",
     "state",
     "link disk_queue",
     "gossip",

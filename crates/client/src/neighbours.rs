@@ -32,7 +32,8 @@ pub enum NeighbourEvent {
 pub struct Neighbour {
     /// Who it is.
     pub session: SessionId,
-    /// The moment that is drawn, in the low 32 bits of that player's own ticks.
+    /// The moment that is drawn, in the low 32 bits of that player's own ticks, or of its world time if
+    /// the game has one. `Player::neighbours` gives a world time in full.
     pub tick: f64,
     /// On the line between two of its saved positions. It is never guessed beyond the last.
     pub position_mm: [f64; 3],

@@ -139,6 +139,20 @@ impl<G: Game> Game for Buggy<G> {
         Bug::triggered_by(command).into_iter().for_each(Bug::strike);
     }
 
+    #[inline(always)]
+    fn surroundings(&self) -> Option<crate::SurroundingsLayout> {
+        self.0.surroundings()
+    }
+
+    #[inline(always)]
+    fn events(&self) -> Option<crate::EventsLayout> {
+        self.0.events()
+    }
+
+    fn migrate_fact(&self, from: u32, old: &[u8]) -> Result<Vec<u8>, String> {
+        self.0.migrate_fact(from, old)
+    }
+
     fn migrate(&self, from: u32, session: SessionId, old: &[u8]) -> Result<G::State, String> {
         self.0.migrate(from, session, old)
     }

@@ -3,7 +3,8 @@
 use bytemuck::{Zeroable, bytes_of, pod_read_unaligned};
 
 use crate::fixed::{Rng, mix};
-use crate::{Game, Movement, Playtest, SessionId, fits};
+use crate::surroundings::{MISUSED, spawn_in_made_up_world};
+use crate::{Game, Movement, Playtest, SessionId, SurroundingsLayout, fits};
 
 const PLAYERS: u64 = 24;
 const STEPS: usize = 6_000;
@@ -25,8 +26,8 @@ struct Played<G: Game> {
 ///
 /// # Panics
 ///
-/// If a replay differs in any byte, if a step writes outside [`Game::footprint`], or if
-/// [`Playtest::check_limits`] objects to honest steps.
+/// If a replay differs in any byte, if a step writes outside [`Game::footprint`], if the game does not
+/// advance its surroundings or changes them, or if [`Playtest::check_limits`] objects to honest steps.
 pub fn assert_deterministic<G: Playtest>() -> u64 {
     const { fits::<G>() };
     let mut hash = 0;
@@ -78,7 +79,7 @@ pub fn assert_same_in<G: Playtest>(build: &str, mut other: impl FnMut(u64, &[u8]
 /// Each step of a script is one byte, a command and an input. The command is applied, before the
 /// step, unless that byte is 0.
 pub fn play_script<G: Game>(game: &G, session: SessionId, script: &[u8]) -> Vec<u8> {
-    let mut state = game.spawn(session);
+    let mut state = spawn_in_made_up_world(game, session);
     let mut states = Vec::new();
     for step in script.chunks_exact(1 + size_of::<G::Command>() + size_of::<G::Input>()) {
         let (command, input) = step[1..].split_at(size_of::<G::Command>());
@@ -92,6 +93,7 @@ pub fn play_script<G: Game>(game: &G, session: SessionId, script: &[u8]) -> Vec<
 }
 
 fn advance<G: Game>(game: &G, state: &mut G::State, played: &Played<G>) {
+    let start = *state;
     if let Some(command) = &played.command {
         game.command(state, command);
     }
@@ -101,6 +103,9 @@ fn advance<G: Game>(game: &G, state: &mut G::State, played: &Played<G>) {
     if let Some((byte, _)) = pairs.find(|(at, (old, new))| old != new && !footprint.holds(*at)) {
         panic!("{}: a step changed byte {byte}, outside its footprint", game.name());
     }
+    let is_kept =
+        |it: SurroundingsLayout| it.is_only_advanced(bytes_of(&start), bytes_of(state), 1);
+    assert!(game.surroundings().is_none_or(is_kept), "{}: {MISUSED}", game.name());
 }
 
 /// Every second player is honest. The others hold random inputs and suffer random commands.
@@ -108,7 +113,7 @@ fn play<G: Playtest>(game: &G, player: u64) -> Vec<Played<G>> {
     let honest = player.is_multiple_of(2);
     let mut rng = Rng::new(player);
     let mut bot = game.bot(player, if player == 0 { Movement::Idle } else { Movement::Active });
-    let mut state = game.spawn(SessionId(player));
+    let mut state = spawn_in_made_up_world(game, SessionId(player));
     let mut held = rng.any();
     let next = |_| {
         if rng.one_in(20) {
@@ -135,7 +140,7 @@ fn replay<G: Playtest>(game: &G, player: u64, history: &[Played<G>]) {
         let depth = if rng.one_in(50) { rng.between(2, DEEPEST_ROLLBACK) as usize } else { 1 };
         let before = match done.checked_sub(1) {
             Some(last) => history[last].state,
-            None => game.spawn(SessionId(player)),
+            None => spawn_in_made_up_world(game, SessionId(player)),
         };
         let mut state = before;
         let mut commanded = false;

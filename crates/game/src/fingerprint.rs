@@ -12,7 +12,8 @@ use std::time::Duration;
 use bytemuck::bytes_of;
 
 use crate::fixed::Rng;
-use crate::{Digest, Game, SessionId};
+use crate::surroundings::{MISUSED, spawn_in_made_up_world};
+use crate::{Digest, Game, SessionId, SurroundingsLayout};
 
 // Every saved identity depends on these numbers, and on `Rng`.
 const PLAYERS: u64 = 8;
@@ -59,6 +60,17 @@ struct Progress {
     hasher: blake3::Hasher,
     /// What the game is working on, or was last.
     call: Option<Call>,
+    has_misused_surroundings: bool,
+}
+
+/// What the run has found: the fingerprint, and whether the rules can be played at all.
+pub(crate) type Findings = (Digest, Result<(), &'static str>);
+
+impl Progress {
+    fn findings(&self) -> Findings {
+        let verdict = if self.has_misused_surroundings { Err(MISUSED) } else { Ok(()) };
+        (Digest::finish(&self.hasher), verdict)
+    }
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -67,7 +79,7 @@ enum Call {
     Play { player: u64, turn: u32, input: Vec<u8>, command: Option<Vec<u8>> },
 }
 
-pub(crate) fn fingerprint<G: Game>(game: &Arc<G>, supervisor: Arc<dyn Supervisor>) -> Digest {
+pub(crate) fn fingerprint<G: Game>(game: &Arc<G>, supervisor: Arc<dyn Supervisor>) -> Findings {
     let progress = Arc::new(Mutex::new(Progress::default()));
     let (is_running, has_ended) = mpsc::channel::<()>();
     let shared = (game.clone(), progress.clone(), supervisor.clone());
@@ -85,17 +97,17 @@ pub(crate) fn fingerprint<G: Game>(game: &Arc<G>, supervisor: Arc<dyn Supervisor
         let call = lock(&progress).call.clone();
         looks = if call == last { looks + 1 } else { 0 };
         if let Some(call) = call.as_ref().filter(|_| has_crashed || looks >= LOOKS_AT_ONE_CALL) {
-            let digest = Digest::finish(&lock(&progress).hasher);
+            let findings = lock(&progress).findings();
             supervisor.give_up(&call.explain(if has_crashed {
                 "crashed"
             } else {
                 "never returned"
             }));
-            return digest;
+            return findings;
         }
         last = call;
     }
-    Digest::finish(&lock(&progress).hasher)
+    lock(&progress).findings()
 }
 
 /// Plays a few players, and hashes their states. After a panic it goes on from the state before.
@@ -103,7 +115,9 @@ fn play<G: Game>(game: &G, progress: &Mutex<Progress>) {
     for player in 0..PLAYERS {
         let mut rng = Rng::new(player);
         lock(progress).call = Some(Call::Spawn { player });
-        let Some(mut state) = attempt(|| game.spawn(SessionId(player))) else { continue };
+        let Some(mut state) = attempt(|| spawn_in_made_up_world(game, SessionId(player))) else {
+            continue;
+        };
         lock(progress).hasher.update(bytes_of(&state));
         for turn in 1..=INPUTS_PER_PLAYER {
             // Random commands may leave a player far from the level, so only half get any.
@@ -123,6 +137,12 @@ fn play<G: Game>(game: &G, progress: &Mutex<Progress>) {
                 game.step(&mut next, &filler);
                 next
             });
+            let is_kept = |(layout, next): (SurroundingsLayout, &G::State)| {
+                let steps = u64::from(STEPS_PER_INPUT) + 1;
+                layout.is_only_advanced(bytes_of(&state), bytes_of(next), steps)
+            };
+            let is_misused = !game.surroundings().zip(played.as_ref()).is_none_or(is_kept);
+            lock(progress).has_misused_surroundings |= is_misused;
             state = played.unwrap_or(state);
             lock(progress).hasher.update(&[played.is_some().into()]).update(bytes_of(&state));
         }

@@ -40,12 +40,13 @@ impl<G: Game> Loaded<G> {
         } else {
             G::load(world_seed, world_file)?
         };
-        Ok(Loaded::identify(game, supervisor, world_seed, world_file))
+        let (loaded, verdict) = Loaded::identify(game, supervisor, world_seed, world_file);
+        Ok(verdict.map(|()| loaded)?)
     }
 
     /// Takes a game that the caller has built from this seed and this file.
     pub fn from_built(game: G, world_seed: u64, world_file: &[u8]) -> Self {
-        Loaded::identify(game, Arc::new(Portable), world_seed, world_file)
+        Loaded::identify(game, Arc::new(Portable), world_seed, world_file).0
     }
 
     fn identify(
@@ -53,10 +54,12 @@ impl<G: Game> Loaded<G> {
         supervisor: Arc<dyn Supervisor>,
         world_seed: u64,
         world_file: &[u8],
-    ) -> Self {
+    ) -> (Self, Result<(), &'static str>) {
         let game = Arc::new(game);
-        let identity = Identity::of(&*game, fingerprint(&game, supervisor), world_seed, world_file);
-        Loaded { game, world_seed, identity, extrapolation: extrapolation_fingerprint::<G>() }
+        let (rules, verdict) = fingerprint(&game, supervisor);
+        let identity = Identity::of(&*game, rules, world_seed, world_file);
+        let extrapolation = extrapolation_fingerprint::<G>();
+        (Loaded { game, world_seed, identity, extrapolation }, verdict)
     }
 
     /// The game alone.

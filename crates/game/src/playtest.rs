@@ -1,6 +1,6 @@
 //! What a game adds so that the lab can play it and judge it.
 
-use crate::Game;
+use crate::{Game, Region, WorldTime};
 
 /// How a simulated player behaves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -26,6 +26,12 @@ pub trait Playtest: Game {
 
     /// A command that visibly moves a player, such as a teleport, drawn from `seed`.
     fn sample_command(&self, seed: u64) -> Self::Command;
+
+    /// A fact that some bots will meet, drawn from `seed`, as its region and its bytes. The simulator
+    /// puts such facts while it plays. What one changes should begin no sooner than `date`.
+    fn sample_fact(&self, _seed: u64, _date: WorldTime) -> Option<(Region, Vec<u8>)> {
+        None
+    }
 
     /// Checks that `steps` steps with no command could lead from `before` to `after`.
     ///

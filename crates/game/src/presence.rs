@@ -1,5 +1,6 @@
 //! What view servers know of a player, which is far less than its state.
 
+use bytemuck::bytes_of;
 use serde::{Deserialize, Serialize};
 
 use crate::{Game, SessionId, Tick};
@@ -15,7 +16,7 @@ pub const MAX_VIEW_RANGE_MM: u32 = 900_000;
 pub struct Presence {
     /// Whose state it is.
     pub session: SessionId,
-    /// The state's tick.
+    /// The state's tick, or its [`WorldTime`](crate::WorldTime) if the game has one.
     pub tick: Tick,
     /// From [`Game::position`].
     pub position_mm: [i64; 3],
@@ -31,7 +32,7 @@ impl Presence {
     pub fn of<G: Game>(game: &G, session: SessionId, tick: Tick, state: &G::State) -> Presence {
         Presence {
             session,
-            tick,
+            tick: game.surroundings().map_or(tick, |it| Tick(it.time(bytes_of(state)).0)),
             position_mm: game.position(state),
             appearance: game.appearance(state),
             visibility: game.visibility(state),

@@ -4,7 +4,7 @@ use bytemuck::Pod;
 use serde::{Deserialize, Serialize};
 
 use crate::fixed::Rng;
-use crate::{Appearance, Blocks, Coder, Layout, Presence};
+use crate::{Appearance, Blocks, Coder, EventsLayout, Layout, Presence, SurroundingsLayout};
 
 /// The largest state.
 pub const MAX_STATE_BYTES: usize = 1216;
@@ -121,6 +121,19 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// Applies a command. The engine calls it just before a step.
     fn command(&self, state: &mut Self::State, command: &Self::Command);
 
+    /// Which field of the state holds its [`Surroundings`](crate::Surroundings), if the game has a
+    /// shared time, or facts that its backend changes. `docs/world.md` explains them.
+    #[inline(always)]
+    fn surroundings(&self) -> Option<SurroundingsLayout> {
+        None
+    }
+
+    /// Which field of the state holds its [`Events`](crate::Events), if steps tell the backend anything.
+    #[inline(always)]
+    fn events(&self) -> Option<EventsLayout> {
+        None
+    }
+
     /// Makes this version's state from one that the earlier `from_version` saved. A player may have
     /// been away for any number of versions. After an error it is quarantined, and keeps `old`.
     ///
@@ -141,6 +154,12 @@ pub trait Game: Send + Sync + Sized + 'static {
     /// `None` lists the command as lost. By default it is kept as it is, if it fits.
     fn migrate_command(&self, _from_version: u32, old: &[u8]) -> Option<Self::Command> {
         crate::decode(old).ok()
+    }
+
+    /// The same for a fact, as bytes. A patch is refused unless this succeeds for every fact, and gives
+    /// it this version's size. By default a fact is kept as it is.
+    fn migrate_fact(&self, _from_version: u32, old: &[u8]) -> Result<Vec<u8>, String> {
+        Ok(old.into())
     }
 
     /// Whether this version allows a state, in this world: it might lie in a new wall. A patch asks

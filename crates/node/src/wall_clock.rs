@@ -1,8 +1,8 @@
-//! The date, by which tokens are judged.
+//! The date, by which tokens are judged, and the world's time.
 
 use std::time::Duration;
 
-use surefoot_game::{Era, Time};
+use surefoot_game::{Era, Time, WorldTime};
 use surefoot_wire::Claims;
 use surefoot_wire::join::Refusal;
 
@@ -22,6 +22,7 @@ pub(crate) struct WallClock {
     /// Each is the Unix time at the worker's time zero.
     own_ms: u64,
     median_ms: Option<u64>,
+    world_ms: u64,
     /// Until then, the other servers' dates may be as old as a freeze of ours was long.
     compares_from: Time,
 }
@@ -29,7 +30,7 @@ pub(crate) struct WallClock {
 impl WallClock {
     pub fn new(now: Time, unix_ms: u64) -> WallClock {
         let own_ms = unix_ms.saturating_sub(now.millis());
-        WallClock { own_ms, median_ms: None, compares_from: now }
+        WallClock { own_ms, median_ms: None, world_ms: own_ms, compares_from: now }
     }
 
     /// Returns how far it has jumped forward.
@@ -55,6 +56,13 @@ impl WallClock {
         self.median_ms.unwrap_or(self.own_ms).saturating_add(now.millis())
     }
 
+    /// The world's time always goes by the median, since a player's can never be put back. A step of
+    /// this machine's clock does not reach it before the others have had their say.
+    #[inline]
+    pub fn world_time(&self, now: Time) -> WorldTime {
+        WorldTime::from_unix_ms(self.world_ms.saturating_add(now.millis()))
+    }
+
     /// Whether the calendar has yet to pass `era`. Until then no tick of it may be used, since a
     /// cluster that was put back and started again could pick the same era.
     pub fn is_too_early_for(&self, now: Time, era: Era) -> bool {
@@ -70,6 +78,10 @@ impl WallClock {
         let own = self.own_unix_ms(now);
         let mut dates: Vec<u64> = others_unix_ms.chain([own]).collect();
         dates.sort_unstable();
+        if dates.len() > 1 {
+            // Here a tie goes to the earlier date, which a later one can still put right.
+            self.world_ms = dates[(dates.len() - 1) / 2].saturating_sub(now.millis());
+        }
         let median = dates[dates.len() / 2];
         let is_outvoted = median.abs_diff(own) > SKEW_MS;
         if is_outvoted && self.median_ms.is_none() {

@@ -144,7 +144,7 @@ impl Referral {
 pub struct Sighting {
     /// Whose state it is.
     pub session: SessionId,
-    /// The low bits of its tick.
+    /// The low bits of its [`Presence::tick`].
     pub tick: u32,
     /// Exactly where that player was.
     pub position_mm: [i64; 3],

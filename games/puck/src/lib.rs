@@ -1,11 +1,16 @@
-//! A whole game in one file: push a puck round a square rink.
+//! A whole game: push a puck round a square rink.
 //!
 //! Lengths are in millimetres, and speeds in millimetres per tick.
+
+pub mod level;
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 use surefoot::fixed::{ONE, Rng, cos, sin};
+use surefoot::{Events, EventsLayout, Region, Surroundings, SurroundingsLayout, WorldTime};
 use surefoot::{Game, Movement, Playtest, SessionId};
+
+use crate::level::{FERRY_SPEED, OpenDoor, PlateCrossed};
 
 const USUAL_RINK: i32 = 30_000;
 const FULL_THRUST: i64 = 8;
@@ -26,6 +31,10 @@ pub struct State {
     pub position: [i32; 2],
     /// Per tick.
     pub velocity: [i32; 2],
+    /// The time that all players share, and up to four facts that the backend has put nearby.
+    pub world: Surroundings<OpenDoor, 4>,
+    /// What a step tells the backend.
+    pub events: Events<PlateCrossed>,
 }
 
 /// A push. Players can send any bytes, so every value has to be fair.
@@ -70,7 +79,7 @@ impl Game for Puck {
     }
 
     fn step(&self, state: &mut State, input: &Input) {
-        let angle = u16::from(input.direction) << 8;
+        let (from, angle) = (state.position, u16::from(input.direction) << 8);
         for (axis, share) in [cos(angle), sin(angle)].into_iter().enumerate() {
             // Thrust, less friction.
             let push = (share * FULL_THRUST * i64::from(input.thrust) / (255 * ONE)) as i32;
@@ -81,6 +90,7 @@ impl Game for Puck {
             let bounced = state.position[axis] != wanted;
             state.velocity[axis] = if bounced { -velocity } else { velocity };
         }
+        level::step(state, from, self.rink);
     }
 
     fn filler(&self, _state: &State) -> Input {
@@ -88,12 +98,20 @@ impl Game for Puck {
     }
 
     fn command(&self, state: &mut State, face_off: &FaceOff) {
-        let position = face_off.at.map(|at| at.clamp(-self.rink, self.rink));
-        *state = State { position, velocity: [0; 2] };
+        state.position = face_off.at.map(|at| at.clamp(-self.rink, self.rink));
+        state.velocity = [0; 2];
     }
 
     fn position(&self, state: &State) -> [i64; 3] {
         [state.position[0].into(), 0, state.position[1].into()]
+    }
+
+    fn surroundings(&self) -> Option<SurroundingsLayout> {
+        Some(SurroundingsLayout::of(|state: &State| &state.world))
+    }
+
+    fn events(&self) -> Option<EventsLayout> {
+        Some(EventsLayout::of(|state: &State| &state.events))
     }
 }
 
@@ -105,7 +123,10 @@ impl Playtest for Puck {
         (Rng::new(seed), Input { direction: seed as u8, thrust })
     }
 
-    fn play(&self, (rng, input): &mut Self::Bot, _predicted: &State) -> Input {
+    fn play(&self, (rng, input): &mut Self::Bot, predicted: &State) -> Input {
+        // A new bot first crosses the plate a few times.
+        let to_plate = level::way_to_plate(predicted).filter(|_| predicted.events.count() < 6);
+        input.direction = to_plate.unwrap_or(input.direction);
         input.direction = input.direction.wrapping_add_signed(if rng.one_in(2) { 3 } else { -3 });
         *input
     }
@@ -115,12 +136,19 @@ impl Playtest for Puck {
         FaceOff { at: [(); 2].map(|()| rng.between((-self.rink).into(), self.rink.into()) as i32) }
     }
 
+    fn sample_fact(&self, seed: u64, date: WorldTime) -> Option<(Region, Vec<u8>)> {
+        let [x, z] = self.sample_command(seed).at.map(i64::from);
+        let door = OpenDoor { from: date, until: date + 500 };
+        Some((Region::around([x, 0, z], 25_000), bytemuck::bytes_of(&door).into()))
+    }
+
     fn check_limits(&self, before: &State, after: &State, steps: u64) -> Result<(), String> {
         for (from, to) in before.position.into_iter().zip(after.position) {
             if !(-self.rink..=self.rink).contains(&to) {
                 return Err(format!("bounds: at {to}"));
             }
-            if u64::from(from.abs_diff(to)) > steps.saturating_mul(TOP_SPEED as u64) {
+            if u64::from(from.abs_diff(to)) > steps.saturating_mul((TOP_SPEED + FERRY_SPEED) as u64)
+            {
                 return Err(format!("speed: from {from} to {to} in {steps} steps"));
             }
         }

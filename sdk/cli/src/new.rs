@@ -9,7 +9,7 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// Each file's path and text. A manifest has another name in the template, because `cargo package`
 /// leaves out a directory that holds one.
-const FILES: [(&str, &str); 13] = [
+const FILES: [(&str, &str); 14] = [
     (".gitignore", "/target\n/.surefoot\n/web/game.wasm\n/web/node_modules\n"),
     ("Cargo.toml", include_str!("../template/manifest.toml")),
     ("README.md", include_str!("../template/README.md")),
@@ -17,6 +17,7 @@ const FILES: [(&str, &str); 13] = [
     ("bin/src/bin/{{name}}-client.rs", include_str!("../template/bin/puck-client.rs")),
     ("bin/src/bin/{{name}}-lab.rs", include_str!("../template/bin/puck-lab.rs")),
     ("bin/src/bin/{{name}}.rs", include_str!("../template/bin/puck.rs")),
+    ("src/level.rs", include_str!("../template/src/level.rs")),
     ("src/lib.rs", include_str!("../template/src/lib.rs")),
     ("src/page.rs", include_str!("../template/src/page.rs")),
     ("tests/wasm.rs", include_str!("../template/tests/wasm.rs")),
@@ -41,7 +42,7 @@ pub fn create(root: &Path, packages: Option<PathBuf>) -> Result<()> {
         text.replace("puck::", &format!("{}::", name.replace('-', "_")))
             .replace("\"puck\"", "\"{{name}}\"")
             .replace(" puck-client", " {{name}}-client")
-            .replace("\nuse bytemuck", "\npub mod page;\n\nuse bytemuck")
+            .replace("pub mod level;", "pub mod level;\npub mod page;")
             .replace("{{name}}", name)
             .replace("{{version}}", VERSION)
             .replace("{{packages}}", packages)

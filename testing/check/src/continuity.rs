@@ -8,10 +8,12 @@
 use surefoot_game::{Playtest, Tick};
 use surefoot_wire::state::Account;
 
+use crate::Undecided;
 use crate::chain::Chain;
 use crate::listed::Applied;
 use crate::origin::MOST_FILLERS_BEFORE_REST;
 use crate::search::{MAX_UNSEEN_STEPS, make_step, same};
+use crate::world_updates::{self, Placed};
 
 /// Every mix of inputs and fillers can be tried for so many steps.
 const FEW_STEPS: u64 = 16;
@@ -21,7 +23,7 @@ const FEW_STEPS: u64 = 16;
 pub(crate) enum Continuity {
     Continues,
     Broken,
-    TooManyPaths,
+    Undecided(Undecided),
 }
 
 /// The `nth` payload that was sent for each tick, or with `None`, fillers.
@@ -32,6 +34,7 @@ struct Search<'a, G: Playtest> {
     chain: &'a Chain<G>,
     /// Those after the start, and up to the goal.
     commands: Vec<Applied>,
+    world_updates: Vec<Placed>,
     goal: (Tick, &'a G::State),
     /// How many more steps may be tried.
     budget: usize,
@@ -58,9 +61,20 @@ impl<G: Playtest> Chain<G> {
         let on_the_way = |it: &&Applied| start.0 < it.0.tick && it.0.tick <= account.tick;
         let commands = listed.filter(on_the_way).copied().collect();
         let goal = (account.tick, state);
+        let Ok(world_updates) = world_updates::between(game, (start.0, &start.1), goal) else {
+            return Continuity::Undecided(Undecided::WorldUntold);
+        };
         let horizon = Tick(0);
-        let mut search =
-            Search { game, chain: self, commands, goal, budget, horizon, cut_short: true };
+        let mut search = Search {
+            game,
+            chain: self,
+            commands,
+            world_updates,
+            goal,
+            budget,
+            horizon,
+            cut_short: true,
+        };
         // On a jittery link, a few steps can change lane more often than a search of all lengths reaches.
         match search.run(start, start.0 + FEW_STEPS, budget / 8) {
             Continuity::Continues => Continuity::Continues,
@@ -89,7 +103,7 @@ impl<G: Playtest> Search<'_, G> {
             } else if [Some(0), None].into_iter().any(|it| self.follow(start, it, changes)) {
                 return Continuity::Continues;
             } else if self.budget == 0 {
-                return Continuity::TooManyPaths;
+                return Continuity::Undecided(Undecided::TooManyPaths);
             }
         }
         Continuity::Broken
@@ -146,6 +160,6 @@ impl<G: Playtest> Search<'_, G> {
     fn step(&mut self, state: &mut G::State, tick: Tick, input: Option<G::Input>) {
         self.budget = self.budget.saturating_sub(1);
         let due = self.commands.iter().filter(|it| it.0.tick == tick).map(|it| &it.1);
-        make_step(self.game, state, due, input);
+        make_step(self.game, state, due, world_updates::at(&self.world_updates, tick), input);
     }
 }

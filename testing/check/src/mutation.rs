@@ -12,12 +12,13 @@ use crate::record::{Entry, Line, Saved, State};
 /// Changes the lines of one file so that they break `promise`, and perhaps others in its wake.
 ///
 /// Returns the session that was wronged, or `None` if no honest one played three ticks in a row
-/// undisturbed, at least three seconds into its life.
+/// undisturbed, at least three seconds into its life. It forges only those of [`Promise::ALL`].
 pub fn forge<G: Playtest>(lines: &mut Vec<Line>, promise: Promise) -> Option<SessionId> {
     let (session, [first, second, third]) = find_calm(lines)?;
     let ours = |entry| Line { entry, session: Some(session) };
     let mut last = state(&lines[third])?.clone();
     match promise {
+        Promise::W1 | Promise::W2 => return None,
         Promise::S1 => {
             let State { tick, fillers, state, .. } = state(&lines[first])?.clone();
             let (saved, at_us) = (Some(Saved { tick, fillers, state }), last.received_us);

@@ -5,14 +5,16 @@
 
 use std::ops::RangeInclusive;
 
+use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Era, Playtest, Tick};
 use surefoot_node::commands::Receipt;
 use surefoot_wire::state::Account;
 
 use crate::chain::{Chain, First, Import};
 use crate::commands::{Promised, is_first_step};
-use crate::listed::Applied;
+use crate::listed::{Applied, CommandBytes};
 use crate::search::{MAX_UNSEEN_STEPS, apply_command, make_step, same};
+use crate::world_updates;
 
 /// A session rests after fewer fillers than this, unless its client logs in again.
 pub(crate) const MOST_FILLERS_BEFORE_REST: u64 = 1_000;
@@ -30,9 +32,8 @@ impl<G: Playtest> Chain<G> {
             };
             let promised = commands.next_promised(head..head + MAX_UNSEEN_STEPS);
             let unreached = promised.filter(|(tick, bytes)| {
-                let mut commanded = *state;
-                apply_command(game, &mut commanded, bytes);
-                !same::<G>(&commanded, state) && leads_here(head, head..=Tick(tick.0 - 1))
+                let is_goal = |_, it: &_| self.fills_only_without(game, *it, bytes, &first);
+                self.goes_on(game, (head, Tick(tick.0 - 1)), &[], &is_goal)
             });
             // This loss may have found a copy of an earlier era that went further than the last one's.
             let is_other_copy = !commands.never_reached.is_empty()
@@ -76,10 +77,10 @@ impl<G: Playtest> Chain<G> {
         }
         let (issued, applied) = commands.times_issued_and_applied(&bytes, era);
         let began_without = |first: &First<G::State>| {
-            let mut commanded = first.state;
-            apply_command(game, &mut commanded, &bytes);
             let leads_there = |at: &Tick| {
-                self.history.replay_to(game, *at).is_some_and(|it| self.fills_to(game, it, first))
+                self.history
+                    .replay_to(game, *at)
+                    .is_some_and(|it| self.fills_only_without(game, it, &bytes, first))
             };
             let lacks_it = |at: Tick| {
                 let steps = at.era().first_tick()..at;
@@ -88,7 +89,7 @@ impl<G: Playtest> Chain<G> {
                     && self.commands_in(steps).iter().all(|it| it.1 != bytes)
             };
             let origins = self.history.ticks().filter(|at| at.era() < era).filter(leads_there);
-            !same::<G>(&commanded, &first.state) && origins.map(lacks_it).min() == Some(true)
+            origins.map(lacks_it).min() == Some(true)
         };
         let first = self.firsts.iter().find(|it| it.tick.era() == era);
         issued_in < era && applied < issued && !first.is_some_and(began_without)
@@ -163,23 +164,46 @@ impl<G: Playtest> Chain<G> {
                     if is_goal(at, &filled) {
                         return true;
                     }
-                    make_step(game, &mut filled, due(at + 1), None);
+                    make_step(game, &mut filled, due(at + 1), [], None);
                 }
                 let pending = self.pending.at(at + 1).next().map(|it| it.1);
                 let Some(input) = self.history.payload(at + 1, rivals).or(pending) else { break };
-                make_step(game, &mut played, due(at + 1), Some(input));
+                make_step(game, &mut played, due(at + 1), [], Some(input));
             }
         }
         false
+    }
+
+    /// Whether `state` leads to `first`, and would not after the `command`. A later command can cover
+    /// an earlier one's effect, and in a game with surroundings, every era's first reply may have some.
+    fn fills_only_without(
+        &self,
+        game: &G,
+        state: G::State,
+        command: &CommandBytes,
+        first: &First<G::State>,
+    ) -> bool {
+        let mut commanded = state;
+        self.fills_to(game, state, first) && {
+            apply_command(game, &mut commanded, command);
+            !self.fills_to(game, commanded, first)
+        }
     }
 
     /// Whether the fillers that `first` counts, with the commands that are told, lead to it.
     fn fills_to(&self, game: &G, mut state: G::State, first: &First<G::State>) -> bool {
         let fillers = first.fillers.min(first.tick.since(first.tick.era().first_tick()));
         let start = first.tick.0 - fillers.min(MAX_UNSEEN_STEPS);
+        let (updates, _) =
+            world_updates::stamped(game, (Tick(start), &state), (first.tick, &first.state));
         for at in (start..first.tick.0).map(Tick) {
-            make_step(game, &mut state, self.commands_in(at..at + 1).iter().map(|it| &it.1), None);
+            let commands = self.commands_in(at..at + 1).iter().map(|it| &it.1);
+            make_step(game, &mut state, commands, world_updates::at(&updates, at + 1), None);
         }
-        same::<G>(&state, &first.state)
+        match game.surroundings() {
+            // Nobody has seen what a deposed leader told its copy of the world.
+            Some(layout) => !layout.differ_elsewhere(bytes_of(&state), bytes_of(&first.state)),
+            None => same::<G>(&state, &first.state),
+        }
     }
 }

@@ -8,9 +8,15 @@ use clap::Parser;
 struct Command {
     #[command(flatten)]
     args: surefoot_sim::Args,
+    /// Plays Puck, which has a world time, facts and events, in place of Skyreach.
+    #[arg(long)]
+    puck: bool,
 }
 
 fn main() -> ExitCode {
-    let passed = surefoot_sim::run::<skyreach::Skyreach>(&Command::parse().args);
+    let passed = match Command::parse() {
+        Command { args, puck: true } => surefoot_sim::run::<puck::Puck>(&args),
+        Command { args, puck: false } => surefoot_sim::run::<skyreach::Skyreach>(&args),
+    };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

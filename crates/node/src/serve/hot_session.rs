@@ -23,8 +23,8 @@ pub(super) struct HotSession {
     reply_timer: Interval,
     /// What the client last said that it holds.
     confirmed: Option<Tick>,
-    /// The session's tick when this leader, or this connection, began. A client that holds a later
-    /// state has had it from here, and so can expand a short header.
+    /// The session's tick when this leader, or this connection, began, or when it last had news of the
+    /// world. A client that holds a later state has had it from here, and so can expand a short header.
     first_tick: Tick,
     /// The tick of the last reply. Only a reply for a later one may take its tick for its nonce.
     replied_tick: Tick,
@@ -155,6 +155,12 @@ impl HotSession {
         if let Some(confirmed) = self.confirmed {
             self.unconfirmed.confirm(confirmed, tick);
         }
+    }
+
+    /// No client can have predicted the state at `tick`, so none is sent a digest until it holds that.
+    #[inline]
+    pub fn note_unpredictable(&mut self, tick: Tick) {
+        self.first_tick = tick;
     }
 
     /// The changes that the client has yet to confirm, to which each step adds.

@@ -31,7 +31,11 @@ impl<G: Game> Player<'_, G> {
         if !self.cx.env.guard.has_time_for(self.stepper.session.id) {
             return Ok(false);
         }
+        let world_updates = self.stepper.world_updates(&self.cx.env.game);
         let blocks = self.stepper.step(self.cx, input)?;
+        if self.stepper.world_updates(&self.cx.env.game) != world_updates {
+            self.local.hot.note_unpredictable(self.stepper.session.tick);
+        }
         self.note_step(blocks).map(|()| true)
     }
 

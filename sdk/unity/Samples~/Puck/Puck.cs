@@ -4,7 +4,8 @@ using System.Runtime.InteropServices;
 /// <summary>The tutorial's game, as its native library exports it. The structs mirror the Rust ones.</summary>
 public static class Puck
 {
-    [StructLayout(LayoutKind.Sequential)]
+    /// <summary>The size leaves room for the surroundings and the events, which this sample does not read.</summary>
+    [StructLayout(LayoutKind.Sequential, Size = 176)]
     public struct State
     {
         public int X, Z, VelocityX, VelocityZ;

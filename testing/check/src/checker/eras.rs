@@ -6,7 +6,7 @@ use surefoot_wire::state::Account;
 use super::Checker;
 use crate::continuity::Continuity;
 use crate::violation::{Objection, Verdict, broken};
-use crate::{Audit, Promise, Undecided};
+use crate::{Audit, Promise};
 
 /// How many steps are tried to find the way into an era that must be no loss.
 const BUDGET_STEPS: usize = 20_000_000;
@@ -40,12 +40,12 @@ impl<G: Playtest> Checker<G> {
             self.presence.show_without_loss(now, era);
             return Ok(());
         }
-        if continuity == Some(Continuity::TooManyPaths)
+        if let Some(Continuity::Undecided(why)) = continuity
             && !is_excused
             && !self.chain.has_gone_back(&audit.game, (account, state))
         {
             self.presence.show_without_loss(now, era);
-            return Err(Objection::Undecided(Undecided::TooManyPaths));
+            return Err(Objection::Undecided(why));
         }
         self.presence.show(now, era);
         self.last_break = self.last_break.max(era);

@@ -200,6 +200,8 @@ impl<G: Playtest> Checker<G> {
         let mut unconfirmed = chain.pending.unrivalled(confirmed, predicted.since(confirmed))?;
         let is_plain = self.profile.honest
             && !audit.is_recording()
+            && audit.game.surroundings().is_none()
+            && audit.game.events().is_none()
             && !self.awaits_commands()
             && self.reads.0.is_empty()
             && chain.commands_in(confirmed..Tick(u64::MAX)).is_empty()

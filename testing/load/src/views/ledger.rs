@@ -66,8 +66,9 @@ impl Page {
         trail.follow(id);
         let (presence, predicted_in) =
             (Presence::of(game, self.session, tick, state), Some(trail.run));
-        if trail.saved(tick.0 as u32).is_none() {
-            *trail.place(tick.0 as u32) = Some(Entry { presence, made_at: now, predicted_in });
+        let tick = presence.tick.0 as u32;
+        if trail.saved(tick).is_none() {
+            *trail.place(tick) = Some(Entry { presence, made_at: now, predicted_in });
         }
     }
 
@@ -81,7 +82,8 @@ impl Page {
         corrected: bool,
     ) {
         let Some((tick, state)) = client.confirmed() else { return };
-        let (presence, tick) = (Presence::of(game, self.session, tick, state), tick.0 as u32);
+        let presence = Presence::of(game, self.session, tick, state);
+        let tick = presence.tick.0 as u32;
         let mut trail = self.trail.lock();
         trail.follow(id);
         let predicted = trail.entry(tick).copied();

@@ -1,26 +1,32 @@
 //! A leader's steps of one session, and how each enters the log.
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Blocks, Game};
+use surefoot_game::{Blocks, EventsLayout, Game, WorldTime};
 use surefoot_wire::{ShardId, Slot};
 
-use crate::context::Context;
+use crate::context::{Context, Env};
+use crate::events::Event;
 use crate::incident::{Call, Incident};
 use crate::state::entry::Entry;
+use crate::state::event_queue::EventQueue;
 use crate::state::input_batch::{InputBatch, LastInputs, Step};
 use crate::state::log::{Log, LogOffset};
 use crate::state::packing::pack_state;
-use crate::state::session::{Session, snapshot_every};
+use crate::state::session::{HEAD_START, Session, snapshot_every};
+use crate::surroundings::Briefing;
 
 /// One session, borrowed with the end of its shard's log. It is looked up once for all that a packet does.
 pub(crate) struct Stepper<'a, G: Game> {
     pub slot: Slot,
     pub session: &'a mut Session<G>,
+    /// See [`Briefing::is_arriving`].
+    pub is_arriving: bool,
     pub(super) shard: ShardId,
     pub(super) clock: u64,
     pub(super) log: &'a mut Log,
     pub(super) batch: &'a mut InputBatch<G::Input>,
     pub(super) last_inputs: &'a mut LastInputs<G::Input>,
+    pub(super) events: &'a mut EventQueue,
 }
 
 impl<G: Game> Stepper<'_, G> {
@@ -35,6 +41,26 @@ impl<G: Game> Stepper<'_, G> {
         self.log.end()
     }
 
+    /// How many times a leader has written to the state's surroundings, if the game has any.
+    #[inline(always)]
+    pub fn world_updates(&self, game: &G) -> Option<u32> {
+        game.surroundings().map(|it| it.updates(bytes_of(&self.session.state)))
+    }
+
+    /// A player is as far behind the world's time as it has let its credit grow.
+    #[inline(always)]
+    fn briefing<'a>(&self, env: &'a Env<G>) -> Option<Briefing<'a>> {
+        let layout = env.game.surroundings()?;
+        let time = env.wall_clock.world_time(env.now) + HEAD_START;
+        Some(Briefing {
+            layout,
+            tick: self.session.tick + 1,
+            time: WorldTime(time.0.saturating_sub(self.credit())),
+            facts: env.facts.as_deref(),
+            is_arriving: self.is_arriving,
+        })
+    }
+
     /// Makes a step, with a filler if there is no input, and logs it only if the game's code returns.
     ///
     /// Returns the blocks that have changed. `cx.before_step` has what they held.
@@ -44,6 +70,8 @@ impl<G: Game> Stepper<'_, G> {
         cx: &mut Context<G>,
         input: Option<&G::Input>,
     ) -> Result<Blocks, Box<Incident>> {
+        let (briefing, world_updates) = (self.briefing(&cx.env), self.world_updates(&cx.env.game));
+        let emitted = cx.env.game.events().map(|it| (it, it.count(bytes_of(&self.session.state))));
         let session = &mut *self.session;
         if let Some(input) = input {
             cx.env.guard.note_input(session.id, session.tick + 1, bytes_of(input));
@@ -56,10 +84,11 @@ impl<G: Game> Stepper<'_, G> {
             call,
             #[inline(always)]
             || {
-                let footprint = session.footprint();
+                let briefed = briefing.as_ref().map(|it| Blocks::holding(it.layout.bytes()));
+                let footprint = session.footprint() | briefed.unwrap_or_default();
                 copy_blocks::<G>(footprint, &session.state, before);
                 blocks = footprint;
-                let used = session.step_state(&cx.env.game, input);
+                let used = session.step_state(&cx.env.game, briefing, input);
                 session.likely_footprint = G::footprint(&session.state);
                 used
             },
@@ -78,7 +107,13 @@ impl<G: Game> Stepper<'_, G> {
         // Each session has its own moment, so that a crowd which joined together is spread out.
         let phase = u64::from(self.slot.0) * 37 + u64::from(self.shard.0) * 11;
         let nth = (session.tick + phase).0;
+        if let Some((layout, count)) = emitted
+            && layout.count(bytes_of(&session.state)) > count
+        {
+            self.log_events(&cx.env, layout, count);
+        }
         if has_commands
+            || self.world_updates(&cx.env.game) != world_updates
             || nth.is_multiple_of(snapshot_every::<G>() as u64)
             || guard.wants_state(nth)
         {
@@ -94,6 +129,23 @@ impl<G: Game> Stepper<'_, G> {
             self.log.is_entry_open = true;
         }
         Ok(changed)
+    }
+
+    /// Logs the events of the step that the session has just made. It had emitted `count` before.
+    #[cold]
+    fn log_events(&mut self, env: &Env<G>, layout: EventsLayout, count: u64) {
+        log_inputs::<G>(self.batch, self.last_inputs, self.log);
+        let (session, tick, state) =
+            (self.session.id, self.session.tick, bytes_of(&self.session.state));
+        let world_time = env.game.surroundings().map(|it| it.time(state)).unwrap_or_default();
+        let ((overwritten, kept), game_version) =
+            (layout.since(count, state), env.cluster.game.version);
+        for (bytes, index) in kept.zip(overwritten.min(1 << 31) as u32..) {
+            let event =
+                Event { session, tick, index, world_time, game_version, bytes: bytes.into() };
+            Entry::<G>::Event(event.clone().into()).write(&mut self.log.tail);
+            self.events.push(event);
+        }
     }
 
     /// Logs the step that the session has just made by the state that it gave.

@@ -1,0 +1,153 @@
+//! A shard's events, from their steps until the backend acknowledges them. They outlast their
+//! players' visits, so they are no part of any session.
+
+use std::collections::VecDeque;
+
+use surefoot_game::{Era, SessionId, Tick, WorldTime};
+use surefoot_wire::Rejected;
+use surefoot_wire::codec::{Reader, Writer};
+
+use crate::events::{Event, EventCursor, EventPage, MAX_UNACKNOWLEDGED_EVENTS};
+
+#[derive(Default, PartialEq)]
+pub(crate) struct EventQueue {
+    /// Each has the shard's count of events up to it. A count that is skipped was dropped.
+    events: VecDeque<(u64, Event)>,
+    acknowledged: EventCursor,
+}
+
+impl EventQueue {
+    pub fn push(&mut self, event: Event) {
+        // A step that emitted more than its state has room for has left only its last events.
+        let is_of_its_step = |it: &&Event| (it.session, it.tick) == (event.session, event.tick);
+        let skipped = self.last().filter(is_of_its_step).map_or(event.index, |_| 0);
+        let count = self.count() + u64::from(skipped) + 1;
+        if self.events.len() == MAX_UNACKNOWLEDGED_EVENTS {
+            self.events.pop_front();
+        }
+        self.events.push_back((count, event));
+    }
+
+    pub fn last(&self) -> Option<&Event> {
+        self.events.back().map(|(_, event)| event)
+    }
+
+    pub fn take_back_last(&mut self) {
+        self.events.pop_back();
+    }
+
+    fn count(&self) -> u64 {
+        self.events.back().map_or(self.acknowledged.count, |(count, _)| *count)
+    }
+
+    /// Whether a backend's cursor acknowledges anything more, in a shard that is in `era`.
+    pub fn is_advanced_by(&self, cursor: EventCursor, era: Era) -> bool {
+        let is_in_range = (self.acknowledged.count..=self.count()).contains(&cursor.count);
+        cursor.era == era && is_in_range && cursor != self.acknowledged
+    }
+
+    pub fn acknowledge(&mut self, cursor: EventCursor) {
+        self.events.drain(..self.events.partition_point(|(count, _)| *count <= cursor.count));
+        self.events.shrink_to(4 * (self.events.len() + 4));
+        self.acknowledged = cursor;
+    }
+
+    pub fn page(&self, limit: usize, era: Era, last_loss: Era) -> EventPage {
+        let (from, page) = (self.acknowledged, self.events.iter().take(limit));
+        let count = page.clone().next_back().map_or(from.count, |(count, _)| *count);
+        EventPage {
+            dropped: count - from.count - page.len() as u64,
+            events: page.map(|(_, event)| event.clone()).collect(),
+            follows_loss: from.era < last_loss,
+            next: EventCursor { era, count },
+        }
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        write_cursor(out, self.acknowledged);
+        out.put_list(&Vec::from_iter(&self.events), |out, (count, event)| {
+            out.put_varint(*count);
+            write_event(out, event);
+        });
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<EventQueue, Rejected> {
+        let acknowledged = read_cursor(reader)?;
+        let events = reader.list(|it| Ok((it.varint()?, read_event(it)?)))?;
+        let counts = [acknowledged.count].into_iter().chain(events.iter().map(|it| it.0));
+        match counts.chain([u64::MAX / 2]).is_sorted_by(|earlier, later| earlier < later) {
+            true => Ok(EventQueue { events: events.into(), acknowledged }),
+            false => Err(Rejected::Malformed),
+        }
+    }
+}
+
+pub(super) fn write_event(out: &mut Vec<u8>, event: &Event) {
+    out.put_u64(event.session.0);
+    out.put_varint(event.tick.0);
+    out.put_varint(event.index);
+    out.put_varint(event.world_time.0);
+    out.put_varint(event.game_version);
+    out.put_blob(&event.bytes);
+}
+
+pub(super) fn read_event(reader: &mut Reader) -> Result<Event, Rejected> {
+    Ok(Event {
+        session: SessionId(reader.u64()?),
+        tick: Tick(reader.varint()?),
+        index: reader.varint()?,
+        world_time: WorldTime(reader.varint()?),
+        game_version: reader.varint()?,
+        bytes: reader.blob()?.into(),
+    })
+}
+
+pub(super) fn write_cursor(out: &mut Vec<u8>, cursor: EventCursor) {
+    out.put_varint(cursor.era.0);
+    out.put_varint(cursor.count);
+}
+
+pub(super) fn read_cursor(reader: &mut Reader) -> Result<EventCursor, Rejected> {
+    Ok(EventCursor { era: Era(reader.varint()?), count: reader.varint()? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn event(tick: u64, index: u32) -> Event {
+        let (session, world_time, bytes) = (SessionId(1), WorldTime(9), [7; 20][..].into());
+        Event { session, tick: Tick(tick), index, world_time, game_version: 1, bytes }
+    }
+
+    #[test]
+    fn every_dropped_event_is_reported_until_that_is_acknowledged() {
+        let mut queue = EventQueue::default();
+        (0..MAX_UNACKNOWLEDGED_EVENTS as u64 + 1).for_each(|tick| queue.push(event(tick, 0)));
+        [5, 6].into_iter().for_each(|index| queue.push(event(9_999, index)));
+        let mut bytes = Vec::new();
+        queue.write(&mut bytes);
+        let mut queue = EventQueue::read(&mut Reader::new(&bytes)).unwrap();
+
+        let first = queue.page(10, Era(0), Era(0));
+        assert_eq!((first.dropped, &first.events[0]), (3, &event(3, 0)));
+        assert_eq!(queue.page(10, Era(0), Era(0)), first);
+        queue.acknowledge(first.next);
+        let rest = queue.page(usize::MAX, Era(0), Era(0));
+        assert_eq!((rest.dropped, &rest.events[0]), (5, &event(13, 0)));
+        queue.acknowledge(rest.next);
+        assert!(queue.page(10, Era(0), Era(0)).is_empty());
+        assert!(!queue.is_advanced_by(first.next, Era(0)));
+    }
+
+    #[test]
+    fn a_cursor_from_before_a_loss_acknowledges_nothing_after_it() {
+        let mut queue = EventQueue::default();
+        queue.push(event(1, 0));
+        assert!(!queue.is_advanced_by(queue.page(1, Era(0), Era(0)).next, Era(4)));
+        let page = queue.page(1, Era(4), Era(4));
+        assert!(page.follows_loss && queue.is_advanced_by(page.next, Era(4)));
+        queue.acknowledge(page.next);
+        assert!(queue.page(1, Era(5), Era(4)).is_empty());
+    }
+}

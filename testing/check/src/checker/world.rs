@@ -1,0 +1,57 @@
+//! Judging what a new head knows of the world.
+
+use surefoot_game::{Playtest, Tick, Time};
+use surefoot_wire::state::Account;
+
+use super::Checker;
+use crate::Audit;
+use crate::violation::Verdict;
+use crate::world::check_advance;
+
+/// A tick and its state, unless no state of the session has been seen.
+type Head<S> = Option<(Tick, S)>;
+
+impl<G: Playtest> Checker<G> {
+    /// The head before a reply. `None` if the game has no surroundings, which spares it the copy.
+    #[inline(always)]
+    pub(super) fn head_for_world(&self, game: &G) -> Option<Head<G::State>> {
+        game.surroundings().map(|_| self.saved().map(|(tick, state)| (tick, *state)))
+    }
+
+    /// A reply with this `account` has been replayed. If it answers a login, that began at the first of `times`.
+    #[inline(always)]
+    pub(super) fn judge_world(
+        &self,
+        audit: &mut Audit<G>,
+        times: (Option<Time>, Time),
+        old_head: Option<Head<G::State>>,
+        account: &Account,
+    ) {
+        let has_moved = |old: &Head<_>| self.chain.tick > old.map_or(Tick(0), |(tick, _)| tick);
+        if let Some(old_head) = old_head.filter(has_moved) {
+            let verdict = self.check_world(audit, times, old_head, account);
+            audit.judge(self.session, account.tick, verdict);
+        }
+    }
+
+    fn check_world(
+        &self,
+        Audit { game, world, .. }: &Audit<G>,
+        (started_at, now): (Option<Time>, Time),
+        old_head: Head<G::State>,
+        account: &Account,
+    ) -> Verdict {
+        let (game, tick, state) = (&**game, self.chain.tick, &self.chain.state);
+        world.check(game, (started_at.max(self.chain.newest_applied), now), account, state)?;
+        let Some((from, before)) = old_head.filter(|(at, _)| at.era() == tick.era()) else {
+            return Ok(());
+        };
+        check_advance(game, (&before, state), tick.since(from))?;
+        match self.chain.newest_applied {
+            Some(asked) if tick == from + 1 && self.chain.commands_in(from..tick).is_empty() => {
+                world.check_facts(game, (asked, now), (&before, state))
+            }
+            _ => Ok(()),
+        }
+    }
+}

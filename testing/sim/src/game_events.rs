@@ -1,0 +1,61 @@
+//! A backend that reads the events of players' steps, and the judging of what it is given.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use surefoot_check::{EventLedger, Violation};
+use surefoot_game::{Playtest, Time};
+use surefoot_node::admin::Request;
+use surefoot_node::events::{EventCursor, EventPage};
+use surefoot_wire::ShardId;
+
+use crate::world::World;
+
+const PAGE_EVENTS: usize = 4;
+/// The share of pages after which the backend crashes, and forgets that it has had them.
+const FORGOTTEN: f64 = 0.2;
+
+#[derive(Default)]
+pub(crate) struct GameEvents {
+    ledger: EventLedger,
+    cursors: BTreeMap<ShardId, EventCursor>,
+    told_of_gaps: BTreeSet<ShardId>,
+}
+
+impl<G: Playtest> World<G> {
+    /// Called at each inspection.
+    pub fn poll_game_events(&mut self) {
+        for shard in (0..self.game.events().map_or(0, |_| self.plan.shards)).map(ShardId) {
+            let after = self.game_events.cursors.get(&shard).copied().unwrap_or_default();
+            self.ask(shard, Request::Events { shard, after, limit: PAGE_EVENTS }, None);
+        }
+    }
+
+    pub fn take_game_events(
+        &mut self,
+        (shard, asked_at): (ShardId, Time),
+        page: &EventPage,
+    ) -> Result<(), Violation> {
+        let GameEvents { ledger, cursors, told_of_gaps } = &mut self.game_events;
+        if page.dropped > 0 || page.follows_loss {
+            told_of_gaps.insert(shard);
+        }
+        for event in &page.events {
+            // A loss may bring back a copy of the shard with steps that were never saved.
+            match ledger.receive(event.clone()) {
+                Ok(is_new) => self.outcome.game_events += u64::from(is_new),
+                Err(violation) if !told_of_gaps.contains(&shard) => return Err(violation),
+                Err(_) => {}
+            }
+        }
+        if !self.rng.chance(FORGOTTEN) {
+            cursors.insert(shard, page.next);
+        }
+        // A page with no event may be a deposed leader's.
+        let has_read_all = (1..PAGE_EVENTS).contains(&page.events.len());
+        let layout = self.game.events().filter(|_| has_read_all && !told_of_gaps.contains(&shard));
+        let Some(layout) = layout else { return Ok(()) };
+        let read_before = self.backend.newest.values().filter(|(_, at)| *at < asked_at);
+        let mut ours = read_before.filter(|(it, _)| self.cluster.shard_of(it.session) == shard);
+        ours.try_for_each(|(it, _)| ledger.check_saved(layout, (it.session, it.tick), &it.state))
+    }
+}
