@@ -15,8 +15,9 @@ use crate::origin::MOST_FILLERS_BEFORE_REST;
 use crate::search::{MAX_UNSEEN_STEPS, make_step, same};
 use crate::world_updates::{self, Placed};
 
-/// Every mix of inputs and fillers can be tried for so many steps.
-const FEW_STEPS: u64 = 16;
+/// Paths of at most so many steps are tried first. The shorter they are, the more mixes of inputs
+/// and fillers a budget covers.
+const SHORT_PATHS: [u64; 4] = [16, 24, 32, 64];
 
 /// What a search for the unseen steps found.
 #[derive(Clone, Copy, PartialEq)]
@@ -76,9 +77,11 @@ impl<G: Playtest> Chain<G> {
             cut_short: true,
         };
         // On a jittery link, a few steps can change lane more often than a search of all lengths reaches.
-        match search.run(start, start.0 + FEW_STEPS, budget / 8) {
-            Continuity::Continues => Continuity::Continues,
-            _ => search.run(start, Tick(u64::MAX), budget),
+        let is_found =
+            |steps| search.run(start, start.0 + steps, budget / 2) == Continuity::Continues;
+        match SHORT_PATHS.into_iter().any(is_found) {
+            true => Continuity::Continues,
+            false => search.run(start, Tick(u64::MAX), budget),
         }
     }
 

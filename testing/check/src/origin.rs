@@ -3,6 +3,7 @@
 //! state that lacks a command which it is said to have. If it is of a copy that had a command where
 //! clients saw none, a replay must give it too.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use surefoot_game::bytemuck::bytes_of;
@@ -18,6 +19,8 @@ use crate::world_updates;
 
 /// A session rests after fewer fillers than this, unless its client logs in again.
 pub(crate) const MOST_FILLERS_BEFORE_REST: u64 = 1_000;
+/// Enough for every mix of payloads in a copy that a cheat sent two for at six ticks.
+const MOST_BRANCHES: usize = 128;
 
 impl<G: Playtest> Chain<G> {
     /// Takes a state of a new era. Its first reply tells what became of the commands that were due.
@@ -157,17 +160,29 @@ impl<G: Playtest> Chain<G> {
     ) -> bool {
         let Some(forked) = self.history.replay_to(game, fork) else { return false };
         let due = |at: Tick| commands.iter().filter(move |it| it.0.tick == at).map(|it| &it.1);
-        for (rivals, mut played) in [(false, forked), (true, forked)] {
-            for at in (fork.0..=end.0).map(Tick) {
-                let mut filled = played;
-                for at in (at.0..=end.0).map(Tick) {
-                    if is_goal(at, &filled) {
-                        return true;
-                    }
-                    make_step(game, &mut filled, due(at + 1), [], None);
+        let fills_to_goal = |from: Tick, mut state: G::State| {
+            (from.0..=end.0).map(Tick).any(|at| {
+                let is_reached = is_goal(at, &state);
+                make_step(game, &mut state, due(at + 1), [], None);
+                is_reached
+            })
+        };
+        let payload = |at: Tick, rival: bool| {
+            self.history.payload(at, rival).or(self.pending.at(at).next().map(|it| it.1))
+        };
+        // Each path takes one kind of payload, and branches off one with the other kind.
+        let mut paths = VecDeque::from([(fork, forked, false), (fork, forked, true)]);
+        let mut branches = 0..MOST_BRANCHES;
+        while let Some((start, mut played, rival)) = paths.pop_front() {
+            for at in (start.0..=end.0).map(Tick) {
+                if fills_to_goal(at, played) {
+                    return true;
                 }
-                let pending = self.pending.at(at + 1).next().map(|it| it.1);
-                let Some(input) = self.history.payload(at + 1, rivals).or(pending) else { break };
+                let Some(input) = payload(at + 1, rival) else { break };
+                let other = payload(at + 1, !rival).filter(|it| bytes_of(it) != bytes_of(&input));
+                if at > start && other.is_some() && branches.next().is_some() {
+                    paths.push_back((at, played, !rival));
+                }
                 make_step(game, &mut played, due(at + 1), [], Some(input));
             }
         }

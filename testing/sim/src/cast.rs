@@ -80,6 +80,39 @@ pub(crate) fn crowd(duration: Duration, rng: &mut Rng) -> Scenario {
     }
 }
 
+/// A poor link between the players and the cluster.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum PlayerLinks {
+    /// A round trip of 250 ms, and 2% lost
+    Far,
+    /// A round trip of 160 ms, 15 ms of jitter, and 5% lost in bursts
+    Mobile,
+}
+
+pub(crate) fn on_links(links: Option<PlayerLinks>, mut scenario: Scenario) -> Scenario {
+    let Some(links) = links else { return scenario };
+    let network = match links {
+        PlayerLinks::Far => Network {
+            rtt_ms: Span::exactly(250.0),
+            jitter_mean_ms: Span::exactly(3.0),
+            loss: Span::exactly(0.02),
+            ..Network::default()
+        },
+        PlayerLinks::Mobile => Network {
+            rtt_ms: Span::exactly(160.0),
+            jitter_mean_ms: Span::exactly(15.0),
+            loss: Span::exactly(0.05),
+            loss_burst_packets: Span::between(2.0, 10.0),
+            ..Network::default()
+        },
+    };
+    scenario.networks.insert("poor".into(), network);
+    for players in &mut scenario.populations {
+        (players.network, players.frame_hz) = ("poor".into(), Some(Span::between(30.0, 60.0)));
+    }
+    scenario
+}
+
 fn home(rng: &mut Rng) -> Network {
     Network {
         rtt_ms: Span::between(2.0, rng.one_of([10.0, 80.0])),

@@ -226,7 +226,7 @@ fn a_salvaged_copy_must_follow_from_the_inputs_and_the_command_that_it_lists() {
 
 #[test]
 fn a_salvaged_copy_may_have_either_payload_that_a_cheat_sent_but_no_other() {
-    for taken in 0..3 {
+    for taken in [[0, 0], [1, 1], [0, 1], [1, 0], [2, 2], [1, 2]] {
         let mut rig = Rig::new(CHEATER);
         rig.play(10);
         let deposed = rig.owner.clone();
@@ -241,10 +241,10 @@ fn a_salvaged_copy_may_have_either_payload_that_a_cheat_sent_but_no_other() {
         rig.owner = deposed;
         let receipt = rig.issue(1);
         rig.apply_command(1);
-        (0..2).for_each(|_| rig.step([applied, rival, unsent][taken]));
+        taken.iter().for_each(|nth| rig.step([applied, rival, unsent][*nth]));
         rig.enter_next_era();
         list_as_moved(&mut rig, receipt);
-        passes_only_if(taken < 2, rig, Promise::S10);
+        passes_only_if(!taken.contains(&2), rig, Promise::S10);
     }
 }
 
