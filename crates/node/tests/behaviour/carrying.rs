@@ -550,3 +550,22 @@ fn replays_from_a_carried_players_own_address_do_not_spend_its_limit() {
     });
     assert!(pause < 5 && cluster.count(Count::Carried) - before <= 101);
 }
+
+/// Large inputs go in several packets, so a later one does not make up for one that it overtakes.
+#[test]
+fn an_overtaken_input_is_carried_once() {
+    let mut cluster = warmed_up();
+    let leader = cluster.leader();
+    play_cut_off(&mut cluster, &[leader], (false, true));
+    let carrier = ports(endpoint(&cluster)).players;
+    let mut held = Vec::new();
+    while held.len() < 3 {
+        held.extend(cluster.from_players.extract_if(.., |it| it.to == carrier));
+        cluster.run(1);
+    }
+    let before = cluster.count(Count::Carried);
+    cluster.from_players.clear();
+    cluster.from_players.extend(held.iter().rev().chain(&held).cloned());
+    cluster.run(1);
+    assert_eq!(cluster.count(Count::Carried) - before, held.len() as u64);
+}
