@@ -54,7 +54,13 @@ It had passed once. It allows 36 of about 35,900 inputs to be lost, and Skyreach
 | And trains for resends, and for the first packet that is too small | 1 of 54, with 54 |
 
 Twelve missing numbers make the owner take the client for one that has been through a silence, and drop its packets until the lease is renewed. Shuffled trains reached twelve again and again.
-**The last row is not zero, so the test can still fail about once in 50 runs.** We did not trace that run. A burst beside a shuffled train can still reach twelve.
+
+### The last row's cause
+
+We guessed that a burst beside a shuffled train still reached twelve. That was wrong. The simulator got `--player-links mobile`, where 14 of 3,000 seeds with four players dropped inputs, and we traced five.
+A burst on the way down, or during a login, had turned the client to a follower. **That follower dropped every overtaken packet,** since only the owner had a replay window, and in a shuffled train that is most of them.
+
+A carrier now has the same window. Of those 3,000 seeds, 2 still drop inputs, 10 and 15, each from a player's very first tick. Those were not traced.
 
 ## Cost
 
@@ -62,4 +68,4 @@ A player with inputs of 100 bytes, on a link that loses bursts, sends up to thre
 
 ## Test
 
-`no_large_input_is_dropped_on_a_mobile_link`, which was expected to fail, and is otherwise unchanged.
+`no_large_input_is_dropped_on_a_mobile_link`, which was expected to fail, and is otherwise unchanged. The node's `an_overtaken_input_is_carried_once` failed first.

@@ -39,4 +39,16 @@ A row of copies is a paired experiment within a microsecond, so it needs no stea
 - A alone held behind a limit that drops by chance. It distrusts copies from the first window, which is the very thing that fails behind noise.
 - A slower fall of the level is within chance: 2 and 23 seeds against 3 and 25.
 - No budget on the servers' links can mend `eager-clients`, since the clients alone fill the link. Nor `crash-in-a-shortage`, where the originals alone need 63% of the usual bytes and have 60%. Both need clients that give up inputs.
-- Shortages on long, lossy links of the players were not tried.
+
+## Shortages on long, lossy links
+
+Seeds 0 to 59 of `--story shortage --player-links`, with the present design. Pauses and drops count only where a shortage leaves 75% or more.
+
+| Links | Game | Longest pause | Seeds that dropped inputs | Seeds that were under 99% on time afterwards |
+| --- | --- | --- | --- | --- |
+| 250 ms, 2% lost | Skyreach | 1.4 s | 0 | 3 |
+| The same | `heavy` | 1.4 s | 4, with 9 to 221 | 1 |
+| Mobile | Skyreach | 1.5 s | 2, with 15 and 22 | 22 |
+| The same | `heavy` | 1.7 s | 9, with 58 to 1,865 | 28 |
+
+In one more seed of the first row, a shard moved although all servers were short.

@@ -20,13 +20,13 @@ Seeds 6,000,000 to 6,099,999 ran on `031d12f4`, which also draws zones' faults a
 
 | Seed | Said | Cause |
 | --- | --- | --- |
-| 6086737 | Nobody could be read back | Our change above. The members had vouched by themselves, and the simulated operator still refused to accept the store's loss. It now refuses only while no server is sure. The seed was not run again |
-| 6069731 | S11: a command was kept out for 2.2 s | **Not confirmed.** By reading, the backend tried it once in a store's outage and once when a read timed out, and the judge counts the time between |
-| 6050729 | A state could not be judged | The search into a new era ran out. No player's count of steps had fallen |
+| 6086737 | Nobody could be read back | Our change above. The members had vouched by themselves, and the simulated operator still refused to accept the store's loss. It now refuses only while no server is sure. It passes now |
+| 6069731 | S11: a command was kept out for 2.2 s | **The simulator.** That seed no longer shows it, so we traced 9017179, the only one of 40,000 of the story `within` on `6870e8e3` that did. The backend was refused in a store's outage, sent its next try to a frozen server, and waited 3.1 s for the answer. Its next try but one met a read that timed out. The judge now leaves out such a wait, beyond the 700 ms after which a real backend asks another server |
+| 6050729 | A state could not be judged | **The checker.** The era had 22 unseen steps, inputs and fillers mixed, and only paths of up to 16 were searched apart. With 24, 32 and 64 too, it finds legal steps to that very state |
 | 6090588 | A shard had six takeovers | Not traced. It may be [`lossy-zone-flaps`](bug-lossy-zone-flaps.md) |
 
 Of seeds 8,000,000 to 8,002,499 on `4f40b203`, 8002400 broke S10. A cheat's copy was salvaged from a deposed leader, and the checker could not replay the place that a command had there.
-The record shows no such receipt given to anybody, so this is probably the checker's fault. **That is not confirmed.**
+That was **the checker's** fault. The cheat had sent two payloads for three of the copy's ticks, and the replay tried only all first ones, or all second ones. With mixes, it reaches the very state.
 
 ## The rule's size
 
