@@ -49,6 +49,6 @@ Seeds 0 to 59 of `--story shortage --player-links`, with the present design. Pau
 | 250 ms, 2% lost | Skyreach | 1.4 s | 0 | 3 |
 | The same | `heavy` | 1.4 s | 4, with 9 to 221 | 1 |
 | Mobile | Skyreach | 1.5 s | 2, with 15 and 22 | 22 |
-| The same | `heavy` | 1.7 s | 9, with 58 to 1,865 | 28 |
+| The same | `heavy` | 1.7 s | 16, with 42 to 1,865 | 28 |
 
 In one more seed of the first row, a shard moved although all servers were short.
