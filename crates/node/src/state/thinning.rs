@@ -7,7 +7,7 @@
 use std::marker::PhantomData;
 use std::ops::Range;
 
-use surefoot_game::{Game, prefetch};
+use surefoot_game::Game;
 use surefoot_wire::Slot;
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::digest::StateDigest;
@@ -33,8 +33,6 @@ impl<G: Game> Thinner<G> {
     /// Appends whole entries, which the disk must take atomically. A thinned batch has 0 for its
     /// count of digests.
     pub fn write(&mut self, log: &[u8], out: &mut Vec<u8>) {
-        // Each entry is found only by reading the one before, and most have left the cache.
-        prefetch(log);
         let (mut entries, mut batches) = (Reader::new(log), Vec::with_capacity(64));
         while let Some(Ok(entry)) = Entry::<G>::read(&mut entries) {
             if let Entry::Inputs(batch) = entry {

@@ -57,6 +57,7 @@ impl<G: Game> Worker<G> {
             self.shards.lull(cx);
         }
         self.is_catching_up |= cx.budget.deferred_steps.has_run_out();
+        cx.io.disk.end_pass();
         if cx.env.settings.saved == Saved::Disk || self.write_timer.fire(now, LAZY_WRITE_EVERY) {
             cx.io.disk.hurry();
         }
