@@ -27,8 +27,17 @@ impl ShardSet {
     }
 
     /// In order.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().enumerate().flat_map(|(at, bits)| ones(*bits).map(move |bit| 64 * at + bit))
+        let (mut next_word, mut bits) = (0, 0_u64);
+        std::iter::from_fn(move || {
+            while bits == 0 {
+                (bits, next_word) = (*self.0.get(next_word)?, next_word + 1);
+            }
+            let bit = bits.trailing_zeros() as usize;
+            bits &= bits - 1;
+            Some(64 * (next_word - 1) + bit)
+        })
     }
 
     /// Visits them in order, and keeps those for which `visit` returns true.

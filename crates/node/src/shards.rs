@@ -17,6 +17,7 @@ use crate::interval::Interval;
 use crate::map::{Peer, Placement, ReplicaSet, Version};
 use crate::outbox::Outbox;
 use crate::shard::Shard;
+use crate::shard::prefetch::Depth;
 use crate::shard_set::ShardSet;
 use crate::store::ListedRun;
 use crate::tuning::INTERVAL;
@@ -98,6 +99,18 @@ impl<G: Game> Shards<G> {
     #[inline]
     pub fn for_each_awake(&mut self, mut visit: impl FnMut(&mut Shard<G>)) {
         self.awake.iter().for_each(|at| visit(&mut self.all[at]));
+    }
+
+    /// Ends the pass of each that is awake, while the next ones are fetched from memory.
+    pub fn end_pass(&mut self, cx: &mut Context<G>, out: &mut Outbox) {
+        // Three cursors run ahead, by two shards for each depth.
+        let [mut far, mut middle, mut near] = [6, 4, 2].map(|lead| self.awake.iter().skip(lead));
+        for at in self.awake.iter() {
+            far.next().inspect(|at| self.all[*at].prefetch_end_of_pass(Depth::Shard));
+            middle.next().inspect(|at| self.all[*at].prefetch_end_of_pass(Depth::Parts));
+            near.next().inspect(|at| self.all[*at].prefetch_end_of_pass(Depth::Buffers));
+            self.all[at].end_pass(cx, out);
+        }
     }
 
     pub fn dormant_led(&self) -> u16 {

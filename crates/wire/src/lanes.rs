@@ -48,14 +48,12 @@ pub struct Opened<'a> {
 
 /// Packets that lie unencrypted in one buffer, each with room for its tag.
 #[derive(Default)]
-pub struct Unencrypted(Vec<Plain>);
-
-struct Plain {
-    key: Key,
-    nonce: Block,
-    start: usize,
-    len: u32,
-    header_len: u32,
+pub struct Unencrypted {
+    /// They have the keys, nonces and lengths.
+    lanes: [Lanes; BATCH / LANES],
+    /// Where each packet begins in the buffer.
+    starts: [usize; BATCH],
+    count: usize,
 }
 
 /// Whether the header takes one update and the body another.
@@ -75,15 +73,40 @@ pub fn are_available() -> bool {
 }
 
 impl Lanes {
-    /// The packet must be small. It ends in its tag, so a block can be read from anywhere before that.
+    /// The packet must be small.
     #[inline(always)]
-    fn set(&mut self, lane: usize, key: &Key, nonce: &Block, packet: &[u8], header_len: usize) {
-        let block = |at: usize| *packet[at..].first_chunk().expect("a packet ends in its tag");
-        let end = packet.len() - TAG_BYTES;
+    fn describe(&mut self, lane: usize, key: &Key, nonce: &Block, len: usize, header_len: usize) {
         (self.keys[lane], self.nonces[lane]) = (key.0, *nonce);
-        (self.headers[lane], self.tags[lane]) = (block(0), block(end));
-        self.bodies[lane] = [block(header_len), block(end.min(header_len + BLOCK_BYTES))];
-        self.lens[lane] = [header_len as u64, (end - header_len) as u64];
+        self.lens[lane] = [header_len as u64, (len - TAG_BYTES - header_len) as u64];
+    }
+
+    /// Where a packet's body, the second block of that, and its tag begin. Since it ends in its tag,
+    /// a whole block lies at each.
+    #[inline(always)]
+    fn offsets(&self, lane: usize) -> [usize; 3] {
+        let [header_len, body_len] = self.lens[lane].map(|len| usize::from(len as u8));
+        [0, body_len.min(BLOCK_BYTES), body_len].map(|within| header_len + within)
+    }
+
+    /// Copies the packet that has been described.
+    #[inline(always)]
+    fn load(&mut self, lane: usize, packet: &[u8]) {
+        let [body, second, tag] = self.offsets(lane);
+        let packet = &packet[..tag + TAG_BYTES];
+        let block = |at: usize| *packet[at..].first_chunk().expect("a packet ends in its tag");
+        (self.headers[lane], self.tags[lane]) = (block(0), block(tag));
+        self.bodies[lane] = [block(body), block(second)];
+    }
+
+    #[inline(always)]
+    fn store(&self, lane: usize, packet: &mut [u8]) {
+        let [body, second, tag] = self.offsets(lane);
+        let packet = &mut packet[..tag + TAG_BYTES];
+        let mut put = |at: usize, block: &Block| packet[at..][..BLOCK_BYTES].copy_from_slice(block);
+        // The tag overwrites whatever these two put beyond the body.
+        put(body, &self.bodies[lane][0]);
+        put(second, &self.bodies[lane][1]);
+        put(tag, &self.tags[lane]);
     }
 }
 
@@ -99,7 +122,9 @@ impl Opener {
         header_len: usize,
     ) {
         if is_small(packet.len(), header_len) {
-            self.lanes[place / LANES].set(place % LANES, key, nonce, packet, header_len);
+            let lanes = &mut self.lanes[place / LANES];
+            lanes.describe(place % LANES, key, nonce, packet.len(), header_len);
+            lanes.load(place % LANES, packet);
             self.added |= 1 << place;
             self.opened = 0;
         }
@@ -136,7 +161,7 @@ impl<'a> Opened<'a> {
 }
 
 impl Unencrypted {
-    /// Like [`Key::encrypt`], but leaves the work to [`Unencrypted::encrypt`].
+    /// Like [`Key::encrypt`], but may leave the work to [`Unencrypted::encrypt`].
     #[inline(always)]
     pub(crate) fn add(
         &mut self,
@@ -147,32 +172,39 @@ impl Unencrypted {
         body: usize,
     ) {
         out.extend_from_slice(&[0; TAG_BYTES]);
-        let (len, header_len) = ((out.len() - start) as u32, (body - start) as u32);
-        self.0.push(Plain { key: *key, nonce, start, len, header_len });
+        let (len, header_len) = (out.len() - start, body - start);
+        if !is_small(len, header_len) || !are_available() {
+            return key.encrypt_in_place(&{ nonce }, &mut out[start..], header_len);
+        }
+        if self.count == BATCH {
+            self.encrypt(out);
+        }
+        let place = self.count % BATCH;
+        self.lanes[place / LANES].describe(place % LANES, key, &nonce, len, header_len);
+        (self.starts[place], self.count) = (start, place + 1);
     }
 
     /// Encrypts them all. They must be where they were written.
     #[inline]
     pub fn encrypt(&mut self, buffer: &mut [u8]) {
-        #[cfg(target_arch = "x86_64")]
-        if self.0.len() > 1
-            && let Some(cpu) = avx512::cpu()
-        {
-            avx512::encrypt(cpu, &self.0, buffer);
-            self.0.clear();
+        if self.count > 0 {
+            self.encrypt_some(buffer);
         }
-        self.0.drain(..).for_each(|plain| plain.encrypt(buffer));
-    }
-}
-
-impl Plain {
-    #[inline(always)]
-    fn packet<'a>(&self, buffer: &'a mut [u8]) -> &'a mut [u8] {
-        &mut buffer[self.start..][..self.len as usize]
     }
 
-    fn encrypt(&self, buffer: &mut [u8]) {
-        self.key.encrypt_in_place(&self.nonce, self.packet(buffer), self.header_len as usize);
+    fn encrypt_some(&mut self, buffer: &mut [u8]) {
+        let starts = &self.starts[..std::mem::take(&mut self.count)];
+        for (place, start) in starts.iter().enumerate() {
+            self.lanes[place / LANES].load(place % LANES, &buffer[*start..]);
+        }
+        #[cfg(target_arch = "x86_64")]
+        avx512::encrypt(
+            avx512::cpu().expect("otherwise no packet is left for later"),
+            &mut self.lanes[..starts.len().div_ceil(LANES)],
+        );
+        for (place, start) in starts.iter().enumerate() {
+            self.lanes[place / LANES].store(place % LANES, &mut buffer[*start..]);
+        }
     }
 }
 

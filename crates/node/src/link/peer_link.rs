@@ -104,7 +104,7 @@ impl PeerLink {
         self.order.loss.doublings() > 0 || self.repetition.is_asked()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn queue(&mut self, frame: &Frame, max_body_bytes: usize) {
         let start = self.queued.len();
         frame.write(&mut self.queued);

@@ -20,7 +20,9 @@ const WATCH_AFTER_RETURN: Duration = Duration::from_secs(2);
 /// A carried session's own share of the link to its follower is a reply of 48 bytes for each tick.
 const CARRIED_SHARE_BYTES: u32 = 48;
 
+/// What a sweep reads comes first.
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct ClientPath {
     /// When followers began to say that this client cannot hear us, and when one last did.
     complaints: Option<(Time, Time)>,

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::{Lead, Tick, Time, prefetch};
+use surefoot_game::{Tick, Time};
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::input::{Header, Report, SILENCE_PACKETS};
 use surefoot_wire::state::Payload;
@@ -63,12 +63,9 @@ impl HotSession {
         }
     }
 
-    #[inline]
-    pub fn prefetch(&self, state: &[u8], lead: Lead) {
-        match lead {
-            Lead::Far => prefetch(self),
-            Lead::Near => self.unconfirmed.prefetch(state),
-        }
+    #[inline(always)]
+    pub fn prefetch_step(&self, state: &[u8]) {
+        self.unconfirmed.prefetch(state);
     }
 
     #[inline]

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use surefoot_game::{Game, Lead, Time};
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Game, Time, prefetch_blocks, prefetch_start};
 use surefoot_wire::Slot;
 
 use super::local_session::LocalSession;
@@ -69,11 +70,33 @@ impl Players {
         &self.locals[usize::from(slot.0)]
     }
 
-    #[inline]
-    pub fn prefetch_local(&self, slot: Slot, state: &[u8], lead: Lead) {
-        if let Some(local) = self.locals.get(usize::from(slot.0)) {
-            local.hot.prefetch(state, lead);
+    #[inline(always)]
+    pub fn prefetch_head<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
+        replica.sessions.prefetch(slot);
+        self.locals
+            .get(usize::from(slot.0))
+            .inspect(|local| prefetch_start(*local, size_of_val(&local.hot)));
+    }
+
+    /// For a sweep.
+    #[inline(always)]
+    pub(super) fn prefetch_visit<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
+        replica.sessions.prefetch(slot);
+        prefetch_start(&self.local(slot).hot, 64);
+        prefetch_start(&self.local(slot).path, 64);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_step<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
+        if let Some(session) = replica.sessions.get(slot) {
+            prefetch_blocks(bytes_of(&session.state), session.likely_footprint);
+            self.local(slot).hot.prefetch_step(bytes_of(&session.state));
         }
+    }
+
+    #[inline]
+    pub fn prefetch_pending(&self) {
+        self.pending.prefetch();
     }
 
     #[inline]

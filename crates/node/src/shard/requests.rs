@@ -1,10 +1,6 @@
 //! Where a player's packet, an API request or the store's answer goes, by the shard's role.
 
-use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, Lead, prefetch_blocks};
-use surefoot_wire::Slot;
-use surefoot_wire::input::Header;
-use surefoot_wire::lanes::Opened;
+use surefoot_game::Game;
 
 use super::Shard;
 use crate::admin::{Failure, Request, RequestId, Response};
@@ -13,43 +9,20 @@ use crate::context::Context;
 use crate::counters::Dropped;
 use crate::outbox::{Outbox, PlayerAddress};
 use crate::serve::login::Login;
-use crate::serve::{admin, handshake, inputs, resume};
+use crate::serve::{admin, handshake, resume};
 use crate::store;
 
 impl<G: Game> Shard<G> {
-    /// Starts to fetch from memory what [`Shard::handle_inputs`] will touch.
-    #[inline(always)]
-    pub fn prefetch(&self, slot: Slot, lead: Lead) {
-        let (Some(leading), Some(replica)) = (self.leading(), &self.core.replica) else { return };
-        if lead == Lead::Far {
-            replica.sessions.prefetch(slot);
-            leading.players.prefetch_local(slot, &[], lead);
-        } else if let Some(session) = replica.sessions.get(slot) {
-            prefetch_blocks(bytes_of(&session.state), session.likely_footprint);
-            leading.players.prefetch_local(slot, bytes_of(&session.state), lead);
-        }
-    }
-
-    /// What deltas are made from lies behind one more pointer, so this comes between the two leads.
-    #[inline]
-    pub fn prefetch_changes(&self, slot: Slot) {
-        self.leading().inspect(|leading| leading.players.prefetch_changes(slot));
-    }
-
-    #[inline(always)]
-    pub fn handle_inputs(
+    /// Takes an Input or a Probe, if this worker is not the leader.
+    #[cold]
+    pub fn carry_inputs(
         &mut self,
         cx: &mut Context<G>,
-        from: &PlayerAddress,
-        header: Header,
+        from: PlayerAddress,
         packet: &mut [u8],
-        copy: Option<Opened>,
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
-        match self.serving(cx, out) {
-            Some(mut serving) => inputs::handle_inputs(&mut serving, from, header, packet, copy),
-            None => self.carrier.handle_inputs((&mut self.core, cx), *from, packet, out),
-        }
+        self.carrier.handle_inputs((&mut self.core, cx), from, packet, out)
     }
 
     /// `encrypted` is the Join as it came.

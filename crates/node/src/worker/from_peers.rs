@@ -1,5 +1,6 @@
 //! Where each message from another worker goes.
 
+use smallvec::SmallVec;
 use surefoot_game::{Game, Time};
 use surefoot_wire::codec::Reader;
 
@@ -9,6 +10,7 @@ use crate::link::message::Frame;
 use crate::link::parcel::{Parcel, Piece};
 use crate::map::Peer;
 use crate::outbox::Outbox;
+use crate::shard::prefetch::Depth;
 
 impl<G: Game> Worker<G> {
     /// Takes a datagram from the peers' port, and decrypts it in place.
@@ -32,12 +34,26 @@ impl<G: Game> Worker<G> {
         }
     }
 
+    /// Fetches the shards that a datagram's appends and acks are for, so that it waits for them together.
+    fn prefetch_shards(&self, mut frames: Reader) {
+        let mut shards = SmallVec::<[_; 128]>::new();
+        while let Some(id) = Frame::skip_append_or_ack(&mut frames)
+            && let Some(shard) = self.shards.get(usize::from(id.0))
+        {
+            shard.prefetch_message(Depth::Shard);
+            shards.push(shard);
+        }
+        shards.iter().for_each(|shard| shard.prefetch_message(Depth::Parts));
+        shards.iter().for_each(|shard| shard.prefetch_message(Depth::Buffers));
+    }
+
     fn route_peer(
         &mut self,
         from: Peer,
         mut frames: Reader,
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
+        self.prefetch_shards(frames);
         while !frames.is_empty() {
             let cx = &mut self.cx;
             match Frame::read(&mut frames)? {

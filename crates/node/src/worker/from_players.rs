@@ -1,76 +1,178 @@
 //! Where each packet from a player goes.
 
-use surefoot_game::{Game, Lead, Time};
+use surefoot_game::{Game, Time};
 use surefoot_wire::input::Header;
-use surefoot_wire::lanes::{self, BATCH, Opened, Opener};
+use surefoot_wire::lanes::{self, BATCH, Opener};
 use surefoot_wire::{Kind, ShardId, Slot};
 
 use super::{PlayerPacket, Worker};
 use crate::counters::Dropped;
 use crate::outbox::{Outbox, PlayerAddress};
+use crate::serve::inputs;
+
+/// The session that an Input or a Probe names, and which packet of its batch that is.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub shard: ShardId,
+    pub slot: Slot,
+    pub packet: u32,
+}
+
+/// Each run has the packets of one shard.
+fn runs(places: &[Place]) -> impl Iterator<Item = &[Place]> {
+    places.chunk_by(|one, next| one.shard == next.shard)
+}
 
 impl<G: Game> Worker<G> {
-    /// Takes packets from the players' port in order. It may overwrite them.
+    /// Takes packets from the players' port. It may overwrite them.
     ///
+    /// Inputs are handled shard by shard, each shard's in the order in which they came. Joins follow.
+    pub fn handle_players(&mut self, now: Time, batch: &mut [PlayerPacket], out: &mut Outbox) {
+        self.cx.env.now = now;
+        let ((mut places, mut by_shard), mut joins) =
+            (std::mem::take(&mut self.arrivals), Vec::new());
+        places.clear();
+        for (PlayerPacket { bytes, .. }, packet) in batch.iter().zip(0..) {
+            match (Kind::of(bytes), Header::read(bytes)) {
+                (Ok(Kind::Input | Kind::Probe), Ok(Header { shard, slot, .. })) => {
+                    match usize::from(shard.0) < self.shards.len() {
+                        true => places.push(Place { shard, slot, packet }),
+                        false => self.count_drops(Dropped::UnknownSession, 1),
+                    }
+                }
+                (Ok(Kind::Join), _) => joins.push(packet as usize),
+                _ => self.count_drops(Dropped::Malformed, 1),
+            }
+        }
+        self.handle_inputs(by_shard.sort(&places, |it| it.shard), batch, out);
+        self.arrivals = (places, by_shard);
+        for at in joins {
+            self.handle_join(&mut batch[at], out).unwrap_or_else(|why| self.count_drops(why, 1));
+        }
+    }
+
     /// Left to itself, an input would spend much of its time waiting for its session's memory. So the
     /// heads of a group's sessions are fetched while the group before is handled. They are asked for
     /// together, because each may first need a walk of the page tables, which holds up all that follows
     /// it but another walk. The parts of a state that a step touches are fetched one packet ahead.
-    pub fn handle_players(&mut self, now: Time, batch: &mut [PlayerPacket], out: &mut Outbox) {
-        self.cx.env.now = now;
-        let mut places = std::mem::take(&mut self.places);
-        places.clear();
-        places.extend(batch.iter().map(|packet| self.locate(packet.bytes)));
+    fn handle_inputs(&mut self, places: &[Place], batch: &mut [PlayerPacket], out: &mut Outbox) {
         let mut opener = self.opener.take().unwrap_or_default();
-        (0..BATCH).for_each(|at| self.prefetch(places.get(at), Lead::Far));
-        for at in 0..batch.len() {
-            if at % BATCH == 0 {
-                (at + BATCH..at + 2 * BATCH)
-                    .for_each(|at| self.prefetch(places.get(at), Lead::Far));
-                if self.cx.env.extrapolation == 0 {
-                    for (shard, slot) in places[at..].iter().take(BATCH).flatten() {
-                        self.shards[usize::from(shard.0)].prefetch_changes(*slot);
-                    }
+        let (mut ahead, mut done) = (places.chunks(BATCH), 0);
+        self.prefetch_heads(ahead.next().unwrap_or_default());
+        places.first().inspect(|it| self.prefetch_step(it));
+        for group in places.chunks(BATCH) {
+            self.prefetch_heads(ahead.next().unwrap_or_default());
+            self.open_copies(group, batch, &mut opener);
+            for run in runs(group) {
+                places.get(done + run.len()).inspect(|it| self.prefetch_step(it));
+                let mut rest = run;
+                while let [Place { shard, slot, packet }, ..] = *rest {
+                    let takes_turns = self.cx.env.guard.is_timing() || self.has_kept_packets();
+                    let copies = Some((&*opener, done % BATCH));
+                    let handled = match takes_turns {
+                        false => self.handle_run(rest, batch, copies, out),
+                        true if self.keep_if_costly(
+                            (shard, slot),
+                            &batch[packet as usize],
+                            out,
+                        ) =>
+                        {
+                            1
+                        }
+                        true => self.handle_run(&rest[..1], batch, copies, out),
+                    };
+                    (done, rest) = (done + handled, &rest[handled..]);
                 }
-                self.open_copies(&batch[at..], &mut opener);
-            }
-            self.prefetch(places.get(at + 1), Lead::Near);
-            let packet = &mut batch[at];
-            let takes_turns = self.cx.env.guard.is_timing() || self.has_kept_packets();
-            if takes_turns && self.keep_if_costly(places[at], packet, out) {
-                continue;
-            }
-            let copy = opener.get(at % BATCH);
-            if let Err(why) = self.route_player(&packet.from, packet.bytes, copy, out) {
-                self.cx.io.counters.dropped[why] += 1;
             }
         }
-        (self.places, self.opener) = (places, Some(opener));
+        self.opener = Some(opener);
     }
 
-    /// Opens copies of the next few packets together, each as its session would open it now.
-    #[inline]
-    fn open_copies(&self, packets: &[PlayerPacket], opener: &mut Opener) {
-        let count = if packets.len() > 1 && lanes::are_available() { BATCH } else { 0 };
-        for (place, packet) in packets.iter().take(count).enumerate() {
-            if let Ok(header) = Header::read(packet.bytes)
-                && let Some(shard) = self.shards.get(usize::from(header.shard.0))
-                && let Some(replica) = &shard.core.replica
-                && let Some(session) = replica.sessions.get(header.slot)
-                && let Some(connection) = &session.connection
-            {
-                let nonce = header.expand(connection.number_seen, session.tick, 0).nonce();
-                opener.add(place, &connection.key, &nonce, packet.bytes, header.size());
+    #[inline(never)]
+    fn prefetch_heads(&self, group: &[Place]) {
+        for run in runs(group) {
+            if let Some((players, replica)) = self.shards[usize::from(run[0].shard.0)].led() {
+                run.iter().for_each(|it| players.prefetch_head(replica, it.slot));
+            }
+        }
+    }
+
+    fn prefetch_step(&self, place: &Place) {
+        if let Some((players, replica)) = self.shards[usize::from(place.shard.0)].led() {
+            players.prefetch_step(replica, place.slot);
+            replica.prefetch_batch();
+        }
+    }
+
+    /// Opens copies of a group's packets together, each as its session would open it now.
+    #[inline(never)]
+    fn open_copies(&self, group: &[Place], batch: &[PlayerPacket], opener: &mut Opener) {
+        let (is_worth_it, mut lanes) = (group.len() > 1 && lanes::are_available(), 0..0);
+        for run in runs(group) {
+            lanes = lanes.end..lanes.end + run.len();
+            let Some((players, replica)) = self.shards[usize::from(run[0].shard.0)].led() else {
+                continue;
+            };
+            if self.cx.env.extrapolation == 0 {
+                // What deltas are made from lies behind one more pointer than a state does.
+                run.iter().for_each(|it| players.prefetch_changes(it.slot));
+            }
+            if !is_worth_it {
+                continue;
+            }
+            for (place, lane) in run.iter().zip(lanes.clone()) {
+                let packet = &*batch[place.packet as usize].bytes;
+                if let Ok(header) = Header::read(packet)
+                    && let Some(session) = replica.sessions.get(place.slot)
+                    && let Some(connection) = &session.connection
+                {
+                    let nonce = header.expand(connection.number_seen, session.tick, 0).nonce();
+                    opener.add(lane, &connection.key, &nonce, packet, header.size());
+                }
             }
         }
         opener.open();
     }
 
-    #[inline(always)]
-    fn prefetch(&self, place: Option<&Option<(ShardId, Slot)>>, lead: Lead) {
-        if let Some(&Some((shard, slot))) = place {
-            self.shards[usize::from(shard.0)].prefetch(slot, lead);
+    /// Handles packets for one shard, and returns how many: it stops after one that has made the guard
+    /// time all steps. `copies` says where the first one's opened copy is.
+    #[inline(never)]
+    pub(super) fn handle_run(
+        &mut self,
+        run: &[Place],
+        batch: &mut [PlayerPacket],
+        copies: Option<(&Opener, usize)>,
+        out: &mut Outbox,
+    ) -> usize {
+        let shard = &mut self.shards[usize::from(run[0].shard.0)];
+        let Some(mut serving) = shard.serving(&mut self.cx, out) else {
+            let PlayerPacket { from, bytes } = &mut batch[run[0].packet as usize];
+            let outcome = shard.carry_inputs(&mut self.cx, *from, bytes, out);
+            outcome.unwrap_or_else(|why| self.count_drops(why, 1));
+            return 1;
+        };
+        for (nth, place) in run.iter().enumerate() {
+            if let Some(next) = run.get(nth + 1) {
+                serving.prefetch_step(next.slot);
+            }
+            let PlayerPacket { from, bytes } = &mut batch[place.packet as usize];
+            let copy = copies.and_then(|(opener, first)| opener.get(first + nth));
+            if let Err(why) = inputs::handle_packet(&mut serving, from, bytes, copy) {
+                std::hint::cold_path();
+                serving.cx.io.counters.dropped[why] += 1;
+                // Any other worker may lack a connection that lives on: it may have restarted, or
+                // be waiting for a snapshot. Its reset would make that client stop its inputs.
+                if let (Dropped::UnknownSession | Dropped::Forged, Ok(header)) =
+                    (why, Header::read(bytes))
+                {
+                    self.gate.reset(serving.cx.env.now, *from, header, serving.out);
+                }
+            }
+            if serving.cx.env.guard.is_timing() {
+                return nth + 1;
+            }
         }
+        run.len()
     }
 
     /// [`Worker::handle_players`] for a batch of one.
@@ -84,44 +186,13 @@ impl<G: Game> Worker<G> {
         self.handle_players(now, &mut [PlayerPacket { from, bytes }], out);
     }
 
-    /// The session that a packet names, if there is such a shard. It is only a hint.
-    #[inline(always)]
-    fn locate(&self, packet: &[u8]) -> Option<(ShardId, Slot)> {
-        let Header { shard, slot, .. } = Header::read(packet).ok()?;
-        (usize::from(shard.0) < self.shards.len()).then_some((shard, slot))
-    }
-
-    pub(super) fn route_player(
-        &mut self,
-        from: &PlayerAddress,
-        packet: &mut [u8],
-        copy: Option<Opened>,
-        out: &mut Outbox,
-    ) -> Result<(), Dropped> {
-        match Kind::of(packet)? {
-            Kind::Input | Kind::Probe => {
-                let Ok(header) = Header::read(packet) else { return Err(Dropped::Malformed) };
-                let shard = self.shards.get_mut(usize::from(header.shard.0));
-                let shard = shard.ok_or(Dropped::UnknownSession)?;
-                let outcome = shard.handle_inputs(&mut self.cx, from, header, packet, copy, out);
-                // Any other worker may lack a connection that lives on: it may have restarted, or
-                // be waiting for a snapshot. Its reset would make that client stop its inputs.
-                if matches!(outcome, Err(Dropped::UnknownSession | Dropped::Forged))
-                    && shard.is_leader()
-                {
-                    self.gate.reset(self.cx.env.now, *from, Header::read(packet)?, out);
-                }
-                outcome
-            }
-            Kind::Join => {
-                let encrypted = packet.to_vec();
-                let Some(login) = self.gate.handle_join(&mut self.cx, *from, packet, out)? else {
-                    return Ok(());
-                };
-                let shard = self.cx.env.cluster.shard_of(login.claims.session);
-                self.shards[usize::from(shard.0)].handle_login(&mut self.cx, login, &encrypted, out)
-            }
-            _ => Err(Dropped::Malformed),
-        }
+    fn handle_join(&mut self, packet: &mut PlayerPacket, out: &mut Outbox) -> Result<(), Dropped> {
+        let encrypted = packet.bytes.to_vec();
+        let Some(login) = self.gate.handle_join(&mut self.cx, packet.from, packet.bytes, out)?
+        else {
+            return Ok(());
+        };
+        let shard = self.cx.env.cluster.shard_of(login.claims.session);
+        self.shards[usize::from(shard.0)].handle_login(&mut self.cx, login, &encrypted, out)
     }
 }

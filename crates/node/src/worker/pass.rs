@@ -52,7 +52,8 @@ impl<G: Game> Worker<G> {
         let steps = steps_to_catch_up(&cx.vitals.controller, gap, pass);
         self.is_catching_up = cx.budget.deferred_steps.has_run_out();
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
-        self.shards.for_each_awake(|shard| shard.end_pass(cx, out));
+        self.shards.end_pass(cx, out);
+        cx.replies.end_pass();
         if is_tick {
             self.shards.lull(cx);
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use surefoot_game::{Game, Time};
 use surefoot_wire::{ShardId, Slot};
 
+use super::from_players::Place;
 use super::{PlayerPacket, Worker};
 use crate::outbox::{Outbox, PlayerAddress};
 
@@ -19,7 +20,7 @@ const MOST_KEPT: usize = 256;
 
 pub(super) struct Kept {
     since: Time,
-    place: Option<(ShardId, Slot)>,
+    place: (ShardId, Slot),
     from: PlayerAddress,
     bytes: Vec<u8>,
 }
@@ -33,14 +34,13 @@ impl<G: Game> Worker<G> {
     #[cold]
     pub(super) fn keep_if_costly(
         &mut self,
-        place: Option<(ShardId, Slot)>,
+        place @ (shard, slot): (ShardId, Slot),
         packet: &PlayerPacket,
         out: &mut Outbox,
     ) -> bool {
         let guard = &self.cx.env.guard;
-        let session = place.and_then(|(shard, slot)| {
-            self.shards[usize::from(shard.0)].core.replica.as_ref()?.sessions.get(slot)
-        });
+        let replica = self.shards[usize::from(shard.0)].core.replica.as_ref();
+        let session = replica.and_then(|it| it.sessions.get(slot));
         let must_wait = !self.kept.is_empty() || guard.is_turn_over();
         if !must_wait || !session.is_some_and(|it| guard.is_costly(it.id)) {
             // Its session may have seemed costly a moment ago. What this packet overtook would be
@@ -69,10 +69,9 @@ impl<G: Game> Worker<G> {
 
     #[cold]
     fn handle_kept(&mut self, at: usize, out: &mut Outbox) {
-        if let Some(Kept { from, mut bytes, .. }) = self.kept.remove(at)
-            && let Err(why) = self.route_player(&from, &mut bytes, None, out)
-        {
-            self.cx.io.counters.dropped[why] += 1;
+        if let Some(Kept { from, mut bytes, place: (shard, slot), .. }) = self.kept.remove(at) {
+            let packets = &mut [PlayerPacket { from, bytes: &mut bytes }];
+            self.handle_run(&[Place { shard, slot, packet: 0 }], packets, None, out);
         }
     }
 }

@@ -12,8 +12,7 @@ use std::arch::x86_64::{
 use archmage::{SimdToken, X64V4xToken, arcane};
 use surefoot_game::bytemuck::cast;
 
-use super::{BATCH, BLOCK_BYTES, Block, LANES, Lanes, Plain, is_small};
-use crate::TAG_BYTES;
+use super::{Block, LANES, Lanes};
 use crate::vaes::{C0, C1};
 
 /// The place of each byte of a body.
@@ -47,39 +46,9 @@ pub fn open(_: X64V4xToken, batch: &mut [Lanes]) -> u32 {
 }
 
 #[arcane]
-pub fn encrypt(_: X64V4xToken, packets: &[Plain], buffer: &mut [u8]) {
-    let mut batch = [Lanes::default(); BATCH / LANES];
-    for packets in packets.chunks(BATCH) {
-        for (place, plain) in packets.iter().enumerate() {
-            let (packet, header_len) = (plain.packet(buffer), plain.header_len as usize);
-            if is_small(packet.len(), header_len) {
-                batch[place / LANES].set(
-                    place % LANES,
-                    &plain.key,
-                    &plain.nonce,
-                    packet,
-                    header_len,
-                );
-            }
-        }
-        for lanes in &mut batch[..packets.len().div_ceil(LANES)] {
-            lanes.tags = cast(crypt::<true>(lanes));
-        }
-        for (place, plain) in packets.iter().enumerate() {
-            let (packet, body) = (plain.packet(buffer), plain.header_len as usize);
-            if !is_small(packet.len(), body) {
-                plain.encrypt(buffer);
-                continue;
-            }
-            let (lanes, lane, end) =
-                (&batch[place / LANES], place % LANES, packet.len() - TAG_BYTES);
-            let mut put =
-                |at: usize, block: &Block| packet[at..][..BLOCK_BYTES].copy_from_slice(block);
-            // The tag overwrites whatever these two put beyond the body.
-            put(body, &lanes.bodies[lane][0]);
-            put(end.min(body + BLOCK_BYTES), &lanes.bodies[lane][1]);
-            put(end, &lanes.tags[lane]);
-        }
+pub fn encrypt(_: X64V4xToken, batch: &mut [Lanes]) {
+    for lanes in batch {
+        lanes.tags = cast(crypt::<true>(lanes));
     }
 }
 

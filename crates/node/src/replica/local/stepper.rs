@@ -126,6 +126,7 @@ impl<G: Game> Stepper<'_, G> {
                 log_inputs::<G>(self.batch, self.last_inputs, self.log);
             }
             self.batch.push(self.slot, step);
+            self.last_inputs.prefetch(self.slot);
             self.log.is_entry_open = true;
         }
         Ok(changed)
