@@ -176,3 +176,25 @@ impl<G: Playtest> Rig<G> {
         assert_eq!(tally.violations, 0, "the checker found fault with the run");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The simulator and the node's own tests give a worker one packet at a time.
+    #[test]
+    fn every_state_is_right_when_batches_span_many_shards() {
+        for (shards, delay_ms, saved_on_disk) in [(3, 0, false), (40, 0, true), (40, 25, false)] {
+            let (sessions, warm_ms, timed_ms) = (900, 2_000, 4_000);
+            let plan =
+                Plan { sessions, shards, warm_ms, timed_ms, mtu: 1_460, seed: 1, saved_on_disk };
+            let mut rig = Rig::<skyreach::Skyreach>::new(plan, delay_ms);
+            for _ in 0..plan.untimed_ms() + timed_ms {
+                rig.advance();
+                rig.serve();
+                rig.play();
+            }
+            rig.finish();
+        }
+    }
+}
