@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytemuck::Pod;
 
+use super::check;
+
 /// A mapping, which ends when this is dropped.
 pub(super) struct Mapping {
     start: *mut u8,
@@ -28,10 +30,14 @@ impl Mapping {
         };
         let access = libc::PROT_READ | libc::PROT_WRITE;
         // SAFETY: the kernel chooses the address, so nothing is replaced.
-        match unsafe { libc::mmap(null_mut(), len, access, flags, fd, offset) } {
-            libc::MAP_FAILED => Err(io::Error::last_os_error()),
-            start => Ok(Mapping { start: start.cast(), len }),
-        }
+        let mapping = match unsafe { libc::mmap(null_mut(), len, access, flags, fd, offset) } {
+            libc::MAP_FAILED => return Err(io::Error::last_os_error()),
+            start => Mapping { start: start.cast(), len },
+        };
+        // A child's copy of a ring would keep its socket open, and pinned frames are copied at once.
+        // SAFETY: the mapping is ours, and no child that we fork touches it.
+        check(unsafe { libc::madvise(mapping.start.cast(), len, libc::MADV_DONTFORK) })?;
+        Ok(mapping)
     }
 
     /// The `len` bytes at `offset`. Panics unless they are within the mapping.

@@ -2,8 +2,7 @@
 //!
 //! A NIC spreads frames over its queues by a hash that knows nothing of our ports. So every reader
 //! reads every queue. Whoever comes first sorts the waiting frames into a tray for each reader, and
-//! takes its own. No frame waits for another thread's pass, and a queue needs only one socket. That
-//! matters to a restart, since a dying process closes its sockets one by one, and each takes long.
+//! takes its own. No frame waits for another thread's pass, and a queue needs only one socket.
 
 use std::io;
 use std::net::SocketAddrV4;
@@ -19,13 +18,15 @@ use super::frame::destination_port;
 use super::redirect::Redirect;
 use super::tray::Tray;
 use crate::BATCH;
-use crate::sys::{Inlet, Outlet, Xsk};
+use crate::sys::{Inlet, Keepers, Outlet, Xsk};
 
 /// Frames of 2 KiB: for each queue that somebody sends on, and the least for one that is read.
 const TX_FRAMES: u32 = 1024;
 const LEAST_RX_FRAMES: usize = 256;
 /// A tray holds as many frames of this size as its queue does.
 const USUAL_FRAME_BYTES: usize = 128;
+/// So many sockets are closed one after another, in about a quarter of a second.
+const SOCKETS_PER_KEEPER: usize = 8;
 
 /// One reader for each of a range of ports. Readers are numbered from 0, by their ports.
 pub struct Queues {
@@ -36,6 +37,8 @@ pub struct Queues {
     /// So many of the first queues are read. What lands on the others goes to the kernel.
     read: usize,
     _redirect: Redirect,
+    /// Dropped last, so that they are the last to close the sockets.
+    _keepers: Keepers,
 }
 
 /// Aligned so that no two readers, and no two locks, share a cache line.
@@ -83,13 +86,17 @@ impl Queues {
         };
         let used = redirect.queues().min(ports.into()).max(read);
         let readers: io::Result<_> = (0..ports).map(|_| Reader::new()).collect();
+        let queues = (0..used).map(open).collect::<Result<Vec<_>, XdpError>>()?;
+        let sockets = Vec::from_iter(queues.iter().map(|it| it.xsk.descriptor()));
+        let keepers = Keepers::start(sockets.chunks(SOCKETS_PER_KEEPER));
         Ok(Arc::new(Queues {
             first_port: first.port(),
             rx_frames,
             readers: readers.map_err(XdpError::at("open an eventfd"))?,
-            queues: (0..used).map(open).collect::<Result<_, XdpError>>()?,
+            queues,
             read: read as usize,
             _redirect: redirect,
+            _keepers: keepers.map_err(XdpError::at("fork"))?,
         }))
     }
 
@@ -193,17 +200,5 @@ impl Reader {
     fn ring(&self) {
         // It fails only if the bell has rung 2⁶⁴ times.
         _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
-    }
-}
-
-impl Drop for Queues {
-    /// Closing an AF_XDP socket waits for every core to pass a quiet point. Wait for all at once.
-    fn drop(&mut self) {
-        std::thread::scope(|scope| {
-            for queue in self.queues.drain(..) {
-                // If no thread can be had, the queue is dropped here instead.
-                let _ = std::thread::Builder::new().spawn_scoped(scope, || drop(queue));
-            }
-        });
     }
 }
