@@ -84,6 +84,7 @@ pub fn install_rust_parts(shell: &Shell) -> Result<()> {
             cmd!(shell, "rustup component add {component}").run()?;
         }
     }
+    cmd!(shell, "rustup --quiet component add llvm-tools").run()?;
     Ok(cmd!(shell, "rustup --quiet target add {TARGETS...}").run()?)
 }
 
