@@ -29,8 +29,7 @@ fn admit_backlog<G: Game>(serving: &mut Serving<G>, steps: u64) -> Result<(), Dr
     // An overloaded worker has no spare time to wait for.
     let may_wait =
         cx.vitals.controller.level() == 0 && cx.env.now - serving.players.led_since < MOST_WAIT;
-    let weight = crate::switch!("X_W", 1);
-    if may_wait && weight > 0 && !cx.budget.deferred_steps.spend(weight * steps as usize) {
+    if may_wait && !cx.budget.deferred_steps.spend(steps as usize) {
         return Err(Dropped::CatchingUp);
     }
     Ok(())

@@ -139,10 +139,6 @@ impl<G: Game> Worker<G> {
 /// How many of a takeover's steps may be made until the next pass ends: those of the old leader's
 /// log first, and then those that its players bring.
 fn steps_to_catch_up(controller: &Controller, gap: Duration, pass: Pass) -> usize {
-    let rate = crate::switch!("X_RATE", 0);
-    if rate > 0 {
-        return (rate * gap.min(MOST_CATCH_UP).as_micros() as usize / 1000).max(STEPS_IN_SPARE_TIME);
-    }
     let paced = DEFERRED_STEPS_PER_US * gap.min(MOST_CATCH_UP).as_micros() as usize;
     match controller.level() {
         0 if controller.is_behind() => 0,
