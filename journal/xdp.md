@@ -124,8 +124,17 @@ From `kill -9` until the process has ended, for three servers of 8 workers on a 
 | 16 | this design, with 16 queues | 0.59, 0.57, 0.54 |
 | 64 | this design, with 64 queues | 2.50, 2.28, 2.32 |
 
-So a NIC that is left at 64 queues still outlasts the 2 s. We thought of a thread with its own table of descriptors for each socket, so that they end side by side.
-But the rings' mappings hold the sockets too, and one thread undoes those.
+So a NIC that was left at 64 queues still outlasted the 2 s. The last close of each socket waits for an RCU grace period, and one task does them in turn.
+
+| Option | |
+| --- | --- |
+| A thread with its own table of descriptors for each socket | The rings' mappings hold the sockets too, and the last thread to end undoes those. Not built |
+| Hand the sockets to io_uring, or leave them in flight on a Unix socket | One kernel thread would close them, again in turn. Not built |
+| Start on the kernel's socket, and take each queue as it comes free | A supervisor waits for the old process to end. Not built |
+| `cat` as a child, with a socket as its output | The image has no other program |
+| **A forked child for every eight sockets, which waits for the end of a pipe** | Chosen. It also replaced the threads that closed them at an orderly end |
+
+With 64 queues, on a busy machine, the server took 2.13, 2.18 and 2.12 s to end. With the keepers it took 0.03, 0.06 and 0.03 s, and the last keeper 0.03, 0.06 and 0.27 s.
 
 - **The rings are now ours.** The `xdp` crate keeps one list of free frames for both directions, so sending and sorting would have shared a lock, and a send holds it for a system call.
 - **A worker sends on one queue,** not on the one that its peer came by. In the testbed that is one system call for a batch, where there was one for each generator. A steered NIC never had that cost,

@@ -6,7 +6,7 @@ use surefoot_game::{Game, TICK, Time};
 
 use super::Worker;
 use crate::context::Context;
-use crate::health::controller::{Controller, Pass};
+use crate::health::controller::Pass;
 use crate::health::vitals::Census;
 use crate::outbox::Outbox;
 use crate::settings::Saved;
@@ -16,10 +16,8 @@ use crate::shard::Shard;
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
 /// A gap between passes longer than this means that the process was frozen or starved.
 const PAUSE: Duration = Duration::from_millis(80);
-/// A worker that keeps up makes this many of a dead leader's steps in a pass, in place of its sleep.
-const STEPS_IN_SPARE_TIME: usize = 1_500;
-/// How fast an overloaded worker catches up on those steps. That takes about a third of a core, as
-/// those players will once they are its own. With a backlog it goes half as fast.
+/// How fast a worker makes another leader's steps at most. That takes about half of a core. With a
+/// backlog it goes half as fast.
 const DEFERRED_STEPS_PER_US: usize = 3;
 /// A pass catches up for no more time than this, or a long pass would make the next one longer.
 const MOST_CATCH_UP: Duration = Duration::from_millis(4);
@@ -49,15 +47,14 @@ impl<G: Game> Worker<G> {
             self.hurry_renewal();
         }
         let cx = &mut self.cx;
-        let steps = steps_to_catch_up(&cx.vitals.controller, gap, pass);
-        self.is_catching_up = cx.budget.deferred_steps.has_run_out();
+        let steps = DEFERRED_STEPS_PER_US * gap.min(MOST_CATCH_UP).as_micros() as usize;
+        let steps = if pass.backlogged { steps / 2 } else { steps };
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.shards.end_pass(cx, out);
         cx.replies.end_pass();
         if is_tick {
             self.shards.lull(cx);
         }
-        self.is_catching_up |= cx.budget.deferred_steps.has_run_out();
         cx.io.disk.end_pass();
         if cx.env.settings.saved == Saved::Disk || self.write_timer.fire(now, LAZY_WRITE_EVERY) {
             cx.io.disk.hurry();
@@ -66,11 +63,6 @@ impl<G: Game> Worker<G> {
         cx.env.guard.end_pass();
         hand_to_carriers(cx, out);
         cx.io.links.flush(now, cx.vitals.load.calm, &cx.env.keys.peers, &mut out.to_peers);
-    }
-
-    /// Whether the next pass has work already, and so should follow at once.
-    pub fn has_work_left(&self) -> bool {
-        self.has_kept_packets() || self.is_catching_up
     }
 
     #[cold]
@@ -133,18 +125,6 @@ impl<G: Game> Worker<G> {
             lease.renew_by_peers(env.now, gossip.view(), renewal, self.shards.era_sum());
         }
         renewal.ask_if_awaited(env.now, &mut io.links, gossip.view(), *lease);
-    }
-}
-
-/// How many of a takeover's steps may be made until the next pass ends: those of the old leader's
-/// log first, and then those that its players bring.
-fn steps_to_catch_up(controller: &Controller, gap: Duration, pass: Pass) -> usize {
-    let paced = DEFERRED_STEPS_PER_US * gap.min(MOST_CATCH_UP).as_micros() as usize;
-    match controller.level() {
-        0 if controller.is_behind() => 0,
-        0 => STEPS_IN_SPARE_TIME,
-        _ if pass.backlogged => paced / 2,
-        _ => paced,
     }
 }
 

@@ -26,7 +26,8 @@ pub(super) struct Kept {
 }
 
 impl<G: Game> Worker<G> {
-    pub(super) fn has_kept_packets(&self) -> bool {
+    /// Whether packets wait for their turns, so that the next pass should follow at once.
+    pub fn has_kept_packets(&self) -> bool {
         !self.kept.is_empty()
     }
 

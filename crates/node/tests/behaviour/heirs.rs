@@ -1,15 +1,21 @@
-//! An heir's new players catch up in its spare time, so that its own players do not notice (T4).
+//! An heir gets ready in good time, and so evenly that its own players do not notice (T4).
 
-use surefoot_game::Tick;
+use std::cell::Cell;
+
 use surefoot_node::counters::{Count, Dropped};
 
 use crate::cluster::Cluster;
 use crate::cluster::player::Player;
+use crate::cluster::toy::ON_STEP;
 
 const PLAYERS: u8 = 200;
 
-/// Returns as soon as the heir leads, with each player's last confirmed tick.
-fn after_takeover() -> (Cluster, Vec<Tick>) {
+thread_local! {
+    static IS_SERVER: Cell<bool> = const { Cell::new(false) };
+    static SERVERS_STEPS: Cell<u64> = const { Cell::new(0) };
+}
+
+fn after_a_crash() -> Cluster {
     let mut cluster = Cluster::playing();
     cluster.players.extend((2..PLAYERS).map(|number| Player::new(cluster.now, number)));
     cluster.run_until(|it| it.players.iter().all(|it| it.client.round_trip().is_some()));
@@ -17,37 +23,44 @@ fn after_takeover() -> (Cluster, Vec<Tick>) {
     (0..3).for_each(|_| cluster.run(200));
     let dead = cluster.leader();
     cluster.servers[dead].worker = None;
-    cluster.run_until(|it| it.count(Count::Failovers) == 1);
-    let ticks = (0..PLAYERS.into()).map(|player| cluster.confirmed(player).unwrap()).collect();
-    (cluster, ticks)
+    cluster
 }
 
-/// Runs until every player has a new state, and returns the inputs that each pass stepped.
-fn catch_up(cluster: &mut Cluster, before: &[Tick], meddle: impl Fn(&mut Cluster)) -> Vec<u64> {
-    let mut inputs = Vec::new();
-    while before.iter().enumerate().any(|(player, tick)| cluster.confirmed(player) == Some(*tick)) {
-        assert!(inputs.len() < 100, "some have not caught up: {inputs:?}");
-        let stepped = cluster.count(Count::Inputs);
-        meddle(cluster);
+/// Returns how many passes it takes until the heir leads and every player has a new state.
+fn catch_up(cluster: &mut Cluster, meddle: impl Fn(&mut Cluster)) -> u32 {
+    let mut passes = 0;
+    let mut pass = |cluster: &mut Cluster| {
+        passes += 1;
+        assert!(passes < 100, "some have not caught up");
         cluster.run(1);
-        inputs.push(cluster.count(Count::Inputs) - stepped);
+    };
+    while cluster.count(Count::Failovers) == 0 {
+        pass(cluster);
+    }
+    let before = Vec::from_iter((0..PLAYERS.into()).map(|player| cluster.confirmed(player)));
+    while before.iter().enumerate().any(|(player, tick)| cluster.confirmed(player) == *tick) {
+        meddle(cluster);
+        pass(cluster);
     }
     cluster.run(150);
     assert_eq!(cluster.count(Count::Fillers), 0);
     cluster.players.iter().for_each(|it| assert_eq!(it.audit.findings().violations, []));
-    inputs
-}
-
-fn dropped(cluster: &Cluster, why: Dropped) -> u64 {
-    cluster.servers.iter().flat_map(|it| &it.worker).map(|it| it.counters().dropped[why]).sum()
+    passes
 }
 
 #[test]
-fn the_inputs_of_an_outage_are_spread_over_a_few_passes_and_none_is_lost() {
-    let (mut cluster, before) = after_takeover();
-    let inputs = catch_up(&mut cluster, &before, |_| {});
-    assert!(inputs.iter().sum::<u64>() > 4_000, "{inputs:?}");
-    assert!(inputs.iter().all(|it| *it < 2_000) && inputs.len() <= 8, "{inputs:?}");
+fn a_dead_leaders_steps_are_spread_over_the_time_that_it_takes_to_suspect_it() {
+    let mut cluster = after_a_crash();
+    cluster.servers.iter_mut().for_each(|server| server.quirk = Some(&IS_SERVER));
+    ON_STEP.set(|_| SERVERS_STEPS.set(SERVERS_STEPS.get() + u64::from(IS_SERVER.get())));
+    let replayed = [(); 40].map(|()| {
+        let inputs = cluster.count(Count::Inputs);
+        cluster.run(1);
+        SERVERS_STEPS.take() - (cluster.count(Count::Inputs) - inputs)
+    });
+    let all: u64 = replayed.iter().sum();
+    assert!(all > 15_000 && replayed.iter().all(|it| *it < all / 8), "{replayed:?}");
+    assert!(replayed[24..].iter().all(|it| *it == 0), "{replayed:?}");
 }
 
 #[test]
@@ -58,17 +71,16 @@ fn forged_packets_from_the_players_own_addresses_hold_nobody_up() {
         forged.iter_mut().for_each(|it| it.bytes.insert(5, 0xff));
         cluster.from_players = [&forged[..], &cluster.from_players, &forged].concat();
     };
-    let ((mut calm, before), (mut attacked, _)) = (after_takeover(), after_takeover());
-    assert_eq!(catch_up(&mut attacked, &before, forge), catch_up(&mut calm, &before, |_| {}));
-    assert!(dropped(&attacked, Dropped::Forged) > PLAYERS.into());
+    let mut attacked = after_a_crash();
+    assert_eq!(catch_up(&mut attacked, forge), catch_up(&mut after_a_crash(), |_| {}));
+    let workers = attacked.servers.iter().flat_map(|it| &it.worker);
+    assert!(workers.map(|it| it.counters().dropped[Dropped::Forged]).sum::<u64>() > PLAYERS.into());
 }
 
 #[test]
-fn an_heir_that_is_behind_puts_them_off_but_not_for_long() {
-    let (mut cluster, before) = after_takeover();
-    let heir = cluster.leader();
-    cluster.servers[heir].pass.backlogged = true;
-    let inputs = catch_up(&mut cluster, &before, |_| {});
-    assert!(inputs[2..10].iter().all(|it| *it < PLAYERS.into()), "{inputs:?}");
-    assert!(inputs.len() <= 32 && dropped(&cluster, Dropped::CatchingUp) > 0, "{inputs:?}");
+fn an_heir_that_is_behind_keeps_nobody_waiting_longer() {
+    let mut behind = after_a_crash();
+    behind.servers.iter_mut().for_each(|server| server.pass.backlogged = true);
+    let passes = [catch_up(&mut behind, |_| {}), catch_up(&mut after_a_crash(), |_| {})];
+    assert!(passes[0] <= passes[1] && passes[1] <= 40, "{passes:?}");
 }
