@@ -58,6 +58,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Patch day](patch-day.md) | A patch is a stop in order and a start from seals, and a state is migrated when somebody needs it. [A test that changed](replaced-tests-patches.md) |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
 | [Around an input](passes.md) | The order of a pass, an heir's spare time, and what shards, followers and datagrams cost each pass |
+| [What a kill costs its heirs](heirs.md) | The pace of a takeover's replay, and how many heirs a server has |
 | [A search to trust](capacity-search.md) | A staircase in place of a bisection, so that no one probe decides the capacity |
 | [Copying in the background](background-copy.md) | A failover does not wait for offline players, and how none is lost or taken for new. Until `34221ac` |
 | [A smaller log](smaller-log.md) | Bit-packed batches of inputs, why no compressor pays, and what a heavy game costs |
