@@ -10,6 +10,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`stale-gossip`](bug-stale-gossip.md) | Mended |
 | [`restore-online`](bug-restore-online.md) | Mended |
 | [`old-etcd`](bug-old-etcd.md) | Mended |
+| [`heir-undoes-era`](bug-heir-undoes-era.md) | Mended |
 | [`old-etcd-fork`](bug-old-etcd-fork.md) | Mended |
 | [`store-knows-better`](bug-store-knows-better.md) | Mended |
 | [`zone-goes-deaf`](bug-zone-goes-deaf.md) | Mended |

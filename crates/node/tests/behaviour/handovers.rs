@@ -1,8 +1,10 @@
 //! Handovers that an outage of the coordinator cuts short.
 
+use surefoot_game::Era;
 use surefoot_game::fixed::Rng;
-use surefoot_node::map::{Claim, Version};
+use surefoot_node::map::{Claim, Placement, Proposal, Version};
 use surefoot_node::settings::{Saved, Settings};
+use surefoot_wire::{Epoch, ShardId};
 
 use crate::cluster::{Cluster, Datagram, SERVERS, ports};
 use crate::lasting_faults::{SECOND, add_absent_members, longest_pause, members};
@@ -28,6 +30,22 @@ fn a_handover_is_not_held_up_by_an_outage_of_the_coordinator() {
     begin_handover(&mut cluster);
     cluster.coordinator_is_down = true;
     assert_plays_on(&mut cluster);
+}
+
+/// To vouch for the coordinator, an operator raises the era and the latest claim's epoch in one write.
+#[test]
+fn an_heir_does_not_undo_an_operators_era_of_which_only_the_old_leader_has_heard() {
+    let mut cluster = Cluster::playing();
+    let [_, heir, _] = begin_handover(&mut cluster);
+    cluster.proposes_in_vain[heir] = true;
+    cluster.run(20);
+    let (expected, before) = cluster.placement.clone();
+    let claim = before.claim.map(|it| Claim { epoch: Epoch(it.epoch.0 + 1), ..it });
+    let placement = Placement { claim, ..before.in_era(Era(1)) };
+    cluster.land(Proposal { shard: ShardId(0), expected, placement });
+    (cluster.proposes_in_vain[heir], cluster.lacks_coordinator[heir]) = (false, true);
+    cluster.run(100);
+    assert_eq!((cluster.placement.1.era, cluster.placement.1.last_loss), (Era(1), Era(1)));
 }
 
 #[test]
