@@ -15,8 +15,8 @@ pub enum Movement {
 
 /// Bots and limits for a [`Game`]. The server never uses them.
 pub trait Playtest: Game {
-    /// What a simulated player remembers between inputs.
-    type Bot: Send;
+    /// What a simulated player remembers between inputs. The lab clones it to play ahead.
+    type Bot: Clone + Send;
 
     /// A player whose every choice follows from `seed`.
     fn bot(&self, seed: u64, movement: Movement) -> Self::Bot;

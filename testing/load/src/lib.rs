@@ -10,6 +10,7 @@ mod ids;
 mod link;
 mod mail;
 mod offline;
+mod outbox;
 mod player;
 pub mod report;
 pub mod scenario;
@@ -21,6 +22,7 @@ mod wheel;
 
 pub use crowd::{Crowd, DeviceAddress, Hit, Setup};
 pub use offline::OfflinePlayers;
+pub use outbox::Outbox;
 pub use player::LeanShare;
 pub use report::{Replay, Report, Rigour, ServerSide};
 pub use scenario::{Scenario, ScenarioError};

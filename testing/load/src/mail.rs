@@ -31,6 +31,8 @@ pub(crate) struct Letter {
 struct Mailbox {
     /// False if a reply could make the player act at once.
     is_open: bool,
+    /// Whether the player was lean after its last turn. It is only a hint, for fetching ahead.
+    was_lean: bool,
     count: u8,
     /// Indices into [`Mail::letters`], oldest first.
     waiting: [u32; LETTERS_PER_BOX],
@@ -82,11 +84,27 @@ impl Mail {
     /// Hands the virtual user's letters to `read`, oldest first, and shuts its box.
     #[inline]
     pub fn take(&mut self, user: usize, mut read: impl FnMut(&mut Letter)) {
-        let mailbox = std::mem::take(&mut self.boxes[user]);
+        let mailbox = &mut self.boxes[user];
         for &index in mailbox.waiting() {
             read(&mut self.letters[index as usize]);
             self.free.push(index);
         }
+        (mailbox.is_open, mailbox.count) = (false, 0);
+    }
+
+    #[inline]
+    pub fn oldest(&self, user: usize) -> Option<&Letter> {
+        self.boxes[user].waiting().first().map(|index| &self.letters[*index as usize])
+    }
+
+    #[inline]
+    pub fn set_lean(&mut self, user: usize, is_lean: bool) {
+        self.boxes[user].was_lean = is_lean;
+    }
+
+    #[inline]
+    pub fn was_lean(&self, user: usize) -> bool {
+        self.boxes.get(user).is_some_and(|mailbox| mailbox.was_lean)
     }
 
     #[inline]

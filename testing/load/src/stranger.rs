@@ -62,6 +62,10 @@ impl Wiretap {
         Wiretap { captures: vec![None; if listens { CAPTURES } else { 0 }], overheard: 0 }
     }
 
+    pub fn listens(&self) -> bool {
+        !self.captures.is_empty()
+    }
+
     #[inline]
     pub fn overhear(&mut self, session: SessionId, endpoint: SocketAddr, packet: &[u8]) {
         if self.captures.is_empty() {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use surefoot_game::Time;
-use surefoot_load::DeviceAddress;
+use surefoot_load::{DeviceAddress, Outbox};
 use surefoot_net::{BATCH, wait_readable};
 use surefoot_relay::{RelayIo, Setup};
 
@@ -23,10 +23,6 @@ struct Bundled {
     origin: Instant,
     /// As of the last receive or flush. The clock is not read for every packet.
     now: Time,
-    /// Who sent each packet in `bytes`, and where it ends. The relay takes them together, so
-    /// that the cache misses of its look-ups overlap.
-    queued: Vec<(DeviceAddress, usize)>,
-    bytes: Vec<u8>,
 }
 
 /// Returns once the shard map is known.
@@ -34,8 +30,7 @@ pub fn open(setup: Setup) -> Result<Box<dyn Transport>> {
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
     let relay_io = RelayIo::open(Time(0), None, setup, seed)?;
-    let (queued, bytes) = Default::default();
-    let mut bundled = Bundled { relay_io, origin: Instant::now(), now: Time(0), queued, bytes };
+    let mut bundled = Bundled { relay_io, origin: Instant::now(), now: Time(0) };
     while !bundled.relay_io.relay.is_ready(bundled.now) {
         let why = "no server sends the shard map: do they have the same `relays` secret?";
         ensure!(bundled.origin.elapsed() < READY_LIMIT, why);
@@ -53,19 +48,16 @@ impl Transport for Bundled {
     }
 
     fn send(&mut self, from: DeviceAddress, _: SocketAddr, bytes: &[u8]) {
-        self.bytes.extend_from_slice(bytes);
-        self.queued.push((from, self.bytes.len()));
+        self.relay_io.handle_player(self.now, from, bytes);
+    }
+
+    fn send_all(&mut self, outbox: &Outbox) {
+        self.relay_io.relay.expect(outbox.iter().map(|(from, ..)| from));
+        outbox.iter().for_each(|(from, to, bytes)| self.send(from, to, bytes));
     }
 
     fn flush(&mut self) {
         self.now = self.origin.elapsed().into();
-        self.relay_io.relay.expect(self.queued.iter().map(|(from, _)| *from));
-        let mut start = 0;
-        for (from, end) in self.queued.drain(..) {
-            self.relay_io.handle_player(self.now, from, &self.bytes[start..end]);
-            start = end;
-        }
-        self.bytes.clear();
         self.relay_io.end_pass(self.now);
     }
 }

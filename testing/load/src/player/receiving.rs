@@ -34,9 +34,6 @@ impl<G: Playtest> Device<G> {
         if now < self.down_until || !self.fits(from, packet, stage) {
             return;
         }
-        if self.deliver_to_lean(now, from, packet, session, stage) {
-            return;
-        }
         let Some(link) = &mut self.link else {
             return self.deliver(now, from, packet, session, stage);
         };
@@ -122,7 +119,7 @@ impl<G: Playtest> Device<G> {
         if let Some(why) = refusal {
             self.refused(now, why, session, stage);
         }
-        self.consider_lean(is_plain, session, stage);
+        self.consider_lean(now, is_plain, session, stage);
     }
 
     fn key(&mut self) -> Option<Key> {
