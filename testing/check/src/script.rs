@@ -4,7 +4,7 @@
 //! in a row, while the state is in the cache, and the turns that send them need not touch it at all.
 
 use surefoot_client::Padded;
-use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
 use surefoot_game::{Playtest, prefetch};
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::state::Reply;
@@ -13,7 +13,7 @@ use surefoot_wire::steps;
 use crate::Audit;
 use crate::search::Step;
 
-const SHORT_CODE_BYTES: usize = size_of::<u64>();
+const SHORT_CODE_BYTES: usize = size_of::<[u32; 4]>();
 
 /// One step of a script.
 #[derive(Clone, Copy)]
@@ -24,7 +24,7 @@ pub(crate) struct Line<I> {
     is_within_limits: bool,
     code_bytes: u16,
     /// A short code itself. For a long one, how many bytes of long codes the script had before it.
-    code: u64,
+    code: [u32; 4],
 }
 
 pub(crate) struct Script<G: Playtest> {
@@ -41,7 +41,7 @@ struct Writer<G: Playtest> {
     /// The first line of the latest [`Script::play`], and the bot as it was then.
     bot_before: (usize, G::Bot),
     /// The lines' long codes, end to end, and how many bytes have been dropped ahead of them.
-    long_codes: (Vec<u8>, u64),
+    long_codes: (Vec<u8>, u32),
     /// A count of lines, and the state after them.
     bookmark: (usize, G::State),
     /// After all the lines.
@@ -101,7 +101,7 @@ impl<G: Playtest> Script<G> {
     }
 
     /// Steps with `input`, holds that step to the game's limits, and codes it as a server would.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, audit: &mut Audit<G>, input: G::Input) {
         let (game, Scratch { before, code }) = (&*audit.game, &mut audit.scratch);
         let Writer { digest, state, long_codes: (long_codes, dropped), .. } = &mut *self.writer;
@@ -120,13 +120,13 @@ impl<G: Playtest> Script<G> {
             code_bytes: code.len() as u16,
             code: short_code(code).unwrap_or_else(|| {
                 long_codes.extend_from_slice(code);
-                *dropped + (long_codes.len() - code.len()) as u64
+                [dropped.wrapping_add((long_codes.len() - code.len()) as u32); 4]
             }),
         });
     }
 
     /// Whether `reply` has just the codes of `lines`, and the digest after them.
-    #[inline]
+    #[inline(always)]
     pub fn calls_for(&self, lines: &[Line<G::Input>], reply: &Reply) -> bool {
         let mut rest = reply.payload;
         let mut is_next = |line: &Line<G::Input>| {
@@ -139,9 +139,10 @@ impl<G: Playtest> Script<G> {
             && rest.is_empty()
     }
 
+    #[cold]
     fn long_code(&self, line: &Line<G::Input>) -> &[u8] {
         let (codes, dropped) = &self.writer.long_codes;
-        &codes[(line.code - dropped) as usize..][..line.code_bytes.into()]
+        &codes[line.code[0].wrapping_sub(*dropped) as usize..][..line.code_bytes.into()]
     }
 
     /// The lines before the bookmark, and the state after them.
@@ -155,7 +156,7 @@ impl<G: Playtest> Script<G> {
         let Writer { bookmark, long_codes: (codes, dropped), state, .. } = &mut *self.writer;
         let lengths = self.lines.drain(..bookmark.0).map(|line| usize::from(line.code_bytes));
         let long_bytes: usize = lengths.filter(|bytes| *bytes > SHORT_CODE_BYTES).sum();
-        *dropped += codes.drain(..long_bytes).len() as u64;
+        *dropped = dropped.wrapping_add(codes.drain(..long_bytes).len() as u32);
         bookmark.0 = self.lines.len();
         bookmark.1 = *state.state();
     }
@@ -183,13 +184,13 @@ impl<G: Playtest> Script<G> {
     }
 }
 
-/// A code as one word, if it fits. Two codes of one length are equal if their words are.
+/// A code as four pieces that may overlap, if it fits. Two codes of one length are equal if these are.
 #[inline(always)]
-fn short_code(code: &[u8]) -> Option<u64> {
-    let half = |bytes: &[u8; 4]| u64::from(u32::from_le_bytes(*bytes));
-    match code.first_chunk().zip(code.last_chunk()) {
-        _ if code.len() > SHORT_CODE_BYTES => None,
-        Some((first, last)) => Some(half(first) | half(last) << u32::BITS),
-        None => Some(code.iter().fold(0, |word, byte| word << u8::BITS | u64::from(*byte))),
+fn short_code(code: &[u8]) -> Option<[u32; 4]> {
+    let piece = |at: usize| pod_read_unaligned(&code[at.min(code.len() - 4)..][..4]);
+    match code.len() {
+        4..=SHORT_CODE_BYTES => Some([piece(0), piece(4), piece(8), piece(12)]),
+        0..4 => Some([code.iter().fold(0, |word, byte| word << u8::BITS | u32::from(*byte)); 4]),
+        _ => None,
     }
 }

@@ -9,11 +9,13 @@ use std::net::SocketAddr;
 
 use smallvec::SmallVec;
 use surefoot_game::{Lead, Time, prefetch};
+use surefoot_wire::codec::copy_in_pieces;
 
 use crate::DeviceAddress;
 
 /// An uneven path, or a generator that is late, brings several replies between two turns.
 const LETTERS_PER_BOX: usize = 6;
+const INLINE_BYTES: usize = 64;
 /// How long before its reuse a letter is prefetched.
 const FREE_LETTERS_AHEAD: usize = 8;
 
@@ -23,7 +25,7 @@ pub(crate) struct Letter {
     pub arrived: Time,
     pub to: DeviceAddress,
     pub from: SocketAddr,
-    pub packet: SmallVec<[u8; 64]>,
+    pub packet: SmallVec<[u8; INLINE_BYTES]>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -76,8 +78,13 @@ impl Mail {
         mailbox.count += 1;
         let letter = &mut self.letters[index as usize];
         (letter.arrived, letter.to, letter.from) = (now, to, from);
-        letter.packet.clear();
-        letter.packet.extend_from_slice(packet);
+        if packet.len() <= INLINE_BYTES {
+            letter.packet = SmallVec::from_buf_and_len([0; INLINE_BYTES], packet.len());
+            copy_in_pieces::<16>(packet, &mut letter.packet);
+        } else {
+            letter.packet.clear();
+            letter.packet.extend_from_slice(packet);
+        }
         true
     }
 

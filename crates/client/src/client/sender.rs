@@ -8,7 +8,7 @@ use std::time::Duration;
 use surefoot_game::{Game, Tick, Time};
 use surefoot_wire::lanes::{Opened, Opener, Unencrypted};
 use surefoot_wire::state::Reply;
-use surefoot_wire::{Entropy, Rejected};
+use surefoot_wire::Entropy;
 
 use super::Client;
 use crate::connection::Connection;
@@ -111,24 +111,20 @@ impl Sender<'_> {
         Reply::add_to(opener, place, packet, &uplink.key, newest_reply);
     }
 
-    /// Reads a State from what `opener` made of it, or else opens a `copy`.
-    #[inline]
-    pub fn open_reply<'a>(
+    /// See [`Reply::open_usual`].
+    #[inline(always)]
+    pub fn open_usual<'a>(
         &self,
         packet: &[u8],
-        opened: Option<Opened<'a>>,
-        copy: &'a mut Vec<u8>,
-    ) -> Result<Reply<'a>, Rejected> {
+        opened: (Option<Opened<'a>>, &'a mut Vec<u8>),
+        since: Tick,
+    ) -> Option<Reply<'a>> {
         let Connection { uplink, newest_reply, .. } = &*self.connection;
-        let read = opened.and_then(|it| Reply::read_opened(packet, it, &uplink.key, newest_reply));
-        read.unwrap_or_else(|| {
-            packet.clone_into(copy);
-            Reply::open(copy, &uplink.key, newest_reply)
-        })
+        Reply::open_usual(packet, opened, (&uplink.key, newest_reply), since)
     }
 
     /// Adopts a reply that is just what was predicted. Its newest input was made at `made_at`.
-    #[inline]
+    #[inline(always)]
     pub fn confirm(
         &mut self,
         now: Time,
@@ -142,7 +138,7 @@ impl Sender<'_> {
         self.connection.state_heard(now, self.gap(now, oldest));
     }
 
-    #[inline]
+    #[inline(always)]
     fn gap(&self, now: Time, oldest: Option<Time>) -> Duration {
         let waited_ns = oldest.map_or(0, |at| now.nanos_since(at));
         self.round_trip.gap(self.connection.owners_share(now, waited_ns))

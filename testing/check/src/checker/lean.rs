@@ -54,7 +54,13 @@ impl<G: Playtest> Lean<G> {
         self.confirmed
     }
 
-    /// The inputs that have been sent for the ticks after that.
+    /// The tick of the newest input.
+    #[inline]
+    pub fn predicted(&self) -> Tick {
+        self.confirmed + (self.sent - self.settled) as u64
+    }
+
+    /// The inputs for the ticks after the confirmed one.
     #[inline]
     pub fn unconfirmed(&self) -> impl ExactSizeIterator<Item = &G::Input> {
         self.waiting().iter().map(|line| &line.step.input)
@@ -72,7 +78,7 @@ impl<G: Playtest> Lean<G> {
             self.write_on(audit, checker);
         }
         self.sent += 1;
-        self.confirmed + (self.sent - self.settled) as u64
+        self.predicted()
     }
 
     /// Lengthens the script. First the checker is given the bookmark's state, which bounds the replay
@@ -91,7 +97,7 @@ impl<G: Playtest> Lean<G> {
 
     /// Checks a reply from the same address as the last, given when each unconfirmed input was sent.
     /// If that returns false, nothing has changed.
-    #[inline]
+    #[inline(always)]
     pub fn accepts(
         &mut self,
         audit: &mut Audit<G>,

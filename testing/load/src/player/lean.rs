@@ -6,19 +6,21 @@
 use std::mem::offset_of;
 use std::net::SocketAddr;
 
-#[cfg(doc)]
-use surefoot_check::Lean;
+use surefoot_check::{Audit, Lean};
 use surefoot_client::{Client, MAX_UNCONFIRMED};
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Playtest, Time, prefetch_start};
 use surefoot_wire::Kind;
 use surefoot_wire::lanes::{Opened, Opener};
+use surefoot_wire::state::Reply;
 
 use super::device::{Device, HITCH, Session};
+use super::meter::Meter;
+use super::rhythm::Rhythm;
 use super::{Phase, VirtualUser};
 use crate::DeviceAddress;
 use crate::outbox::Outbox;
-use crate::stage::Stage;
+use crate::stage::{Books, Stage};
 use crate::tally::second_of;
 
 /// A player becomes lean after so many replies in a row that it could have checked as a lean one.
@@ -97,7 +99,7 @@ impl<G: Playtest> VirtualUser<G> {
     }
 
     /// Takes a datagram, if the player is lean and it is the expected reply. Otherwise it changes nothing.
-    #[inline]
+    #[inline(always)]
     pub fn receive_lean(
         &mut self,
         now: Time,
@@ -107,21 +109,18 @@ impl<G: Playtest> VirtualUser<G> {
     ) -> Option<()> {
         let Device { lean, device_address, mtu, heard, rhythm, meter, client, .. } =
             &mut self.device;
-        let (lean, mut sender) = (lean.as_mut()?, client.as_mut()?.sender()?);
+        let (lean, client) = (lean.as_mut()?, client.as_mut()?);
         let (_, second) = *heard.as_ref().filter(|(last, _)| last == from)?;
-        if to != *device_address || Kind::of(packet) != Ok(Kind::State) || !mtu.carries(*from, packet) {
+        if to != *device_address || !mtu.carries(*from, packet) {
             return None;
         }
-        let (confirmed, sent_at) = (lean.confirmed(), meter.unsettled().map(|(_, sent)| sent));
-        let predicted = confirmed + sent_at.len() as u64;
-        let reply = &sender.open_reply(packet, opened, &mut stage.packet).ok()?;
-        let newest = meter.scheduled(reply.account.tick.0.checked_sub(confirmed.0 + 1)? as usize)?;
-        if !lean.accepts(&mut stage.audit, now, reply, sent_at) {
-            return None;
+        let Stage { audit, books, packet: copy, .. } = stage;
+        let mut player = Parts { lean, client, rhythm, meter };
+        // Apart from the other, the usual reply's many constant fields cost nothing.
+        match player.client.sender()?.open_usual(packet, (opened, copy), player.lean.confirmed()) {
+            Some(reply) => player.adopt(now, &reply, audit, books)?,
+            None => player.adopt_unusual(now, packet, audit, books)?,
         }
-        meter.heard(now, reply, &mut stage.books);
-        let oldest = meter.scheduled(0).map(|at| rhythm.local(at));
-        sender.confirm(rhythm.local(now), (reply, rhythm.local(newest)), (predicted, oldest));
         let players = &mut stage.books.tally.populations[meter.population()];
         players.traffic.received(packet);
         players.states_checked += 1;
@@ -155,7 +154,7 @@ impl<G: Playtest> VirtualUser<G> {
                         return None;
                     }
                     let tick = lean.make_input(&mut stage.audit, checker);
-                    sender.input_made(local, meter.scheduled(0).map(|at| rhythm.local(at)));
+                    sender.input_made(local, oldest(meter, rhythm));
                     due = sender.next_input_at(local);
                     meter.made(tick, frame, now, !(due <= local && rhythm.clumps));
                 }
@@ -163,7 +162,7 @@ impl<G: Playtest> VirtualUser<G> {
             }
             let is_last = rhythm.next_frame > now;
             while (is_last || now < frame + HITCH) && sender.has_packet_due(local_now) {
-                let oldest = meter.scheduled(0).map(|at| rhythm.local(at));
+                let oldest = oldest(meter, rhythm);
                 let (unconfirmed, start) = (lean.unconfirmed().map(bytes_of), out.bytes.len());
                 let buffer = (&mut out.bytes, Some(&mut out.unencrypted));
                 let endpoint = sender.transmit(local_now, (lean.confirmed(), oldest), unconfirmed, buffer);
@@ -187,6 +186,45 @@ impl<G: Playtest> VirtualUser<G> {
     }
 }
 
+/// What a reply changes of a lean player.
+struct Parts<'a, G: Playtest> {
+    lean: &'a mut Lean<G>,
+    client: &'a mut Client<G>,
+    rhythm: &'a Rhythm,
+    meter: &'a mut Meter,
+}
+
+impl<G: Playtest> Parts<'_, G> {
+    /// Takes the reply, if it is the expected one.
+    #[inline(always)]
+    fn adopt(&mut self, now: Time, reply: &Reply, audit: &mut Audit<G>, books: &mut Books) -> Option<()> {
+        let Parts { lean, client, rhythm, meter } = self;
+        let (confirmed, sent_at) = (lean.confirmed(), |nth| meter.unsettled(nth).map(|it| it.1));
+        let (newest, _) = meter.unsettled(reply.account.tick.0.checked_sub(confirmed.0 + 1)? as usize)?;
+        let mut sender = client.sender()?;
+        lean.accepts(audit, now, reply, (0..).map_while(sent_at)).then_some(())?;
+        meter.heard_expected(now, reply.account.tick, books);
+        let waiting = (lean.predicted(), oldest(meter, rhythm));
+        sender.confirm(rhythm.local(now), (reply, rhythm.local(newest)), waiting);
+        Some(())
+    }
+
+    /// The same for a datagram that may be a State with a long header.
+    #[cold]
+    #[inline(never)]
+    fn adopt_unusual(mut self, now: Time, packet: &[u8], audit: &mut Audit<G>, books: &mut Books) -> Option<()> {
+        let mut copy = (Kind::of(packet) == Ok(Kind::State)).then(|| packet.to_vec())?;
+        let reply = self.client.open_reply(&mut copy).ok()?;
+        self.adopt(now, &reply, audit, books)
+    }
+}
+
+/// When the oldest unconfirmed input was made, by the player's clock.
+#[inline(always)]
+fn oldest(meter: &Meter, rhythm: &Rhythm) -> Option<Time> {
+    meter.unsettled(0).map(|(scheduled, _)| rhythm.local(scheduled))
+}
+
 impl<G: Playtest> Device<G> {
     /// Makes the player lean, if it may be, and the datagram that its client has just taken was the
     /// last of enough plain replies.
@@ -205,7 +243,7 @@ impl<G: Playtest> Device<G> {
         if *count == PLAIN_REPLIES
             && (session.page.is_none() && !stage.wiretap.listens())
             && self.silent_until.max(self.down_until) <= now.min(self.rhythm.next_frame)
-            && (client.only_plays() && unconfirmed() == Some(self.meter.unsettled().len()))
+            && (client.only_plays() && unconfirmed() == Some(self.meter.all_unsettled().count()))
         {
             let client = (self.client_id, client);
             self.lean = session.checker.begin_lean(&mut stage.audit, client, &self.bot);
@@ -215,10 +253,10 @@ impl<G: Playtest> Device<G> {
     #[cold]
     fn end_lean(&mut self, session: &mut Session<G>, stage: &mut Stage<G>) {
         let (Some(lean), Some(client)) = (self.lean.take(), &mut self.client) else { return };
-        let made_at = self.meter.unsettled().map(|(scheduled, _)| self.rhythm.local(scheduled));
+        let made_at = self.meter.all_unsettled().map(|(scheduled, _)| self.rhythm.local(scheduled));
         let inputs = Vec::from_iter(lean.unconfirmed().copied().zip(made_at));
         let heard_at = self.meter.progress_at().unwrap_or_default();
-        let sent_at = self.meter.unsettled().map(|(_, sent)| sent);
+        let sent_at = self.meter.all_unsettled().map(|(_, sent)| sent);
         self.bot = session.checker.end_lean(&mut stage.audit, (lean, heard_at), sent_at);
         let confirmed = session.checker.saved().expect("a lean player has had a state");
         client.restore_prediction(confirmed, inputs);
