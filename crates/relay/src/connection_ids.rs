@@ -6,7 +6,6 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, Hash};
-use std::hint::black_box;
 use std::time::Duration;
 
 use surefoot_game::Time;
@@ -15,6 +14,7 @@ use surefoot_wire::{Entropy, Kind};
 
 use crate::Limits;
 use crate::counters::{Count, Counters, Dropped};
+use crate::slots::Slots;
 
 type RateLimiter = surefoot_game::RateLimiter<250>;
 
@@ -26,8 +26,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const PASSES_PER_ANSWER: u8 = 32;
 
 pub(crate) struct ConnectionTable<P, S> {
-    by_address: HashMap<P, Sender, S>,
-    holders: foldhash::HashMap<ConnectionId, Holder<P>>,
+    by_address: HashMap<P, ConnectionId, S>,
+    holders: Slots<Holder<P>>,
     /// The latest connection IDs issued, oldest first. One that drops off as a stranger's is
     /// withdrawn.
     latest: VecDeque<ConnectionId>,
@@ -40,17 +40,11 @@ pub(crate) struct ConnectionTable<P, S> {
     entropy: Entropy,
 }
 
-/// All that a player's packet needs on its way up, so that it costs one look-up.
-struct Sender {
-    connection_id: ConnectionId,
-    is_player: bool,
-    rate_limiter: RateLimiter,
-}
-
 struct Holder<P> {
     address: P,
     standing: Standing,
     renewed_at: Time,
+    rate_limiter: RateLimiter,
 }
 
 #[derive(Clone, Copy)]
@@ -63,7 +57,7 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
     pub fn new(limits: Limits, entropy: Entropy) -> Self {
         ConnectionTable {
             by_address: HashMap::default(),
-            holders: Default::default(),
+            holders: Slots::new(),
             latest: VecDeque::new(),
             players: 0,
             limits,
@@ -75,16 +69,16 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
         }
     }
 
-    /// Loads what [`Self::charge`] will read. In a loop that does nothing else, the misses overlap.
+    /// Starts to load what [`Self::charge`] will read.
     #[inline]
     pub fn fetch_sender(&self, from: P) {
-        black_box(self.by_address.get(&from).map(|sender| sender.is_player));
+        self.by_address.get(&from).into_iter().for_each(|it| self.holders.prefetch(*it));
     }
 
     /// Likewise for [`Self::redeem`].
     #[inline]
     pub fn fetch_holder(&self, connection_id: ConnectionId) {
-        black_box(self.holders.get(&connection_id).map(Holder::is_player));
+        self.holders.prefetch(connection_id);
     }
 
     /// Charges `from` for a packet. Returns its connection ID, and whether it is a player.
@@ -96,19 +90,16 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
         len: usize,
         counters: &mut Counters,
     ) -> Result<(ConnectionId, bool), Dropped> {
-        let Some(sender) = self.by_address.get_mut(&from) else {
+        let Some(&connection_id) = self.by_address.get(&from) else {
             self.charge_strangers(now)?;
             counters.counts[Count::ConnectionIdsIssued] += 1;
             return Ok((self.issue(now, from, len), false));
         };
-        if !sender.rate_limiter.take(now, self.packet_cost) {
+        let holder = self.holders.get_mut(connection_id).expect("each address has a holder");
+        if !holder.rate_limiter.take(now, self.packet_cost) {
             return Err(Dropped::TooFast);
         }
-        let connection_id = sender.connection_id;
-        let holder = if sender.is_player { None } else { self.holders.get_mut(&connection_id) };
-        let Some(Standing::Stranger { unanswered_bytes, passes, .. }) =
-            holder.map(|it| &mut it.standing)
-        else {
+        let Standing::Stranger { unanswered_bytes, passes, .. } = &mut holder.standing else {
             return Ok((connection_id, true));
         };
         *unanswered_bytes = unanswered_bytes.saturating_add(len as u32);
@@ -131,10 +122,10 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
         // Two seconds' worth, so that even a flood leaves a stranger time for its handshake.
         if self.latest.len() >= 2 * self.limits.stranger_packets_per_s as usize
             && let Some(oldest) = self.latest.pop_front()
-            && let Some(holder) = self.holders.get(&oldest).filter(|it| !it.is_player())
+            && let Some(holder) = self.holders.get_mut(oldest).filter(|it| !it.is_player())
         {
             self.by_address.remove(&holder.address);
-            self.holders.remove(&oldest);
+            self.holders.remove(oldest);
         }
         // At random, so that a server which still uses a connection ID from before a restart is
         // unlikely to name anyone. `Limits::check` keeps most connection IDs free. Low IDs take
@@ -143,15 +134,15 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
         let limit = if has_few { SHORT_ID_LIMIT } else { CONNECTION_ID_LIMIT };
         let connection_id = loop {
             let drawn = ConnectionId::new(self.entropy.below(limit.into()) as u32);
-            if let Some(free) = drawn.filter(|it| !self.holders.contains_key(it)) {
+            if let Some(free) = drawn.filter(|it| self.holders.has_room_for(*it)) {
                 break free;
             }
         };
         let standing =
             Standing::Stranger { unanswered_bytes: len as u32, was_answered: false, passes: 0 };
-        self.holders.insert(connection_id, Holder { address, standing, renewed_at: now });
         let rate_limiter = RateLimiter::default();
-        self.by_address.insert(address, Sender { connection_id, is_player: false, rate_limiter });
+        self.holders.insert(connection_id, Holder { address, standing, renewed_at: now, rate_limiter });
+        self.by_address.insert(address, connection_id);
         self.latest.push_back(connection_id);
         connection_id
     }
@@ -165,7 +156,7 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
         packet: &[u8],
         counters: &mut Counters,
     ) -> Result<P, Dropped> {
-        let holder = self.holders.get_mut(&connection_id).ok_or(Dropped::UnknownConnectionId)?;
+        let holder = self.holders.get_mut(connection_id).ok_or(Dropped::UnknownConnectionId)?;
         match (&mut holder.standing, Kind::of(packet)?) {
             (Standing::Player, Kind::State) => holder.renewed_at = now,
             (Standing::Player, _) => {}
@@ -178,7 +169,6 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
             }
             (_, Kind::State) => {
                 (holder.standing, holder.renewed_at) = (Standing::Player, now);
-                self.by_address.entry(holder.address).and_modify(|it| it.is_player = true);
                 self.players += 1;
                 counters.counts[Count::Admissions] += 1;
             }
@@ -199,9 +189,7 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
             return;
         }
         self.swept_at = now;
-        for (_, holder) in
-            self.holders.extract_if(|_, it| now - it.renewed_at >= CONNECTION_ID_LIFE)
-        {
+        for holder in self.holders.extract_if(|it| now.is_past(it.renewed_at, CONNECTION_ID_LIFE)) {
             self.by_address.remove(&holder.address);
             self.players -= usize::from(holder.is_player());
         }

@@ -15,6 +15,7 @@ mod detours;
 mod relay;
 mod relay_io;
 mod routes;
+mod slots;
 mod standing_queue;
 
 pub use relay::{Limits, Relay, Setup};

@@ -40,7 +40,7 @@ impl Allowance {
         self.lead_us = self.lead_us.min(lead_us(tick, at) + spare_ticks * TICK_US);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn check(&mut self, now: Time, account: &Account) -> Verdict {
         let lead_us = lead_us(account.tick, now);
         if lead_us > self.lead_us {

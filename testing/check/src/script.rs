@@ -129,14 +129,17 @@ impl<G: Playtest> Script<G> {
     #[inline(always)]
     pub fn calls_for(&self, lines: &[Line<G::Input>], reply: &Reply) -> bool {
         let mut rest = reply.payload;
-        let mut is_next = |line: &Line<G::Input>| {
-            rest.split_off(..usize::from(line.code_bytes)).is_some_and(|code| {
-                short_code(code).map_or_else(|| code == self.long_code(line), |it| it == line.code)
-            })
-        };
-        lines.last().is_some_and(|last| reply.digest == Some(last.digest))
-            && lines.iter().all(|line| line.is_within_limits && is_next(line))
-            && rest.is_empty()
+        for line in lines {
+            let Some(code) = rest.split_off(..usize::from(line.code_bytes)) else { return false };
+            let is_same = match short_code(code) {
+                Some(code) => code == line.code,
+                None => code == self.long_code(line),
+            };
+            if !(is_same && line.is_within_limits) {
+                return false;
+            }
+        }
+        rest.is_empty() && lines.last().is_some_and(|last| reply.digest == Some(last.digest))
     }
 
     #[cold]

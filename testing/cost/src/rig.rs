@@ -3,7 +3,6 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use surefoot_game::{Loaded, Playtest, Time};
@@ -34,8 +33,6 @@ type Network = Vec<(SocketAddr, SocketAddr, Vec<u8>)>;
 pub struct Rig<G: Playtest> {
     plan: Plan,
     game: Loaded<G>,
-    /// Whom each packet is from or for, and its place among the bytes.
-    gathered: (Vec<(DeviceAddress, Range<usize>)>, Vec<u8>),
     /// Of the players, if it is set before they start.
     pub lean: LeanShare,
     now: Time,
@@ -63,7 +60,6 @@ impl<G: Playtest> Rig<G> {
             delayed: vec![Network::new(); delay_ms].into(),
             plan,
             game,
-            gathered: Default::default(),
             lean: LeanShare::default(),
         }
     }
@@ -135,30 +131,16 @@ impl<G: Playtest> Rig<G> {
         let Some((crowd, relay)) = &mut self.players else { return };
         let (now, here, mut up) = (self.now, ports(SERVERS).players, Network::new());
         let played = Time::from(now - Duration::from_millis(FORMING_MS).into());
-        // As in the lab's generator, packets are gathered, so that their cache misses overlap.
-        let (packets, bytes) = &mut self.gathered;
-        bytes.clear();
         for (from, _, bundle) in self.arrived.iter_mut().filter(|it| it.1 == here) {
             relay.handle_server(now, *from, bundle, |to, packet| {
-                crowd.prefetch(to);
-                packets.push((to, bytes.len()..bytes.len() + packet.len()));
-                bytes.extend_from_slice(packet);
+                crowd.handle_datagram(played, to, here, packet);
             });
         }
-        packets
-            .drain(..)
-            .for_each(|(to, it)| crowd.handle_datagram(played, to, here, &mut bytes[it]));
         let mut send = |to, bundle: &[u8]| up.push((here, to, bundle.into()));
         while relay.is_ready(now) && crowd.next_deadline() <= played {
-            bytes.clear();
-            crowd.advance(played, |from, _, packet| {
-                packets.push((from, bytes.len()..bytes.len() + packet.len()));
-                bytes.extend_from_slice(packet);
-            });
-            relay.expect(packets.iter().map(|it| it.0));
-            packets
-                .drain(..)
-                .for_each(|(from, it)| relay.handle_player(now, from, &bytes[it], &mut send));
+            let outbox = crowd.advance_batch(played);
+            relay.expect(outbox.iter().map(|(from, ..)| from));
+            outbox.iter().for_each(|(from, _, packet)| relay.handle_player(now, from, packet, &mut send));
         }
         relay.end_pass(now, send);
         self.delayed.push_back(up);

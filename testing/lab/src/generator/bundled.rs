@@ -11,15 +11,17 @@ use surefoot_load::{DeviceAddress, Outbox};
 use surefoot_net::{BATCH, wait_readable};
 use surefoot_relay::{RelayIo, Setup};
 
-use super::transport::{Deliver, Transport};
+use super::transport::{Deliver, GATHER, Transport};
 
 /// The relay in the clients' tokens. No packet ever goes there.
 pub const ENDPOINT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
 
+const LONGEST_GATHER: Duration = Duration::from_millis(1);
 const READY_LIMIT: Duration = Duration::from_secs(20);
 
 struct Bundled {
     relay_io: RelayIo<DeviceAddress, foldhash::fast::RandomState>,
+    bundle_wait: Duration,
     origin: Instant,
     /// As of the last receive or flush. The clock is not read for every packet.
     now: Time,
@@ -29,8 +31,9 @@ struct Bundled {
 pub fn open(setup: Setup) -> Result<Box<dyn Transport>> {
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
+    let bundle_wait = Duration::from_micros(setup.shape.wait_us.into());
     let relay_io = RelayIo::open(Time(0), None, setup, seed)?;
-    let mut bundled = Bundled { relay_io, origin: Instant::now(), now: Time(0) };
+    let mut bundled = Bundled { relay_io, bundle_wait, origin: Instant::now(), now: Time(0) };
     while !bundled.relay_io.relay.is_ready(bundled.now) {
         let why = "no server sends the shard map: do they have the same `relays` secret?";
         ensure!(bundled.origin.elapsed() < READY_LIMIT, why);
@@ -58,6 +61,15 @@ impl Transport for Bundled {
 
     fn flush(&mut self) {
         self.now = self.origin.elapsed().into();
+        // A bundle that was due a moment from now would otherwise wait for a whole sleep more.
+        if self.bundle_wait <= self.gather() {
+            self.relay_io.relay.end_waits();
+        }
         self.relay_io.end_pass(self.now);
+    }
+
+    /// A bundle leaves no more often than this anyway, and on a virtual machine each waking is dear.
+    fn gather(&self) -> Duration {
+        self.bundle_wait.clamp(GATHER, LONGEST_GATHER)
     }
 }

@@ -19,12 +19,14 @@ pub type Connect = Arc<dyn Fn(Lane) -> Result<Box<dyn Transport>> + Send + Sync>
 /// 127.1.0.0 up to 127.192.0.0, where a trial's servers begin.
 const LOOPBACK_CLIENTS: Range<u32> = 0x7f01_0000..0x7fc0_0000;
 
+pub const GATHER: Duration = Duration::from_micros(400);
+
 /// Takes a datagram: whom it is for, who sent it, and its bytes.
 pub type Deliver<'a> = dyn FnMut(DeviceAddress, SocketAddr, &mut [u8]) + 'a;
 
 /// One generator thread's way to the cluster. No call blocks, and what fails is lost.
 pub trait Transport {
-    /// Delivers a batch, and says whether more may be waiting.
+    /// Reads a whole batch, then delivers it, and says whether more may be waiting.
     fn receive(&mut self, deliver: &mut Deliver) -> bool;
     /// Sends, at the latest by the next flush.
     fn send(&mut self, from: DeviceAddress, to: SocketAddr, bytes: &[u8]);
@@ -34,6 +36,10 @@ pub trait Transport {
     }
     /// Sends all that is queued.
     fn flush(&mut self);
+    /// How often the generator wakes. That makes batches, and counts against the measured latency.
+    fn gather(&self) -> Duration {
+        GATHER
+    }
 }
 
 /// The generator thread that a transport is for.

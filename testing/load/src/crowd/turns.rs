@@ -4,17 +4,15 @@
 //! first, then the virtual user and its letters, then what it points to, and then what that points to.
 //! Lean players' packets are opened and encrypted several at a time.
 
-use surefoot_game::{Lead, Playtest, Time, prefetch};
+use surefoot_game::{Lead, Playtest, Time, prefetch, prefetch_start};
 
 use super::Crowd;
 
 /// Replies wait in the caller's socket while virtual users run, and that wait counts as latency.
 const USERS_PER_ADVANCE: usize = 256;
-/// So many virtual users' oldest letters are opened together.
+/// So many virtual users go through each stage together. Their oldest letters are opened at once, and
+/// the processor looks up their pages of memory at once, each of which takes as long as half a turn.
 const GROUP: usize = 8;
-/// How many turns ahead a virtual user is fetched. The last of a group is needed with the first.
-const USER_AHEAD: usize = GROUP + 2;
-const MAILBOX_AHEAD: usize = USER_AHEAD + 4;
 
 impl<G: Playtest> Crowd<G> {
     /// Runs those whose turn has come, and leaves their datagrams in the outbox.
@@ -61,32 +59,46 @@ impl<G: Playtest> Crowd<G> {
     }
 
     /// Has each of `numbers` read its mail and take a turn. A core has room for only so many loads
-    /// at once, so the hints are given at different points of a turn.
+    /// at once, so the longer hints are spread among the turns.
     #[inline]
     fn take_turns(&mut self, numbers: &[u32], mut turn: impl FnMut(&mut Self, usize)) {
-        let users = self.users.len();
-        for ahead in 0..numbers.len() + MAILBOX_AHEAD {
-            let at = ahead.wrapping_sub(MAILBOX_AHEAD);
-            let number = |by: usize| numbers.get(at.wrapping_add(by)).map(|it| *it as usize);
-            let user = |by| number(by).filter(|it| *it < users);
-            user(MAILBOX_AHEAD).into_iter().for_each(|it| self.mail.prefetch_box(it));
-            if let Some(number) = user(USER_AHEAD) {
-                self.mail.prefetch_letters(number, Lead::Far);
-                match self.mail.was_lean(number) {
-                    true => self.users[number].prefetch_lean(),
-                    false => prefetch(&self.users[number]),
-                }
-            }
-            if at < numbers.len() && at.is_multiple_of(GROUP) {
+        const AHEAD: usize = 2 * GROUP;
+        let count = self.users.len();
+        let user = |at: usize| numbers.get(at).map(|it| *it as usize).filter(|it| *it < count);
+        (0..AHEAD).filter_map(user).for_each(|it| self.prefetch_pages(it));
+        (0..AHEAD).filter_map(user).for_each(|it| self.prefetch_user(it));
+        (0..GROUP).filter_map(user).for_each(|it| self.users[it].prefetch(Lead::Far));
+        for (at, number) in numbers.iter().map(|it| *it as usize).enumerate() {
+            if at.is_multiple_of(GROUP) {
+                let group = |ahead: usize| (at + ahead..at + ahead + GROUP).filter_map(user);
+                group(AHEAD).for_each(|it| self.prefetch_pages(it));
+                group(GROUP).for_each(|it| self.users[it].prefetch(Lead::Far));
                 self.open_mail(&numbers[at..]);
             }
-            user(0).into_iter().for_each(|it| self.read_opened_mail(it, Some(at % GROUP)));
-            user(4).into_iter().for_each(|it| self.users[it].prefetch(Lead::Far));
-            if let Some(number) = user(2).filter(|it| !self.mail.was_lean(*it)) {
+            if let Some(number) = user(at + 2).filter(|it| !self.mail.was_lean(*it)) {
                 self.mail.prefetch_letters(number, Lead::Near);
                 self.users[number].prefetch(Lead::Near);
             }
-            number(0).into_iter().for_each(|it| turn(self, it));
+            if number < count {
+                self.read_opened_mail(number, Some(at % GROUP));
+            }
+            user(at + AHEAD).into_iter().for_each(|it| self.prefetch_user(it));
+            turn(self, number);
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_pages(&self, number: usize) {
+        self.mail.prefetch_box(number);
+        prefetch_start(&self.users[number], 1);
+    }
+
+    #[inline(always)]
+    fn prefetch_user(&self, number: usize) {
+        self.mail.prefetch_letters(number, Lead::Far);
+        match self.mail.was_lean(number) {
+            true => self.users[number].prefetch_lean(),
+            false => prefetch(&self.users[number]),
         }
     }
 
