@@ -141,7 +141,8 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
         let standing =
             Standing::Stranger { unanswered_bytes: len as u32, was_answered: false, passes: 0 };
         let rate_limiter = RateLimiter::default();
-        self.holders.insert(connection_id, Holder { address, standing, renewed_at: now, rate_limiter });
+        self.holders
+            .insert(connection_id, Holder { address, standing, renewed_at: now, rate_limiter });
         self.by_address.insert(address, connection_id);
         self.latest.push_back(connection_id);
         connection_id

@@ -63,7 +63,8 @@ impl<T> Slots<T> {
 
     /// Removes each value that `is_spent`, as the iterator comes to it.
     pub fn extract_if(&mut self, is_spent: impl Fn(&T) -> bool) -> impl Iterator<Item = T> {
-        let spent = self.slots.iter_mut().filter_map(move |slot| slot.take_if(|it| is_spent(&it.1)));
+        let spent =
+            self.slots.iter_mut().filter_map(move |slot| slot.take_if(|it| is_spent(&it.1)));
         spent.inspect(|_| self.len -= 1).map(|(_, value)| value)
     }
 }

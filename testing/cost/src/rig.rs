@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::{Loaded, Playtest, Time};
-use surefoot_load::{Crowd, DeviceAddress, LeanShare};
+use surefoot_load::{Batch, Crowd, DeviceAddress, LeanShare};
 use surefoot_node::MemoryStore;
 use surefoot_node::map::{Placement, Version};
 use surefoot_node::store::Answer;
@@ -33,6 +33,7 @@ type Network = Vec<(SocketAddr, SocketAddr, Vec<u8>)>;
 pub struct Rig<G: Playtest> {
     plan: Plan,
     game: Loaded<G>,
+    arrivals: Batch,
     /// Of the players, if it is set before they start.
     pub lean: LeanShare,
     now: Time,
@@ -60,6 +61,7 @@ impl<G: Playtest> Rig<G> {
             delayed: vec![Network::new(); delay_ms].into(),
             plan,
             game,
+            arrivals: Batch::default(),
             lean: LeanShare::default(),
         }
     }
@@ -132,15 +134,16 @@ impl<G: Playtest> Rig<G> {
         let (now, here, mut up) = (self.now, ports(SERVERS).players, Network::new());
         let played = Time::from(now - Duration::from_millis(FORMING_MS).into());
         for (from, _, bundle) in self.arrived.iter_mut().filter(|it| it.1 == here) {
-            relay.handle_server(now, *from, bundle, |to, packet| {
-                crowd.handle_datagram(played, to, here, packet);
-            });
+            relay.handle_server(now, *from, bundle, |to, it| self.arrivals.push(to, here, it));
         }
+        crowd.handle_batch(played, &mut self.arrivals);
         let mut send = |to, bundle: &[u8]| up.push((here, to, bundle.into()));
         while relay.is_ready(now) && crowd.next_deadline() <= played {
             let outbox = crowd.advance_batch(played);
             relay.expect(outbox.iter().map(|(from, ..)| from));
-            outbox.iter().for_each(|(from, _, packet)| relay.handle_player(now, from, packet, &mut send));
+            outbox
+                .iter()
+                .for_each(|(from, _, packet)| relay.handle_player(now, from, packet, &mut send));
         }
         relay.end_pass(now, send);
         self.delayed.push_back(up);

@@ -4,13 +4,13 @@
 //! code. Parse a [`Scenario`], play each part of it with a [`Crowd`], merge their [`Tally`]s,
 //! and turn the sum into a [`Report`].
 
+mod batch;
 mod crowd;
 mod fleet;
 mod ids;
 mod link;
 mod mail;
 mod offline;
-mod outbox;
 mod player;
 pub mod report;
 pub mod scenario;
@@ -20,9 +20,9 @@ mod tally;
 pub mod views;
 mod wheel;
 
+pub use batch::Batch;
 pub use crowd::{Crowd, DeviceAddress, Hit, Setup};
 pub use offline::OfflinePlayers;
-pub use outbox::Outbox;
 pub use player::LeanShare;
 pub use report::{Replay, Report, Rigour, ServerSide};
 pub use scenario::{Scenario, ScenarioError};

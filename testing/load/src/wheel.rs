@@ -100,7 +100,8 @@ impl Wheel {
         while let Some(slot) = self.next_slot().filter(|slot| *slot <= present) {
             self.cursor = slot;
             let place = slot as usize % SLOTS;
-            let (mut newest, start) = (std::mem::replace(&mut self.ring[place], NO_ENTRY), self.ready.len());
+            let (mut newest, start) =
+                (std::mem::replace(&mut self.ring[place], NO_ENTRY), self.ready.len());
             while let Some(entry) = self.entries.get_mut(newest as usize) {
                 self.ready.push_back(entry.user);
                 (newest, entry.older, self.free) = (entry.older, self.free, newest);

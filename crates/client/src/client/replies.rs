@@ -120,13 +120,7 @@ impl<G: Game> Client<G> {
     /// Sets the pace by a reply that has been adopted. `input_made_at` is `None` if the server got to
     /// its tick first.
     #[inline]
-    fn steer(
-        &mut self,
-        now: Time,
-        reply: &Reply,
-        input_made_at: Option<Time>,
-        was_full: bool,
-    ) {
+    fn steer(&mut self, now: Time, reply: &Reply, input_made_at: Option<Time>, was_full: bool) {
         let Some(prediction) = &mut self.prediction else { return };
         if was_full {
             self.pace.resume(now);

@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use surefoot_game::{Game, Tick, Time};
+use surefoot_wire::Entropy;
 use surefoot_wire::lanes::{Opened, Opener, Unencrypted};
 use surefoot_wire::state::Reply;
-use surefoot_wire::Entropy;
 
 use super::Client;
 use crate::connection::Connection;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use surefoot_game::Time;
-use surefoot_load::{DeviceAddress, Outbox};
+use surefoot_load::{Batch, DeviceAddress};
 use surefoot_net::{BATCH, wait_readable};
 use surefoot_relay::{RelayIo, Setup};
 
@@ -54,9 +54,9 @@ impl Transport for Bundled {
         self.relay_io.handle_player(self.now, from, bytes);
     }
 
-    fn send_all(&mut self, outbox: &Outbox) {
-        self.relay_io.relay.expect(outbox.iter().map(|(from, ..)| from));
-        outbox.iter().for_each(|(from, to, bytes)| self.send(from, to, bytes));
+    fn send_all(&mut self, batch: &Batch) {
+        self.relay_io.relay.expect(batch.iter().map(|(from, ..)| from));
+        batch.iter().for_each(|(from, to, bytes)| self.send(from, to, bytes));
     }
 
     fn flush(&mut self) {

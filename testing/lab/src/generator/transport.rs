@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use surefoot_load::{DeviceAddress, Outbox};
+use surefoot_load::{Batch, DeviceAddress};
 use surefoot_net::{BATCH, Inbox, SocketOptions, UdpEndpoint};
 use surefoot_wire::MAX_PACKET_BYTES;
 
@@ -31,8 +31,8 @@ pub trait Transport {
     /// Sends, at the latest by the next flush.
     fn send(&mut self, from: DeviceAddress, to: SocketAddr, bytes: &[u8]);
     /// The same for many datagrams.
-    fn send_all(&mut self, outbox: &Outbox) {
-        outbox.iter().for_each(|(from, to, bytes)| self.send(from, to, bytes));
+    fn send_all(&mut self, batch: &Batch) {
+        batch.iter().for_each(|(from, to, bytes)| self.send(from, to, bytes));
     }
     /// Sends all that is queued.
     fn flush(&mut self);

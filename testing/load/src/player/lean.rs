@@ -19,7 +19,7 @@ use super::meter::Meter;
 use super::rhythm::Rhythm;
 use super::{Phase, VirtualUser};
 use crate::DeviceAddress;
-use crate::outbox::Outbox;
+use crate::batch::Batch;
 use crate::stage::{Books, Stage};
 use crate::tally::second_of;
 
@@ -134,7 +134,7 @@ impl<G: Playtest> VirtualUser<G> {
     /// Does all that is due, and returns the next deadline, if the player is lean and can stay so.
     /// Otherwise it leaves the rest of the turn to [`VirtualUser::run`].
     #[inline]
-    pub fn run_lean(&mut self, now: Time, stage: &mut Stage<G>, out: &mut Outbox) -> Option<Time> {
+    pub fn run_lean(&mut self, now: Time, stage: &mut Stage<G>, out: &mut Batch) -> Option<Time> {
         let Device { lean, device_address, mtu, rhythm, meter, client, .. } = &mut self.device;
         let (lean, mut sender) = (lean.as_mut()?, client.as_mut()?.sender()?);
         let (next_act, local_now) = (self.timetable.next_at(), rhythm.local(now));
@@ -165,10 +165,12 @@ impl<G: Playtest> VirtualUser<G> {
                 let oldest = oldest(meter, rhythm);
                 let (unconfirmed, start) = (lean.unconfirmed().map(bytes_of), out.bytes.len());
                 let buffer = (&mut out.bytes, Some(&mut out.unencrypted));
-                let endpoint = sender.transmit(local_now, (lean.confirmed(), oldest), unconfirmed, buffer);
+                let endpoint =
+                    sender.transmit(local_now, (lean.confirmed(), oldest), unconfirmed, buffer);
                 let (Some(endpoint), packet) = (endpoint, &out.bytes[start..]) else { break };
                 let traffic = &mut stage.books.tally.populations[meter.population()].traffic;
-                let repeats = if Kind::of(packet) == Ok(Kind::Input) { rhythm.repeats() } else { 0 };
+                let repeats =
+                    if Kind::of(packet) == Ok(Kind::Input) { rhythm.repeats() } else { 0 };
                 for _ in 0..1 + repeats {
                     if mtu.carries(endpoint, packet) {
                         traffic.sent(packet);
@@ -197,10 +199,17 @@ struct Parts<'a, G: Playtest> {
 impl<G: Playtest> Parts<'_, G> {
     /// Takes the reply, if it is the expected one.
     #[inline(always)]
-    fn adopt(&mut self, now: Time, reply: &Reply, audit: &mut Audit<G>, books: &mut Books) -> Option<()> {
+    fn adopt(
+        &mut self,
+        now: Time,
+        reply: &Reply,
+        audit: &mut Audit<G>,
+        books: &mut Books,
+    ) -> Option<()> {
         let Parts { lean, client, rhythm, meter } = self;
         let (confirmed, sent_at) = (lean.confirmed(), |nth| meter.unsettled(nth).map(|it| it.1));
-        let (newest, _) = meter.unsettled(reply.account.tick.0.checked_sub(confirmed.0 + 1)? as usize)?;
+        let (newest, _) =
+            meter.unsettled(reply.account.tick.0.checked_sub(confirmed.0 + 1)? as usize)?;
         let mut sender = client.sender()?;
         lean.accepts(audit, now, reply, (0..).map_while(sent_at)).then_some(())?;
         meter.heard_expected(now, reply.account.tick, books);
@@ -212,7 +221,13 @@ impl<G: Playtest> Parts<'_, G> {
     /// The same for a datagram that may be a State with a long header.
     #[cold]
     #[inline(never)]
-    fn adopt_unusual(mut self, now: Time, packet: &[u8], audit: &mut Audit<G>, books: &mut Books) -> Option<()> {
+    fn adopt_unusual(
+        mut self,
+        now: Time,
+        packet: &[u8],
+        audit: &mut Audit<G>,
+        books: &mut Books,
+    ) -> Option<()> {
         let mut copy = (Kind::of(packet) == Ok(Kind::State)).then(|| packet.to_vec())?;
         let reply = self.client.open_reply(&mut copy).ok()?;
         self.adopt(now, &reply, audit, books)
