@@ -42,9 +42,9 @@ impl Addresses {
     }
 
     #[inline]
-    pub fn state_heard(&mut self) {
+    pub fn states_heard(&mut self, count: u32) {
         let states = &mut self.known[self.in_use].1;
-        *states = states.saturating_add(1);
+        *states = states.saturating_add(count);
     }
 
     /// The login has been welcomed again, at `tag`. If no state has ever come to its first address,

@@ -69,28 +69,25 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
         }
     }
 
-    /// Starts to load what [`Self::charge`] will read.
-    #[inline]
-    pub fn fetch_sender(&self, from: P) {
-        self.by_address.get(&from).into_iter().for_each(|it| self.holders.prefetch(*it));
-    }
-
-    /// Likewise for [`Self::redeem`].
+    /// Starts to load what [`Self::charge`] or [`Self::redeem`] will read.
     #[inline]
     pub fn fetch_holder(&self, connection_id: ConnectionId) {
         self.holders.prefetch(connection_id);
     }
 
-    /// Charges `from` for a packet. Returns its connection ID, and whether it is a player.
+    /// Charges `from` for a packet. Returns its connection ID, which `guess` may be, and whether it is
+    /// a player.
     #[inline]
     pub fn charge(
         &mut self,
         now: Time,
-        from: P,
+        (from, guess): (P, Option<ConnectionId>),
         len: usize,
         counters: &mut Counters,
     ) -> Result<(ConnectionId, bool), Dropped> {
-        let Some(&connection_id) = self.by_address.get(&from) else {
+        let guess =
+            guess.filter(|it| self.holders.get_mut(*it).is_some_and(|it| it.address == from));
+        let Some(connection_id) = guess.or_else(|| self.by_address.get(&from).copied()) else {
             self.charge_strangers(now)?;
             counters.counts[Count::ConnectionIdsIssued] += 1;
             return Ok((self.issue(now, from, len), false));

@@ -94,35 +94,46 @@ impl<G: Playtest> Script<G> {
     /// Adds the bot's next `count` inputs.
     pub fn play(&mut self, audit: &mut Audit<G>, count: usize) {
         self.writer.bot_before = (self.lines.len(), self.writer.bot.clone());
-        for _ in 0..count {
-            let input = audit.game.play(&mut self.writer.bot, self.writer.state.state());
-            self.push(audit, input);
-        }
+        self.extend(audit, count, G::play);
     }
 
-    /// Steps with `input`, holds that step to the game's limits, and codes it as a server would.
+    /// Adds the `count` inputs that `next` gives. It steps with each, holds that step to the game's
+    /// limits, and codes it as a server would.
     #[inline(always)]
-    pub fn push(&mut self, audit: &mut Audit<G>, input: G::Input) {
+    pub fn extend(
+        &mut self,
+        audit: &mut Audit<G>,
+        count: usize,
+        mut next: impl FnMut(&G, &mut G::Bot, &G::State) -> G::Input,
+    ) {
         let (game, Scratch { before, code }) = (&*audit.game, &mut audit.scratch);
-        let Writer { digest, state, long_codes: (long_codes, dropped), .. } = &mut *self.writer;
-        *before.state_mut() = *state.state();
-        game.step(state.state_mut(), &input);
-        let is_within_limits = game.check_limits(before.state(), state.state(), 1).is_ok();
-        // A server trusts the game's footprint. This does not, so a step that strays is found.
-        let changed = state.differences(before);
-        let (before, after) = (bytes_of_mut(before.state_mut()), bytes_of(state.state()));
-        digest.update(changed, before, after);
-        steps::encode::<G>(changed, before, after, code);
-        self.lines.push(Line {
-            step: Step { input, filler: false, seen: false },
-            digest: *digest,
-            is_within_limits,
-            code_bytes: code.len() as u16,
-            code: short_code(code).unwrap_or_else(|| {
-                long_codes.extend_from_slice(code);
-                [dropped.wrapping_add((long_codes.len() - code.len()) as u32); 4]
-            }),
-        });
+        let Writer { digest, bot, state, long_codes: (long_codes, dropped), .. } =
+            &mut *self.writer;
+        self.lines.reserve_exact(count);
+        let mut is_copied = false;
+        for _ in 0..count {
+            if !is_copied {
+                *before.state_mut() = *state.state();
+            }
+            let input = next(game, bot, state.state());
+            game.step(state.state_mut(), &input);
+            let is_within_limits = game.check_limits(before.state(), state.state(), 1).is_ok();
+            // A server trusts the game's footprint. This does not, so a step that strays is found.
+            let changed = state.differences(before);
+            let (before, after) = (bytes_of_mut(before.state_mut()), bytes_of(state.state()));
+            digest.update(changed, before, after);
+            is_copied = steps::encode::<G>(changed, before, after, code);
+            self.lines.push(Line {
+                step: Step { input, filler: false, seen: false },
+                digest: *digest,
+                is_within_limits,
+                code_bytes: code.len() as u16,
+                code: short_code(code).unwrap_or_else(|| {
+                    long_codes.extend_from_slice(code);
+                    [dropped.wrapping_add((long_codes.len() - code.len()) as u32); 4]
+                }),
+            });
+        }
     }
 
     /// Whether `reply` has just the codes of `lines`, and the digest after them.
@@ -190,9 +201,14 @@ impl<G: Playtest> Script<G> {
 /// A code as four pieces that may overlap, if it fits. Two codes of one length are equal if these are.
 #[inline(always)]
 fn short_code(code: &[u8]) -> Option<[u32; 4]> {
-    let piece = |at: usize| pod_read_unaligned(&code[at.min(code.len() - 4)..][..4]);
+    #[inline(always)]
+    fn piece(code: &[u8], at: usize) -> u32 {
+        pod_read_unaligned(&code[at.min(code.len() - 4)..][..4])
+    }
     match code.len() {
-        4..=SHORT_CODE_BYTES => Some([piece(0), piece(4), piece(8), piece(12)]),
+        4..=SHORT_CODE_BYTES => {
+            Some([piece(code, 0), piece(code, 4), piece(code, 8), piece(code, 12)])
+        }
         0..4 => Some([code.iter().fold(0, |word, byte| word << u8::BITS | u32::from(*byte)); 4]),
         _ => None,
     }

@@ -139,11 +139,7 @@ impl<G: Playtest> Rig<G> {
         crowd.handle_batch(played, &mut self.arrivals);
         let mut send = |to, bundle: &[u8]| up.push((here, to, bundle.into()));
         while relay.is_ready(now) && crowd.next_deadline() <= played {
-            let outbox = crowd.advance_batch(played);
-            relay.expect(outbox.iter().map(|(from, ..)| from));
-            outbox
-                .iter()
-                .for_each(|(from, _, packet)| relay.handle_player(now, from, packet, &mut send));
+            relay.handle_numbered(now, crowd.advance_batch(played).numbered(), &mut send);
         }
         relay.end_pass(now, send);
         self.delayed.push_back(up);

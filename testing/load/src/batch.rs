@@ -26,6 +26,14 @@ impl Batch {
             .map(|(device, endpoint, place)| (*device, *endpoint, &self.bytes[place.clone()]))
     }
 
+    /// Each datagram's virtual user, device and bytes, as a relay takes them.
+    #[inline]
+    pub fn numbered(&self) -> impl Iterator<Item = (usize, DeviceAddress, &[u8])> + Clone {
+        self.datagrams
+            .iter()
+            .map(|(it, _, place)| (it.user as usize, *it, &self.bytes[place.clone()]))
+    }
+
     /// Adds a copy of a datagram.
     #[inline]
     pub fn push(&mut self, device: DeviceAddress, endpoint: SocketAddr, packet: &[u8]) {

@@ -33,8 +33,6 @@ pub(crate) struct Letter {
 struct Mailbox {
     /// False if a reply could make the player act at once.
     is_open: bool,
-    /// Whether the player was lean after its last turn. It is only a hint, for fetching ahead.
-    was_lean: bool,
     count: u8,
     /// Indices into [`Mail::letters`], oldest first.
     waiting: [u32; LETTERS_PER_BOX],
@@ -102,16 +100,6 @@ impl Mail {
     #[inline]
     pub fn oldest(&self, user: usize) -> Option<&Letter> {
         self.boxes[user].waiting().first().map(|index| &self.letters[*index as usize])
-    }
-
-    #[inline]
-    pub fn set_lean(&mut self, user: usize, is_lean: bool) {
-        self.boxes[user].was_lean = is_lean;
-    }
-
-    #[inline]
-    pub fn was_lean(&self, user: usize) -> bool {
-        self.boxes.get(user).is_some_and(|mailbox| mailbox.was_lean)
     }
 
     #[inline]

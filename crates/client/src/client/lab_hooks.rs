@@ -1,10 +1,12 @@
 //! What only the lab calls, to run thousands of clients and to cheat with some.
 
-use surefoot_game::{Game, Lead, Tick, prefetch};
+use surefoot_game::{Game, Lead, Tick, Time, prefetch};
 use surefoot_wire::Rejected;
 use surefoot_wire::input::{Header, Inputs, Uplink};
+use surefoot_wire::state::Reply;
 
 use super::Client;
+use crate::connection::Steady;
 
 impl<G: Game> Client<G> {
     /// Starts to load what the next input and reply touch, beyond the client itself. It only saves
@@ -12,17 +14,72 @@ impl<G: Game> Client<G> {
     #[inline]
     pub fn prefetch(&self, lead: Lead) {
         if let Some(prediction) = &self.prediction {
-            prediction.prefetch(lead);
+            prediction.prefetch_states(lead);
         }
-        if lead == Lead::Far {
-            self.prefetch_sender();
+        self.prefetch_without_states(lead);
+    }
+
+    /// The same, while the caller keeps the states.
+    #[inline]
+    pub fn prefetch_without_states(&self, lead: Lead) {
+        if let (Some(prediction), Lead::Far) = (&self.prediction, lead) {
+            prediction.prefetch_inputs();
+        }
+        if let (Some(connection), Lead::Far) = (&self.connection, lead)
+            && let Some(endpoint) = connection.endpoints().first()
+        {
+            prefetch(endpoint);
         }
     }
 
-    /// The same for what only its [`Sender`](super::Sender) touches.
+    /// [`Client::push_input`] for a caller that predicts by itself. The client's states are then out
+    /// of date, and it must be given no datagram, until [`Client::restore_states`].
     #[inline]
-    pub fn prefetch_sender(&self) {
-        self.connection.iter().filter_map(|it| it.endpoints().first()).for_each(prefetch);
+    pub fn push_without_states(&mut self, now: Time, input: G::Input) -> Option<Tick> {
+        self.next_input_at(now)?;
+        self.prediction.as_mut()?.push_without_states(now, input);
+        self.note_input(now)
+    }
+
+    /// Adopts a reply with no news of fillers, which such a caller has found to be its prediction.
+    #[inline]
+    pub fn confirm_without_states(&mut self, now: Time, reply: &Reply) {
+        if let (Some(connection), Some(prediction)) = (&mut self.connection, &mut self.prediction) {
+            connection.is_newest(now, reply);
+            let was_full = prediction.is_full();
+            let input_made_at = prediction.confirm_without_states(reply.account.tick);
+            self.steer(now, reply, input_made_at, was_full);
+            self.note_state(now, reply);
+        }
+    }
+
+    /// Has the client predict for itself again, given the state of the last reply that it adopted.
+    pub fn restore_states(&mut self, confirmed: &G::State) {
+        self.prediction.iter_mut().for_each(|it| it.restore(&self.game, confirmed));
+    }
+
+    /// Something smaller that can play on for such a caller, if the client has nothing else to do.
+    pub fn steady(&self) -> Option<Steady> {
+        let only_plays = (self.login.is_none() && self.rejoin.is_none() && self.ending.is_none())
+            && !self.is_prediction_suspended
+            && self.prediction.as_ref()?.unplayed() == 0;
+        self.connection.as_ref().filter(|_| only_plays)?.steady(&self.pace, &self.round_trip)
+    }
+
+    /// Catches up with it, given the inputs after the `confirmed` tick, and when each was made.
+    pub fn end_steady(
+        &mut self,
+        steady: Steady,
+        confirmed: Tick,
+        inputs: impl Iterator<Item = (G::Input, Time)>,
+    ) {
+        if let (Some(connection), Some(prediction)) = (&mut self.connection, &mut self.prediction) {
+            prediction.confirm_without_states(prediction.predicted_tick());
+            prediction.confirmed_tick = confirmed;
+            inputs.for_each(|(input, made_at)| prediction.push_without_states(made_at, input));
+            connection.end_steady(&steady, prediction.predicted_tick());
+        }
+        (self.pace, self.round_trip) = (steady.pace, steady.round_trip);
     }
 
     /// Opens an Input that this client has just written, as the lab's cheats do to alter it.

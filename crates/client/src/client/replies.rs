@@ -120,7 +120,13 @@ impl<G: Game> Client<G> {
     /// Sets the pace by a reply that has been adopted. `input_made_at` is `None` if the server got to
     /// its tick first.
     #[inline]
-    fn steer(&mut self, now: Time, reply: &Reply, input_made_at: Option<Time>, was_full: bool) {
+    pub(super) fn steer(
+        &mut self,
+        now: Time,
+        reply: &Reply,
+        input_made_at: Option<Time>,
+        was_full: bool,
+    ) {
         let Some(prediction) = &mut self.prediction else { return };
         if was_full {
             self.pace.resume(now);
@@ -139,7 +145,7 @@ impl<G: Game> Client<G> {
 
     /// The owner has been heard, so the connection works.
     #[inline]
-    fn note_state(&mut self, now: Time, reply: &Reply) {
+    pub(super) fn note_state(&mut self, now: Time, reply: &Reply) {
         self.round_trip.skipped_ticks = reply.account.skipped_ticks;
         if let (Some(connection), Some(prediction)) = (&mut self.connection, &self.prediction) {
             let waited = connection.owners_share(now, prediction.waited_ns(now));

@@ -48,6 +48,12 @@ impl<G: Playtest> Lean<G> {
         }
     }
 
+    /// Whose states it checks.
+    #[inline]
+    pub fn session(&self) -> SessionId {
+        self.session
+    }
+
     /// The newest tick that a reply has confirmed.
     #[inline]
     pub fn confirmed(&self) -> Tick {
@@ -62,7 +68,7 @@ impl<G: Playtest> Lean<G> {
 
     /// The inputs for the ticks after the confirmed one.
     #[inline]
-    pub fn unconfirmed(&self) -> impl ExactSizeIterator<Item = &G::Input> {
+    pub fn unconfirmed(&self) -> impl ExactSizeIterator<Item = &G::Input> + DoubleEndedIterator {
         self.waiting().iter().map(|line| &line.step.input)
     }
 
@@ -73,9 +79,13 @@ impl<G: Playtest> Lean<G> {
 
     /// Takes the bot's next input, in place of [`Checker::input_sent`], and returns its tick.
     #[inline]
-    pub fn make_input(&mut self, audit: &mut Audit<G>, checker: &mut Checker<G>) -> Tick {
+    pub fn make_input<'a>(
+        &mut self,
+        audit: &mut Audit<G>,
+        checker: impl FnOnce() -> &'a mut Checker<G>,
+    ) -> Tick {
         if self.sent == self.script.lines().len() {
-            self.write_on(audit, checker);
+            self.write_on(audit, checker());
         }
         self.sent += 1;
         self.predicted()
@@ -103,7 +113,7 @@ impl<G: Playtest> Lean<G> {
         audit: &mut Audit<G>,
         now: Time,
         reply: &Reply,
-        sent_at: impl Iterator<Item = Time>,
+        sent_at: impl Fn(Tick) -> Time,
     ) -> bool {
         let account = &reply.account;
         let count = account.tick.0.wrapping_sub(self.confirmed.0) as usize;
@@ -116,8 +126,8 @@ impl<G: Playtest> Lean<G> {
         }
         audit.judge(self.session, account.tick, self.allowance.check(now, account));
         let mut asked = Time(0);
-        for sent in sent_at.take(count) {
-            (self.confirmed, asked) = (self.confirmed + 1, sent);
+        while self.confirmed < account.tick {
+            (self.confirmed, asked) = (self.confirmed + 1, sent_at(self.confirmed + 1));
             self.allowance.not_past(self.confirmed, asked);
         }
         audit.judge(self.session, account.tick, self.lag.check((asked, now), self.epoch, account));
@@ -156,10 +166,8 @@ impl<G: Playtest> Checker<G> {
             && same::<G>(&chain.state, state);
         let (epoch, _) = self.heard.filter(|_| is_plain)?;
         let mut script = Script::new(state, bot);
-        while let Some((_, input)) = self.chain.pending.settle(predicted) {
-            script.push(audit, input);
-        }
-        let sent = script.lines().len();
+        let (sent, pending) = (chain.pending.len(), &mut self.chain.pending);
+        script.extend(audit, sent, |_, _, _| pending.settle(predicted).expect("so many wait").1);
         // Players who become lean together, as after a failover, must not all write on together.
         script.play(audit, mix(self.session.0) as usize % STEPS_AHEAD);
         Some(Lean {
@@ -181,14 +189,14 @@ impl<G: Playtest> Checker<G> {
         &mut self,
         audit: &mut Audit<G>,
         (lean, heard_at): (Lean<G>, Time),
-        sent_at: impl Iterator<Item = Time>,
+        sent_at: impl Fn(Tick) -> Time,
     ) -> G::Bot {
         let ends = [lean.settled, lean.sent];
         let (state, bot) = lean.script.replay(&audit.game, &self.chain.state, ends);
         self.take_over(audit, &lean.script.lines()[..lean.settled], &state);
         let client = self.chain.undisturbed.1;
-        for ((input, sent), nth) in lean.unconfirmed().zip(sent_at).zip(1..) {
-            let sent = Sent { tick: lean.confirmed + nth, scheduled: sent, sent, client };
+        for (input, tick) in lean.unconfirmed().zip((1..).map(|nth| lean.confirmed + nth)) {
+            let sent = Sent { tick, scheduled: sent_at(tick), sent: sent_at(tick), client };
             self.chain.pending.insert(sent, *input);
         }
         self.views.of(client).adopted = Some(lean.confirmed);

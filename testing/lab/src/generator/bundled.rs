@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use surefoot_game::Time;
 use surefoot_load::{Batch, DeviceAddress};
-use surefoot_net::{BATCH, wait_readable};
+use surefoot_net::{BATCH, Endpoint, wait_readable};
 use surefoot_relay::{RelayIo, Setup};
 
 use super::transport::{Deliver, GATHER, Transport};
@@ -55,8 +55,8 @@ impl Transport for Bundled {
     }
 
     fn send_all(&mut self, batch: &Batch) {
-        self.relay_io.relay.expect(batch.iter().map(|(from, ..)| from));
-        batch.iter().for_each(|(from, to, bytes)| self.send(from, to, bytes));
+        let RelayIo { relay, servers, .. } = &mut self.relay_io;
+        relay.handle_numbered(self.now, batch.numbered(), |to, bundle| servers.send(to, bundle));
     }
 
     fn flush(&mut self) {

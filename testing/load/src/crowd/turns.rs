@@ -1,12 +1,14 @@
 //! A batch of turns, as a pipeline.
 //!
 //! Thousands of players do not fit in the cache, so each is fetched ahead of its turn: its mailbox
-//! first, then the virtual user and its letters, then what it points to, and then what that points to.
-//! Lean players' packets are opened and encrypted several at a time.
+//! first, then the player and its letters, then what it points to, and then what that points to.
+//! Steady players' packets are opened and encrypted several at a time.
 
-use surefoot_game::{Lead, Playtest, Time, prefetch, prefetch_start};
+use surefoot_game::{Lead, Playtest, Time, prefetch};
+use surefoot_wire::lanes;
 
 use super::Crowd;
+use crate::player::SteadyPlayer;
 
 /// Replies wait in the caller's socket while virtual users run, and that wait counts as latency.
 const USERS_PER_ADVANCE: usize = 256;
@@ -21,114 +23,144 @@ impl<G: Playtest> Crowd<G> {
         due.clear();
         due.extend(std::iter::from_fn(|| self.wheel.pop(now)).take(USERS_PER_ADVANCE));
         self.outbox.clear();
-        self.take_turns(&due, |crowd, number| {
-            let deadline = match number.checked_sub(crowd.users.len()) {
-                None => crowd.run_user(now, number),
-                Some(outsider) => crowd.run_strangers(now, outsider),
-            };
-            crowd.wheel.arm(number as u32, deadline.max(Time(now.0 + 1)));
-        });
+        self.take_turns(now, &due);
         self.outbox.unencrypted.encrypt(&mut self.outbox.bytes);
         self.due = due;
     }
 
-    /// Has every virtual user read its mail, in a way that leaves later replies free to wait.
-    pub(super) fn read_all_mail(&mut self) {
-        self.take_turns(&Vec::from_iter(0..self.users.len() as u32), |crowd, number| {
-            let user = &crowd.users[number];
-            crowd.mail.set_open(number, user.is_patient());
-        });
+    /// Recalls every virtual user, in a way that leaves later replies free to wait.
+    pub(super) fn recall_all(&mut self) {
+        for number in 0..self.users.len() {
+            self.users.get(number + 2).into_iter().for_each(prefetch);
+            self.recall(number);
+            self.mail.set_open(number, self.users[number].is_patient());
+        }
     }
 
-    /// Must come before anything else that involves the virtual user.
-    pub(super) fn read_mail(&mut self, number: usize) {
-        self.read_opened_mail(number, None);
+    /// Has a virtual user read its mail, and take back its player if that is steady. It must come
+    /// before anything else that involves the virtual user.
+    pub(super) fn recall(&mut self, number: usize) {
+        self.read_mail(number, None);
+        self.end_steady(number);
+    }
+
+    #[inline]
+    fn end_steady(&mut self, number: usize) {
+        if std::mem::take(&mut self.was_steady[number])
+            && let Some(steady) = self.steady[number].take()
+        {
+            self.users[number].end_steady(steady);
+        }
     }
 
     /// The oldest letter may have been given `place` in the opener.
     #[inline(never)]
-    fn read_opened_mail(&mut self, number: usize, place: Option<usize>) {
-        let (user, stage) = (&mut self.users[number], &mut self.stage);
+    fn read_mail(&mut self, number: usize, place: Option<usize>) {
+        let (user, steady, stage) =
+            (&mut self.users[number], &mut self.steady[number], &mut self.stage);
         let mut opened = place.and_then(|place| self.opener.get(place));
+        let was_steady = self.was_steady[number];
         self.mail.take(number, |it| {
-            let packet = (&it.packet[..], opened.take());
-            if user.receive_lean(it.arrived, (it.to, &it.from), packet, stage).is_none() {
-                user.receive(it.arrived, it.to, it.from, &mut it.packet, stage);
+            if was_steady && let Some(player) = steady {
+                if player.receive(it, opened.take(), stage).is_some() {
+                    return;
+                }
+                steady.take().into_iter().for_each(|player| user.end_steady(player));
             }
+            user.receive(it.arrived, it.to, it.from, &mut it.packet, stage);
         });
     }
 
     /// Has each of `numbers` read its mail and take a turn. A core has room for only so many loads
     /// at once, so the longer hints are spread among the turns.
-    #[inline]
-    fn take_turns(&mut self, numbers: &[u32], mut turn: impl FnMut(&mut Self, usize)) {
+    fn take_turns(&mut self, now: Time, numbers: &[u32]) {
         const AHEAD: usize = 2 * GROUP;
         let count = self.users.len();
         let user = |at: usize| numbers.get(at).map(|it| *it as usize).filter(|it| *it < count);
-        (0..AHEAD).filter_map(user).for_each(|it| self.prefetch_pages(it));
-        (0..AHEAD).filter_map(user).for_each(|it| self.prefetch_user(it));
-        (0..GROUP).filter_map(user).for_each(|it| self.users[it].prefetch(Lead::Far));
+        numbers.iter().for_each(|it| self.mail.prefetch_box(*it as usize));
+        (0..AHEAD).filter_map(user).for_each(|it| self.prefetch_player(it));
+        (0..GROUP / 2).filter_map(user).for_each(|it| self.prefetch_behind(it));
         for (at, number) in numbers.iter().map(|it| *it as usize).enumerate() {
             if at.is_multiple_of(GROUP) {
-                let group = |ahead: usize| (at + ahead..at + ahead + GROUP).filter_map(user);
-                group(AHEAD).for_each(|it| self.prefetch_pages(it));
-                group(GROUP).for_each(|it| self.users[it].prefetch(Lead::Far));
-                self.open_mail(&numbers[at..]);
+                let soon = at + GROUP / 2;
+                (soon..soon + GROUP).filter_map(user).for_each(|it| self.prefetch_behind(it));
+                if lanes::are_available() {
+                    self.open_mail(&numbers[at..]);
+                }
             }
-            if let Some(number) = user(at + 2).filter(|it| !self.mail.was_lean(*it)) {
+            if let Some(number) = user(at + 2).filter(|it| !self.was_steady[*it]) {
                 self.mail.prefetch_letters(number, Lead::Near);
                 self.users[number].prefetch(Lead::Near);
             }
-            if number < count {
-                self.read_opened_mail(number, Some(at % GROUP));
-            }
-            user(at + AHEAD).into_iter().for_each(|it| self.prefetch_user(it));
-            turn(self, number);
+            user(at + AHEAD).into_iter().for_each(|it| self.prefetch_player(it));
+            let deadline = match number.checked_sub(count) {
+                None => {
+                    self.read_mail(number, Some(at % GROUP));
+                    self.run_steady(now, number).unwrap_or_else(|| self.run_user(now, number))
+                }
+                Some(outsider) => self.run_strangers(now, outsider),
+            };
+            self.wheel.arm(number as u32, deadline.max(Time(now.0 + 1)));
         }
     }
 
     #[inline(always)]
-    fn prefetch_pages(&self, number: usize) {
-        self.mail.prefetch_box(number);
-        prefetch_start(&self.users[number], 1);
-    }
-
-    #[inline(always)]
-    fn prefetch_user(&self, number: usize) {
+    fn prefetch_player(&self, number: usize) {
         self.mail.prefetch_letters(number, Lead::Far);
-        match self.mail.was_lean(number) {
-            true => self.users[number].prefetch_lean(),
+        match self.was_steady[number] {
+            true => prefetch(&self.steady[number]),
             false => prefetch(&self.users[number]),
         }
     }
 
-    /// Opens the oldest letter of each lean player in the group that `numbers` begin with.
+    #[inline(always)]
+    fn prefetch_behind(&self, number: usize) {
+        match self.steady_player(number) {
+            Some(player) => player.prefetch(),
+            None => self.users[number].prefetch(Lead::Far),
+        }
+    }
+
+    #[inline(always)]
+    fn steady_player(&self, number: usize) -> Option<&SteadyPlayer<G>> {
+        self.was_steady.get(number).filter(|it| **it).and_then(|_| self.steady[number].as_ref())
+    }
+
+    /// Opens the oldest letter of each steady player in the group that `numbers` begin with.
     #[inline(never)]
     fn open_mail(&mut self, numbers: &[u32]) {
         for (place, number) in numbers.iter().take(GROUP).map(|it| *it as usize).enumerate() {
-            if self.mail.was_lean(number)
-                && let Some(letter) = self.mail.oldest(number)
+            if self.was_steady.get(number) == Some(&true)
+                && let (Some(player), Some(letter)) =
+                    (&self.steady[number], self.mail.oldest(number))
             {
-                self.users[number].expect_reply(&letter.packet, &mut self.opener, place);
+                player.expect_reply(&letter.packet, &mut self.opener, place);
             }
         }
         self.opener.open();
     }
 
+    /// Returns its next deadline, if the player is steady and has done all that is due.
+    #[inline(never)]
+    fn run_steady(&mut self, now: Time, number: usize) -> Option<Time> {
+        self.was_steady[number].then_some(())?;
+        let (player, user) = (self.steady[number].as_mut()?, &mut self.users[number]);
+        self.mail.set_open(number, true);
+        player.run(now, user, &mut self.stage, &mut self.outbox)
+    }
+
     /// Returns its next deadline.
     #[inline(never)]
     fn run_user(&mut self, now: Time, number: usize) -> Time {
+        self.end_steady(number);
         let (user, stage) = (&mut self.users[number], &mut self.stage);
-        let lean_deadline = user.run_lean(now, stage, &mut self.outbox);
-        self.mail.set_lean(number, lean_deadline.is_some());
-        if let Some(deadline) = lean_deadline {
-            self.mail.set_open(number, true);
-            return deadline;
-        }
         let was_done = user.is_done();
         user.run(now, stage, &mut |from, to, packet| self.outbox.push(from, to, packet));
         self.users_done += usize::from(user.is_done() && !was_done);
         self.mail.set_open(number, user.is_patient());
+        if let Some(player) = user.begin_steady(now, stage) {
+            (self.steady[number], self.was_steady[number]) = (Some(player), true);
+        }
         user.next_deadline(stage)
     }
 

@@ -35,7 +35,8 @@ impl<G: Playtest> VirtualUser<G> {
     /// Reads the present player, if its checker has to be told of its commands.
     #[inline]
     pub(super) fn read_if_awaited(&mut self, now: Time, stage: &mut Stage<G>) {
-        if let Some(session) = self.sessions.get_mut(self.current)
+        if self.device.lean.is_none()
+            && let Some(session) = self.sessions.get_mut(self.current)
             && session.checker.awaits_commands()
             && !std::mem::replace(&mut session.is_being_read, true)
         {

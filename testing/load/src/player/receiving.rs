@@ -14,7 +14,7 @@ use super::device::{Answered, Device, Purpose, Session};
 use crate::link::Way;
 use crate::scenario::Behaviour;
 use crate::stage::{RECOVERY, Stage, overlapping};
-use crate::tally::{grown_to, second_of};
+use crate::tally::second_of;
 
 /// T5: whoever was online within this is never refused to keep a reserve.
 const RETURNING_WITHIN: Duration = Duration::from_secs(60);
@@ -32,6 +32,9 @@ impl<G: Playtest> Device<G> {
     ) {
         stage.books.tally.populations[self.meter.population()].traffic.received(packet);
         if now < self.down_until || !self.fits(from, packet, stage) {
+            return;
+        }
+        if self.deliver_to_lean(now, from, packet, session, stage) {
             return;
         }
         let Some(link) = &mut self.link else {
@@ -119,7 +122,7 @@ impl<G: Playtest> Device<G> {
         if let Some(why) = refusal {
             self.refused(now, why, session, stage);
         }
-        self.consider_lean(now, is_plain, session, stage);
+        self.consider_lean(is_plain, session, stage);
     }
 
     fn key(&mut self) -> Option<Key> {
@@ -145,16 +148,8 @@ impl<G: Playtest> Device<G> {
         stage: &mut Stage<G>,
     ) {
         session.played_at = Some(now);
-        self.meter.credit_server(self.heard.map_or(second_of(now), |it| it.1), &mut stage.books);
-        let (fleet, second) = (&stage.fleet, second_of(now));
-        self.meter.server = fleet.server_at(from).or_else(|| fleet.owner_of(session.id));
-        if self.heard.replace((from, second)).is_none_or(|(_, last)| last != second) {
-            let tally = &mut stage.books.tally;
-            tally.second(now).sessions += 1;
-            if let Some(server) = self.meter.server {
-                *grown_to(&mut tally.servers.entry(server.0).or_default().sessions, second) += 1;
-            }
-        }
+        let last_second = self.heard.replace((from, second_of(now))).map(|(_, second)| second);
+        self.meter.served.locate((last_second, second_of(now)), from, session.id, stage);
     }
 
     fn admitted(&mut self, now: Time, session: &mut Session<G>, stage: &mut Stage<G>) {
@@ -168,7 +163,8 @@ impl<G: Playtest> Device<G> {
         self.rhythm.start(now);
         self.meter.start(now);
         for strike in overlapping(&stage.books.strikes, now, now) {
-            let is_hit = self.meter.server.is_some_and(|server| strike.servers.contains(&server));
+            let is_hit =
+                self.meter.served.server.is_some_and(|server| strike.servers.contains(&server));
             if is_hit && now < strike.at + RECOVERY {
                 self.meter.struck(strike, true);
             }

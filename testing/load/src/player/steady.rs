@@ -1,0 +1,169 @@
+//! A lean player whose replies come promptly, taken out of its virtual user.
+//!
+//! It has all that such a turn needs in a few cache lines, and does it in a straight line. At anything
+//! else it goes back into the virtual user, still lean. That makes no step again, so a moment's
+//! lateness does not make the generator much later.
+
+use std::net::SocketAddr;
+
+use surefoot_check::Lean;
+use surefoot_client::Steady;
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Playtest, Time};
+use surefoot_wire::lanes::{Opened, Opener};
+
+use super::device::HITCH;
+use super::meter::SteadyMeter;
+use super::rhythm::Rhythm;
+use super::{Phase, VirtualUser};
+use crate::mail::Letter;
+use crate::scenario::Mtu;
+use crate::stage::Stage;
+use crate::tally::second_of;
+use crate::{Batch, DeviceAddress};
+
+/// From [`VirtualUser::begin_steady`] until [`VirtualUser::end_steady`], nothing else may change the
+/// virtual user.
+#[repr(align(64))]
+pub(crate) struct SteadyPlayer<G: Playtest> {
+    lean: Lean<G>,
+    client: Steady,
+    meter: SteadyMeter,
+    rhythm: Rhythm,
+    device_address: DeviceAddress,
+    endpoint: SocketAddr,
+    /// When its server was last noted.
+    located_at: Time,
+    next_act: Time,
+}
+
+impl<G: Playtest> VirtualUser<G> {
+    /// Call it just after a turn.
+    #[inline]
+    pub fn begin_steady(&mut self, now: Time, stage: &Stage<G>) -> Option<SteadyPlayer<G>> {
+        let device = &mut self.device;
+        let client = device.lean.as_ref().and(device.client.as_ref())?;
+        let (endpoint, _) = device.heard?;
+        let is_steady = self.phase == Phase::Playing
+            && device.silent_until.max(device.down_until) <= now
+            && (device.mtu == Mtu::default() && device.rhythm.sends_once())
+            && (client.endpoint() == Some(endpoint) && !stage.wiretap.listens());
+        Some(SteadyPlayer {
+            client: client.steady().filter(|_| is_steady)?,
+            meter: device.meter.steady(&stage.books)?,
+            located_at: self.sessions[self.current].played_at?,
+            lean: device.lean.take()?,
+            rhythm: device.rhythm.clone(),
+            device_address: device.device_address,
+            endpoint,
+            next_act: self.timetable.next_at(),
+        })
+    }
+
+    /// Brings it to where it would be if it had taken the steady player's turns itself.
+    #[inline(never)]
+    pub fn end_steady(&mut self, steady: SteadyPlayer<G>) {
+        let SteadyPlayer { lean, client, meter, rhythm, located_at, .. } = steady;
+        let ticks = (1..=lean.unconfirmed().len()).map(|nth| lean.confirmed() + nth as u64);
+        let made_at = ticks.clone().map(|tick| rhythm.local(meter.waiting(tick).scheduled));
+        let inputs = lean.unconfirmed().copied().zip(made_at);
+        let whole = self.device.client.as_mut().expect("a steady player has a client");
+        whole.end_steady(client, lean.confirmed(), inputs);
+        self.device.meter.end_steady(meter, ticks);
+        self.sessions[self.current].played_at = Some(located_at);
+        (self.device.lean, self.device.rhythm) = (Some(lean), rhythm);
+        self.device.heard = Some((steady.endpoint, second_of(located_at)));
+    }
+}
+
+impl<G: Playtest> SteadyPlayer<G> {
+    /// Starts to load what it points to.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.lean.prefetch();
+    }
+
+    /// Gives its reply a place in `opener`.
+    #[inline]
+    pub fn expect_reply(&self, packet: &[u8], opener: &mut Opener, place: usize) {
+        self.client.expect_reply(packet, opener, place);
+    }
+
+    /// Takes the letter, if it is the expected reply. Otherwise it changes nothing.
+    #[inline(always)]
+    pub fn receive(
+        &mut self,
+        letter: &Letter,
+        opened: Option<Opened>,
+        stage: &mut Stage<G>,
+    ) -> Option<()> {
+        let SteadyPlayer { lean, client, meter, rhythm, .. } = self;
+        let (now, local, confirmed) =
+            (letter.arrived, rhythm.local(letter.arrived), lean.confirmed());
+        let made_at = |tick| rhythm.local(meter.waiting(tick).scheduled);
+        let is_prompt = client.can_hear(local, made_at(confirmed + 1)) && meter.can_hear(now);
+        (is_prompt && letter.to == self.device_address && letter.from == self.endpoint)
+            .then_some(())?;
+        let reply = &client.open_usual(&letter.packet, (opened, &mut stage.packet), confirmed)?;
+        lean.accepts(&mut stage.audit, now, reply, |tick| meter.waiting(tick).sent())
+            .then_some(())?;
+
+        client.confirm(local, (reply, made_at(lean.confirmed())), lean.predicted());
+        meter.heard(now, (confirmed, lean.confirmed()), &mut stage.books);
+        let players = &mut stage.books.tally.populations[meter.population as usize];
+        players.traffic.received(&letter.packet);
+        players.states_checked += 1;
+        stage.books.tally.lean_states += 1;
+        stage.books.tally.steady_states += 1;
+        let (last_second, second) = (second_of(self.located_at), second_of(now));
+        if last_second != second {
+            meter.served.locate((Some(last_second), second), self.endpoint, lean.session(), stage);
+            self.located_at = now;
+        }
+        Some(())
+    }
+
+    /// Does all that is due, and returns the next deadline. If it comes to anything that is not
+    /// ordinary, it leaves that and the rest to [`VirtualUser::run`].
+    #[inline(always)]
+    pub fn run(
+        &mut self,
+        now: Time,
+        user: &mut VirtualUser<G>,
+        stage: &mut Stage<G>,
+        out: &mut Batch,
+    ) -> Option<Time> {
+        let SteadyPlayer { lean, client, meter, rhythm, .. } = self;
+        let local_now = rhythm.local(now);
+        (now < self.next_act && local_now < client.deadline()).then_some(())?;
+        while rhythm.next_frame <= now {
+            let (frame, local) = (rhythm.next_frame, rhythm.local(rhythm.next_frame));
+            let (confirmed, waiting) = (lean.confirmed(), lean.unconfirmed().len());
+            let oldest = if waiting == 0 { frame } else { meter.waiting(confirmed + 1).scheduled };
+            let is_ordinary = !now.is_past(frame, HITCH)
+                && client.can_send(local_now, (rhythm.local(oldest), local))
+                && !rhythm.is_overtaken(local, client.next_input_at(local));
+            is_ordinary.then_some(())?;
+            let count = client.make_inputs(local, Steady::MOST_WAITING - waiting)?;
+            rhythm.take_frame(now);
+            for later in (0..count).rev() {
+                let tick =
+                    lean.make_input(&mut stage.audit, || &mut user.sessions[user.current].checker);
+                meter.made(tick, frame, now, later == 0 || !rhythm.clumps);
+            }
+            if count > 0 {
+                let (inputs, start) = (lean.unconfirmed().map(bytes_of), out.bytes.len());
+                client.transmit(
+                    local_now,
+                    (confirmed, inputs),
+                    &mut out.bytes,
+                    &mut out.unencrypted,
+                );
+                let players = &mut stage.books.tally.populations[meter.population as usize];
+                players.traffic.sent(&out.bytes[start..]);
+                out.datagrams.push((self.device_address, self.endpoint, start..out.bytes.len()));
+            }
+        }
+        Some(rhythm.real(client.deadline()).min(rhythm.next_frame).min(self.next_act))
+    }
+}
