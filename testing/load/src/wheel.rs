@@ -10,14 +10,6 @@ const SLOT_BITS: u32 = 15;
 /// The ring spans 33 ms, so a playing virtual user never touches the heap.
 const SLOTS: usize = 1024;
 const UNARMED: u64 = u64::MAX;
-const NO_ENTRY: u32 = u32::MAX;
-
-/// A virtual user in a slot, and the place of the entry before it.
-#[derive(Clone, Copy)]
-struct Entry {
-    user: u32,
-    older: u32,
-}
 
 pub(crate) struct Wheel {
     /// Each virtual user's slot. An entry that disagrees with this is stale, and skipped.
@@ -25,11 +17,7 @@ pub(crate) struct Wheel {
     /// Every slot up to this one has been moved to `ready`.
     cursor: u64,
     ready: VecDeque<u32>,
-    /// The newest entry of each slot. A vector for each would cost most entries a cache miss.
-    ring: Vec<u32>,
-    entries: Vec<Entry>,
-    /// The first of the entries that are not in use.
-    free: u32,
+    ring: Vec<Vec<u32>>,
     occupied: [u64; SLOTS / 64],
     distant: BinaryHeap<Reverse<(u64, u32)>>,
 }
@@ -40,9 +28,7 @@ impl Wheel {
             armed: vec![UNARMED; users],
             cursor: 0,
             ready: VecDeque::new(),
-            ring: vec![NO_ENTRY; SLOTS],
-            entries: Vec::new(),
-            free: NO_ENTRY,
+            ring: vec![Vec::new(); SLOTS],
             occupied: [0; SLOTS / 64],
             distant: BinaryHeap::new(),
         }
@@ -60,20 +46,11 @@ impl Wheel {
             self.ready.push_back(user);
         } else if slot - self.cursor < SLOTS as u64 {
             let place = slot as usize % SLOTS;
-            self.ring[place] = self.add_entry(Entry { user, older: self.ring[place] });
+            self.ring[place].push(user);
             self.occupied[place / 64] |= 1 << (place % 64);
         } else {
             self.distant.push(Reverse((slot, user)));
         }
-    }
-
-    #[inline]
-    fn add_entry(&mut self, entry: Entry) -> u32 {
-        let Some(unused) = self.entries.get_mut(self.free as usize) else {
-            self.entries.push(entry);
-            return self.entries.len() as u32 - 1;
-        };
-        std::mem::replace(&mut self.free, std::mem::replace(unused, entry).older)
     }
 
     /// Takes a virtual user that is due, the longest overdue first.
@@ -95,18 +72,10 @@ impl Wheel {
     /// Makes ready every slot that is due, and says whether any was.
     fn turn_to(&mut self, now: Time) -> bool {
         let present = now.0 >> SLOT_BITS;
-        // It is empty already, but this keeps what follows from wrapping round its end.
-        self.ready.clear();
         while let Some(slot) = self.next_slot().filter(|slot| *slot <= present) {
             self.cursor = slot;
             let place = slot as usize % SLOTS;
-            let (mut newest, start) =
-                (std::mem::replace(&mut self.ring[place], NO_ENTRY), self.ready.len());
-            while let Some(entry) = self.entries.get_mut(newest as usize) {
-                self.ready.push_back(entry.user);
-                (newest, entry.older, self.free) = (entry.older, self.free, newest);
-            }
-            self.ready.make_contiguous()[start..].reverse();
+            self.ready.extend(self.ring[place].drain(..));
             self.occupied[place / 64] &= !(1 << (place % 64));
             while let Some(&Reverse((_, user))) = self.distant.peek().filter(|it| it.0.0 <= slot) {
                 self.ready.push_back(user);

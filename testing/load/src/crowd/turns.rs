@@ -75,7 +75,7 @@ impl<G: Playtest> Crowd<G> {
     /// at once, so the longer hints are spread among the turns.
     fn take_turns(&mut self, now: Time, numbers: &[u32]) {
         const AHEAD: usize = 2 * GROUP;
-        let count = self.users.len();
+        let (count, mut deadlines) = (self.users.len(), [Time(0); USERS_PER_ADVANCE]);
         let user = |at: usize| numbers.get(at).map(|it| *it as usize).filter(|it| *it < count);
         numbers.iter().for_each(|it| self.mail.prefetch_box(*it as usize));
         (0..AHEAD).filter_map(user).for_each(|it| self.prefetch_player(it));
@@ -93,14 +93,17 @@ impl<G: Playtest> Crowd<G> {
                 self.users[number].prefetch(Lead::Near);
             }
             user(at + AHEAD).into_iter().for_each(|it| self.prefetch_player(it));
-            let deadline = match number.checked_sub(count) {
+            deadlines[at] = match number.checked_sub(count) {
                 None => {
                     self.read_mail(number, Some(at % GROUP));
                     self.run_steady(now, number).unwrap_or_else(|| self.run_user(now, number))
                 }
                 Some(outsider) => self.run_strangers(now, outsider),
             };
-            self.wheel.arm(number as u32, deadline.max(Time(now.0 + 1)));
+        }
+        // In a loop of their own, the wheel's cache misses overlap.
+        for (number, deadline) in numbers.iter().zip(deadlines) {
+            self.wheel.arm(*number, deadline.max(Time(now.0 + 1)));
         }
     }
 

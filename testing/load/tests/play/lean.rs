@@ -20,9 +20,16 @@ type Meddler = fn(&Passing, &mut Rng) -> Option<u64>;
 /// Returns the report, and the share of its states that lean players checked.
 #[track_caller]
 fn play_both(keys: &str, planted: Planted, meddle: Meddler) -> (Report, f64) {
+    let (report, [lean, _]) = play_both_with(keys, meddle, |rig| rig.planted = planted);
+    (report, lean)
+}
+
+/// Returns the share that they checked while they were steady too.
+#[track_caller]
+fn play_both_with(keys: &str, meddle: Meddler, change: impl Fn(&mut Rig)) -> (Report, [f64; 2]) {
     let [(real, real_traffic), (lean, lean_traffic)] = [0.0, 0.9].map(|lean| {
         let rig = Rig::new(&format!("duration_s = 15\nmeasure_from_s = 1\n[defaults]\n{keys}"));
-        let rig = rig.with(|it| (it.sessions, it.planted, it.lean) = (SESSIONS, planted, lean));
+        let rig = rig.with(|it| (it.sessions, it.lean) = (SESSIONS, lean)).with(&change);
         let traffic = Rc::new(RefCell::new(DefaultHasher::new()));
         let (hasher, mut rng) = (traffic.clone(), Rng::new(1));
         let rig = rig.meddling(move |it| {
@@ -30,14 +37,16 @@ fn play_both(keys: &str, planted: Planted, meddle: Meddler) -> (Report, f64) {
             datagram.hash(&mut *hasher.borrow_mut());
             meddle(it, &mut rng)
         });
-        (rig.play_by::<true>().report, traffic.borrow().finish())
+        (rig.play_by::<true>(), traffic.borrow().finish())
     });
-    let share = lean.lean_states as f64 / lean.players.states_checked as f64;
+    let (real, steady_states, lean) = (real.report, lean.tally.steady_states, lean.report);
+    let shares =
+        [lean.lean_states, steady_states].map(|it| it as f64 / lean.players.states_checked as f64);
     assert_eq!((real.lean_states, lean.lean_share), (0, 0.9));
     let lean = Report { lean_share: 0.0, lean_states: 0, ..lean };
     assert_eq!(serde_json::json!(lean), serde_json::json!(real));
     assert_eq!(lean_traffic, real_traffic, "the datagrams differ");
-    (real, share)
+    (real, shares)
 }
 
 #[test]
@@ -48,6 +57,28 @@ fn lean_players_pace_and_fail_over_as_real_ones_do() {
         assert!(report.faults[0].victims > 0 && report.violations == 0);
         assert!((0.85..=0.9).contains(&lean), "{lean}");
     }
+}
+
+#[test]
+fn steady_players_do_as_real_ones_at_the_edge_of_a_prompt_reply() {
+    let keys = format!("clock_error_ppm = [-8000, 8000]\nframe_hz = [20, 240]\n{KILL}");
+    // The round trip swells from nothing to 60 ms every three seconds.
+    let swell: Meddler = |it, rng| Some((it.at_s * 10.0) as u64 % 30 + u64::from(rng.one_in(9)));
+    let (_, [lean, steady]) = play_both_with(&keys, swell, |_| {});
+    assert!((0.3..lean - 0.2).contains(&steady), "{steady} of {lean}");
+    let (_, [_, steady]) = play_both_with("", |_, _| Some(12), |_| {});
+    assert!(steady > 0.85, "{steady}");
+}
+
+#[test]
+fn steady_players_do_as_real_ones_in_a_generator_that_is_late() {
+    let keys = format!("clock_error_ppm = [-8000, 8000]\nframe_hz = [50, 240]\n{KILL}");
+    let (report, [lean, steady]) =
+        play_both_with(&keys, |_, _| Some(2), |rig| rig.generator_stutters = true);
+    assert!(
+        report.generator_late_share > 0.1 && (0.5..lean - 0.01).contains(&steady),
+        "{steady} of {lean}"
+    );
 }
 
 #[test]

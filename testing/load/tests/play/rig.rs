@@ -48,6 +48,8 @@ pub struct Rig {
     pub meddle: Meddler,
     /// From and until which second the generator does nothing.
     pub generator_freezes_s: (f64, f64),
+    /// Whether it also does nothing for the first 0 to 69 ms of every 200.
+    pub generator_stutters: bool,
     pub records: bool,
     pub reuses_predictions: bool,
     pub lean: f64,
@@ -122,6 +124,7 @@ impl Rig {
             max_sessions_per_worker: 2_000,
             meddle: Box::new(|_| Some(0)),
             generator_freezes_s: (0.0, 0.0),
+            generator_stutters: false,
             records: false,
             reuses_predictions: false,
             lean: 0.0,
@@ -175,7 +178,8 @@ impl Rig {
                 crowds.iter_mut().for_each(|crowd| crowd.set_status(&world.status()));
             }
             let (from_s, until_s) = self.generator_freezes_s;
-            if !(from_s..until_s).contains(&(now.0 as f64 / 1e9)) {
+            let stutters = self.generator_stutters && now.millis() % 200 < now.millis() / 200 % 70;
+            if !stutters && !(from_s..until_s).contains(&(now.0 as f64 / 1e9)) {
                 self.exchange(now, &mut world, &mut crowds);
             }
             world.pass();
