@@ -36,7 +36,9 @@ impl Connection {
     pub fn steady(&self, pace: &Pace, round_trip: &RoundTrip) -> Option<Steady> {
         let is_steady = (self.send_at, self.probe_at)
             == (self.sent_at + RESEND, self.state_heard + PROBE_AFTER)
-            && (self.answered_at == self.state_heard && self.probes_left == 0)
+            && (self.answered_at == self.state_heard
+                && self.is_answered()
+                && self.probes_left == 0)
             && !(self.has_news || self.has_backlog || self.wants_state || self.is_reset)
             && (self.path_response.is_none() && self.bypassed_owner().is_none())
             && self.short_headers.start <= self.uplink.sent

@@ -43,7 +43,7 @@ impl<G: Playtest> VirtualUser<G> {
     pub fn begin_steady(&mut self, now: Time, stage: &Stage<G>) -> Option<SteadyPlayer<G>> {
         let device = &mut self.device;
         let client = device.lean.as_ref().and(device.client.as_ref())?;
-        let (endpoint, _) = device.heard?;
+        let (endpoint, second) = device.heard?;
         let is_steady = self.phase == Phase::Playing
             && device.silent_until.max(device.down_until) <= now
             && (device.mtu == Mtu::default() && device.rhythm.sends_once())
@@ -51,7 +51,9 @@ impl<G: Playtest> VirtualUser<G> {
         Some(SteadyPlayer {
             client: client.steady().filter(|_| is_steady)?,
             meter: device.meter.steady(&stage.books)?,
-            located_at: self.sessions[self.current].played_at?,
+            located_at: self.sessions[self.current]
+                .played_at
+                .filter(|at| second_of(*at) == second)?,
             lean: device.lean.take()?,
             rhythm: device.rhythm.clone(),
             device_address: device.device_address,
