@@ -23,7 +23,10 @@ fn main() {
         changes.write_with(&changes, after, out);
     };
     measure("delta", encode_delta, |code, state| _ = delta::apply(code, state));
-    measure("steps", steps::encode::<Skyreach>, |code, state| {
+    let encode = |blocks, before: &mut [u8], after: &[u8], out: &mut Vec<u8>| {
+        steps::encode::<Skyreach>(blocks, before, after, out);
+    };
+    measure("steps", encode, |code, state| {
         _ = steps::apply::<Skyreach>(code, 0, state);
     });
     let encode_digest = |blocks, before: &mut [u8], after: &[u8], out: &mut Vec<u8>| {
