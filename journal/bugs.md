@@ -24,6 +24,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`merged-clone`](bug-merged-clone.md) | Mended |
 | [`clone-on-live-store`](bug-clone-on-live-store.md) | Mended |
 | [`adopt-from-another-build`](bug-adopt-from-another-build.md) | Mended |
+| [`store-learns-patch-late`](bug-store-learns-patch-late.md) | Mended |
 | [`false-comfort-of-the-store`](bug-false-comfort-of-the-store.md) | Mended |
 | [`later-copy`](bug-later-copy.md) | Mended |
 | [`large-batch`](bug-large-batch.md) | Mended |

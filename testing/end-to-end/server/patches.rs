@@ -10,8 +10,10 @@ use surefoot_game::{Game, SessionId};
 use surefoot_server::api::ClusterStatus;
 use surefoot_server::{AdminClient, Secrets};
 
+use crate::api::teleport;
 use crate::player::Player;
 use crate::rig::{Rig, run};
+use crate::stopping::lose_the_coordinator;
 use crate::wait_until;
 
 const OLD: &str = env!("CARGO_BIN_EXE_surefoot");
@@ -39,6 +41,13 @@ fn stage(rig: &Rig, program: &str) {
 fn patch(rig: &Rig, program: &str) {
     stage(rig, program);
     as_server(rig, 0, program, "patch").unwrap();
+}
+
+fn saving_to_disk() -> Rig {
+    let mut rig = Rig::new(3);
+    rig.configs.iter_mut().for_each(|it| it.node.saved = surefoot_node::settings::Saved::Disk);
+    rig.start_all();
+    rig
 }
 
 /// Its client must have been told to update, and the cluster must have the migration of its last state.
@@ -139,9 +148,7 @@ fn a_server_that_is_frozen_throughout_follows_when_it_thaws() {
 
 #[test]
 fn a_loss_of_power_while_the_world_is_closed_needs_only_resume() {
-    let mut rig = Rig::new(3);
-    rig.configs.iter_mut().for_each(|it| it.node.saved = surefoot_node::settings::Saved::Disk);
-    rig.start_all();
+    let mut rig = saving_to_disk();
     let player = Player::playing(&rig.admin(0), PLAYER);
     stage(&rig, NEXT);
     as_server(&rig, 0, NEXT, "patch --keep-closed").unwrap();
@@ -173,6 +180,52 @@ fn backups_from_before_and_after_a_patch_restore_into_a_new_cluster_of_the_new_v
         rig.cli(&["restore", backup]).unwrap();
         assert_eq!(rig.admin(0).player(PLAYER).unwrap().unwrap().state, bytes_of(&expected));
     }
+}
+
+/// Opens a new cluster of `program` on the store and the disks of three servers, which lose power now.
+fn lose_all_but_store_and_disks(rig: &mut Rig, program: &'static str, other: &str) {
+    const ADOPT: &str = "adopt-store --yes --absent-are-stopped";
+    (0..3).for_each(|server| rig.signal(server, Signal::STOP));
+    (0..3).for_each(|server| rig.kill(server));
+    let disks = lose_the_coordinator(rig).join(" ");
+    assert!(as_server(rig, 0, other, ADOPT).unwrap_err().contains("does not match"));
+    as_server(rig, 0, program, ADOPT).unwrap();
+    as_server(rig, 0, program, &format!("save-disks {disks}")).unwrap();
+    rig.program = program;
+    rig.start_all();
+}
+
+#[test]
+fn a_new_cluster_takes_over_the_store_and_the_disks_just_after_a_patch() {
+    let mut rig = saving_to_disk();
+    let sessions = [PLAYER, SessionId(8), SessionId(9)];
+    let [_, commanded, offline] = sessions;
+    Player::playing(&rig.admin(0), offline).leave();
+    wait_until("it is evicted", || rig.admin(0).status().is_ok_and(|it| it.sessions() == 0));
+    let left = rig.admin(0).player(offline).unwrap().unwrap().state;
+    let online = [PLAYER, commanded].map(|it| Player::playing(&rig.admin(0), it));
+    patch(&rig, NEXT);
+    rig.admin(0).send_command(commanded, &teleport("a", 1_000.0)).unwrap();
+
+    lose_all_but_store_and_disks(&mut rig, NEXT, OLD);
+    let found = rig.admin(0).players(&sessions).unwrap();
+    let old = online.iter().map(|it| it.seen().state).chain([left]);
+    let migrate = |(id, old): (_, Vec<u8>)| Next::new(1).migrate(1, id, &old).unwrap();
+    let expected = sessions.into_iter().zip(old).map(|it| bytes_of(&migrate(it)).to_vec());
+    assert!(found.iter().map(|it| it.state.clone()).eq(expected));
+    assert_eq!(found[1].commands.as_ref().unwrap().pending.len(), 1);
+}
+
+#[test]
+fn the_old_build_takes_over_the_store_and_the_disks_of_a_patch_that_never_opened() {
+    let mut rig = saving_to_disk();
+    let player = Player::playing(&rig.admin(0), PLAYER);
+    stage(&rig, NEXT);
+    as_server(&rig, 0, NEXT, "patch --keep-closed").unwrap();
+    let last = player.seen().state;
+    drop(player);
+    lose_all_but_store_and_disks(&mut rig, OLD, NEXT);
+    assert_eq!(rig.admin(0).player(PLAYER).unwrap().unwrap().state, last);
 }
 
 #[test]

@@ -154,7 +154,7 @@ fn players_who_are_only_on_the_disks_reach_a_new_cluster_when_the_coordinator_is
 }
 
 /// Moves the disks of three stopped servers aside, and loses the coordinator's data.
-fn lose_the_coordinator(rig: &Rig) -> [&'static str; 3] {
+pub fn lose_the_coordinator(rig: &Rig) -> [&'static str; 3] {
     fs::remove_dir_all(rig.file("coordinator")).unwrap();
     let disks = ["old-0", "old-1", "old-2"];
     (0..3).for_each(|it| fs::rename(&rig.configs[it].data, rig.file(disks[it])).unwrap());

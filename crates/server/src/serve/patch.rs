@@ -1,20 +1,9 @@
 //! A server's part in a patch: it runs the release that the cluster's record names, or else becomes it.
 
-use std::sync::Arc;
-use std::time::Duration;
+use surefoot_coordinator::Coordinator;
 
-use anyhow::Result;
-use surefoot_coordinator::{Coordinator, Stage};
-use surefoot_game::Era;
-use surefoot_node::store::Assignment;
-use surefoot_service::Failures;
-
-use crate::founding::check_owner;
-use crate::hub::Hub;
 use crate::staging::Release;
 use crate::{Config, build};
-
-const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// The stop was orderly, and the disks are sealed.
 #[derive(Debug, thiserror::Error)]
@@ -46,30 +35,4 @@ pub fn start_clusters_release(config: &Config, coordinator: &Coordinator) {
     if let Some(release) = admitted.max_by_key(is_patched_to) {
         staging.start(&release.name());
     }
-}
-
-/// Tells the player store of a patch once it has opened. `adopt-store` goes by what the store says.
-pub fn tell_store(hub: Arc<Hub>) {
-    let mut failures = Failures::default();
-    loop {
-        std::thread::sleep(RETRY_AFTER);
-        let record = hub.coordinator.cluster_record();
-        if record.is_some_and(|it| *it.stage() == Stage::Open && it.patches() == hub.patches) {
-            match assign_game(&hub) {
-                Ok(()) => return,
-                Err(why) if failures.is_new(&why) => {
-                    tracing::warn!("the player store has yet to learn of the patch: {why:#}");
-                }
-                Err(_) => {}
-            }
-        }
-    }
-}
-
-fn assign_game(Hub { coordinator, store, cluster, me, .. }: &Hub) -> Result<()> {
-    if check_owner(coordinator, me.id, store.describe()?, cluster)?.cluster != *cluster {
-        let (from, to) = (Some(cluster.id), cluster.clone());
-        store.assign(&Assignment { from, to, shards: Vec::new(), era: Era(0) })?;
-    }
-    Ok(())
 }

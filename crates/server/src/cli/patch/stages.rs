@@ -4,16 +4,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use surefoot_coordinator::{ClusterRecord, Stage, Witness};
-use surefoot_game::Identity;
+use surefoot_game::{Era, Identity};
 use surefoot_node::map::ServerId;
+use surefoot_node::store::Assignment;
 
 use super::dry_run::Findings;
 use super::fleet::{Fleet, Round};
 use crate::cli::say;
+use crate::founding::check_owner;
 use crate::staging::Release;
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
+const RETRY_STORE_AFTER: Duration = Duration::from_millis(100);
 /// No failover takes this long.
 const SERVED_WITHIN: Duration = Duration::from_secs(5);
 /// A crash report stays in the coordinator for good.
@@ -176,8 +179,24 @@ impl Run<'_> {
             return self
                 .report("This build serves every shard. Run `patch` again to open the world.");
         }
+        let began = Instant::now();
+        while let Err(why) = self.tell_store() {
+            ensure!(began.elapsed() < self.choices.wait, "cannot use the player store: {why:#}");
+            std::thread::sleep(RETRY_STORE_AFTER);
+        }
         self.write(Stage::Open, false)?;
         self.report("The world is open.")
+    }
+
+    /// `adopt-store` goes by the game that the store names, so no state may be of a later one.
+    fn tell_store(&self) -> Result<()> {
+        let (Fleet { config, secrets, coordinator, .. }, ours) = (self.fleet, &self.record.cluster);
+        let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
+        if check_owner(coordinator, config.id, store.describe()?, ours)?.cluster != *ours {
+            let (from, to) = (Some(ours.id), ours.clone());
+            store.assign(&Assignment { from, to, shards: Vec::new(), era: Era(0) })?;
+        }
+        Ok(())
     }
 
     fn write(&mut self, stage: Stage, switches: bool) -> Result<()> {
