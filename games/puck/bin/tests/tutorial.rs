@@ -42,7 +42,8 @@ fn only_a_client_with_the_clusters_world_file_gets_in() {
         client.env("SUREFOOT_TOKEN", token(&admin, SessionId(1)));
         run(client.arg("2").arg(studio.path(world)), code)
     };
-    assert!(play("other", 1).contains("WrongWorld"));
+    let refusal = play("other", 1);
+    assert!(refusal.contains("WrongWorld") && refusal.contains("must be updated"), "{refusal}");
     assert!(admin.player(SessionId(1)).unwrap().is_none());
     play("ours", 0);
 }
