@@ -3,14 +3,16 @@
 use surefoot_client::{Refusal, Status};
 use surefoot_game::{Game, SessionId};
 use surefoot_node::admin::{Failure, Player, Request, Response};
+use surefoot_node::counters::Count;
 use surefoot_node::incident::Call;
 use surefoot_wire::ShardId;
 
 use crate::cluster::toy::{MIGRATION_PANICS_ON, Toy};
-use crate::cluster::{Cluster, SERVERS};
+use crate::cluster::{Cluster, SERVERS, player};
 use crate::damage::answer;
 use crate::eras::{assert_nothing_lost, play_in_next_era};
 use crate::offline::read;
+use crate::overload::{load, press_others, run_s};
 use crate::restores::enter_new_era;
 use crate::store::OFFLINE;
 
@@ -100,6 +102,41 @@ fn a_world_that_opens_again_without_a_switch_goes_on_in_its_era() {
     cluster.servers[cluster.leader()].worker = None;
     cluster.run_until(|it| it.confirmed(0) > Some(before + 300));
     assert_nothing_lost(&cluster);
+}
+
+#[test]
+fn those_who_were_online_have_room_however_busy_their_logins_keep_the_new_servers() {
+    /// More than a new worker takes on trust.
+    const ONLINE: u8 = 250;
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..ONLINE).map(|number| player::Player::new(cluster.now, number)));
+    run_s(&mut cluster, 2);
+    close_and_settle(&mut cluster);
+    press_others(&mut cluster, SERVERS, 99, true);
+    switch(&mut cluster, 1);
+    cluster.players.push(player::Player::new(cluster.now, ONLINE));
+    set_patching(&mut cluster, false);
+    run_s(&mut cluster, 3);
+    assert_eq!(load(&cluster, cluster.leader()).sessions, u32::from(ONLINE));
+    assert!(cluster.confirmed(ONLINE.into()).is_none() && cluster.count(Count::LoginsRefused) > 0);
+}
+
+#[test]
+fn a_leader_that_has_not_heard_of_its_term_is_not_settled() {
+    let mut cluster = Cluster::playing();
+    close_and_settle(&mut cluster);
+    let dead = cluster.leader();
+    cluster.servers[dead].worker = None;
+    cluster.run_until(|it| it.leader() != dead);
+    cluster.run(1);
+    let heir = cluster.leader();
+    cluster.lacks_coordinator[heir] = true;
+    cluster.run_until(|it| it.placement.1.claim.is_none());
+    for _ in 0..50 {
+        let worker = cluster.servers[heir].worker.as_mut().unwrap();
+        assert!(!worker.settle(cluster.now, &mut Default::default()));
+        cluster.run(1);
+    }
 }
 
 #[test]
