@@ -106,9 +106,10 @@ fn patches() -> Vec<Trial> {
         flags: format!("--store postgres {flags}"),
     };
     let usual = "--sessions 3000 --offline-players 20000";
+    // Six workers admit about 5,000 players who each send their own datagrams. This takes 32 cores.
+    let full = "--sessions 20000 --workers 2 --bundled --generators 14 --limit-s 10";
     let mut trials = Vec::from([1_000_000, 100_000].map(|offline| {
-        let flags = format!("--sessions 20000 --offline-players {offline} --limit-s 10");
-        trial(format!("full-{offline}"), flags)
+        trial(format!("full-{offline}"), format!("{full} --offline-players {offline}"))
     }));
     trials.push(trial("failing".into(), format!("{usual} --failing")));
     for fault in ["server", "etcd", "store", "command"] {

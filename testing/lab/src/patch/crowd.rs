@@ -1,6 +1,6 @@
 //! Real clients of the old version, each of which starts the new one when it is told to update.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -12,7 +12,8 @@ use surefoot_load::DeviceAddress;
 use surefoot_server::Secrets;
 use surefoot_wire::{Claims, Entropy, Key, Keyring, Token};
 
-use crate::generator::transport::{Lane, Transport, sockets};
+use crate::generator::Way;
+use crate::generator::transport::{Lane, Transport};
 use crate::wait;
 
 /// The replies that have come are taken after so many clients have had their turns.
@@ -28,6 +29,7 @@ pub struct Crowd<Old, New> {
     pub is_over: AtomicBool,
     keys: Keyring,
     endpoints: Vec<SocketAddr>,
+    way: Way,
     send_hz: u32,
     origin: Instant,
 }
@@ -50,6 +52,7 @@ pub struct Play<G: Playtest> {
     pub playing_at: Option<Time>,
     pub last_state_at: Time,
     pub was_told_of_patch: bool,
+    pub found_no_room: bool,
     /// How often it was told of a loss, with its first state and later.
     pub losses: [u32; 2],
 }
@@ -58,7 +61,7 @@ impl<Old: Playtest, New: Playtest> Crowd<Old, New> {
     pub fn new(
         (old, new): (Loaded<Old>, Loaded<New>),
         secrets: &Secrets,
-        endpoints: Vec<SocketAddr>,
+        (endpoints, way): (Vec<SocketAddr>, Way),
         send_hz: u32,
     ) -> Result<Self> {
         Ok(Crowd {
@@ -69,6 +72,7 @@ impl<Old: Playtest, New: Playtest> Crowd<Old, New> {
             is_over: false.into(),
             keys: Keyring::for_tokens(&secrets.tokens).map_err(Error::msg)?,
             endpoints,
+            way,
             send_hz,
             origin: Instant::now(),
         })
@@ -84,8 +88,7 @@ impl<Old: Playtest, New: Playtest> Crowd<Old, New> {
             after: None,
         };
         let mut visits = Vec::from_iter(ids.map(start));
-        let mut transport =
-            sockets(self.endpoints[0], Lane { index, count, users: visits.len() as u32 })?;
+        let mut transport = (self.way.connect)(Lane { index, count, users: visits.len() as u32 })?;
         while !self.is_over.load(Relaxed) {
             let began = Instant::now();
             for first in (0..visits.len()).step_by(CLIENTS_PER_BATCH) {
@@ -112,6 +115,15 @@ impl<Old: Playtest, New: Playtest> Crowd<Old, New> {
             std::thread::sleep(ROUND.saturating_sub(began.elapsed()));
         }
         Ok(visits)
+    }
+
+    /// How many of the old version's clients have each status.
+    pub fn statuses(&self, visits: &[Visit<Old, New>]) -> BTreeMap<String, u32> {
+        let mut counts = BTreeMap::new();
+        for Visit { before, .. } in visits {
+            *counts.entry(format!("{:?}", before.client.status(self.now()))).or_default() += 1;
+        }
+        counts
     }
 
     fn now(&self) -> Time {
@@ -150,6 +162,7 @@ impl<Old: Playtest, New: Playtest> Crowd<Old, New> {
             playing_at: None,
             last_state_at: Time(0),
             was_told_of_patch: false,
+            found_no_room: false,
             losses: [0; 2],
         }
     }
@@ -163,10 +176,12 @@ impl<Old: Playtest, New: Playtest> Crowd<Old, New> {
             key,
             is_new_account: false,
         };
-        let mut endpoints = self.endpoints.clone();
-        endpoints.rotate_left(session.0 as usize % self.endpoints.len());
+        let is_relayed = !self.way.relays.is_empty();
+        let all = if is_relayed { &self.way.relays } else { &self.endpoints };
+        let mut endpoints = all.clone();
+        endpoints.rotate_left(session.0 as usize % all.len());
         endpoints.truncate(4);
-        claims.issue(&self.keys, entropy, self.old.world_seed(), endpoints, false)
+        claims.issue(&self.keys, entropy, self.old.world_seed(), endpoints, is_relayed)
     }
 }
 
@@ -193,6 +208,7 @@ impl<G: Playtest> Play<G> {
             Event::Confirmed { .. } => is_confirmed = true,
             Event::ProgressLost { .. } => self.losses[usize::from(has_state)] += 1,
             Event::Refused { why: Refusal::Patching, .. } => self.was_told_of_patch = true,
+            Event::Refused { why: Refusal::Full, .. } => self.found_no_room = true,
             _ => {}
         });
         let Some((tick, state)) = self.client.confirmed().filter(|_| is_confirmed) else { return };

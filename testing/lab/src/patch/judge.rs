@@ -35,6 +35,8 @@ pub struct Findings {
     /// From when 1% of the clients had had their last old state until 99% had an input confirmed anew.
     pub break_s: f64,
     pub violations: Vec<String>,
+    /// How many players the store has in each version.
+    versions: BTreeMap<u32, u64>,
     transcript: Transcript,
 }
 
@@ -77,6 +79,13 @@ pub fn judge<Old: Playtest, New: Playtest>(
             .push(format!("{quarantined:?} are in quarantine, or the dry run has missed one"));
     }
     let read_back = offline.map_or(Ok(0), |it| judge_offline(crowd, admin, it, &mut violations))?;
+    // A read saves no migration, and an online player's row may be of either version.
+    let versions = admin.versions()?;
+    let [old, new] = [crowd.old.version(), crowd.new.version()]
+        .map(|it| versions.get(&it).copied().unwrap_or_default());
+    if old < read_back || old + new != read_back + visits.len() as u64 {
+        violations.push(format!("the store counts these players by version: {versions:?}"));
+    }
 
     let closed_at = percentile(visits.iter().map(|it| it.before.last_state_at), 1);
     let returning = visits.iter().filter(|it| !failing.contains(&it.session));
@@ -85,16 +94,24 @@ pub fn judge<Old: Playtest, New: Playtest>(
     let [half_s, break_s, all_s] =
         [50, 99, 100].map(|it| (percentile(back_at.clone(), it) - closed_at).as_secs_f64());
     let told = visits.iter().filter(|it| it.before.was_told_of_patch).count();
+    let refused = visits.iter().flat_map(|it| &it.after).filter(|it| it.found_no_room).count();
     let confirmed = commands.iter().filter(|it| it.is_confirmed).count();
     let line = format!(
         "break {break_s:.2} s for 99% (half {half_s:.2}, all {all_s:.2}); {} online, {told} told of it, \
-         {read_back} offline and {confirmed} commands checked; dry run {:.1} s; runs {}; violations {}",
+         {refused} refused at first; {read_back} offline and {confirmed} commands checked; dry run {:.1} s; runs {}; violations {}",
         visits.len(),
         transcript.dry_run_s,
         transcript.runs,
         violations.len()
     );
-    Ok(Findings { passed: false, line, break_s, violations, transcript: transcript.clone() })
+    Ok(Findings {
+        passed: false,
+        line,
+        break_s,
+        violations,
+        versions,
+        transcript: transcript.clone(),
+    })
 }
 
 fn percentile(times: impl Iterator<Item = Time>, percent: usize) -> Time {

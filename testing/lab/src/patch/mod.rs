@@ -20,7 +20,8 @@ use self::crowd::Crowd;
 use self::judge::Evidence;
 use self::operator::{Fault, Moment, Operator};
 use crate::cli::{self, Coordinator};
-use crate::cores::{Cores, Demand};
+use crate::cores::Cores;
+use crate::generator::Way;
 use crate::rig::{Blueprint, Medium, Rig, Sandbox};
 use crate::trial::offline::Offline;
 use crate::trial::until_ready;
@@ -67,15 +68,7 @@ pub fn run<Old: Playtest, New: Playtest>(
     let sandbox = Sandbox::enter()?;
     wait::catch_signals()?;
     let cli::Cluster { fleet, coordinator, .. } = &options.cluster;
-    let demand = Demand {
-        servers: fleet.servers.into(),
-        workers: fleet.workers.into(),
-        relays: 0,
-        views: 0,
-        sessions: options.sessions,
-        generators: fleet.generators.map(Into::into),
-        pin: !fleet.no_pin,
-    };
+    let demand = fleet.demand(0, options.sessions);
     let mut blueprint = Blueprint {
         options: options.cluster.clone(),
         coordinator: coordinator.unwrap_or(Coordinator::Etcd),
@@ -123,7 +116,9 @@ fn conduct<Old: Playtest, New: Playtest>(
     let old = Loaded::<Old>::new(status.world_seed);
     let new = Loaded::<New>::load(status.world_seed, level).map_err(Error::msg)?;
     let operator = Operator::stage(rig, new_program, level, options.failing)?;
-    let crowd = Crowd::new((old, new), &rig.secrets, status.endpoints(), options.send_hz)?;
+    rig.start_relays(&status.endpoints())?;
+    let way = Way::of(&options.cluster.fleet.route, &rig.secrets, status.endpoints(), &rig.relays)?;
+    let crowd = Crowd::new((old, new), &rig.secrets, (status.endpoints(), way), options.send_hz)?;
     let failing = Vec::from_iter([FAILING.0, FAILING.1].into_iter().filter(|_| options.failing));
     let (lanes, sessions) = (rig.blueprint.cores.generators.clone(), options.sessions);
     let (crowd, admin) = (&crowd, &admin);
@@ -159,7 +154,9 @@ fn conduct<Old: Playtest, New: Playtest>(
         for thread in senders {
             commands.extend(thread.join().ok().context("a thread failed")?);
         }
-        anyhow::Ok(Evidence { visits, commands, failing: failing.clone(), transcript: transcript? })
+        let transcript = transcript
+            .with_context(|| format!("the old clients are {:?}", crowd.statuses(&visits)))?;
+        anyhow::Ok(Evidence { visits, commands, failing: failing.clone(), transcript })
     })?;
     let mut findings = judge::judge(crowd, admin, offline.as_ref(), &evidence)?;
     findings.violations.extend(rig.servers.iter_mut().filter_map(rig::Server::watch));
