@@ -65,6 +65,11 @@ impl<G: Game> Worker<G> {
         cx.io.links.flush(now, cx.vitals.load.calm, &cx.env.keys.peers, &mut out.to_peers);
     }
 
+    /// Whether every shard is dormant, so that no player depends on its timers.
+    pub fn is_dormant(&self) -> bool {
+        self.shards.awake().next().is_none()
+    }
+
     #[cold]
     fn resolve_doubt(&mut self) {
         let now = self.cx.env.now;
