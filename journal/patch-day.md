@@ -43,8 +43,18 @@ One run each, on five shared cores, with four servers, etcd and PostgreSQL. Ever
 | 1,500 | 100,000 | debug | 2.7 s | 3.0 s |
 | 5,000, at 10 packets a second | 100,000 | release | 2.3 s | 5.4 s |
 
-**The aim of 10 s with 20,000 online is not shown.** On 32 cores, with six servers of one worker, the 20,000 had not all logged in after 120 s, so no patch began. That happened in all three runs that ended, and once on five cores.
-The logs were not read. Our guess is that admission refused some, at 3,333 for each worker on sockets. So the two `patch-full` trials of the suite fail as they stand. Try `--workers 2` first.
+At full size, with six servers of one worker, the 20,000 had not all logged in after 120 s, in three runs. The trial gave no reason. Once it listed its clients' statuses, 14,589 were `Refused(Full)`.
+That was right, since such a worker carries 900 direct players. The trial had also ignored `--bundled`. With that and twelve workers, [the break was 6.1 to 6.5 s](../reports/patch-day.md).
+
+But the world was open again after 1.2 s, and with `--admit everyone` the break was 3.6 s. A new process has measured nothing, and took the work of the logins for the lasting cost of its few sessions.
+So it told up to 5,400 players who had just been playing that the cluster was full, and each waited 2 to 3 s.
+
+| Option | Why not, or why |
+| --- | --- |
+| Admit every returning player for some seconds | Those of the last minute may be several times those who were online: [we had that storm](storms.md). Not built |
+| Start the measured average from the residents | Newcomers would get that room too, and with it the reserve for a crash. Not built |
+| Write the measured capacity into the seal | A stored format, for a figure that the new rules may change. Not built |
+| **For 10 s, take back as many as were resident, with their reserve** | Chosen. Nobody was refused, and the break fell to 3.0 to 3.7 s |
 
 ## With a fault at each stage
 
@@ -64,6 +74,7 @@ No run lost a state or a command, or told anybody of a loss. With no fault it to
 With the leader's disk lost too, the shard stalled. That was one seed in 2,000. Now nobody is settled while taking a shard over.
 
 Two mends came first, and the seed failed with each: waiting for learners, and waiting for a leader whom *its own* map names.
+Later changes moved that seed, so a test of the node now holds this.
 
 **The checker cried loss** where a real loss was followed by a patch: it searched the second era with the small budget that is meant for the first. With the full budget it finds the path.
 
