@@ -12,6 +12,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Takeover](takeover.md) | The owner, or every follower; why one disk is never proof |
 | [One quorum](quorum.md) | Voters and learners, why a zone is one failure, and what four replicas would cost. [The tests that changed](replaced-tests-zones.md) |
 | [Placement by failure domain](placement-by-domain.md) | Servers and zones of any size, room for a zone's loss, relays with several addresses, and servers that retire themselves |
+| [Zones at peak](zones-at-peak.md) | What a zone's faults broke at the load that is admitted: handovers that waited for etcd, needless moves, and uneven shards |
 | [A budget for each link](link-budget.md) | Why a measured rate of delivery cannot tell noise from a limit in time |
 | [Stepping aside](stepping-aside.md) | One policy in place of five, and why complaints no longer move shards |
 | [Accepting a loss](accepting-a-loss.md) | Each history of a shard has its own vault, so that old copies cannot leak into new ones. Until `34221ac` |

@@ -29,7 +29,7 @@ The simulator no longer shortens an outage that meets a handover.
 
 ## Cost
 
-One more message between servers. The players pause for 0.3 s, and the shard then depends on both leaders until etcd is back. Its status is `moving` meanwhile.
+One more message between servers. The players paused for 0.3 s, until [that wait was removed](zones-at-peak.md#a-handover-waited-for-etcd), and the shard then depends on both leaders until etcd is back. Its status is `moving` meanwhile.
 
 ## What is left
 

@@ -4,7 +4,7 @@ Mended. No release had it.
 
 ## How it showed
 
-Seed 49000093 said that a server had spoken as an operator, once old leaders told their heirs of a claim at once. Before that, the heir's map had to lag by 120 ms, and 200,000 seeds had missed it.
+Seed 49000093 said that a server had spoken as an operator, once [old leaders told their heirs of a claim at once](zones-at-peak.md#a-handover-waited-for-etcd). Before that, the heir's map had to lag by 120 ms, and 200,000 seeds had missed it.
 
 ## Cause
 

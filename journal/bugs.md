@@ -151,7 +151,7 @@ The worst come first. [The README](../README.md#known-issues) says what the open
 | [`false-witnesses`](bug-false-witnesses.md) | Mended |
 | [`light-loss`](bug-light-loss.md) | Mended |
 | [`all-links-cut`](bug-all-links-cut.md) | Partly mended |
-| [`lossy-zone-flaps`](bug-lossy-zone-flaps.md) | Open |
+| [`lossy-zone-flaps`](bug-lossy-zone-flaps.md) | Mended |
 | [`shortage-without-queue`](bug-shortage-without-queue.md) | Partly mended |
 | [`crash-in-a-shortage`](bug-crash-in-a-shortage.md) | Open |
 | [`eager-clients`](bug-eager-clients.md) | Open |

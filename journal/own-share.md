@@ -73,4 +73,4 @@ So the default grows with the first server: 200 for each of its workers, from 25
 
 3,000 fresh seeds of the default mix passed, and 300 of islands among nine servers. New timing made an old seed find a fork at an operator's word, which had nothing to do with dormancy, and is mended.
 
-Two of 150 seeds with 20 servers broke the limit on flapping. [That is open](bug-lossy-zone-flaps.md), and older than this change.
+Two of 150 seeds with 20 servers broke the limit on flapping. [That bug](bug-lossy-zone-flaps.md) was older than this change.

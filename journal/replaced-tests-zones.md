@@ -17,3 +17,5 @@ Two decisions changed what is right: [one zone of three saves nothing](quorum.md
 | Simulator: `a_cheat_may_move_its_shard_as_often_as_the_play_between_its_complaints_allows` | Became `a_cheat_who_complains_moves_no_shard`. The referee no longer excuses a cheat's moves | Stricter |
 | Simulator: faults that last for ever | With three zones, none strikes a zone's last server, and `--then-crash` on four servers draws two zones in place of three | The next fault would take a second zone, which is beyond Z1 |
 | Simulator: a fifth of the seeds of `within` and `beyond` | Have faults of zones as well, on four to nine servers | So those seeds tell other runs than before |
+| Simulator: `a_lossy_zone_of_a_large_cluster_moves_no_shard_back_and_forth` | No longer expected to fail | [Mended](bug-lossy-zone-flaps.md). The seeds and limits are the same |
+| The six `zone-*` scenarios, and their suite | The shares are doubled and `--sessions` is halved. There are 12 generators in place of 4. A trial fails if nobody is refused | The same players are offered. The lab had demanded that all of them get in, which a trial of a full cluster cannot do. It now demands 80% of `--capacity`. The generators need over five cores |

@@ -45,7 +45,7 @@ spec:
             - serve
             - --config=/etc/surefoot/config/server.toml
             - --id=$(POD_INDEX)
-            - --set=zone="$(ZONE)"
+            - --zone=$(ZONE)
             - --set=players.bind=$(POD_IP):7000
             - --set=peers.bind=$(POD_IP):7300
             - --set=admin.bind=$(POD_IP):7600
@@ -53,6 +53,7 @@ spec:
             - name: POD_INDEX
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
+            # From 1.35 on, Kubernetes copies this label from the node. Without it, the server does not start.
             - name: ZONE
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }

@@ -16,6 +16,7 @@ pub(crate) struct Mirror {
     connected: AtomicBool,
     refuses_writes: AtomicBool,
     breaks: AtomicU64,
+    overdue_writes: AtomicU64,
     last_trouble: Mutex<Option<String>>,
 }
 
@@ -107,6 +108,14 @@ impl Mirror {
     /// Call it before anything that was read after the break is published.
     pub fn count_break(&self) {
         self.breaks.fetch_add(1, SeqCst);
+    }
+
+    pub fn overdue_writes(&self) -> u64 {
+        self.overdue_writes.load(SeqCst)
+    }
+
+    pub fn count_overdue_write(&self) {
+        self.overdue_writes.fetch_add(1, SeqCst);
     }
 
     /// Keeps the reason for whoever gives up waiting.

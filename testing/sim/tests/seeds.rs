@@ -230,14 +230,9 @@ fn a_build_that_fails_in_its_own_steps_loses_nothing() {
     check(Fixed { story: Some(Story::Beyond), own_steps: true, ..Fixed::default() }, 0..150);
 }
 
-/// About one seed in six fails, and the sweep ends at the first.
 #[test]
-#[should_panic(expected = "lossy-zone-flaps")]
 fn a_lossy_zone_of_a_large_cluster_moves_no_shard_back_and_forth() {
     let (story, faults) = (Some(Story::Within), Some(vec![Fault::ZoneLossy]));
     let fixed = Fixed { story, faults, servers: Some(20), ..Fixed::default() };
-    let summary = Simulator::<Skyreach>::new(fixed).sweep(7_300_000..7_300_024, 1);
-    let failures = Vec::from_iter(summary.failures.values().map(ToString::to_string));
-    assert!(failures.iter().all(|it| it.contains("broke flapping")), "{failures:?}");
-    assert!(failures.is_empty(), "lossy-zone-flaps: {failures:?}");
+    check(fixed, 7_300_000..7_300_024);
 }

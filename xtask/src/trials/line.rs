@@ -8,6 +8,7 @@ const UNEVEN: f64 = 1.25;
 pub fn of(report: &Value) -> String {
     let get = |pointer| number(report, pointer);
     let mut parts = vec![
+        format!("{} of {} in", get("/sessions_joined"), get("/sessions_offered")),
         format!("{:.3}% on time", 100.0 * get("/on_time_share")),
         format!("p99 {:.1} ms, p99.9 {:.1}", get("/latency_ms/p99"), get("/latency_ms/p999")),
         format!("{} dropped", get("/inputs_scheduled") - get("/inputs_applied")),
@@ -21,7 +22,6 @@ pub fn of(report: &Value) -> String {
         parts.push(format!("{} disturbed of {} hit", worst("/disturbed"), worst("/victims")));
         parts.push(format!("protected in {:.0} ms", worst("/protected_after_ms")));
     } else {
-        parts.push(format!("{} of {} in", get("/sessions_joined"), get("/sessions_offered")));
         parts.push(format!("join p99 {:.0} ms", get("/join_ms/p99")));
         let is_uneven = |row: &&Value| number(row, "/busiest_over_mean_sessions") > UNEVEN;
         let last = rows(report, "seconds").iter().rfind(is_uneven);

@@ -36,7 +36,8 @@ pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     cmd!(shell, "cargo build --quiet --release -p skyreach-bin {features...}").quiet().run()?;
     let root = shell.current_dir();
     let target = root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()));
-    let lab = Lab { root, target, seed: args.seed, is_patch };
+    let must_fill = matches!(args.suite, Suite::Zones);
+    let lab = Lab { root, target, seed: args.seed, is_patch, must_fill };
     shell.create_dir(lab.target.join("trials"))?;
 
     let mut trials = args.suite.trials(args.capacity);
@@ -65,6 +66,8 @@ struct Lab {
     target: PathBuf,
     seed: Option<u64>,
     is_patch: bool,
+    /// Whether a trial counts only if the servers turned some players away.
+    must_fill: bool,
 }
 
 impl Lab {
@@ -74,6 +77,9 @@ impl Lab {
         let (passed, figures) = match self.play(trial, cores, &file) {
             Ok(report) if self.is_patch => {
                 (report["passed"] == true, report["line"].as_str().unwrap_or_default().into())
+            }
+            Ok(report) if self.must_fill && report["joins_refused"] == 0 => {
+                (false, format!("{}; nobody was refused: raise --capacity", line::of(&report)))
             }
             Ok(report) => (report["passed"] == true, line::of(&report)),
             Err(error) => (false, format!("{error:#}")),

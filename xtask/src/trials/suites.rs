@@ -12,7 +12,7 @@ const ON_POSTGRES: &str = "--sessions 1500 --offline-players 20000 --store postg
 const ABUSE: &str = "home-networks churn cheaters lossy storm-reconnect storm-random \
     storm-sequential storm-strided storm-clustered";
 const ZONE_FAULTS: &str = "zone-dies zone-cut zone-deaf zone-mute zone-lossy zone-flaps";
-const IN_ZONES: &str = "--servers 9 --zones 3 --zone-rtt-ms 2 --store postgres --generators 4";
+const IN_ZONES: &str = "--servers 9 --zones 3 --zone-rtt-ms 2 --store postgres --generators 12";
 const TRADE_OFFS: [(&str, &str, &str); 8] = [
     ("kill", "default", ""),
     ("kill", "whole-states", "--full-states"),
@@ -79,7 +79,7 @@ impl Suite {
                 each("overload", "+1_5x", &seated(75)),
                 each("overload", "+2x-no-seats", &percent(100)),
             ],
-            Suite::Zones => vec![each(ZONE_FAULTS, "", &format!("{IN_ZONES} {}", percent(200)))],
+            Suite::Zones => vec![each(ZONE_FAULTS, "", &format!("{IN_ZONES} {}", percent(100)))],
             Suite::Saved => (1..=3)
                 .flat_map(|run| ["memory", "disk"].map(|saved| (run, saved)))
                 .map(|(run, saved)| {

@@ -15,6 +15,8 @@ use crate::kv::{BARRIERS, Writes};
 use crate::spent::is_spent;
 
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
+/// A write that two members have left unconfirmed shows that etcd itself is slow.
+const OVERDUE_AFTER: Duration = Duration::from_millis(150);
 /// After this, a write is sent again only if its author still asks.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// etcd allows 128 operations in a transaction by default, nested ones included.
@@ -76,9 +78,13 @@ impl Etcd {
             Some(async move { (index, connection.commit(writes).await) })
         };
         let (mut attempts, mut next_attempt) = (FuturesUnordered::new(), interval(HEDGE_AFTER));
+        let overdue_at = Instant::now() + OVERDUE_AFTER;
         loop {
             tokio::select! {
-                _ = next_attempt.tick() => {
+                now = next_attempt.tick() => {
+                    if now > overdue_at {
+                        self.mirror.count_overdue_write();
+                    }
                     attempts.extend(turns.by_ref().take(members.len()).find_map(attempt));
                 }
                 Some((index, outcome)) = attempts.next() => match outcome {

@@ -66,6 +66,15 @@ fn without_a_quorum_it_says_so_and_later_catches_up() {
 }
 
 #[test]
+fn a_stall_shows_to_a_server_that_has_nothing_to_write() {
+    let etcd = EtcdCluster::start(1);
+    let kv = connect(&etcd.config(0));
+    etcd.signal(0, Signal::STOP);
+    let before = kv.overdue_writes();
+    wait_until("it notices", || kv.overdue_writes() > before + 3);
+}
+
+#[test]
 fn an_etcd_that_forgets_is_never_written_again() {
     let etcd = EtcdCluster::start(1);
     let kv = connect(&etcd.config(0));

@@ -1,5 +1,5 @@
-//! Leading before the coordinator has been heard to name this worker, so that an outage of the
-//! coordinator does not stop a handover half-way.
+//! Leading before the coordinator has been heard to name this worker, so that a slow or absent
+//! coordinator does not hold a handover up half-way.
 //!
 //! The coordinator holds the old replica set, or any that was proposed since. So this worker
 //! commits only what is committed in each of them. A takeover from any one then finds it, and stops

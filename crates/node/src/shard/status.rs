@@ -1,6 +1,7 @@
 //! What the worker asks of each shard, for its load, its status and its placement.
 
 use surefoot_game::{Game, Time};
+use surefoot_wire::Epoch;
 
 use super::{Role, Shard};
 use crate::context::Context;
@@ -50,11 +51,13 @@ impl<G: Game> Shard<G> {
     }
 
     /// What placement needs to know, if this worker leads the shard.
-    pub fn summary(&self) -> Option<ShardSummary<'_>> {
+    pub fn summary(&self, now: Time) -> Option<ShardSummary<'_>> {
         let target = self.leading().filter(|it| it.leader.acting.is_none())?.leader.target();
         Some(ShardSummary {
             id: self.core.id,
             sessions: self.sessions(),
+            led_for: self.core.epoch_age(now),
+            has_moved: self.core.promised() > Epoch(1),
             followers: self.core.named_followers(),
             target_followers: &target.followers,
             handover: target.handover.as_ref().map(|handover| handover.peer),

@@ -49,6 +49,11 @@ impl<G: Game> Worker<G> {
         self.cx.vitals.load.lacks_coordinator = !is_reachable;
     }
 
+    /// Call it again and again while the coordinator keeps one of this server's writes waiting.
+    pub fn handle_slow_coordinator(&mut self, now: Time) {
+        self.cx.coordinator_slow_at = Some(now);
+    }
+
     /// Takes a crash report from the coordinator: every one, in order of version.
     pub fn handle_crash_report(
         &mut self,

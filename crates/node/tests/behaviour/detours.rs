@@ -49,6 +49,35 @@ fn relay_pass(cluster: &mut Cluster, relay: &mut Relay<()>, server: usize, way: 
     relay.end_pass(now, send);
 }
 
+/// The followers in the old leader's zone go on inviting the player at the address that they see.
+#[test]
+fn a_handover_is_quick_behind_a_relay_that_the_heir_sees_at_another_address() {
+    for lost in [0, 15, 30] {
+        let mut cluster = warmed_up();
+        let (heir, relay) = (members(&cluster)[1], add_relayed_player(&mut cluster));
+        let play = |cluster: &mut Cluster, passes, way| {
+            longest_pause(cluster, passes, |it| {
+                relay_pass(it, &mut relay.borrow_mut(), heir, way);
+                let to_heir = it.from_players.iter_mut().filter(|it| it.to == ports(heir).players);
+                for bundle in to_heir.filter(|it| it.from == address_of(1)) {
+                    bundle.from.set_ip([198, 51, 100, 9].into());
+                }
+            })
+        };
+        play(&mut cluster, 3 * SECOND, (false, false));
+        let logins = cluster.count(Count::Logins);
+        cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain();
+        while cluster.placement.1.claim.is_none() {
+            play(&mut cluster, 1, (false, false));
+        }
+        // A player who is left waiting for a moment begins to ask every replica.
+        play(&mut cluster, lost, (true, true));
+        let pause = play(&mut cluster, 6 * SECOND, (false, false));
+        assert!(pause <= SECOND / 4, "a pause of {pause} passes, after {lost} were lost");
+        assert_eq!((cluster.leader(), cluster.count(Count::Logins)), (heir, logins));
+    }
+}
+
 #[test]
 fn a_relay_goes_round_a_leader_that_it_cannot_reach_and_then_back() {
     for way in WAYS {

@@ -32,6 +32,47 @@ fn a_handover_is_not_held_up_by_an_outage_of_the_coordinator() {
     assert_plays_on(&mut cluster);
 }
 
+#[test]
+fn the_players_of_a_handover_do_not_wait_for_a_slow_coordinator() {
+    let mut cluster = Cluster::playing();
+    let [_, heir, _] = begin_handover(&mut cluster);
+    (cluster.coordinator_is_down, cluster.lacks_coordinator[heir]) = (true, true);
+    let pause = longest_pause(&mut cluster, SECOND, |_| {});
+    // Each message takes a pass here.
+    assert!(pause <= SECOND / 5, "a pause of {pause} passes");
+}
+
+/// Every server sees it. Afterwards, the writes of `last` land a little later than the others'.
+fn stall_coordinator(cluster: &mut Cluster, last: usize) {
+    cluster.coordinator_is_down = true;
+    longest_pause(cluster, 4 * SECOND, |it| {
+        let workers = it.servers.iter_mut().flat_map(|server| &mut server.worker);
+        workers.for_each(|worker| worker.handle_slow_coordinator(it.now));
+    });
+    (cluster.coordinator_is_down, cluster.proposes_in_vain[last]) = (false, true);
+    cluster.run(25);
+    cluster.proposes_in_vain[last] = false;
+    assert_plays_on(cluster);
+}
+
+#[test]
+fn an_heir_is_not_deposed_for_a_stall_of_the_coordinator_that_all_have_seen() {
+    let mut cluster = Cluster::playing();
+    let [_, heir, _] = begin_handover(&mut cluster);
+    let epoch = cluster.placement.1.claim.unwrap().epoch;
+    stall_coordinator(&mut cluster, heir);
+    assert_eq!(cluster.placement.1.latest_claim().unwrap().epoch, epoch);
+}
+
+#[test]
+fn a_leader_keeps_its_shard_through_a_stall_of_the_coordinator_that_all_have_seen() {
+    let mut cluster = Cluster::playing();
+    let ([leader, _, leaving], claim) = (members(&cluster), cluster.placement.1.latest_claim());
+    cluster.servers[leaving].worker.as_mut().unwrap().drain();
+    stall_coordinator(&mut cluster, leader);
+    assert_eq!(cluster.placement.1.latest_claim(), claim);
+}
+
 /// To vouch for the coordinator, an operator raises the era and the latest claim's epoch in one write.
 #[test]
 fn an_heir_does_not_undo_an_operators_era_of_which_only_the_old_leader_has_heard() {

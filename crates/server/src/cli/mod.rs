@@ -170,6 +170,9 @@ struct Serve {
     /// This server's lasting name
     #[arg(long)]
     id: Option<u16>,
+    /// The group of machines that may fail with it
+    #[arg(long, value_name = "NAME", value_parser = zone_name)]
+    zone: Option<String>,
     /// Its data directory
     #[arg(long, value_name = "DIR")]
     data: Option<String>,
@@ -309,6 +312,7 @@ impl Serve {
         self.seccomp.check()?;
         let short_forms = [
             self.id.map(|id| format!("id={id}")),
+            self.zone.map(|zone| format!("zone={zone:?}")),
             self.data.map(|data| format!("data={data:?}")),
             self.world.map(|world| format!("world={world:?}")),
             self.workers.map(|workers| format!("workers={workers}")),
@@ -319,6 +323,15 @@ impl Serve {
         let overrides: Vec<_> = short_forms.into_iter().flatten().chain(self.set).collect();
         serve::run::<G>(Config::load(self.config.as_deref(), &overrides)?)
     }
+}
+
+/// Servers whose variable for the zone is not set would silently keep all of a shard's copies in one zone.
+fn zone_name(text: &str) -> Result<String> {
+    anyhow::ensure!(
+        !text.trim().is_empty(),
+        "the name is empty. On Kubernetes, the pod has not been given its node's zone: see deploy/README.md"
+    );
+    Ok(text.trim().into())
 }
 
 /// Unlike `println!`, it does not panic when a pipe's reader has seen enough.

@@ -1,0 +1,62 @@
+# A zone's faults at the load that is admitted
+
+## The problem
+
+Z1 had been tried with 250 players. `cargo xtask trials zones` had never run, and could not have passed: it offered twice what the servers admit, and the lab held each refusal against them.
+[The report](../reports/zones.md) has every run. The crash itself was never the trouble, with a pause of 434 ms in the first run. What failed came from etcd and from the zone's return.
+
+## A handover waited for etcd
+
+When the zone returned, a few healthy players were silent for 304 ms, where T2 allows 250. A handover's players waited from the claim until etcd had named the heir, or for 300 ms. We suppose that etcd was slow because its returning member and PostgreSQL's were catching up on the same disk.
+
+An heir could already [lead without being named](bug-handover-in-outage.md). It now does so at once, and the old leader passes the claim on at once. That removes two timers, and a path that was rare is now taken all the time. It found [a bug](bug-heir-undoes-era.md) within 100 seeds.
+It costs a round of questions for the lease at each batch of handovers.
+
+One test of a link that drops full datagrams had been passing with 1.97 s of its 2, and now failed. The source of a pull now tries small datagrams after 240 ms without progress, and not after 480 ms and eight timeouts.
+After 480 ms was not enough. Nor was it to stop doubling a takeover's timeouts, which we took back.
+
+## A stall of etcd moved shards
+
+With its leader in a lossy zone, etcd stalls for one to four seconds. A worker whose write does not land may be the only one without etcd, so a follower takes its shard. When etcd came back, the two writes raced, and the follower often won.
+
+| Option | Why, or why not |
+| --- | --- |
+| Ask etcd to move its leader | Needs the rights of its administrator, and the same lossy link |
+| The follower first makes a write of its own | That lands at the end of the stall too, so the race is only one write later. And it delays each true relief |
+| **A follower whose own server's writes were overdue in the last half second blames nobody** | Chosen. Each server already writes a probe each second |
+
+Twenty short trials of each build had nine servers, 100 players, and 30% loss for 11 s:
+
+| Build | Trials with needless moves | Those moves | Trials in which a shard of the zone moved twice, and three times | Longest pause | Protected again after |
+| --- | --- | --- | --- | --- | --- |
+| Before | 11 | 177 | 11, 3 | 199 to 510 ms | 2.2 to 5.3 s |
+| Heirs lead at once, and [less flapping](bug-lossy-zone-flaps.md) | 9 | 173 | 8, 1 | 139 to 247 ms | 2.1 to 4.2 s |
+| And the excuse | 0 | 0 | 0, 0 | 150 to 247 ms | 2.0 to 3.7 s |
+
+## Even again
+
+After a lossy zone's return, the players were even within 5%, but the shards never were. Balance gave the fullest shards, since those gained most. Newcomers arrive by shard, so that evenness would not have lasted.
+A donor now prefers shards whose size is its surplus of players divided by its surplus of shards.
+
+## A zone that had been cut off let too many in
+
+After `zone-cut` and `zone-deaf`, the players rose from 4,400 to 5,900 and 6,400, and under 99% were on time. The cluster was then far too full for the next loss. After a death, or loss of packets, they rose by under a tenth.
+
+We first blamed the estimate's shape, since a busier worker batches better. But a worker that is cut off keeps its sessions, and they cost it nothing. It came back believing in a far higher capacity, and its peers took its word for the fleet's room.
+Capacity is now measured by the players that are heard.
+
+## No safe default for `retire_on_stop`
+
+| Option | Why not |
+| --- | --- |
+| On by default | SIGTERM does not say whether the machine will return. Each rolling restart, and each update of a StatefulSet, would bar every ID |
+| On if the data directory was empty at the start | So is every server's, the first time |
+| The others retire a member that stopped in order, after some time or once a newcomer has joined | A machine that is away for repairs would be barred, against the guide |
+| A drained server leaves the majority, and may rejoin | [An accepted loss would have to count it as unaware for ever](placement-by-domain.md#servers-that-come-and-go) |
+
+Without the setting nothing is lost: play pauses only while etcd is away too, and `status` and an alert warn when a quarter of the members are down.
+
+## The zone on Kubernetes
+
+A pod gets its node's zone as a label from Kubernetes 1.35 on. On earlier ones the variable was empty, and the cluster silently had no zones.
+An init container could ask the API on any version, but needs a second image, a token and the right to read nodes. We kept the label, and `--zone` refuses an empty name.
