@@ -6,6 +6,7 @@ import { copyFileSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
 
+import { rideTheFerry } from './ferry.js';
 import { firstPort, joinIn, openTab, pressKill, root, sh, startBrowser, startCluster } from './rig.js';
 
 test('from nothing to a game in a browser, with a second player in sight', async (t) => {
@@ -29,6 +30,8 @@ test('from nothing to a game in a browser, with a second player in sight', async
     await first.page.evaluate(async () => (await import('./main.js')).client.leave());
     await second.reach('the first has left', (now) => !(first.session in now.neighbours));
   });
+
+  await t.test('two tabs ride the ferry through a kill, and the plate opens the door', (t) => rideTheFerry(t, browser, cluster, [20, 100]));
 
   await t.test('the game was built from no file of the repository', async () => {
     const { packages } = JSON.parse(await sh('cargo metadata --format-version=1', { cwd: game, env }));

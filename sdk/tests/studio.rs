@@ -68,6 +68,16 @@ impl Studio {
             Secrets::generate().write(&file).unwrap();
         }
         let secrets = Secrets::load(Some(&file)).unwrap();
+        self.start_store(&server);
+        self.servers = (0..SERVERS).map(|id| self.spawn_server(id, server())).collect();
+        let addresses: Vec<_> = (0..SERVERS).map(|id| at(id, 27_600)).collect();
+        let admin = AdminClient::new(&addresses, &secrets.admin[0]).unwrap();
+        wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+        admin
+    }
+
+    /// Starts the store, unless it is running.
+    pub fn start_store(&mut self, server: impl Fn() -> Command) {
         let store = at(SERVERS, 27_800);
         self.store.get_or_insert_with(|| {
             let mut command = server();
@@ -75,24 +85,50 @@ impl Studio {
             command.arg(format!("--bind={store}")).current_dir(self.directory.path());
             command.spawn().unwrap()
         });
-        for id in 0..SERVERS {
-            let arguments = format!(
-                "serve --stop-with-parent --id {id} --data data-{id} --secrets secrets.toml \
+    }
+
+    fn spawn_server(&self, id: u8, mut command: Command) -> Child {
+        let store = at(SERVERS, 27_800);
+        let arguments = format!(
+            "serve --stop-with-parent --id {id} --data data-{id} --secrets secrets.toml \
                  --set coordinator.dir=coordinator --set cluster.shards=32 --set log.filter=warn \
                  --set node.founding_servers={SERVERS} --set store.url=surefoot://{store} \
                  --set players.bind={} --set peers.bind={} --set admin.bind={}",
-                at(id, 27_000),
-                at(id, 27_300),
-                at(id, 27_600)
-            );
-            let mut command = server();
-            command.args(arguments.split(' ')).current_dir(self.directory.path());
-            self.servers.push(command.spawn().unwrap());
-        }
-        let addresses: Vec<_> = (0..SERVERS).map(|id| at(id, 27_600)).collect();
-        let admin = AdminClient::new(&addresses, &secrets.admin[0]).unwrap();
-        wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
-        admin
+            at(id, 27_000),
+            at(id, 27_300),
+            at(id, 27_600)
+        );
+        command.args(arguments.split(' ')).current_dir(self.directory.path()).spawn().unwrap()
+    }
+
+    /// Kills one server and starts it again.
+    #[allow(dead_code, reason = "not every test program that includes this file restarts a server")]
+    pub fn restart(&mut self, id: u8, server: impl Fn() -> Command) {
+        let old = &mut self.servers[usize::from(id)];
+        old.kill().and_then(|()| old.wait()).unwrap();
+        self.servers[usize::from(id)] = self.spawn_server(id, server());
+    }
+
+    /// A client of one server alone.
+    #[allow(dead_code, reason = "not every test program that includes this file asks one server")]
+    pub fn client_of(&self, id: u8) -> AdminClient {
+        let secrets = Secrets::load(Some(&self.path("secrets.toml"))).unwrap();
+        AdminClient::new(&[at(id, 27_600)], &secrets.admin[0]).unwrap()
+    }
+
+    /// Tells one of the server's commands where the cluster is.
+    #[allow(
+        dead_code,
+        reason = "not every test program that includes this file runs such a command"
+    )]
+    pub fn pointed<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command.env("SUREFOOT_SECRETS", self.path("secrets.toml"));
+        command.env("SUREFOOT_CLUSTER", at(0, 27_600).to_string())
+    }
+
+    pub fn kill_store(&mut self) {
+        let mut store = self.store.take().unwrap();
+        store.kill().and_then(|()| store.wait()).unwrap();
     }
 
     /// Stops every server in good order, and then the store. [`Studio::serve`] starts them again from their disks.
@@ -101,13 +137,17 @@ impl Studio {
         let ids = self.servers.iter().map(|server| server.id().to_string());
         run(Command::new("sh").args(["-c", "kill \"$@\"", "kill"]).args(ids), 0);
         self.servers.drain(..).for_each(|mut server| assert!(server.wait().unwrap().success()));
-        let mut store = self.store.take().unwrap();
-        store.kill().and_then(|()| store.wait()).unwrap();
+        self.kill_store();
     }
 
     /// Stages `server` for the cluster that runs, and patches that. Gives all that `patch` printed.
     #[allow(dead_code, reason = "not every test program that includes this file patches")]
     pub fn patch(&self, server: impl Fn() -> Command, flags: &[&str]) -> String {
+        self.try_patch(server, flags, 0)
+    }
+
+    /// The same, for a patch that must end with this exit code.
+    pub fn try_patch(&self, server: impl Fn() -> Command, flags: &[&str], code: i32) -> String {
         let (file, store) = (self.path("patch.toml"), at(SERVERS, 27_800));
         for id in 0..SERVERS {
             let [data, secrets, dir] =
@@ -118,7 +158,7 @@ impl Studio {
             std::fs::write(&file, settings).unwrap();
             run(server().args(["stage", "--config"]).arg(&file), 0);
         }
-        run(server().args(["patch", "--config"]).arg(&file).args(flags), 0)
+        run(server().args(["patch", "--config"]).arg(&file).args(flags), code)
     }
 
     /// How many servers have ended by themselves.

@@ -77,6 +77,11 @@ impl EventsLayout {
         }
     }
 
+    /// The part of a state that they take.
+    pub fn bytes(&self) -> std::ops::Range<usize> {
+        self.offset..self.offset + size_of::<u64>() + self.slots * self.event_bytes
+    }
+
     /// How many events a state's player has ever emitted.
     #[inline]
     pub fn count(&self, state: &[u8]) -> u64 {

@@ -1,5 +1,7 @@
 //! A blocking client for the HTTP API, for the command line, the lab and tests.
 
+mod world;
+
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
@@ -81,6 +83,17 @@ impl AdminClient {
         AdminClient::connect(servers.iter().map(ToString::to_string), token, None)
     }
 
+    /// A client for the servers in `SUREFOOT_CLUSTER`, with the file of secrets in `SUREFOOT_SECRETS`,
+    /// and for HTTPS, the certificates in `SUREFOOT_CA`. `up` and the lab set these for a backend.
+    pub fn from_env() -> anyhow::Result<AdminClient> {
+        let servers = std::env::var("SUREFOOT_CLUSTER");
+        let servers = anyhow::Context::context(servers, "SUREFOOT_CLUSTER must list the servers")?;
+        let [secrets, ca] = ["SUREFOOT_SECRETS", "SUREFOOT_CA"].map(std::env::var_os);
+        let token = crate::Secrets::load(secrets.as_ref().map(Path::new))?.admin.remove(0);
+        let servers = servers.split(',').map(|it| it.trim().into());
+        Ok(AdminClient::connect(servers, &token, ca.as_ref().map(Path::new))?)
+    }
+
     /// A client for servers given as `host:port`. With `ca`, it speaks HTTPS and trusts the
     /// certificates in that PEM file. Panics if there are no servers.
     pub fn connect(
@@ -111,7 +124,7 @@ impl AdminClient {
     }
 
     /// Clients that each begin with another of the servers, and share their connections.
-    pub(crate) fn one_for_each_server(&self) -> Vec<AdminClient> {
+    pub fn one_for_each_server(&self) -> Vec<AdminClient> {
         let beginning_with =
             |at: usize| AdminClient { preferred: Arc::new(at.into()), ..self.clone() };
         (0..self.urls.len()).map(beginning_with).collect()

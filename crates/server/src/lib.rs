@@ -14,6 +14,7 @@ pub mod api;
 mod build;
 mod cli;
 pub mod config;
+mod facts;
 mod failovers;
 mod founding;
 mod http;

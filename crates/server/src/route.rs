@@ -92,10 +92,14 @@ impl Hub {
 
     /// For a request that may end the leader which takes it, and so must not follow the shard.
     pub async fn ask_once(&self, request: Request) -> Response {
-        let mut responses = [Response::Failed(Failure::NotLeader)];
-        self.attempt(&[request], &mut responses, &Deadline::new(PATIENCE, Duration::ZERO)).await;
-        let [response] = responses;
-        response
+        self.ask_each_once(&[request], PATIENCE).await.remove(0)
+    }
+
+    /// [`Hub::ask`], without any repeat.
+    pub async fn ask_each_once(&self, requests: &[Request], patience: Duration) -> Vec<Response> {
+        let mut responses = vec![Response::Failed(Failure::NotLeader); requests.len()];
+        self.attempt(requests, &mut responses, &Deadline::new(patience, Duration::ZERO)).await;
+        responses
     }
 
     /// Sends each request that needs repeating to its present leader.

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use surefoot_game::{Game, bytemuck};
+use surefoot_game::{EventsLayout, Game, SurroundingsLayout, bytemuck};
 use surefoot_wire::view::Range;
 
 /// A [`Game`] whose states can be shown, and whose commands can be written, as JSON.
@@ -15,12 +15,17 @@ impl<G: Game<State: Serialize, Command: DeserializeOwned>> Served for G {}
 /// Only a [`crate::translator::Translator`] may call the methods that take a state or a command.
 pub(crate) trait Rules: Send + Sync {
     fn name(&self) -> &str;
+    fn version(&self) -> u32;
     fn state_bytes(&self) -> usize;
     fn command_bytes(&self) -> usize;
     fn parse_command(&self, json: Value) -> serde_json::Result<Vec<u8>>;
     fn view(&self, state: &[u8]) -> Option<Value>;
     fn position_mm(&self, state: &[u8]) -> Option<[i64; 3]>;
     fn view_range(&self) -> Range;
+    /// The game's surroundings, if they have room for any fact.
+    fn facts(&self) -> Option<SurroundingsLayout>;
+    fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String>;
+    fn events(&self) -> Option<EventsLayout>;
 }
 
 pub(crate) fn parse_command<G: Served>(json: Value) -> serde_json::Result<Vec<u8>> {
@@ -31,6 +36,10 @@ pub(crate) fn parse_command<G: Served>(json: Value) -> serde_json::Result<Vec<u8
 impl<G: Served> Rules for G {
     fn name(&self) -> &str {
         Game::name(self)
+    }
+
+    fn version(&self) -> u32 {
+        Game::version(self)
     }
 
     fn state_bytes(&self) -> usize {
@@ -57,5 +66,17 @@ impl<G: Served> Rules for G {
 
     fn view_range(&self) -> Range {
         Range::new(self.view_range_mm())
+    }
+
+    fn facts(&self) -> Option<SurroundingsLayout> {
+        self.surroundings().filter(|it| it.slots > 0)
+    }
+
+    fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String> {
+        Game::migrate_fact(self, from_version, old)
+    }
+
+    fn events(&self) -> Option<EventsLayout> {
+        Game::events(self)
     }
 }

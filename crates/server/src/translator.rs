@@ -1,4 +1,5 @@
-//! The thread that runs the game's code for the HTTP API: states to JSON, and JSON to commands.
+//! The thread that runs the game's code for the HTTP API: states and events to JSON, and JSON to
+//! commands and facts.
 //!
 //! It has a watchdog, as a worker does. Once a player has been reported, no server shows the game that
 //! player's state again, so a backend that tries the next server does not end that one too. Nor is the
@@ -31,6 +32,9 @@ const QUEUED_JOBS: usize = 256;
 const HUNG_AFTER: Duration = Duration::from_secs(1);
 /// The thread is stuck for as long as its watchdog waits for the coordinator.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Facts are no player's, so a failure of the game's code on one is reported under this ID.
+const THE_WORLD: SessionId = SessionId(u64::from_be_bytes(*b"\xffworld\xff\xff"));
 
 type Job = Box<dyn FnOnce(&Calls) + Send>;
 
@@ -131,6 +135,34 @@ impl Calls {
         }
         self.guard.note_input(session, Tick(0), &hash);
         Ok(Parsed::Command(self.call(session, Call::Parse, || self.rules.parse_command(json))??))
+    }
+
+    pub fn show_event(&self, session: SessionId, game_version: u32, bytes: &[u8]) -> Option<Value> {
+        let layout = self.rules.events().filter(|_| game_version == self.rules.version())?;
+        self.look_at(session, Call::Json, || (layout.to_json)(bytes))
+    }
+
+    pub fn parse_fact(&self, json: &Value) -> Result<Vec<u8>, String> {
+        let (layout, json) =
+            (self.rules.facts().ok_or("this game has no facts")?, json.to_string());
+        self.call_on_fact(Call::Json, || (layout.parse_fact)(&json))
+    }
+
+    pub fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String> {
+        self.call_on_fact(Call::Migrate, || self.rules.migrate_fact(from_version, old))
+    }
+
+    fn call_on_fact(
+        &self,
+        call: Call,
+        code: impl FnOnce() -> Result<Vec<u8>, String>,
+    ) -> Result<Vec<u8>, String> {
+        if self.reported_call(THE_WORLD) == Some(call) {
+            return Err(format!(
+                "this code of the game's has failed before: mend it, and release {THE_WORLD}"
+            ));
+        }
+        self.call(THE_WORLD, call, code).map_err(|why| why.to_string())?
     }
 
     fn look_at<T>(

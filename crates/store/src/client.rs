@@ -16,7 +16,7 @@ use crate::{Config, Credentials, UnsafeCommits};
 /// A handle on the store. Its clones share one thread, which ends with the last of them.
 #[derive(Clone)]
 pub struct Client {
-    connector: Arc<Connector>,
+    pub(crate) connector: Arc<Connector>,
     runtime: Handle,
     reads: Queue,
     writes: Queue,
@@ -35,7 +35,7 @@ pub struct Port {
 pub struct Error {
     /// What the contract calls it.
     pub failure: Failure,
-    cause: String,
+    pub(crate) cause: String,
 }
 
 impl Client {
@@ -148,7 +148,7 @@ impl Client {
     }
 
     /// These calls are rare, so each has a connection of its own and holds up no lane.
-    fn wait_for<T: Send + 'static>(
+    pub(crate) fn wait_for<T: Send + 'static>(
         &self,
         call: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T, Error> {

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use surefoot_node::store::{Assignment, Description, Failure, Request};
 use tokio::time::timeout;
 
+use crate::facts::{Append, Page};
 use crate::lane::READ_LIMIT;
 use crate::postgres::UnsafeCommits;
 use crate::rules::{Outcome, Replacement};
@@ -125,6 +126,20 @@ impl Connection {
         match self {
             Connection::Embedded(it) => it.assign(assignment).await,
             Connection::Postgres(it) => it.assign(assignment).await,
+        }
+    }
+
+    pub async fn read_facts(&mut self, cluster: u64, after: u64) -> Result<Result<Page, Failure>> {
+        match self {
+            Connection::Embedded(it) => it.read_facts(cluster, after).await,
+            Connection::Postgres(it) => it.read_facts(cluster, after).await,
+        }
+    }
+
+    pub async fn append_facts(&mut self, append: &Append) -> Result<Result<(), Failure>> {
+        match self {
+            Connection::Embedded(it) => it.append_facts(append).await,
+            Connection::Postgres(it) => it.append_facts(append).await,
         }
     }
 

@@ -11,8 +11,8 @@ use bytemuck::{Pod, Zeroable};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use surefoot_game::{
-    Game, Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, Movement, Playtest,
-    SessionId, decode,
+    EventsLayout, Game, Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, Movement,
+    Playtest, SessionId, SurroundingsLayout, decode,
 };
 
 use crate::boundary::rules::{BotMemory, Rules, World};
@@ -129,6 +129,20 @@ impl<const INPUT: usize> Game for Foreign<INPUT> {
 
     fn migrate_command(&self, from: u32, old: &[u8]) -> Option<Command> {
         self.0.migrate_command(from, old).map(Command)
+    }
+
+    #[inline]
+    fn surroundings(&self) -> Option<SurroundingsLayout> {
+        self.0.surroundings()
+    }
+
+    #[inline]
+    fn events(&self) -> Option<EventsLayout> {
+        self.0.events()
+    }
+
+    fn migrate_fact(&self, from: u32, old: &[u8]) -> Result<Vec<u8>, String> {
+        self.0.migrate_fact(from, old)
     }
 
     fn validate(&self, state: &State) -> Result<(), String> {

@@ -12,7 +12,9 @@ mod types;
 
 pub use boundary::client::*;
 pub use boundary::game::*;
-pub use boundary::rules::{SUREFOOT_ABI_VERSION, SUREFOOT_BOT_BYTES, SurefootRules};
+pub use boundary::rules::{
+    SUREFOOT_ABI_VERSION, SUREFOOT_BOT_BYTES, SurefootClock, SurefootFactHead, SurefootRules,
+};
 pub use erased::SurefootGame;
 pub use foreign::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};
 pub use handle::SurefootClient;

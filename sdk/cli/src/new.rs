@@ -9,11 +9,12 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// Each file's path and text. A manifest has another name in the template, because `cargo package`
 /// leaves out a directory that holds one.
-const FILES: [(&str, &str); 14] = [
+const FILES: [(&str, &str); 15] = [
     (".gitignore", "/target\n/.surefoot\n/web/game.wasm\n/web/node_modules\n"),
     ("Cargo.toml", include_str!("../template/manifest.toml")),
     ("README.md", include_str!("../template/README.md")),
     ("bin/Cargo.toml", include_str!("../template/bin/manifest.toml")),
+    ("bin/src/bin/{{name}}-backend.rs", include_str!("../template/bin/puck-backend.rs")),
     ("bin/src/bin/{{name}}-client.rs", include_str!("../template/bin/puck-client.rs")),
     ("bin/src/bin/{{name}}-lab.rs", include_str!("../template/bin/puck-lab.rs")),
     ("bin/src/bin/{{name}}.rs", include_str!("../template/bin/puck.rs")),

@@ -47,6 +47,10 @@ pub fn play(up_flags: &[String]) -> Result<()> {
     if !up_flags.iter().any(|flag| flag.starts_with("--bots")) {
         up.args(["--bots", DEFAULT_BOTS]);
     }
+    let mut programs = std::fs::read_dir("bin/src/bin").into_iter().flatten().flatten();
+    if programs.any(|it| it.file_name().to_string_lossy().ends_with("-backend.rs")) {
+        up.arg("--backend");
+    }
     Err(up.exec().into())
 }
 

@@ -22,6 +22,10 @@ static void bad_rules() {
         [](SurefootRules &it) { it.command_bytes = 17; },
         [](SurefootRules &it) { it.step = nullptr; },
         [](SurefootRules &it) { it.command = nullptr; },
+        [](SurefootRules &it) { it.has_clock = true; },
+        [](SurefootRules &it) { it.fact_slots = 1; },
+        [](SurefootRules &it) { it.event_slots = it.event_bytes = 1; },
+        [](SurefootRules &it) { it.state_bytes = 64, it.has_clock = true, it.event_slots = 1; },
     };
     SurefootGame *game;
     for (auto spoil : spoilers) {

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use studio::{Studio, run, token, trial};
-use surefoot::SessionId;
-use surefoot::server::api::CommandRequest;
+use surefoot::server::api::{CommandRequest, EventsRequest, FactRequest};
+use surefoot::{Region, SessionId};
 
 const SERVER: &str = env!("CARGO_BIN_EXE_surefoot-host");
 const LAB: &str = env!("CARGO_BIN_EXE_surefoot-host-lab");
@@ -269,4 +269,43 @@ fn a_bad_library_is_refused_with_the_reason() {
     assert!(refusal(Path::new("absent.so")).contains("absent.so"));
     assert!(refusal(&library("libsurefoot_c.so")).contains("surefoot_rules"));
     assert!(refusal(&rover(&studio, 101)).contains("`input_bytes` is 101"));
+}
+
+#[test]
+fn rules_in_c_have_a_time_facts_and_events_through_a_kill_and_a_patch() {
+    let mut studio = Studio::new();
+    let [game, next] = [1, 2].map(|version| {
+        let arguments = format!("-shared -fPIC -DVERSION={version} sdk/examples/windy.c");
+        studio.cc(&format!("windy-{version}.so"), &arguments, &[])
+    });
+    let [client, next_client] = [1, 2].map(|version| {
+        let (rules, library) = (PLAY.replace("rover", "windy"), library("libsurefoot_c.so"));
+        let arguments = format!("-DVERSION={version} {rules} {}", library.display());
+        studio.cc(&format!("play-{version}"), &arguments, &[])
+    });
+    let admin = studio.serve(|| hosting(SERVER, &game));
+    let wind = |north: &str| {
+        let (hex, Region { min_mm, max_mm }) = (Some(format!("{north:0>32}")), Region::EVERYWHERE);
+        Some(FactRequest { min_mm, max_mm, hex, ..FactRequest::default() })
+    };
+    admin.change_facts([("wind".into(), wind("03000000"))]).unwrap();
+    let began = admin.world_time().unwrap();
+    studio.play_through_a_kill(&admin, &client);
+
+    admin.change_facts([("gale".into(), wind("00000001"))]).unwrap();
+    let refusal = studio.try_patch(|| hosting(SERVER, &next), &[], 1);
+    assert!(refusal.contains("cannot take the fact `gale`: too strong"), "{refusal}");
+    admin.change_facts([("gale".into(), None)]).unwrap();
+    assert!(studio.patch(|| hosting(SERVER, &next), &[]).contains("Facts tried: 1."));
+    run(Command::new(next_client).arg("3").env("SUREFOOT_TOKEN", token(&admin, SessionId(99))), 0);
+
+    let events = admin.events(&EventsRequest::default()).unwrap().events;
+    for (version, speed) in [(1, 3), (2, 6)] {
+        let reports = Vec::from_iter(events.iter().filter(|it| it.game_version == version));
+        assert!(reports[0].world_time + 25 >= began && reports[0].tick.0 as u32 <= 100);
+        assert!(reports.is_sorted_by(|one, next| one.world_time + 100 == next.world_time));
+        for report in reports {
+            assert_eq!(report.hex[4..], (report.tick.0 as u32 * speed).to_le_bytes());
+        }
+    }
 }

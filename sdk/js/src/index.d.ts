@@ -16,8 +16,10 @@ export interface Ticket {
 /** A place and a moment, with the fields that your `Page::pose` or `Page::figure` adds. */
 export type Pose<Fields = {}> = Fields & {
   position_m: Position;
-  /** The low 32 bits of that player's count of 10 ms steps. */
+  /** The low 32 bits of that player's count of 10 ms steps. For a neighbour that has a `world_time`, it is that. */
   tick: number;
+  /** The moment of this pose, as Unix time in ticks of 10 ms, if the game's state has `Surroundings`. */
+  world_time?: number;
 };
 
 /** `searching` means that the player's server is silent. The client predicts on meanwhile. */

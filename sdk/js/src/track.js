@@ -25,6 +25,8 @@ export class Track {
     const [from, to] = [before.pose.position_m, after.pose.position_m];
     if (distance(from, to) > CUT_M) return after.pose;
     const part = (time - before.time) / (after.time - before.time);
-    return { ...after.pose, position_m: from.map((along, axis) => along + (to[axis] - along) * part) };
+    const pose = { ...after.pose, position_m: from.map((along, axis) => along + (to[axis] - along) * part) };
+    if ('world_time' in pose) pose.world_time -= (pose.world_time - before.pose.world_time) * (1 - part);
+    return pose;
   }
 }

@@ -9,7 +9,7 @@ namespace Surefoot
     {
         /// <summary>Your game's library, as surefoot.dll or libsurefoot.so.</summary>
         const string Library = "surefoot";
-        public const uint AbiVersion = 3;
+        public const uint AbiVersion = 4;
         public const int MaxNeighbours = 128;
 
         /// <summary>Throws if the call failed. Otherwise says whether it gave anything.</summary>

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use surefoot_client::{Ending, Refusal, Status};
+use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Tick, Time};
 use surefoot_player::Player;
 
@@ -12,7 +13,9 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
     let pose = |(tick, state): (Tick, _)| {
         let position_mm = player.game().position(state).map(|along| along as f64);
         // Only the tick's low bits, which a JavaScript number can hold.
-        placed(P::pose(state), (tick.0 as u32).into(), position_mm)
+        let tick = (tick.0 as u32).into();
+        let world_time = player.game().surroundings().map(|it| it.time(bytes_of(state)).0 as f64);
+        placed(P::pose(state), (tick, world_time), position_mm)
     };
     json!({
         "status": describe(client.status(now)),
@@ -33,15 +36,20 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
 
 /// Each `[session, pose]`.
 pub fn of_neighbours<P: Page>(now: Time, player: &mut Player<P::Game>) -> Value {
+    let has_world_time = player.world_time().is_some();
     let pairs = player.neighbours(now).map(|it| {
-        json!([it.session.to_string(), placed(P::figure(it.appearance), it.tick, it.position_mm)])
+        let moment = (it.tick, has_world_time.then_some(it.tick));
+        json!([it.session.to_string(), placed(P::figure(it.appearance), moment, it.position_mm)])
     });
     pairs.collect()
 }
 
-fn placed(fields: Value, tick: f64, position_mm: [f64; 3]) -> Value {
+fn placed(fields: Value, (tick, world_time): (f64, Option<f64>), position_mm: [f64; 3]) -> Value {
     let mut pose = if fields.is_object() { fields } else { json!({ "value": fields }) };
     pose["tick"] = json!(tick);
+    if let Some(world_time) = world_time {
+        pose["world_time"] = json!(world_time);
+    }
     pose["position_m"] = json!(metres(position_mm));
     pose
 }

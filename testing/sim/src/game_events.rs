@@ -54,7 +54,11 @@ impl<G: Playtest> World<G> {
         let has_read_all = (1..PAGE_EVENTS).contains(&page.events.len());
         let layout = self.game.events().filter(|_| has_read_all && !told_of_gaps.contains(&shard));
         let Some(layout) = layout else { return Ok(()) };
-        let read_before = self.backend.newest.values().filter(|(_, at)| *at < asked_at);
+        let read_before = self
+            .backend
+            .newest
+            .values()
+            .filter(|(it, at)| *at < asked_at && it.tick.era() <= page.next.era);
         let mut ours = read_before.filter(|(it, _)| self.cluster.shard_of(it.session) == shard);
         ours.try_for_each(|(it, _)| ledger.check_saved(layout, (it.session, it.tick), &it.state))
     }

@@ -236,3 +236,9 @@ fn a_lossy_zone_of_a_large_cluster_moves_no_shard_back_and_forth() {
     let fixed = Fixed { story, faults, servers: Some(20), ..Fixed::default() };
     check(fixed, 7_300_000..7_300_024);
 }
+
+#[test]
+fn a_game_with_a_world_time_facts_and_events_keeps_every_promise() {
+    let summary = Simulator::<puck::Puck>::new(Fixed::default()).sweep(0..1_000, 1);
+    assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
+}

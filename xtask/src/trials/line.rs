@@ -20,6 +20,7 @@ pub fn of(report: &Value) -> String {
             |key| rows(report, "faults").iter().map(|it| number(it, key)).fold(0., f64::max);
         parts.push(format!("pause {:.0} ms", worst("/pause_max_ms")));
         parts.push(format!("{} disturbed of {} hit", worst("/disturbed"), worst("/victims")));
+        parts.push(format!("{} corrections", get("/corrections")));
         parts.push(format!("protected in {:.0} ms", worst("/protected_after_ms")));
     } else {
         parts.push(format!("join p99 {:.0} ms", get("/join_ms/p99")));
@@ -31,9 +32,10 @@ pub fn of(report: &Value) -> String {
         let back = get("/strangers/bytes_received") / get("/strangers/bytes_sent");
         parts.push(format!("strangers got {:.0}% of their bytes", 100.0 * back));
     }
-    let of_zones =
-        rows(report, "verdicts").iter().filter(|it| it["promise"] == "Z1" && it["held"] == true);
-    parts.extend(of_zones.filter_map(|it| Some(it["finding"].as_str()?.to_string())));
+    let with_figures = rows(report, "verdicts")
+        .iter()
+        .filter(|it| (it["promise"] == "Z1" || it["promise"] == "backend") && it["held"] == true);
+    parts.extend(with_figures.filter_map(|it| Some(it["finding"].as_str()?.to_string())));
     let failures = rows(report, "failures").iter().filter_map(Value::as_str);
     failures.fold(parts.join(", "), |line, failure| format!("{line}; {failure}"))
 }

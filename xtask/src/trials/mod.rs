@@ -1,5 +1,6 @@
 //! Runs a whole suite of the lab's trials at full size, and prints one line for each.
 
+mod ferry;
 mod line;
 mod suites;
 
@@ -11,7 +12,9 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
-use self::suites::{Suite, Trial};
+use self::suites::{FERRY, Suite, Trial};
+
+const FERRY_PAGE: &str = "trials/page";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,17 +36,22 @@ pub struct Args {
 pub fn run(shell: &Shell, args: &Args) -> Result<()> {
     let is_patch = matches!(args.suite, Suite::Patch);
     let features = is_patch.then_some("--features=test-servers");
-    cmd!(shell, "cargo build --quiet --release -p skyreach-bin {features...}").quiet().run()?;
+    let is_world = matches!(args.suite, Suite::World);
+    let programs = if is_world { "puck-bin --bins --examples" } else { "skyreach-bin" }.split(' ');
+    cmd!(shell, "cargo build --quiet --release -p {programs...} {features...}").quiet().run()?;
     let root = shell.current_dir();
     let target = root.join(env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()));
     let must_fill = matches!(args.suite, Suite::Zones);
-    let lab = Lab { root, target, seed: args.seed, is_patch, must_fill };
+    let lab = Lab { root, target, seed: args.seed, is_patch, must_fill, is_world };
     shell.create_dir(lab.target.join("trials"))?;
 
     let mut trials = args.suite.trials(args.capacity);
     trials.retain(|it| args.only.is_empty() || args.only.iter().any(|to| it.name.starts_with(to)));
     let count = trials.len();
     ensure!(count > 0, "the suite has no such trial");
+    if trials.iter().any(|it| it.name == FERRY) {
+        ferry::build_page(shell, &lab.target.join(FERRY_PAGE))?;
+    }
     let queue = Mutex::new(trials.into_iter());
     let lane = |cores: Option<&String>| {
         let trials = std::iter::from_fn(|| queue.lock().ok()?.next());
@@ -68,6 +76,7 @@ struct Lab {
     is_patch: bool,
     /// Whether a trial counts only if the servers turned some players away.
     must_fill: bool,
+    is_world: bool,
 }
 
 impl Lab {
@@ -75,12 +84,14 @@ impl Lab {
     fn show(&self, trial: &Trial, cores: Option<&String>) -> bool {
         let file = self.target.join("trials").join(&trial.name).with_extension("json");
         let (passed, figures) = match self.play(trial, cores, &file) {
-            Ok(report) if self.is_patch => {
+            Ok(report) if report["line"].is_string() => {
                 (report["passed"] == true, report["line"].as_str().unwrap_or_default().into())
             }
             Ok(report) if self.must_fill && report["joins_refused"] == 0 => {
                 (false, format!("{}; nobody was refused: raise --capacity", line::of(&report)))
             }
+            // A door that is dated ahead must make no player jump.
+            Ok(report) if self.is_world && report["corrections"] != 0 => (false, line::of(&report)),
             Ok(report) => (report["passed"] == true, line::of(&report)),
             Err(error) => (false, format!("{error:#}")),
         };
@@ -94,8 +105,15 @@ impl Lab {
         cores: Option<&String>,
         file: &Path,
     ) -> Result<serde_json::Value> {
+        if trial.name == FERRY {
+            let [server, page] = ["release/puck", FERRY_PAGE].map(|it| self.target.join(it));
+            let (passed, line) = ferry::ride(&self.root, &server, &page)?;
+            return Ok(serde_json::json!({ "passed": passed, "line": line }));
+        }
         let program = self.target.join("release").join(if self.is_patch {
             "surefoot-next-lab"
+        } else if self.is_world {
+            "puck-lab"
         } else {
             "surefoot-lab"
         });
@@ -108,7 +126,12 @@ impl Lab {
             command.arg("--quiet").args(self.seed.map(|seed| format!("--seed={seed}")));
         }
         command.args((!trial.flags.contains("--servers")).then_some("--servers=6"));
-        command.args(trial.flags.split_whitespace());
+        let (flags, backend) = trial.flags.split_once(" --backend ").unwrap_or((&trial.flags, ""));
+        command.args(flags.split_whitespace());
+        if !backend.is_empty() {
+            let program = self.target.join("release/examples/world_trial");
+            command.arg(format!("--backend={program:?} {backend}"));
+        }
         command.arg("--report").arg(file);
         let output = command.output().context("cannot start the lab")?;
         let complaint = String::from_utf8_lossy(&output.stderr);

@@ -24,6 +24,15 @@ const TRADE_OFFS: [(&str, &str, &str); 8] = [
     ("pause", "one-follower", "--followers 1"),
 ];
 
+const WORLD: [(&str, &str); 4] = [
+    ("+door", "--sessions 5000 --backend doors"),
+    ("+facts", "--sessions 5000 --store postgres --backend doors --facts 100000"),
+    ("+plate", "--sessions 1000 --backend plate --players 3000 --crossings 100000"),
+    ("+commands", "--sessions 1000 --backend plate --players 2000 --commands-per-s 55000"),
+];
+/// The one trial that is played by browsers, and not by a lab.
+pub const FERRY: &str = "ferry";
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Suite {
     /// Every fault, with 3,000 sessions unless it is about large shards.
@@ -38,6 +47,8 @@ pub enum Suite {
     Patch,
     /// Every fault of a zone, on nine servers in three zones that are offered more than they admit.
     Zones,
+    /// Puck's ferry in two browsers, and its door and its plate under load, each through a kill.
+    World,
 }
 
 pub struct Trial {
@@ -60,6 +71,10 @@ impl Suite {
             scenarios.split_whitespace().map(trial).collect()
         };
         let groups = match self {
+            Suite::World => {
+                let loads = WORLD.iter().map(|(variant, flags)| each("world", variant, flags));
+                loads.chain([each(FERRY, "", "")]).collect()
+            }
             Suite::Patch => vec![patches()],
             Suite::Faults => vec![
                 each(FAULTS, "", "--sessions 3000"),

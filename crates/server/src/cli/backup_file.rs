@@ -1,4 +1,4 @@
-//! A backup's file: JSON lines with a header, every player, and a checksum of all before it. The whole
+//! A backup's file: JSON lines with a header, every fact and player, and a checksum of all before it. The whole
 //! may be compressed with Zstandard.
 
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use surefoot_game::Identity;
 use surefoot_service::file::Draft;
 
 use super::say;
-use crate::api::{ClusterStatus, Player};
+use crate::api::{ClusterStatus, Fact, Player};
 use crate::unix_ms;
 
 /// A chunk ends at the first of these limits.
@@ -25,6 +25,7 @@ const CHUNK_BYTES: usize = 4 << 20;
 enum Line {
     SurefootBackup { world: World, taken_unix_ms: u64 },
     Player(Box<Player>),
+    Fact(Fact),
     End { blake3: String },
 }
 
@@ -89,6 +90,10 @@ impl Writer {
 
     pub fn write(&self, players: Vec<Player>) -> Result<()> {
         self.write_lines(players.into_iter().map(|player| Line::Player(player.into())))
+    }
+
+    pub fn write_facts(&self, facts: Vec<Fact>) -> Result<()> {
+        self.write_lines(facts.into_iter().map(Line::Fact))
     }
 
     pub fn finish(mut self) -> Result<()> {
@@ -187,12 +192,16 @@ impl Iterator for Reader<'_> {
 }
 
 impl Chunk {
-    pub fn players(self) -> Result<Vec<Player>> {
-        let player = |(number, text): (usize, String)| match parse(number, &text)? {
-            Line::Player(player) => Ok(*player),
-            _ => bail!("line {number} is no player, but more lines follow it"),
-        };
-        self.0.into_iter().map(player).collect()
+    pub fn parse(self) -> Result<(Vec<Player>, Vec<Fact>)> {
+        let (mut players, mut facts) = (Vec::new(), Vec::new());
+        for (number, text) in self.0 {
+            match parse(number, &text)? {
+                Line::Player(player) => players.push(*player),
+                Line::Fact(fact) => facts.push(fact),
+                _ => bail!("line {number} is no player, but more lines follow it"),
+            }
+        }
+        Ok((players, facts))
     }
 }
 

@@ -59,6 +59,7 @@ pub async fn status(State(hub): Shared) -> Answer<Json<ClusterStatus>> {
         game_version: hub.cluster.game.version,
         identity: hub.cluster.game,
         state_bytes: hub.rules.state_bytes(),
+        has_facts: hub.rules.facts().is_some(),
         world_seed: hub.cluster.world_seed,
         seen_by: hub.me.id,
         coordinator_reachable: hub.coordinator.is_reachable(),

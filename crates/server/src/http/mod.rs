@@ -1,8 +1,11 @@
 //! The HTTP API: its routes, who may use them, and how it fails.
 
 mod cluster;
+mod commands;
 pub mod dashboard;
 mod eras;
+mod events;
+mod facts;
 mod feed;
 mod frame;
 mod loss;
@@ -86,7 +89,12 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(players::locate))
         .routes(routes!(players::read_one, players::delete))
         .routes(routes!(players::read_many))
-        .routes(routes!(players::command))
+        .routes(routes!(commands::command))
+        .routes(routes!(commands::commands))
+        .routes(routes!(facts::time))
+        .routes(routes!(facts::list_facts, facts::change_facts))
+        .routes(routes!(facts::read_fact, facts::put_fact, facts::delete_fact))
+        .routes(routes!(events::events))
         .routes(routes!(players::command_outcomes))
         .routes(routes!(players::kick))
         .routes(routes!(players::suspects))

@@ -10,7 +10,7 @@ use crate::api::Problem;
 
 pub type Answer<T> = Result<T, Refusal>;
 
-pub struct Refusal(StatusCode, String);
+pub struct Refusal(pub StatusCode, pub String);
 
 impl Refusal {
     pub fn new(status: StatusCode, why: impl Display) -> Refusal {
@@ -27,6 +27,10 @@ impl Refusal {
 
     pub fn unavailable(why: impl Display) -> Refusal {
         Refusal::new(StatusCode::SERVICE_UNAVAILABLE, why)
+    }
+
+    pub fn game_is_stuck() -> Refusal {
+        Refusal::unavailable("the game's code is stuck")
     }
 
     pub fn worker_is_silent() -> Refusal {

@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use super::tls::{self, Identity};
+use crate::facts::Append;
 use crate::rules::Replacement;
 
 const LENGTH_BYTES: usize = 4;
@@ -29,6 +30,8 @@ pub enum Call<'a> {
     Replace(Cow<'a, Replacement>),
     CountReaders(u64),
     CountVersions(u16),
+    ReadFacts { cluster: u64, after: u64 },
+    AppendFacts(Cow<'a, Append>),
 }
 
 pub struct Channel(Box<TlsStream<TcpStream>>);

@@ -8,6 +8,7 @@ use surefoot_node::store::{Assignment, Description, Failure, Request};
 use surefoot_wire::Secret;
 
 use super::channel::{Call, Channel};
+use crate::facts::{Append, Page};
 use crate::rules::{Outcome, Replacement};
 
 pub struct Connection(Channel);
@@ -43,6 +44,14 @@ impl Connection {
 
     pub async fn replace(&mut self, page: &Replacement) -> Result<Result<(), Failure>> {
         self.call(Call::Replace(Cow::Borrowed(page))).await
+    }
+
+    pub async fn read_facts(&mut self, cluster: u64, after: u64) -> Result<Result<Page, Failure>> {
+        self.call(Call::ReadFacts { cluster, after }).await
+    }
+
+    pub async fn append_facts(&mut self, append: &Append) -> Result<Result<(), Failure>> {
+        self.call(Call::AppendFacts(Cow::Borrowed(append))).await
     }
 
     async fn call<T: DeserializeOwned>(&mut self, call: Call<'_>) -> Result<T> {

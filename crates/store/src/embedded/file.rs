@@ -1,4 +1,4 @@
-//! The one file of `surefoot store`: a redb database with four tables.
+//! The one file of `surefoot store`: a redb database.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,6 +14,8 @@ use surefoot_node::store::{
 };
 use surefoot_wire::Epoch;
 
+use super::facts::{self, FactTables};
+use crate::facts::{Append, Page};
 use crate::rules::{Outcome, Replacement, Span, admit, check_owner, written};
 
 const FILE_NAME: &str = "players.redb";
@@ -42,6 +44,7 @@ pub struct Changes<'a> {
     shards: Table<'a, u16, (u32, u32, u64)>,
     marks: Table<'a, u16, u64>,
     players: Table<'a, (u16, u64), &'static [u8]>,
+    facts: FactTables<'a>,
     run: Run,
 }
 
@@ -116,6 +119,13 @@ impl File {
         Ok(counts.into_iter().collect())
     }
 
+    pub fn read_facts(&self, cluster: u64, after: u64) -> Result<Result<Page, Failure>> {
+        let snapshot = self.database.begin_read()?;
+        let owner = read_cluster(&snapshot.open_table(CLUSTER)?)?.map(|it| it.id);
+        let page = facts::read(&snapshot, self.run, after)?;
+        Ok(check_owner(Some(cluster), owner).map(|()| page))
+    }
+
     pub fn describe(&self) -> Result<Option<Description>> {
         let snapshot = self.database.begin_read()?;
         let Some(cluster) = read_cluster(&snapshot.open_table(CLUSTER)?)? else { return Ok(None) };
@@ -142,6 +152,7 @@ impl<'a> Changes<'a> {
             shards: transaction.open_table(SHARDS)?,
             marks: transaction.open_table(MARKS)?,
             players: transaction.open_table(PLAYERS)?,
+            facts: FactTables::open(transaction)?,
             run,
         })
     }
@@ -198,6 +209,13 @@ impl<'a> Changes<'a> {
             self.players.insert((shard, row.session.0), &*encode(row)?)?;
         }
         self.set_serial(shard, page.serial).map(Ok)
+    }
+
+    pub fn append_facts(&mut self, append: &Append) -> Result<Result<(), Failure>> {
+        match read_cluster(&self.cluster)?.is_some_and(|it| it.id == append.cluster) {
+            true => self.facts.append(self.run, append),
+            false => Ok(Err(Failure::Superseded)),
+        }
     }
 
     fn set_serial(&mut self, shard: u16, serial: Serial) -> Result<()> {

@@ -4,6 +4,7 @@
 
 mod channel;
 mod client;
+mod facts;
 mod file;
 mod server;
 mod tls;

@@ -157,6 +157,13 @@ impl Server {
             Call::CountVersions(shard) => {
                 channel.send(&spawn_blocking(move || self.file.count_versions(shard)).await??).await
             }
+            Call::ReadFacts { cluster, after } => {
+                let page = spawn_blocking(move || self.file.read_facts(cluster, after)).await?;
+                channel.send(&page.inspect_err(|why| tracing::error!("{why:#}"))?).await
+            }
+            Call::AppendFacts(it) => {
+                channel.send(&commit(changes, move |to| to.append_facts(&it)).await?).await
+            }
             Call::Describe => {
                 channel.send(&spawn_blocking(move || self.file.describe()).await??).await
             }

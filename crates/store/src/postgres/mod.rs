@@ -1,5 +1,6 @@
 //! The store in PostgreSQL. `schema.sql` has its tables, and `procedures.sql` what changes them.
 
+mod facts;
 mod primary;
 mod schema;
 mod statements;

@@ -270,13 +270,21 @@ impl Connection {
     }
 
     /// `None` if the database lacks our schema.
-    async fn query(&mut self, text: &'static str, parameters: &Parameters<'_>) -> Result<Records> {
+    pub async fn query(
+        &mut self,
+        text: &'static str,
+        parameters: &Parameters<'_>,
+    ) -> Result<Records> {
         let Some(statement) = self.prepare(text).await? else { return Ok(None) };
         unless_missing(self.session.client.query(&statement, parameters).await)
     }
 
     /// The same, for a statement that changes something.
-    async fn commit(&mut self, text: &'static str, parameters: &Parameters<'_>) -> Result<Records> {
+    pub async fn commit(
+        &mut self,
+        text: &'static str,
+        parameters: &Parameters<'_>,
+    ) -> Result<Records> {
         let Some(statement) = self.prepare(text).await? else { return Ok(None) };
         let run = async { unless_missing(self.session.client.query(&statement, parameters).await) };
         self.session.commit(run).await

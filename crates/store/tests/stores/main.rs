@@ -3,6 +3,7 @@
 mod contract;
 mod database;
 mod embedded;
+mod facts;
 mod operator;
 mod postgres;
 mod subject;

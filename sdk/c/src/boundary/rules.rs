@@ -7,18 +7,21 @@ use std::mem::{MaybeUninit, offset_of};
 use std::path::Path;
 
 use bytemuck::{Zeroable, bytes_of, bytes_of_mut};
-use surefoot_game::{Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES};
+use surefoot_game::{
+    EventsLayout, FactBytes, Layout, MAX_COMMAND_BYTES, MAX_EVENT_BYTES, MAX_FACT_BYTES,
+    MAX_FACT_SLOTS, MAX_INPUT_BYTES, MAX_STATE_BYTES, SurroundingsLayout,
+};
 
 use super::text;
 use crate::foreign::State;
 
 /// Rises whenever a function or a layout in this header changes.
-pub const SUREFOOT_ABI_VERSION: u32 = 3;
+pub const SUREFOOT_ABI_VERSION: u32 = 4;
 /// How much a bot may remember.
 pub const SUREFOOT_BOT_BYTES: usize = 256;
 
 pub type BotMemory = [u64; SUREFOOT_BOT_BYTES / 8];
-/// Room for any input or command.
+/// Room for any input, command or fact.
 type Aligned = [u64; MAX_INPUT_BYTES.div_ceil(8)];
 
 /// A world and its rules of movement. The servers and the client all run them.
@@ -130,6 +133,91 @@ pub struct SurefootRules {
     /// that says why not. A patch asks that of every saved player.
     pub validate:
         Option<unsafe extern "C" fn(world: *const c_void, state: *const c_void) -> *const c_char>,
+    /// Whether the state has a `SurefootClock`. docs/world.md explains this and the rest.
+    pub has_clock: bool,
+    /// Where the clock is in the state.
+    pub clock_offset: u32,
+    /// How many slots follow the clock directly, up to 32. Each is a `SurefootFactHead` and a fact.
+    pub fact_slots: u32,
+    /// A multiple of 8, up to 64.
+    pub fact_bytes: u32,
+    /// Where the state has a `uint64_t` count of events, followed directly by a ring of them. To emit
+    /// one, a step writes `ring[count++ % event_slots]`.
+    pub events_offset: u32,
+    /// How many the ring holds, and so one step can emit. 0 if there are none.
+    pub event_slots: u32,
+    /// Up to 64.
+    pub event_bytes: u32,
+    /// Optional. Like `migrate`, for a fact. A patch is refused unless this succeeds for every fact.
+    pub migrate_fact: Option<
+        unsafe extern "C" fn(
+            world: *const c_void,
+            from_version: u32,
+            old: *const c_void,
+            fact: *mut c_void,
+        ) -> *const c_char,
+    >,
+}
+
+/// The time that all players share, as a field of a state. It begins as zeros, and the servers set it.
+#[repr(C)]
+pub struct SurefootClock {
+    /// Unix time, in ticks of 10 ms. Each step must add 1, and change nothing else here or in the facts.
+    pub now: u64,
+    /// The engine's.
+    pub set_at: u32,
+    /// The engine's.
+    pub updates: u32,
+}
+
+/// Comes before each fact in a state. The player knows that fact while `learned_at && !forgotten_at`.
+#[repr(C)]
+pub struct SurefootFactHead {
+    /// As the API gives it.
+    pub revision: u64,
+    /// 0 if the slot has never had a fact.
+    pub learned_at: u32,
+    /// 0 unless the fact is gone, or far away.
+    pub forgotten_at: u32,
+}
+
+impl SurefootRules {
+    #[inline]
+    fn surroundings(&self) -> Option<SurroundingsLayout> {
+        self.has_clock.then_some(SurroundingsLayout {
+            offset: self.clock_offset as usize,
+            slots: self.fact_slots as usize,
+            fact_bytes: self.fact_bytes as usize,
+            parse_fact: |_| Err("rules in C take a fact as `hex`".into()),
+        })
+    }
+
+    #[inline]
+    fn events(&self) -> Option<EventsLayout> {
+        (self.event_slots > 0).then_some(EventsLayout {
+            offset: self.events_offset as usize,
+            slots: self.event_slots as usize,
+            event_bytes: self.event_bytes as usize,
+            to_json: |_| None,
+        })
+    }
+
+    /// Whether the clock, the facts and the events have places of their own in the state.
+    fn check_places(&self) -> Result<(), &'static str> {
+        let world = self.surroundings().map_or(0..0, |it| it.bytes());
+        let events = self.events().map_or(0..0, |it| it.bytes());
+        if self.fact_slots > 0 && !self.has_clock {
+            Err("facts need `has_clock`")
+        } else if !self.fact_bytes.is_multiple_of(8) {
+            Err("`fact_bytes` must be a multiple of 8, or the slots would have padding")
+        } else if world.end.max(events.end) > self.state_bytes as usize {
+            Err("the clock, the facts or the events end beyond `state_bytes`")
+        } else if world.start < events.end && events.start < world.end {
+            Err("the events overlap the clock or the facts")
+        } else {
+            Ok(())
+        }
+    }
 }
 
 /// A table that has been checked, and that C has vouched for.
@@ -163,12 +251,13 @@ impl Rules {
         let abi_version = unsafe { table.cast::<u32>().read() };
         let size = match abi_version {
             2 => offset_of!(SurefootRules, migrate),
+            3 => offset_of!(SurefootRules, has_clock),
             SUREFOOT_ABI_VERSION => size_of::<SurefootRules>(),
             _ => return Err(format!("`abi_version` is {abi_version}, not {SUREFOOT_ABI_VERSION}")),
         };
         let mut copy = MaybeUninit::<SurefootRules>::zeroed();
         // SAFETY: the caller's promise, now that the layout is known to begin as ours does. The
-        // fields beyond `size` are callbacks, which may be null.
+        // fields beyond `size` may all be zero.
         let (table, name) = unsafe {
             table.cast::<u8>().copy_to_nonoverlapping(copy.as_mut_ptr().cast(), size);
             let table = copy.assume_init();
@@ -179,11 +268,18 @@ impl Rules {
             ("state_bytes", table.state_bytes, 1, MAX_STATE_BYTES),
             ("input_bytes", table.input_bytes, 1, MAX_INPUT_BYTES),
             ("command_bytes", table.command_bytes, 0, MAX_COMMAND_BYTES),
+            ("clock_offset", table.clock_offset, 0, MAX_STATE_BYTES),
+            ("fact_slots", table.fact_slots, 0, MAX_FACT_SLOTS),
+            ("fact_bytes", table.fact_bytes, 0, MAX_FACT_BYTES),
+            ("events_offset", table.events_offset, 0, MAX_STATE_BYTES),
+            ("event_slots", table.event_slots, 0, MAX_STATE_BYTES),
+            ("event_bytes", table.event_bytes, 0, MAX_EVENT_BYTES),
         ] {
             if !(least..=most).contains(&(size as usize)) {
                 return Err(format!("`{field}` is {size}, but must be from {least} to {most}"));
             }
         }
+        table.check_places()?;
         let needed = [
             ("spawn", table.spawn.is_some()),
             ("step", table.step.is_some()),
@@ -320,6 +416,26 @@ impl World {
             is_kept = migrate(self.world, from, to_read(&aligned(old)), out);
         });
         is_kept.then_some(command)
+    }
+
+    #[inline]
+    pub fn surroundings(&self) -> Option<SurroundingsLayout> {
+        self.table.surroundings()
+    }
+
+    #[inline]
+    pub fn events(&self) -> Option<EventsLayout> {
+        self.table.events()
+    }
+
+    pub fn migrate_fact(&self, from: u32, old: &[u8]) -> Result<Vec<u8>, String> {
+        let migrate = self.table.migrate_fact.filter(|_| old.len() <= MAX_FACT_BYTES);
+        let (Some(migrate), mut outcome) = (migrate, Ok(())) else { return Ok(old.into()) };
+        // SAFETY: the table's terms, by which the answer is null or a constant string.
+        let fact: FactBytes = filled(Some(migrate), |migrate, out| unsafe {
+            outcome = verdict(migrate(self.world, from, to_read(&aligned(old)), out));
+        });
+        outcome.map(|()| fact[..self.table.fact_bytes as usize].into())
     }
 
     pub fn validate(&self, state: &State) -> Result<(), String> {

@@ -3,9 +3,10 @@
 use std::f64::consts::TAU;
 
 use serde::Deserialize;
+use surefoot::WorldTime;
 use surefoot::web::{Page, Value, json};
 
-use crate::{Input, Puck};
+use crate::{Input, Puck, State, level};
 
 surefoot::web::export_page!(PuckPage);
 
@@ -28,7 +29,20 @@ impl Page for PuckPage {
         Input { direction, thrust: (x.hypot(z) * 255.0) as u8 }
     }
 
-    fn query(game: &Puck, _: Value) -> Result<Value, String> {
-        Ok(json!({ "rink_m": f64::from(game.rink) / 1000.0 }))
+    fn pose(state: &State) -> Value {
+        json!({ "is_door_open": level::is_door_open(state) })
+    }
+
+    /// Gives the level at the world time that is asked for. Lengths are in metres.
+    fn query(game: &Puck, time: Value) -> Result<Value, String> {
+        let metres = |mm: i32| f64::from(mm) / 1000.0;
+        let square = |[x, z]: [i32; 2], reach: u32| [x, z, reach as i32].map(metres);
+        let time = WorldTime(time.as_f64().unwrap_or_default().round() as u64);
+        Ok(json!({
+            "rink_m": metres(game.rink),
+            "ferry": square(level::ferry_at(time), level::FERRY_REACH),
+            "door": square([0, level::WALL_Z], level::DOOR_REACH),
+            "plate": square(level::PLATE, level::PLATE_REACH),
+        }))
     }
 }

@@ -41,11 +41,34 @@ function drawPlayer({ position_m: [x, , z] }, colour) {
   pen.fill();
 }
 
+function drawLevel({ world_time, is_door_open }) {
+  const box = (colour, [x, z, reach], depth = reach) => {
+    pen.fillStyle = colour;
+    pen.fillRect(x - reach, z - depth, 2 * reach, 2 * depth);
+  };
+  const { ferry, door, plate } = world.query(world_time);
+  box('#35586e', ferry);
+  box('#4f7a4a', plate);
+  box('#8a97a3', [0, door[1], rink_m], 0.4);
+  box(is_door_open ? '#1c2b3a' : '#c0563f', door, 0.5);
+}
+
+/** A neighbour is seen a little in the past. If it was on the ferry then, it has come along since. */
+function withTheFerry({ position_m: [x, y, z], world_time }, now) {
+  const [[thenX, thenZ, reach], [nowX]] = [world.query(world_time).ferry, world.query(now).ferry];
+  // The shift fades out around the ferry, so that nobody jumps while getting on or off.
+  const share = Math.min(Math.max(1 - (Math.max(Math.abs(x - thenX), Math.abs(z - thenZ)) - reach) / 3, 0), 1);
+  return { position_m: [x + (nowX - thenX) * share, y, z] };
+}
+
 requestAnimationFrame(function frame() {
   const [{ predicted }, others] = [client.poses(), client.neighbours()];
   pen.clearRect(-rink_m - 1, -rink_m - 1, 2 * rink_m + 2, 2 * rink_m + 2);
-  for (const [, pose] of others) drawPlayer(pose, '#6f9fd0');
-  if (predicted) drawPlayer(predicted, '#ffc857');
+  if (predicted) {
+    drawLevel(predicted);
+    for (const [, pose] of others) drawPlayer(withTheFerry(pose, predicted.world_time), '#6f9fd0');
+    drawPlayer(predicted, '#ffc857');
+  }
   const { status, needs_update, corrections = 0 } = client.latest;
   $('status').textContent = needs_update ? 'The game has been patched: reload this page.' : `${status} · ${others.length} in sight · ${corrections} corrections`;
   requestAnimationFrame(frame);

@@ -5,6 +5,7 @@
 //! It talks to the coordinator itself, since no server may be able to start.
 
 mod dry_run;
+mod facts;
 mod fleet;
 mod stages;
 mod tester;
@@ -151,7 +152,10 @@ impl<G: Game> Candidate<G> {
     pub fn patch(&self, config: &Config, choices: Choices) -> Result<()> {
         let secrets = Secrets::load(config.secrets.as_deref())?;
         let fleet = Fleet::connect(config, &secrets).context("nothing was done")?;
-        let try_players = |with_online| dry_run::run(&self.game, &fleet, with_online);
+        let try_players = |with_online| {
+            facts::try_all(&*self.game, &fleet)?;
+            dry_run::run(&self.game, &fleet, with_online)
+        };
         stages::run(&fleet, &self.release, choices, &try_players)
     }
 }

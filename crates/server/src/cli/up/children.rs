@@ -53,6 +53,9 @@ pub struct Store(Process);
 
 pub struct Bots(Option<Process>);
 
+/// The studio's own program, which puts facts and reads events.
+pub struct GameBackend(Process);
+
 impl Process {
     fn new(mut command: Command, log: PathBuf) -> Result<Process> {
         let out = OpenOptions::new().create(true).append(true).open(&log)?;
@@ -204,6 +207,21 @@ impl Store {
         let mut process = Process::new(command, dir.join("store.log"))?;
         process.start()?;
         Ok(Store(process))
+    }
+
+    pub fn supervise(&mut self) -> Result<()> {
+        self.0.supervise()
+    }
+}
+
+impl GameBackend {
+    pub fn start(dir: &Path, cluster: &str) -> Result<GameBackend> {
+        let mut program = std::env::current_exe()?.into_os_string();
+        program.push("-backend");
+        let mut command = Command::new(program);
+        command.env("SUREFOOT_CLUSTER", cluster).env("SUREFOOT_SECRETS", dir.join(SECRETS_FILE));
+        let mut process = Process::new(command, dir.join("backend.log"))?;
+        process.start().map(|()| GameBackend(process))
     }
 
     pub fn supervise(&mut self) -> Result<()> {

@@ -18,7 +18,7 @@ use surefoot_node::map::ServerId;
 use surefoot_service::signals::Stop;
 
 use self::backend::Backend;
-use self::children::{Bots, Relay, Server, Store, View};
+use self::children::{Bots, GameBackend, Relay, Server, Store, View};
 use self::screen::Screen;
 use super::patch::{Candidate, Choices, DEFAULT_WAIT_S};
 use super::say;
@@ -44,6 +44,9 @@ pub struct Up {
     /// How many simulated players to run, with the `surefoot-lab` beside this program
     #[arg(long, default_value_t = 0)]
     bots: u32,
+    /// Also run your game's backend, which is the program with this one's name and `-backend`
+    #[arg(long)]
+    backend: bool,
     /// Where the world, the secrets and the logs are kept from run to run
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
@@ -103,6 +106,8 @@ impl Up {
         let mut servers = servers.collect::<Result<Vec<_>>>()?;
         let mut relay = Relay::start(&dir, endpoint, gateway, &configs, &secrets)?;
         let mut view = View::start(&dir, view, &listed, self.world.as_deref(), &secrets)?;
+        let mut game_backend =
+            self.backend.then(|| GameBackend::start(&dir, &listed)).transpose()?;
         let mut screen = Screen::new(&self.dir, site, self.page.is_some())?;
         let mut outcome = Ok(());
         while !stop.is_requested() && outcome.is_ok() {
@@ -110,6 +115,7 @@ impl Up {
             relay.supervise()?;
             view.supervise()?;
             store.supervise()?;
+            game_backend.iter_mut().try_for_each(GameBackend::supervise)?;
             if let Ok(status) = client.status() {
                 let is_ours = status.identity == ours.release.game && !status.patching;
                 if status.is_served() && !std::mem::replace(&mut is_patched, true) {
@@ -127,7 +133,7 @@ impl Up {
             }
         }
         say("\nStopping.").ok();
-        drop((bots, relay, view));
+        drop((bots, game_backend, relay, view));
         self.stop(servers, store)?;
         outcome
     }

@@ -1,0 +1,54 @@
+//! The client's calls about the world's time, facts, events and batches of commands.
+
+use reqwest::Method;
+use reqwest::blocking::RequestBuilder;
+use surefoot_game::WorldTime;
+
+use super::{AdminClient, AdminError};
+use crate::api::{BatchedCommand, CommandAnswer, Events, EventsRequest};
+use crate::api::{Fact, FactChanges, FactRequest, FactsAfter, Now};
+
+impl AdminClient {
+    /// The cluster's clock.
+    pub fn world_time(&self) -> Result<WorldTime, AdminError> {
+        Ok(self.get::<Now>("/v1/time")?.world_time)
+    }
+
+    /// Gives each name its value, or with `None` deletes it: all together, and 4,096 at most.
+    pub fn change_facts(
+        &self,
+        changes: impl IntoIterator<Item = (String, Option<FactRequest>)>,
+    ) -> Result<Vec<Fact>, AdminError> {
+        let mut body = FactChanges::default();
+        for change in changes {
+            match change {
+                (name, Some(value)) => _ = body.put.insert(name, value),
+                (name, None) => body.delete.push(name),
+            }
+        }
+        self.post("/v1/facts", &body)
+    }
+
+    /// Every fact, in order of name.
+    pub fn facts(&self) -> Result<Vec<Fact>, AdminError> {
+        let mut all: Vec<Fact> = Vec::new();
+        loop {
+            let after = FactsAfter { after: all.last().map(|it| it.name.clone()) };
+            match self.send(Method::GET, "/v1/facts", |it| it.query(&after))?.json::<Vec<_>>()? {
+                page if page.is_empty() => return Ok(all),
+                page => all.extend(page),
+            }
+        }
+    }
+
+    /// Acknowledges the last events, and waits for the next.
+    pub fn events(&self, asked: &EventsRequest) -> Result<Events, AdminError> {
+        self.post("/v1/events", asked)
+    }
+
+    /// Sends up to 4,096 commands, and gives an answer for each.
+    pub fn commands(&self, batch: &[BatchedCommand]) -> Result<Vec<CommandAnswer>, AdminError> {
+        let finish = |it: RequestBuilder| it.json(batch).timeout(self.command_patience);
+        Ok(self.send(Method::POST, "/v1/commands", finish)?.json()?)
+    }
+}

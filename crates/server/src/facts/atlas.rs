@@ -1,0 +1,73 @@
+//! The facts as players know them: in the cluster's version of the game, and by place.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use surefoot_game::{Region, SurroundingsLayout};
+use surefoot_node::facts::{Crowded, Fact, Facts, MAX_FACTS_IN_A_CELL};
+use surefoot_store::facts::Value;
+
+use crate::api;
+
+/// Every server holds them all.
+const MAX_FACTS: usize = 1_000_000;
+
+pub struct Atlas {
+    layout: SurroundingsLayout,
+    by_name: HashMap<String, Arc<Fact>>,
+    by_place: Facts,
+}
+
+impl Atlas {
+    pub fn new(layout: SurroundingsLayout) -> Atlas {
+        Atlas { layout, by_name: HashMap::new(), by_place: Facts::default() }
+    }
+
+    pub fn by_place(&self) -> &Facts {
+        &self.by_place
+    }
+
+    /// A fact with these bytes, if they have the game's size.
+    pub fn fact(&self, revision: u64, region: Region, bytes: &[u8]) -> Result<Arc<Fact>, String> {
+        let (size, mut fact) = (self.layout.fact_bytes, Fact { revision, region, bytes: [0; _] });
+        if bytes.len() != size {
+            return Err(format!("it has {} bytes, and this game's facts have {size}", bytes.len()));
+        }
+        fact.bytes[..size].copy_from_slice(bytes);
+        Ok(fact.into())
+    }
+
+    /// Returns what the name had before.
+    pub fn set(&mut self, name: &str, fact: Option<Arc<Fact>>) -> Option<Arc<Fact>> {
+        let old = self.by_name.remove(name).inspect(|old| self.by_place.remove(old));
+        if let Some(fact) = fact {
+            self.by_place.insert(fact.clone());
+            self.by_name.insert(name.into(), fact);
+        }
+        old
+    }
+
+    /// Whether there is room for one more fact in this region.
+    pub fn check_room(&self, region: &Region) -> Result<(), String> {
+        let slots = self.layout.slots;
+        match self.by_place.check_room(region, slots) {
+            Err(Crowded::At([x, y, z])) => Err(format!(
+                "a player at {x},{y},{z} would be in the regions of more than {slots} facts, and its \
+                 state has room for no more"
+            )),
+            Err(Crowded::Cell) => Err(format!(
+                "{MAX_FACTS_IN_A_CELL} facts of about this width lie beside, above or below it already"
+            )),
+            Ok(()) if self.by_name.len() >= MAX_FACTS => {
+                Err(format!("the world has {MAX_FACTS} facts already"))
+            }
+            Ok(()) => Ok(()),
+        }
+    }
+}
+
+/// A fact as the API shows it.
+pub fn shown(name: &str, (revision, value): (u64, &Value)) -> api::Fact {
+    let Value { region: Region { min_mm, max_mm }, game_version, ref bytes } = *value;
+    api::Fact { name: name.into(), revision, min_mm, max_mm, hex: bytes.clone(), game_version }
+}

@@ -1,0 +1,296 @@
+//! The loop of the facts' thread: read the store's news, tell the workers, and make the changes that wait.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use axum::http::StatusCode;
+use reqwest::Method;
+use surefoot_coordinator::Stage;
+use surefoot_game::SurroundingsLayout;
+use surefoot_node::facts::Fact;
+use surefoot_node::map::ServerId;
+use surefoot_node::store::{Failure, Run};
+use surefoot_service::Failures;
+use surefoot_store::FactsPort;
+use surefoot_store::facts::{Mirror, Record, Value};
+use tokio::runtime::Handle;
+
+use super::{Atlas, Change, Edit, Job, shown};
+use crate::api::{self, FactsAfter, MAX_BULK};
+use crate::http::problem::{Answer, Refusal};
+use crate::hub::Hub;
+use crate::worker::Control;
+
+/// A change that is dated 500 ms ahead has about 180 ms to reach every server.
+const POLL_EVERY: Duration = Duration::from_millis(25);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const PEER_ANSWERS_WITHIN: Duration = Duration::from_secs(4);
+
+pub struct Keeper {
+    hub: Arc<Hub>,
+    runtime: Handle,
+    port: FactsPort,
+    mirror: Mirror,
+    atlas: Atlas,
+    /// The names whose facts the mirror has changed, and the atlas has yet to.
+    unplaced: Vec<String>,
+    failures: Failures,
+}
+
+/// The edits that one transaction is to make.
+#[derive(Default)]
+struct Draft {
+    values: BTreeMap<String, Option<Value>>,
+    /// What the atlas had before each edit that has been tried on it.
+    undo: Vec<(String, Option<Arc<Fact>>)>,
+}
+
+impl Keeper {
+    pub fn new(hub: Arc<Hub>, layout: SurroundingsLayout) -> Keeper {
+        Keeper {
+            runtime: Handle::current(),
+            port: FactsPort::new(&hub.store),
+            mirror: Mirror::default(),
+            atlas: Atlas::new(layout),
+            unplaced: Vec::new(),
+            failures: Failures::default(),
+            hub,
+        }
+    }
+
+    pub fn run(&mut self, queue: &mpsc::Receiver<Job>) {
+        let mut wait = POLL_EVERY;
+        loop {
+            let (mut jobs, mut edits) = (Vec::new(), 0);
+            for job in queue.recv_timeout(wait).into_iter().chain(queue.try_iter()) {
+                edits += if let Job::Change(Change(all, _)) = &job { all.len() } else { 1 };
+                jobs.push(job);
+                if edits >= MAX_BULK {
+                    break;
+                }
+            }
+            wait = if self.work(jobs) { POLL_EVERY } else { RETRY_AFTER };
+        }
+    }
+
+    /// Returns whether the store could be used.
+    pub fn work(&mut self, jobs: Vec<Job>) -> bool {
+        let (mut changes, mut reads) = (Vec::new(), Vec::new());
+        for job in jobs {
+            match job {
+                Job::Change(change) => changes.push(change),
+                Job::Read(read) => reads.push(read),
+            }
+        }
+        let outcome = self.synchronize(&mut changes);
+        match &outcome {
+            Ok(()) => _ = self.failures.clear(),
+            Err(why) => {
+                if self.failures.is_new(why) {
+                    tracing::warn!("the world's facts cannot change here: {why:#}");
+                }
+                let refusal = || Err(Refusal::unavailable(format!("{why:#}")));
+                changes.into_iter().for_each(|Change(_, reply)| _ = reply.send(refusal()));
+                if !self.hub.facts.has_published() {
+                    self.borrow_from_a_peer();
+                }
+            }
+        }
+        reads.into_iter().for_each(|read| read(&self.mirror));
+        outcome.is_ok()
+    }
+
+    /// The `changes` that are left after an error may or may not have been made.
+    fn synchronize(&mut self, changes: &mut Vec<Change>) -> Result<()> {
+        loop {
+            self.catch_up()?;
+            changes.retain(|Change(_, reply)| !reply.is_closed());
+            match self.mirror.lost() {
+                0 if changes.is_empty() => return Ok(()),
+                0 => self.try_changes(changes)?,
+                lost => {
+                    tracing::warn!(lost, "the store has lost changes of facts: putting them back");
+                    self.append(BTreeMap::new())?;
+                }
+            }
+        }
+    }
+
+    fn catch_up(&mut self) -> Result<()> {
+        loop {
+            let page = self.port.read(self.hub.cluster.id, self.mirror.position())?;
+            // A server that starts has made sure already that the store is no clone's.
+            if self.hub.facts.has_published() && page.head.run != self.mirror.head().run {
+                self.check_listed(page.head.run)?;
+            }
+            self.unplaced.extend(self.mirror.take(page));
+            if self.mirror.is_current() {
+                return self.publish();
+            }
+        }
+    }
+
+    /// Only a run that the coordinator lists is known to be this cluster's, and not a clone's.
+    fn check_listed(&self, run: Run) -> Result<()> {
+        if self.hub.coordinator.read(|map| map.store_runs.last().is_none_or(|it| it.run != run)) {
+            self.hub.workers[0].needs_store_review.notify_one();
+            bail!("the store's present run has yet to be listed in the coordinator");
+        }
+        Ok(())
+    }
+
+    fn publish(&mut self) -> Result<()> {
+        if self.hub.facts.has_published() && self.unplaced.is_empty() {
+            return Ok(());
+        }
+        for names in self.unplaced.chunks(MAX_BULK) {
+            let held = Vec::from_iter(names.iter().map(|name| self.mirror.get(name)));
+            for (name, fact) in names.iter().zip(self.as_players_know(&held)?) {
+                let fact =
+                    fact.inspect_err(|why| tracing::error!(name, why, "no player knows a fact"));
+                self.atlas.set(name, fact.unwrap_or(None));
+            }
+        }
+        self.unplaced = Vec::new();
+        self.hub.facts.has_published.store(true, Relaxed);
+        let facts = Arc::new(self.atlas.by_place().clone());
+        self.hub.workers.iter().for_each(|worker| worker.tell(Control::Facts(facts.clone())));
+        Ok(())
+    }
+
+    /// Each value with its revision, in the cluster's version of the game.
+    fn as_players_know(&self, values: &[Option<(u64, &Value)>]) -> Result<Vec<Known>> {
+        let ours = self.hub.cluster.game.version;
+        let earlier = values.iter().flatten().filter(|(_, it)| it.game_version < ours);
+        let earlier = Vec::from_iter(earlier.map(|(_, it)| (it.game_version, it.bytes.clone())));
+        let mut migrated = Vec::new().into_iter();
+        if !earlier.is_empty() {
+            let job = self.hub.translator.run(move |game| {
+                Vec::from_iter(earlier.iter().map(|(from, old)| game.migrate_fact(*from, old)))
+            });
+            migrated = self.runtime.block_on(job).context("the game's code is stuck")?.into_iter();
+        }
+        let mut know = |(revision, value): (u64, &Value)| match value.game_version {
+            version if version > ours => Err(format!("it is of version {version} of the game")),
+            version if version == ours => self.atlas.fact(revision, value.region, &value.bytes),
+            _ => self.atlas.fact(revision, value.region, &migrated.next().expect("one for each")?),
+        };
+        Ok(values.iter().map(|value| value.map(&mut know).transpose()).collect())
+    }
+
+    /// Answers each change that is refused or made. The others have lost a race, and must be tried again.
+    fn try_changes(&mut self, changes: &mut Vec<Change>) -> Result<()> {
+        let stage =
+            self.hub.coordinator.cluster_record().filter(|it| it.patches() == self.hub.patches);
+        ensure!(
+            stage.is_some_and(|it| *it.stage() == Stage::Open),
+            "the world is closed for a patch"
+        );
+        let (mut draft, mut drafted) = (Draft::default(), 0);
+        // A change of a fact that the draft has already must wait, so that it gets a revision of its own.
+        while let Some(Change(edits, _)) = changes.get(drafted)
+            && edits.iter().all(|it| !draft.values.contains_key(&it.name))
+        {
+            let tried = draft.undo.len();
+            match self.try_edits(edits, &mut draft) {
+                Ok(()) => drafted += 1,
+                Err(refusal) => {
+                    self.undo(draft.undo.split_off(tried));
+                    changes.remove(drafted).1.send(Err(refusal)).ok();
+                }
+            }
+        }
+        self.undo(draft.undo);
+        let Some(revisions) = self.append(draft.values)? else { return Ok(()) };
+        for Change(edits, reply) in changes.drain(..drafted) {
+            let saved =
+                |it: &Edit| Some(shown(&it.name, (revisions[&it.name], it.value.as_ref()?)));
+            reply.send(Ok(edits.iter().filter_map(saved).collect())).ok();
+        }
+        Ok(())
+    }
+
+    /// All the old values go first, so that facts can change places in one request.
+    fn try_edits(&mut self, edits: &[Edit], draft: &mut Draft) -> Answer<()> {
+        let refusal = |status, name, why| Refusal::new(status, format!("fact `{name}`: {why}"));
+        for Edit { name, if_revision, .. } in edits {
+            let revision = self.mirror.get(name).map_or(0, |(revision, _)| revision);
+            if if_revision.is_some_and(|it| it != revision) {
+                let why = format!("its revision is {revision}");
+                return Err(refusal(StatusCode::PRECONDITION_FAILED, name, why));
+            }
+            draft.undo.push((name.clone(), self.atlas.set(name, None)));
+        }
+        let unused_revisions = (0..u64::MAX - draft.undo.len() as u64).rev();
+        let values =
+            edits.iter().zip(unused_revisions).map(|(it, at)| Some((at, it.value.as_ref()?)));
+        let facts = self.as_players_know(&Vec::from_iter(values)).map_err(Refusal::unavailable)?;
+        for (Edit { name, .. }, fact) in edits.iter().zip(facts) {
+            if let Some(fact) = fact.map_err(|why| refusal(StatusCode::BAD_REQUEST, name, why))? {
+                let room = self.atlas.check_room(&fact.region);
+                room.map_err(|why| refusal(StatusCode::CONFLICT, name, why))?;
+                draft.undo.push((name.clone(), self.atlas.set(name, Some(fact))));
+            }
+        }
+        draft.values.extend(edits.iter().map(|it| (it.name.clone(), it.value.clone())));
+        Ok(())
+    }
+
+    fn undo(&mut self, tried: Vec<(String, Option<Arc<Fact>>)>) {
+        tried.into_iter().rev().for_each(|(name, old)| _ = self.atlas.set(&name, old));
+    }
+
+    /// Gives each name's new revision, or `None` if another server has written first.
+    fn append(
+        &mut self,
+        values: BTreeMap<String, Option<Value>>,
+    ) -> Result<Option<BTreeMap<String, u64>>> {
+        self.check_listed(self.mirror.head().run)?;
+        let append = self.mirror.append(self.hub.cluster.id, 1_000 * crate::unix_ms(), values);
+        let revisions = append.records.iter().map(|(_, it)| (it.name.clone(), it.revision));
+        let revisions = BTreeMap::from_iter(revisions);
+        match if revisions.is_empty() { Ok(()) } else { self.port.append(append) } {
+            Err(error) if error.failure == Failure::Superseded => Ok(None),
+            outcome => Ok(outcome.map(|()| Some(revisions))?),
+        }
+    }
+
+    /// A server that starts while the store is away may still have to lead players.
+    fn borrow_from_a_peer(&mut self) {
+        let members = self.hub.coordinator.read(|map| Vec::from_iter(map.members.keys().copied()));
+        let peers = Vec::from_iter(members.into_iter().filter(|it| *it != self.hub.me.id));
+        let nth = usize::from_le_bytes(crate::random()).checked_rem(peers.len());
+        let facts = nth.and_then(|nth| self.runtime.block_on(facts_of(&self.hub, peers[nth])));
+        let Some(facts) = facts else { return };
+        self.mirror = Mirror::default();
+        for api::Fact { name, revision, min_mm, max_mm, hex: bytes, game_version } in facts {
+            let region = surefoot_game::Region { min_mm, max_mm };
+            self.unplaced.push(name.clone());
+            self.mirror.borrow(Record {
+                name,
+                revision,
+                value: Some(Value { region, game_version, bytes }),
+            });
+        }
+        self.publish().inspect_err(|why| tracing::warn!("{why:#}")).ok();
+    }
+}
+
+/// A fact as players know it, or `None` if it is deleted, or why no player can know it.
+type Known = Result<Option<Arc<Fact>>, String>;
+
+async fn facts_of(hub: &Hub, server: ServerId) -> Option<Vec<api::Fact>> {
+    let mut all: Vec<api::Fact> = Vec::new();
+    loop {
+        let after = FactsAfter { after: all.last().map(|it| it.name.clone()) };
+        let call = hub.call(Method::GET, server, "/v1/facts")?.timeout(PEER_ANSWERS_WITHIN);
+        let answer = call.query(&after).send().await.ok()?.error_for_status().ok()?;
+        match answer.json::<Vec<api::Fact>>().await.ok()? {
+            page if page.is_empty() => return Some(all),
+            page => all.extend(page),
+        }
+    }
+}

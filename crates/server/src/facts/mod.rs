@@ -1,0 +1,92 @@
+//! The thread that keeps this server's copy of the world's facts, changes them, and tells the workers.
+
+mod atlas;
+mod keeper;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use surefoot_store::facts::{Mirror, Value};
+use tokio::sync::oneshot;
+
+pub use self::atlas::{Atlas, shown};
+use self::keeper::Keeper;
+use crate::api::Fact;
+use crate::http::problem::{Answer, Refusal};
+use crate::hub::Hub;
+
+const QUEUED_JOBS: usize = 1_024;
+/// A write to the store has failed by then.
+const PATIENCE: Duration = Duration::from_secs(8);
+
+/// What is to become of one fact.
+pub struct Edit {
+    pub name: String,
+    /// `None` deletes it.
+    pub value: Option<Value>,
+    pub if_revision: Option<u64>,
+}
+
+/// Edits that are made together or not at all, and who waits for the facts that they put.
+pub struct Change(Vec<Edit>, oneshot::Sender<Answer<Vec<Fact>>>);
+
+pub enum Job {
+    Change(Change),
+    Read(Box<dyn FnOnce(&Mirror) + Send>),
+}
+
+/// The other threads' end of the keeper's queue.
+pub struct Handle {
+    jobs: mpsc::SyncSender<Job>,
+    /// Whether the workers have been given the facts at least once.
+    has_published: AtomicBool,
+}
+
+pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
+    let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
+    (Handle { jobs: sender, has_published: false.into() }, jobs)
+}
+
+/// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
+/// facts, or the first attempt to read them has failed.
+pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
+    let Some(layout) = hub.rules.facts() else { return Ok(()) };
+    let mut keeper = Keeper::new(hub.clone(), layout);
+    keeper.work(Vec::new());
+    let thread = std::thread::Builder::new().name("facts".into());
+    thread.spawn(move || keeper.run(&jobs)).map(drop).context("cannot start a thread")
+}
+
+impl Handle {
+    /// Returns once the store has the edits.
+    pub async fn change(&self, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
+        self.ask(|reply| Job::Change(Change(edits, reply))).await
+    }
+
+    /// Looks at the facts. While the store is away, those are the last that this server has read.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Mirror) -> T + Send + 'static,
+    ) -> Answer<T> {
+        // The keeper may be asking a peer for them, and that peer's keeper may be who is asking here.
+        if !self.has_published() {
+            return Err(Refusal::unavailable(
+                "this server has yet to read the facts from the store",
+            ));
+        }
+        self.ask(|reply| Job::Read(Box::new(|mirror| _ = reply.send(Ok(look(mirror)))))).await
+    }
+
+    fn has_published(&self) -> bool {
+        self.has_published.load(Relaxed)
+    }
+
+    async fn ask<T>(&self, job: impl FnOnce(oneshot::Sender<Answer<T>>) -> Job) -> Answer<T> {
+        let (reply, answer) = oneshot::channel();
+        self.jobs.try_send(job(reply)).ok();
+        let answer = tokio::time::timeout(PATIENCE, answer).await.ok().and_then(Result::ok);
+        answer.ok_or_else(|| Refusal::unavailable("too much is waiting for the store's facts"))?
+    }
+}

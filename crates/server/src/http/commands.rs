@@ -1,0 +1,126 @@
+//! The routes that take commands: one, or a batch.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use surefoot_game::{CommandBytes, MAX_COMMAND_BYTES, SessionId};
+use surefoot_node::admin::{Failure, Request, Response};
+
+use super::players::{answered, check_bulk};
+use super::{Answer, Refusal, Shared};
+use crate::api::{BatchedCommand, CommandAnswer, CommandRequest, Commanded, hash_key};
+use crate::hub::Hub;
+use crate::parser::{Verdict, parse_apart};
+use crate::translator::Parsed;
+
+/// What to ask a leader, and why the game has refused the command's JSON, if it has.
+type Prepared = (Request, Option<String>);
+
+/// Apply a command before the player's next step.
+///
+/// Repeat the request with the same key until it succeeds, and it is applied exactly once.
+#[utoipa::path(post, path = "/v1/players/{session}/commands", tag = "play",
+    params(("session" = String, Path)), request_body = CommandRequest,
+    responses((status = 200, body = Commanded),
+        (status = 409, description = "4,096 commands already wait for the player's next step")))]
+pub async fn command(
+    State(hub): Shared,
+    Path(session): Path<SessionId>,
+    Json(CommandRequest { key, command, hex }): Json<CommandRequest>,
+) -> Answer<Json<Commanded>> {
+    let asked = BatchedCommand { session, key, command, hex, expires: None };
+    send(&hub, vec![asked]).await?.remove(0).map(Json)
+}
+
+/// Send up to 4,096 commands, for any players. Each has an answer of its own, in the order given.
+///
+/// Two commands of one batch for the same player may be applied in either order.
+#[utoipa::path(post, path = "/v1/commands", tag = "play", request_body = Vec<BatchedCommand>,
+    responses((status = 200, body = Vec<CommandAnswer>)))]
+pub async fn commands(
+    State(hub): Shared,
+    Json(asked): Json<Vec<BatchedCommand>>,
+) -> Answer<Json<Vec<CommandAnswer>>> {
+    check_bulk(asked.len())?;
+    let answer = |outcome| match outcome {
+        Ok(receipt) => CommandAnswer { status: 200, receipt: Some(receipt), error: None },
+        Err(Refusal(status, why)) => {
+            CommandAnswer { status: status.into(), receipt: None, error: Some(why) }
+        }
+    };
+    Ok(Json(send(&hub, asked).await?.into_iter().map(answer).collect()))
+}
+
+async fn send(hub: &Hub, asked: Vec<BatchedCommand>) -> Answer<Vec<Answer<Commanded>>> {
+    let mut prepared = Vec::with_capacity(asked.len());
+    for (command, parsed) in parse(hub, asked).await? {
+        let verdict = match parsed {
+            None => Ok(None),
+            Some(Ok(Parsed::Command(bytes))) => Ok(Some(Ok(bytes))),
+            Some(Ok(Parsed::TooRisky(json))) => {
+                parse_apart(command.session, json).await.map(Some).map_err(Refusal::unavailable)
+            }
+            Some(Err(why)) => Ok(Some(Err(why.to_string()))),
+        };
+        prepared.push(verdict.and_then(|verdict| prepare(hub, command, verdict)));
+    }
+    let requests = Vec::from_iter(prepared.iter().flatten().map(|(request, _)| request.clone()));
+    let mut responses = hub.ask_while_answered(&requests).await.into_iter();
+    let mut conclude =
+        |(_, unread): Prepared| match answered(Vec::from_iter(responses.next()))?.pop() {
+            Some(Response::Commanded(receipt, lineage)) => Ok((receipt, lineage).into()),
+            Some(Response::Failed(why @ (Failure::TooManyCommands | Failure::Quarantined))) => {
+                Err(Refusal::new(StatusCode::CONFLICT, why))
+            }
+            Some(Response::Failed(Failure::UnknownKey)) => Err(match unread {
+                Some(why) => Refusal::bad_request(why),
+                None => Refusal::new(StatusCode::GONE, "it has expired, or the player is offline"),
+            }),
+            other => Err(Refusal::unavailable(format!("the leader answered {other:?}"))),
+        };
+    Ok(prepared.into_iter().map(|it| it.and_then(&mut conclude)).collect())
+}
+
+/// Has the game read the JSON of each command that has any.
+async fn parse(
+    hub: &Hub,
+    asked: Vec<BatchedCommand>,
+) -> Answer<Vec<(BatchedCommand, Option<anyhow::Result<Parsed>>)>> {
+    // Commands in hex must get through while the game's code is stuck.
+    if asked.iter().all(|it| it.command.is_none()) {
+        return Ok(asked.into_iter().map(|it| (it, None)).collect());
+    }
+    let parsed = hub.translator.run(move |game| {
+        let read = |mut it: BatchedCommand| {
+            let json = it.command.take_if(|_| it.hex.is_none());
+            let parsed = json.map(|json| game.parse_command(it.session, json));
+            (it, parsed)
+        };
+        asked.into_iter().map(read).collect()
+    });
+    parsed.await.ok_or_else(Refusal::game_is_stuck)
+}
+
+fn prepare(hub: &Hub, asked: BatchedCommand, parsed: Option<Verdict>) -> Answer<Prepared> {
+    let (session, key) = (asked.session, hash_key(&asked.key));
+    let given = match (parsed, asked.hex.filter(|_| asked.command.is_none())) {
+        (Some(Ok(bytes)), _) => bytes,
+        // A refusal is final to a backend, but the game may have read this JSON before it failed.
+        (Some(Err(why)), _) => return Ok((Request::Receipt { session, key }, Some(why))),
+        (None, Some(text)) => hex::decode(text).map_err(Refusal::bad_request)?,
+        (None, None) => return Err(Refusal::bad_request("give either `command` or `hex`")),
+    };
+    let (size, mut bytes) = (hub.rules.command_bytes(), CommandBytes::default());
+    if !(size..=MAX_COMMAND_BYTES).contains(&given.len()) || given[size..].iter().any(|&it| it != 0)
+    {
+        return Err(Refusal::bad_request(format!("this game's commands have {size} bytes")));
+    } else if asked.key.is_empty() {
+        return Err(Refusal::bad_request("`key` must not be empty"));
+    }
+    bytes[..size].copy_from_slice(&given[..size]);
+    let request = match asked.expires {
+        Some(expires) => Request::ExpiringCommand { session, key, bytes, expires },
+        None => Request::Command { session, key, bytes },
+    };
+    Ok((request, None))
+}

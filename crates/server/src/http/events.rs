@@ -1,0 +1,109 @@
+//! The route by which the backend reads the events of players' steps.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use surefoot_node::admin::{Request, Response};
+use surefoot_node::events::{self, EventCursor, EventPage};
+use surefoot_wire::ShardId;
+use tokio::time::{Instant, sleep};
+
+use super::{Answer, Refusal, Shared};
+use crate::api::{Event, Events, EventsRequest, Gap};
+use crate::hub::Hub;
+
+const DEFAULT_WAIT_MS: u16 = 1_000;
+const MAX_WAIT_MS: u16 = 5_000;
+const POLL_EVERY: Duration = Duration::from_millis(10);
+/// A leader that takes longer counts as missing.
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// The shards share this evenly, but none gets less than [`LEAST_PAGE_EVENTS`].
+const ANSWER_EVENTS: usize = 32_768;
+const LEAST_PAGE_EVENTS: usize = 16;
+
+/// How far a backend has read each shard. It travels as hex.
+#[derive(Serialize, Deserialize)]
+struct Cursor {
+    cluster: u64,
+    shards: BTreeMap<ShardId, EventCursor>,
+}
+
+/// Acknowledge the last answer, and wait for the next events.
+///
+/// An event is given once its state is saved, and again until it is acknowledged.
+#[utoipa::path(post, path = "/v1/events", tag = "world", request_body = EventsRequest,
+    responses((status = 200, body = Events)))]
+pub async fn events(State(hub): Shared, Json(asked): Json<EventsRequest>) -> Answer<Json<Events>> {
+    let (wait_ms, [part, parts]) =
+        (asked.wait_ms.unwrap_or(DEFAULT_WAIT_MS), asked.part.unwrap_or([0, 1]));
+    if hub.rules.events().is_none() {
+        return Err(Refusal::bad_request("this game emits no events"));
+    } else if wait_ms > MAX_WAIT_MS {
+        return Err(Refusal::bad_request(format!("`wait_ms` may be {MAX_WAIT_MS} at most")));
+    } else if part >= parts || parts > hub.cluster.shards {
+        let shards = hub.cluster.shards;
+        return Err(Refusal::bad_request(format!(
+            "`part` is [i, k], with i < k and k up to {shards}"
+        )));
+    }
+    let shards = Vec::from_iter((part..hub.cluster.shards).step_by(parts.into()).map(ShardId));
+    let mut cursor = Cursor::read(asked.acknowledge, hub.cluster.id)?;
+    let until = Instant::now() + Duration::from_millis(wait_ms.into());
+    let (found, mut answer) = loop {
+        let (found, answer) = poll(&hub, &shards, &mut cursor).await;
+        if !found.is_empty() || !answer.gaps.is_empty() || Instant::now() >= until {
+            break (found, answer);
+        }
+        sleep(POLL_EVERY).await;
+    };
+    let shown = hub.translator.run(move |game| {
+        let show = |events::Event { session, tick, index, world_time, game_version, bytes }| {
+            let event = game.show_event(session, game_version, &bytes);
+            Event { session, tick, index, world_time, event, hex: bytes.to_vec(), game_version }
+        };
+        found.into_iter().map(show).collect()
+    });
+    answer.events = shown.await.ok_or_else(Refusal::game_is_stuck)?;
+    answer.cursor = hex::encode(postcard::to_stdvec(&cursor).expect("a cursor is plain data"));
+    Ok(Json(answer))
+}
+
+/// Asks each leader once, so that a shard without one holds up no other. It moves the cursor on.
+async fn poll(hub: &Hub, shards: &[ShardId], cursor: &mut Cursor) -> (Vec<events::Event>, Events) {
+    let limit = LEAST_PAGE_EVENTS.max(ANSWER_EVENTS / shards.len());
+    let request = |&shard: &ShardId| Request::Events {
+        shard,
+        after: cursor.shards.get(&shard).copied().unwrap_or_default(),
+        limit,
+    };
+    let responses =
+        hub.ask_each_once(&Vec::from_iter(shards.iter().map(request)), ANSWER_WITHIN).await;
+    let (mut found, mut answer) = (Vec::new(), Events::default());
+    for (&shard, response) in shards.iter().zip(responses) {
+        match response {
+            Response::Events(page) if page.is_empty() => {}
+            Response::Events(EventPage { events, dropped, follows_loss, next }) => {
+                let gap = Gap { shard, dropped, follows_loss };
+                answer.gaps.extend((dropped > 0 || follows_loss).then_some(gap));
+                found.extend(events);
+                cursor.shards.insert(shard, next);
+            }
+            _ => answer.missing_shards.push(shard),
+        }
+    }
+    (found, answer)
+}
+
+impl Cursor {
+    /// One of another cluster acknowledges nothing in ours.
+    fn read(text: Option<String>, cluster: u64) -> Answer<Cursor> {
+        let parse = |text| postcard::from_bytes::<Cursor>(&hex::decode(text).ok()?).ok();
+        let refusal = || Refusal::bad_request("`acknowledge` is not the `cursor` of an answer");
+        let given = text.map(|text| parse(text).ok_or_else(refusal)).transpose()?;
+        let start = Cursor { cluster, shards: BTreeMap::new() };
+        Ok(given.filter(|it| it.cluster == cluster).unwrap_or(start))
+    }
+}

@@ -1,0 +1,130 @@
+//! The routes about the world's time and its facts.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use surefoot_game::Region;
+use surefoot_store::facts::Value;
+
+use super::players::check_bulk;
+use super::{Answer, Refusal, Shared};
+use crate::api::{Fact, FactChanges, FactRequest, FactsAfter, MAX_BULK, Now};
+use crate::facts::{Edit, shown};
+use crate::hub::Hub;
+use crate::translator::Calls;
+
+const MAX_NAME_BYTES: usize = 128;
+
+/// The world's time.
+#[utoipa::path(get, path = "/v1/time", tag = "world", responses((status = 200, body = Now)))]
+pub async fn time(State(hub): Shared) -> Answer<Json<Now>> {
+    let report = hub.workers[0].report().await.ok_or_else(Refusal::worker_is_silent)?;
+    Ok(Json(Now { world_time: report.world_time }))
+}
+
+/// The next 4,096 facts, in order of name. An empty page is the end.
+#[utoipa::path(get, path = "/v1/facts", tag = "world", params(FactsAfter),
+    responses((status = 200, body = Vec<Fact>)))]
+pub async fn list_facts(
+    State(hub): Shared,
+    Query(page): Query<FactsAfter>,
+) -> Answer<Json<Vec<Fact>>> {
+    check_game(&hub)?;
+    let listed = hub.facts.read(move |mirror| {
+        let records = mirror.after(page.after.as_deref().unwrap_or_default()).take(MAX_BULK);
+        records.filter_map(|it| Some(shown(&it.name, (it.revision, it.value.as_ref()?)))).collect()
+    });
+    listed.await.map(Json)
+}
+
+/// Put or delete up to 4,096 facts at once: all of them, or none.
+///
+/// The answer has those that were put.
+#[utoipa::path(post, path = "/v1/facts", tag = "world",
+    request_body = FactChanges,
+    responses((status = 200, body = Vec<Fact>),
+        (status = 409, description = "Too many facts would be in one place"),
+        (status = 412, description = "A fact has another revision than its `if_revision`")))]
+pub async fn change_facts(
+    State(hub): Shared,
+    Json(FactChanges { put, delete }): Json<FactChanges>,
+) -> Answer<Json<Vec<Fact>>> {
+    check_bulk(put.len() + delete.len())?;
+    if let Some(name) = delete.iter().find(|it| put.contains_key(*it)) {
+        return Err(Refusal::bad_request(format!("fact `{name}` is both put and deleted")));
+    }
+    let put = put.into_iter().map(|(name, value)| (name, Some(value)));
+    change(&hub, put.chain(delete.into_iter().map(|name| (name, None))).collect()).await.map(Json)
+}
+
+/// One fact.
+#[utoipa::path(get, path = "/v1/facts/{name}", tag = "world", params(("name" = String, Path)),
+    responses((status = 200, body = Fact), (status = 404, description = "There is none")))]
+pub async fn read_fact(State(hub): Shared, Path(name): Path<String>) -> Answer<Json<Fact>> {
+    check_game(&hub)?;
+    let found = hub.facts.read(move |mirror| Some(shown(&name, mirror.get(&name)?))).await?;
+    found.map(Json).ok_or_else(|| Refusal::not_found("there is no such fact"))
+}
+
+/// Put a fact in a region of the world. Every player there learns it, and so does whoever comes later.
+#[utoipa::path(put, path = "/v1/facts/{name}", tag = "world", params(("name" = String, Path)),
+    request_body = FactRequest,
+    responses((status = 200, body = Fact),
+        (status = 409, description = "Too many facts would be in one place"),
+        (status = 412, description = "The fact has another revision than `if_revision`")))]
+pub async fn put_fact(
+    State(hub): Shared,
+    Path(name): Path<String>,
+    Json(asked): Json<FactRequest>,
+) -> Answer<Json<Fact>> {
+    Ok(Json(change(&hub, [(name, Some(asked))].into()).await?.remove(0)))
+}
+
+/// Delete a fact, if there is one.
+#[utoipa::path(delete, path = "/v1/facts/{name}", tag = "world", params(("name" = String, Path)),
+    responses((status = 204)))]
+pub async fn delete_fact(State(hub): Shared, Path(name): Path<String>) -> Answer<StatusCode> {
+    change(&hub, [(name, None)].into()).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+fn check_game(hub: &Hub) -> Answer<()> {
+    let refusal = || Refusal::bad_request("this game's state has no room for facts");
+    hub.rules.facts().map(drop).ok_or_else(refusal)
+}
+
+async fn change(hub: &Hub, asked: BTreeMap<String, Option<FactRequest>>) -> Answer<Vec<Fact>> {
+    check_game(hub)?;
+    let version = hub.cluster.game.version;
+    let edits = hub.translator.run(move |game| {
+        let edit = |(name, asked): (String, Option<FactRequest>)| {
+            if !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.contains(char::is_control) {
+                return Err(format!("a fact's name has 1 to {MAX_NAME_BYTES} bytes of plain text"));
+            }
+            let if_revision = asked.as_ref().and_then(|it| it.if_revision);
+            let value = asked.map(|asked| parse(game, version, asked)).transpose();
+            Ok(Edit {
+                value: value.map_err(|why| format!("fact `{name}`: {why}"))?,
+                name,
+                if_revision,
+            })
+        };
+        asked.into_iter().map(edit).collect::<Result<Vec<_>, String>>()
+    });
+    let edits = edits.await.ok_or_else(Refusal::game_is_stuck)?;
+    hub.facts.change(edits.map_err(Refusal::bad_request)?).await
+}
+
+fn parse(game: &Calls, version: u32, asked: FactRequest) -> Result<Value, String> {
+    let region = Region { min_mm: asked.min_mm, max_mm: asked.max_mm };
+    if !region.holds(region.min_mm) {
+        return Err("`min_mm` is above `max_mm`".into());
+    }
+    let bytes = match (asked.fact, asked.hex, asked.game_version) {
+        (Some(json), None, None) => game.parse_fact(&json)?,
+        (None, Some(text), _) => hex::decode(text).map_err(|why| format!("bad `hex`: {why}"))?,
+        _ => return Err("give either `fact`, or `hex` and perhaps its `game_version`".into()),
+    };
+    Ok(Value { region, game_version: asked.game_version.unwrap_or(version), bytes })
+}

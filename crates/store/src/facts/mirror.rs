@@ -1,0 +1,141 @@
+//! One server's copy of all facts. It only ever goes forward, so it can mend a store that has gone back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
+
+/// A mirror that has been cut off for longer may have missed deletions, and reads the whole log again.
+const DELETIONS_KEPT_US: u64 = 3_600_000_000;
+
+/// Give it each page that follows [`Mirror::position`].
+#[derive(Default)]
+pub struct Mirror {
+    by_name: BTreeMap<String, Held>,
+    /// As of the last page.
+    head: Head,
+    position: u64,
+    /// Whether it has got to the head, since it last began at the log's start.
+    has_read_all: bool,
+    /// The records of deletions in the store, by position.
+    deletions: BTreeMap<u64, String>,
+    /// The names of which the store has lost the last change.
+    lost: BTreeSet<String>,
+}
+
+struct Held {
+    record: Record,
+    /// Where the store has its own record of that name.
+    position: Option<u64>,
+}
+
+impl Mirror {
+    /// It has read the log up to here.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// The store's, as of the last page.
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
+    /// Whether it has all that the store had at the last page.
+    pub fn is_current(&self) -> bool {
+        self.position == self.head.position && self.has_read_all
+    }
+
+    /// How many changes the store has lost. The next [`Mirror::append`] puts them back.
+    pub fn lost(&self) -> usize {
+        self.lost.len()
+    }
+
+    /// A fact's revision and value, if it exists.
+    pub fn get(&self, name: &str) -> Option<(u64, &Value)> {
+        let Record { revision, value, .. } = &self.by_name.get(name)?.record;
+        Some((*revision, value.as_ref()?))
+    }
+
+    /// The facts that exist, in order of name, from the first that comes `after` this one.
+    pub fn after(&self, after: &str) -> impl Iterator<Item = &Record> {
+        let held = self.by_name.range::<str, _>((Excluded(after), Unbounded));
+        held.map(|(_, it)| &it.record).filter(|it| it.value.is_some())
+    }
+
+    /// Takes a record from another server, before the first page.
+    pub fn borrow(&mut self, record: Record) {
+        self.by_name.insert(record.name.clone(), Held { record, position: None });
+    }
+
+    /// Returns the names of the facts that have changed.
+    pub fn take(&mut self, Page { head, records }: Page) -> Vec<String> {
+        let last = std::mem::replace(&mut self.head, head);
+        if head.run != last.run || head.purged > last.purged.max(self.position) {
+            self.by_name.values_mut().for_each(|held| held.position = None);
+            (self.has_read_all, self.deletions, self.lost) = (false, [].into(), [].into());
+            if std::mem::take(&mut self.position) > 0 {
+                return Vec::new();
+            }
+        }
+        self.position = records.get(PAGE_RECORDS - 1).map_or(head.position, |(at, _)| *at);
+        let taken = records.into_iter().filter_map(|(at, record)| self.take_record(at, record));
+        let mut changed = Vec::from_iter(taken);
+        if self.position == head.position && !std::mem::replace(&mut self.has_read_all, true) {
+            let was_deleted =
+                |it: &Held| it.position.is_none() && it.record.revision <= head.purged;
+            let deleted = self.by_name.extract_if(.., |_, it| was_deleted(it));
+            changed.extend(deleted.filter_map(|(name, it)| it.record.value.map(|_| name)));
+            let absent = self.by_name.iter().filter(|(_, held)| held.position.is_none());
+            self.lost.extend(absent.map(|(name, _)| name.clone()));
+        }
+        // Whoever purges a deletion purges all before it.
+        let kept = self.deletions.split_off(&(head.purged + 1));
+        for name in std::mem::replace(&mut self.deletions, kept).values() {
+            self.by_name.remove(name);
+        }
+        changed
+    }
+
+    /// Returns its name, if it is news.
+    fn take_record(&mut self, position: u64, record: Record) -> Option<String> {
+        let name = record.name.clone();
+        let old = self.by_name.remove(&name);
+        old.iter().flat_map(|it| it.position).for_each(|at| _ = self.deletions.remove(&at));
+        let is_news = old.as_ref().is_none_or(|it| it.record.revision < record.revision);
+        let record = match old.filter(|it| it.record.revision > record.revision) {
+            Some(later) => {
+                self.lost.insert(name.clone());
+                later.record
+            }
+            None => {
+                self.lost.remove(&name);
+                self.deletions.extend(record.value.is_none().then(|| (position, name.clone())));
+                record
+            }
+        };
+        self.by_name.insert(name.clone(), Held { record, position: Some(position) });
+        is_news.then_some(name)
+    }
+
+    /// The transaction that makes these changes, whose records come last in it. The mirror must be current.
+    pub fn append(
+        &self,
+        cluster: u64,
+        unix_us: u64,
+        changes: impl IntoIterator<Item = (String, Option<Value>)>,
+    ) -> Append {
+        let (expected, mut positions) = (self.head, unix_us.max(self.head.position + 1)..);
+        let lost =
+            self.lost.iter().take(PAGE_RECORDS).map(|name| self.by_name[name].record.clone());
+        let mut records = Vec::from_iter(lost.zip(&mut positions).map(|(record, at)| (at, record)));
+        let changed = |((name, value), revision)| (revision, Record { name, revision, value });
+        records.extend(changes.into_iter().zip(positions).map(changed));
+        let position = records.last().map_or(expected.position, |(at, _)| *at);
+
+        let old = self.deletions.range(..position.saturating_sub(DELETIONS_KEPT_US));
+        let mut removed = Vec::from_iter(old.take(PAGE_RECORDS).map(|(at, _)| *at));
+        let purged = removed.last().map_or(expected.purged, |at| expected.purged.max(*at));
+        removed.extend(records.iter().filter_map(|(_, it)| self.by_name.get(&it.name)?.position));
+        Append { cluster, expected, head: Head { position, purged, ..expected }, records, removed }
+    }
+}

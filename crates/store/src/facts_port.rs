@@ -1,0 +1,55 @@
+//! The connection on which a server reads and changes facts.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::BoxFuture;
+use surefoot_node::store::Failure;
+
+use crate::connection::{Connection, within};
+use crate::facts::{Append, Page};
+use crate::lane::{READ_LIMIT, WRITE_LIMIT};
+use crate::{Client, Error};
+
+/// Its calls block. It has a connection of its own, so that no storm of logins delays a door.
+pub struct FactsPort {
+    client: Client,
+    connection: Option<Connection>,
+}
+
+type Call<'a, T> = BoxFuture<'a, Result<Result<T, Failure>>>;
+
+impl FactsPort {
+    /// It connects when it is first used.
+    pub fn new(client: &Client) -> FactsPort {
+        FactsPort { client: client.clone(), connection: None }
+    }
+
+    /// The records that follow a position, if the store is `cluster`'s.
+    pub fn read(&mut self, cluster: u64, after: u64) -> Result<Page, Error> {
+        self.call(READ_LIMIT, move |it| Box::pin(it.read_facts(cluster, after)))
+    }
+
+    /// Returns once the change is durable.
+    pub fn append(&mut self, append: Append) -> Result<(), Error> {
+        self.call(WRITE_LIMIT, |it| Box::pin(async move { it.append_facts(&append).await }))
+    }
+
+    fn call<T: Send + 'static>(
+        &mut self,
+        limit: Duration,
+        call: impl FnOnce(&mut Connection) -> Call<T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (connector, kept) = (self.client.connector.clone(), self.connection.take());
+        let (connection, outcome) = self.client.wait_for(async move {
+            let mut connection = match kept {
+                Some(kept) => kept,
+                None => connector.connect().await?,
+            };
+            let outcome = within(limit, call(&mut connection)).await?;
+            Ok((connection, outcome))
+        })?;
+        self.connection = Some(connection);
+        outcome.map_err(|failure| Error { failure, cause: format!("the store says `{failure:?}`") })
+    }
+}

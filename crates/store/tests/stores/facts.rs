@@ -1,0 +1,105 @@
+//! The log of facts in the real stores, and the mirrors that servers keep of it.
+
+use surefoot_game::Region;
+use surefoot_node::store::Failure;
+use surefoot_store::facts::{Mirror, PAGE_RECORDS, Value};
+use surefoot_store::{Client, FactsPort};
+
+use crate::database::Database;
+use crate::embedded::Embedded;
+use crate::subject::{CLUSTER, Subject};
+
+const HOUR_US: u64 = 3_600_000_000;
+
+fn catch_up(mirror: &mut Mirror, port: &mut FactsPort) -> Vec<String> {
+    let mut changed = Vec::new();
+    loop {
+        changed.extend(mirror.take(port.read(CLUSTER, mirror.position()).unwrap()));
+        if mirror.is_current() {
+            return changed;
+        }
+    }
+}
+
+fn change(name: &str, byte: Option<u8>) -> (String, Option<Value>) {
+    let value = |byte| Value { region: Region::EVERYWHERE, game_version: 1, bytes: vec![byte] };
+    (name.into(), byte.map(value))
+}
+
+fn write(mirror: &mut Mirror, port: &mut FactsPort, at_us: u64, all: &[(&str, Option<u8>)]) {
+    catch_up(mirror, port);
+    port.append(mirror.append(CLUSTER, at_us, all.iter().map(|it| change(it.0, it.1)))).unwrap();
+    catch_up(mirror, port);
+}
+
+fn contents(mirror: &Mirror) -> Vec<(&str, u8)> {
+    mirror.after("").map(|it| (&*it.name, it.value.as_ref().unwrap().bytes[0])).collect()
+}
+
+fn fresh_mirror(port: &mut FactsPort) -> Mirror {
+    let mut mirror = Mirror::default();
+    catch_up(&mut mirror, port);
+    mirror
+}
+
+fn only_a_current_mirror_of_the_right_cluster_can_write(port: &mut FactsPort) {
+    let (mut ours, stale) = (Mirror::default(), fresh_mirror(port));
+    let names = Vec::from_iter((0..=PAGE_RECORDS).map(|nth| format!("\"é{nth}")));
+    write(&mut ours, port, 1, &Vec::from_iter(names.iter().map(|it| (&**it, Some(1)))));
+    assert_eq!(contents(&fresh_mirror(port)).len(), names.len());
+    for (mirror, cluster) in [(&stale, CLUSTER), (&ours, 5)] {
+        let refusal = port.append(mirror.append(cluster, HOUR_US, [change("late", Some(1))]));
+        assert_eq!(refusal.unwrap_err().failure, Failure::Superseded);
+    }
+    assert_eq!(port.read(5, 0).unwrap_err().failure, Failure::Foreign);
+    write(&mut ours, port, 2, &Vec::from_iter(names.iter().map(|it| (&**it, None))));
+    assert_eq!(contents(&fresh_mirror(port)), []);
+}
+
+fn a_mirror_that_was_long_away_brings_no_deleted_fact_back(port: &mut FactsPort) {
+    let mut ours = Mirror::default();
+    write(&mut ours, port, 2 * HOUR_US, &[("kept", Some(1)), ("gone", Some(1))]);
+    let mut away = fresh_mirror(port);
+    write(&mut ours, port, 3 * HOUR_US, &[("gone", None)]);
+    write(&mut ours, port, 5 * HOUR_US, &[("new", Some(2))]);
+    assert_eq!(port.read(CLUSTER, 0).unwrap().records.len(), 2);
+    assert_eq!(catch_up(&mut away, port), ["new", "gone"]);
+    assert_eq!((contents(&away), away.lost()), (vec![("kept", 1), ("new", 2)], 0));
+}
+
+/// `old` stands for the first store, put back to an earlier copy.
+fn a_mirror_mends_a_store_that_went_back(port: &mut FactsPort, old: &mut FactsPort) {
+    let mut ours = Mirror::default();
+    write(&mut ours, port, 6 * HOUR_US, &[("kept", Some(3)), ("deleted", None)]);
+    let mut restarted = Mirror::default();
+    write(&mut restarted, old, HOUR_US, &[("kept", Some(1)), ("deleted", Some(1))]);
+    write(&mut restarted, old, 6 * HOUR_US + 9, &[("since", Some(4))]);
+    assert_eq!((catch_up(&mut ours, old), ours.lost()), (vec!["since".into()], 3));
+    write(&mut ours, old, 6 * HOUR_US + 10, &[]);
+    catch_up(&mut restarted, old);
+    for mirror in [ours, restarted, fresh_mirror(old)] {
+        assert_eq!(contents(&mirror), [("kept", 3), ("new", 2), ("since", 4)]);
+        assert_eq!(mirror.lost(), 0);
+    }
+}
+
+fn keeps_facts(stores: [Client; 2]) {
+    let [mut port, mut old] = stores.each_ref().map(FactsPort::new);
+    assert_eq!(port.read(CLUSTER, 0).unwrap_err().failure, Failure::Empty);
+    stores.iter().for_each(Subject::found);
+    only_a_current_mirror_of_the_right_cluster_can_write(&mut port);
+    a_mirror_that_was_long_away_brings_no_deleted_fact_back(&mut port);
+    a_mirror_mends_a_store_that_went_back(&mut port, &mut old);
+}
+
+#[test]
+fn the_embedded_store_keeps_facts() {
+    let stores = [(); 2].map(|()| Embedded::start());
+    keeps_facts(stores.each_ref().map(Embedded::client));
+}
+
+#[test]
+fn postgres_keeps_facts() {
+    let databases = [(); 2].map(|()| Database::start());
+    keeps_facts(databases.each_ref().map(Database::client));
+}

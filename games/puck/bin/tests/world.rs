@@ -1,0 +1,194 @@
+//! World time, facts, events and commands that expire, on a cluster of Puck's real servers.
+
+#[path = "../../../../sdk/tests/studio.rs"]
+#[expect(dead_code, reason = "these tests compile no C, and run no trial")]
+mod studio;
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use puck::level::{OpenDoor, PLATE, WALL_Z, way_to_plate};
+use puck::{Input, Puck, State};
+use serde_json::json;
+use studio::{Studio, run, token, wait_until};
+use surefoot::player::{Ticket, UdpPlayer};
+use surefoot::server::api::{BatchedCommand, EventsRequest, Fact, FactRequest};
+use surefoot::server::{AdminClient, AdminError};
+use surefoot::{Loaded, Region, SessionId, WorldTime};
+
+fn server() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_puck"))
+}
+
+fn join(admin: &AdminClient, session: u64) -> UdpPlayer<Puck> {
+    let token = token(admin, SessionId(session)).parse().unwrap();
+    let ticket = Ticket { token, views: Vec::new() };
+    UdpPlayer::connect(&Loaded::new(ticket.token.world_seed), ticket).unwrap()
+}
+
+/// Pushes in the direction that `steer` gives, if any, and returns the first saved state that `is_so`.
+fn play(
+    player: &mut UdpPlayer<Puck>,
+    steer: fn(&State) -> Option<u8>,
+    is_so: impl Fn(&State) -> bool,
+) -> State {
+    let push = |it: &State| Input {
+        direction: steer(it).unwrap_or(0),
+        thrust: steer(it).map_or(0, |_| 255),
+    };
+    let began = Instant::now();
+    loop {
+        player.frame(push).unwrap();
+        match player.client().confirmed() {
+            Some((_, state)) if is_so(state) => return *state,
+            last => assert!(began.elapsed().as_secs() < 20, "it got no further than {last:?}"),
+        }
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+fn door(name: &str, region: Region, from: WorldTime) -> (String, Option<FactRequest>) {
+    (name.into(), Some(FactRequest::new(region, &OpenDoor { from, until: from + 10_000 })))
+}
+
+fn refusal(outcome: Result<Vec<Fact>, AdminError>) -> String {
+    outcome.unwrap_err().to_string()
+}
+
+#[test]
+fn a_door_opens_for_whoever_is_there_or_comes_later_and_shuts_when_it_is_deleted() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    let mut first = join(&admin, 1);
+    let bounced = play(&mut first, |_| Some(64), |it| it.velocity[1] < 0);
+    assert!(bounced.position[1] < WALL_Z);
+    let from = admin.world_time().unwrap() + 50;
+    let beyond = Region::around([0, 0, 28_000], 3_000);
+    admin
+        .change_facts([
+            door("door", OpenDoor::region(), from),
+            door("beyond", beyond, WorldTime(7)),
+        ])
+        .unwrap();
+    let through = play(&mut first, |_| Some(64), |it| it.position[1] >= WALL_Z);
+    assert!(through.world.now() >= from);
+    play(&mut first, |_| Some(64), |it| it.world.facts().count() == 2);
+
+    let before = admin.world_time().unwrap();
+    let arrived = play(&mut join(&admin, 2), |_| None, |_| true);
+    assert_eq!(Vec::from_iter(arrived.world.facts().map(|it| it.from)), [from]);
+    assert!(
+        before <= arrived.world.now() + 25
+            && arrived.world.now() <= admin.world_time().unwrap() + 25
+    );
+
+    admin.change_facts([("door".into(), None)]).unwrap();
+    play(&mut first, |_| Some(64), |it| it.world.facts().all(|door| door.from != from));
+}
+
+#[test]
+fn a_bad_request_for_facts_names_its_fault_and_changes_nothing() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    let at = |name: &str, x| door(name, Region::around([x, 0, 0], 10), WorldTime(1));
+    let saved = admin.change_facts([at("a", 0), at("b", 5), at("c", 10), at("d", 20)]).unwrap();
+    let with = |spoil: fn(&mut FactRequest)| {
+        let (name, mut request) = at("z", 900);
+        request.iter_mut().for_each(spoil);
+        refusal(admin.change_facts([at("sound", 500), ("a".into(), None), (name, request)]))
+    };
+    for (refusal, reason) in [
+        (
+            refusal(admin.change_facts([at("e", 500), at("f", 1)])),
+            "`f`: a player at 10,-10,-10 would be in the regions of more than 4 facts",
+        ),
+        (refusal(admin.change_facts([at("", 500)])), "name has 1 to 128 bytes"),
+        (with(|it| it.fact = Some(json!({ "from": 1 }))), "missing field `until`"),
+        (with(|it| it.hex = Some("00".into())), "either `fact`, or `hex`"),
+        (with(|it| (it.fact, it.hex) = (None, Some("00".into()))), "this game's facts have 16"),
+        (with(|it| it.min_mm[1] = 11), "`min_mm` is above `max_mm`"),
+        (with(|it| it.if_revision = Some(5)), "its revision is 0 (412"),
+    ] {
+        assert!(refusal.contains(reason), "{refusal}");
+    }
+    assert_eq!(admin.facts().unwrap(), saved);
+    admin.change_facts([at("e", 10), at("d", 500)]).unwrap();
+}
+
+#[test]
+fn facts_and_unacknowledged_events_outlive_a_stop_and_facts_a_restore() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    let saved = admin.change_facts([door("door", OpenDoor::region(), WorldTime(5))]).unwrap();
+    play(&mut join(&admin, 1), way_to_plate, |it| it.events.count() > 0);
+    let unacknowledged = admin.events(&EventsRequest::default()).unwrap().events.remove(0);
+    let crossed_at = unacknowledged.event.as_ref().unwrap()["at"][0].as_i64().unwrap();
+    assert!(crossed_at.abs_diff(PLATE[0].into()) <= 3_000);
+    studio.stop();
+
+    let admin = studio.serve(server);
+    assert_eq!(admin.facts().unwrap(), saved);
+    let again = admin.events(&EventsRequest::default()).unwrap();
+    assert_eq!((&again.events[0], again.gaps), (&unacknowledged, vec![]));
+    let next = EventsRequest { acknowledge: Some(again.cursor), ..EventsRequest::default() };
+    assert_eq!(admin.events(&next).unwrap().events, []);
+    assert_eq!(admin.events(&EventsRequest::default()).unwrap().events, []);
+
+    let operate = |verb| run(studio.pointed(&mut server()).arg(verb).arg(studio.path("backup")), 0);
+    operate("backup");
+    admin.change_facts([door("door", Region::EVERYWHERE, WorldTime(6))]).unwrap();
+    assert!(operate("restore").contains("Restored 1 facts."));
+    assert_eq!(Fact { revision: saved[0].revision, ..admin.facts().unwrap().remove(0) }, saved[0]);
+    assert!(admin.events(&next).unwrap().gaps[0].follows_loss);
+}
+
+#[test]
+fn servers_keep_the_facts_while_the_store_is_away_and_mend_it_if_it_comes_back_old() {
+    let mut studio = Studio::new();
+    let (admin, [file, old]) =
+        (studio.serve(server), ["store/players.redb", "old"].map(|it| studio.path(it)));
+    admin.change_facts([door("gone", OpenDoor::region(), WorldTime(1))]).unwrap();
+    studio.kill_store();
+    std::fs::copy(&file, &old).unwrap();
+    studio.start_store(server);
+    let changes = [door("door", OpenDoor::region(), WorldTime(2)), ("gone".into(), None)];
+    wait_until("the store takes a change", || admin.change_facts(changes.clone()).is_ok());
+    let saved = admin.facts().unwrap();
+    let has_them = |client: AdminClient| client.facts().is_ok_and(|it| it == saved);
+    wait_until("every server has read them", || (0..4).all(|id| has_them(studio.client_of(id))));
+
+    studio.kill_store();
+    assert!(refusal(admin.change_facts([("door".into(), None)])).contains("503"));
+    studio.restart(0, server);
+    wait_until("a peer has lent its facts", || has_them(studio.client_of(0)));
+
+    std::fs::copy(&old, &file).unwrap();
+    studio.start_store(server);
+    wait_until("the store is mended", || admin.change_facts([("none".into(), None)]).is_ok());
+    studio.stop();
+    assert_eq!(studio.serve(server).facts().unwrap(), saved);
+}
+
+#[test]
+fn a_command_that_expires_is_taken_only_in_time_and_never_waits_for_a_login() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    let mut player = join(&admin, 1);
+    let now = play(&mut player, |_| None, |_| true).world.now();
+    let command = |session, at: i32, expires| BatchedCommand {
+        session: SessionId(session),
+        key: at.to_string(),
+        command: Some(json!({ "at": [at, 0] })),
+        hex: None,
+        expires,
+    };
+    let (later, past) = (Some(now + 6_000), Some(WorldTime(now.0 - 100)));
+    let bad = BatchedCommand { command: Some(json!(1)), ..command(1, 5, None) };
+    let batch =
+        [command(1, 1, past), command(2, 2, later), bad, command(1, 3, later), command(3, 4, None)];
+    let answers = admin.commands(&batch).unwrap();
+    assert_eq!(Vec::from_iter(answers.iter().map(|it| it.status)), [410, 410, 400, 200, 200]);
+    play(&mut player, |_| None, |it| it.position == [3, 0]);
+    assert_eq!(admin.commands(&[command(1, 3, past)]).unwrap()[0], answers[3]);
+    assert!(admin.player(SessionId(2)).unwrap().is_none());
+}

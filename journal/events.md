@@ -1,0 +1,31 @@
+# Events are a queue of the shard's
+
+## The problem
+
+A backend could learn of a plate only from the feed. At its default rate that saw 50 of 60 crossings of a plate of half a metre. A counter in the state was exact, but polling the states took 12.8 MB/s for 500 players.
+
+## The options
+
+| | A ring in the state, until it is acknowledged | A queue in the shard (built) |
+| --- | --- | --- |
+| The backend is away for a minute | Each player loses all but a ring's worth | A shard keeps 4,096 |
+| The player leaves first | It must stay in memory, or its events go unseen into the store | Nothing to do |
+| The state needs room for | Every event that may be unacknowledged | One step's |
+| An acknowledgement | Names each player | Is one number for each shard |
+| A patch | Must migrate the ring | Leaves each event with its version |
+
+Only the second was built. The state still has a small ring, because a step can write nowhere else.
+
+## Keeping an event with its step
+
+A takeover may keep any prefix of the log. Logging the step by its result, with the event inside, would have been atomic, but costs a whole state for each event. So the event is an entry of its own, just *before* its step.
+No log then has the step without the event. A new epoch's first entry takes back any event at the end whose step never came.
+
+An event is named by its player, its tick and its place in that step. Ticks never repeat, whereas a count in the state starts again if a migration or a restore resets it.
+
+A cursor names its era, and acknowledges nothing in another, since that may have gone on from an older copy and counted other events. The price is a repeat after each restart of the cluster.
+
+## Commands that expire
+
+The plan was to log the expiry with the command, and make `expired` an outcome. But a receipt promises a tick, and restores and outcomes rest on that. So the expiry is judged once, as the leader takes the command:
+it must be in time, and its player online. S11 then applies it within the grace. No stored format changed.

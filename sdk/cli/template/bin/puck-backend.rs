@@ -1,0 +1,1 @@
+../../../../games/puck/bin/src/bin/puck-backend.rs
