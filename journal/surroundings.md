@@ -37,8 +37,8 @@ Views had no room for a second tick: forty neighbours fill exactly 1,200 bytes. 
 - **A guard against a stale leader did harm.** A leader that found a later revision in a state than its own left that state's facts alone. In one seed of 2,000, a player walked into an older fact's region meanwhile, and was not told.
   Without the guard, a handover can take a change back for 25 ms, which a change that is dated ahead does not feel. The guard is gone.
 - **The filler at a login was made only for a player at rest.** In two seeds of 2,000, a new client logged in to a session that had been online through a restart of its shard, and its first state was 2.5 s behind. Now every new client gets the filler.
-- **The plain median of the servers' clocks wavers under load,** because gossip that has waited makes the others look slow. On a starved machine, two of three rides on the ferry ended 18 and 19.5 cm off, which is a jump of six ticks.
-  The clock now follows a fall of under a second only by 1 ms in each round of gossip.
+- **The first ferry turned at once, and its riders were drawn up to 54 cm off.** Two of the first three rides were 18 and 19.5 cm off, which is just what a jump of six ticks would give. So the clock was blamed, and made to ignore late gossip.
+  The next rides were 10 and 54 cm off with no correction at all. Neighbours are drawn on a straight line between two views, and that cut the corner, most of all across the kill's pause. The change of the clock was taken back, and the ferry follows a cosine.
 - **The checker took a later command for proof that an earlier one was lost.** It asked whether a command would change an era's first state. With the filler, that state can already have a later teleport.
   It now asks whether the state before, with the command, leads elsewhere. That and the states between two that could not be joined made 100 of 1,443 seeds fail, none by a fault of the servers.
 

@@ -3,16 +3,18 @@
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
+use surefoot::fixed::{ONE, cos};
 use surefoot::{Region, WorldTime};
 
 use crate::State;
 
 /// From the ferry's middle to each of its sides.
 pub const FERRY_REACH: u32 = 4_000;
-/// Per tick.
-pub const FERRY_SPEED: i32 = 30;
+/// It never moves further in a tick.
+pub const FERRY_SPEED: i32 = 50;
+const FERRY_RANGE: i64 = 18_000;
 const FERRY_Z: i32 = -15_000;
-const CROSSING_TICKS: u64 = 1_200;
+const ROUND_TRIP_TICKS: u64 = 2_400;
 
 /// The wall runs right across the rink.
 pub const WALL_Z: i32 = 15_000;
@@ -51,8 +53,8 @@ impl OpenDoor {
 
 /// The ferry's middle. It goes to and fro for ever.
 pub fn ferry_at(time: WorldTime) -> [i32; 2] {
-    let from_west = (time.0 % (2 * CROSSING_TICKS)).abs_diff(CROSSING_TICKS) as i32;
-    [(from_west - CROSSING_TICKS as i32 / 2) * FERRY_SPEED, FERRY_Z]
+    let angle = ((time.0 % ROUND_TRIP_TICKS) << u16::BITS) / ROUND_TRIP_TICKS;
+    [(cos(angle as u16) * FERRY_RANGE / ONE) as i32, FERRY_Z]
 }
 
 /// Whether the door is open, for all that this player knows.

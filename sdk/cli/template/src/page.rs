@@ -37,10 +37,13 @@ impl Page for PuckPage {
     fn query(game: &Puck, time: Value) -> Result<Value, String> {
         let metres = |mm: i32| f64::from(mm) / 1000.0;
         let square = |[x, z]: [i32; 2], reach: u32| [x, z, reach as i32].map(metres);
-        let time = WorldTime(time.as_f64().unwrap_or_default().round() as u64);
+        // A frame falls between two ticks.
+        let time = time.as_f64().unwrap_or_default();
+        let [[from, z], [to, _]] = [0, 1].map(|ticks| level::ferry_at(WorldTime(time as u64) + ticks));
+        let ferry = [from + (f64::from(to - from) * time.fract()) as i32, z];
         Ok(json!({
             "rink_m": metres(game.rink),
-            "ferry": square(level::ferry_at(time), level::FERRY_REACH),
+            "ferry": square(ferry, level::FERRY_REACH),
             "door": square([0, level::WALL_Z], level::DOOR_REACH),
             "plate": square(level::PLATE, level::PLATE_REACH),
         }))
