@@ -53,7 +53,14 @@ Single runs, on four cores of a busy machine. The figures for `f130a716` are fro
 | A server of one worker, among four with 4,096 shards | 35% of a core | 4.7% |
 | A worker that holds nothing, among 644 of which 640 have stopped | 9.5%, 491 KB/s | 2.3%, 55 KB/s |
 
-About 1.5% is the idle loop itself, which wakes every 4 ms. A worker that has stopped takes half the gossip of a live one, so the second row is a lower bound. A test holds 240 live workers to 60 KB/s each.
+About 1.5% was the idle loop itself, which woke every 4 ms. A worker that has stopped takes half the gossip of a live one, so the second row is a lower bound. A test holds 240 live workers to 60 KB/s each.
+
+## A longer sleep
+
+A worker whose shards are all dormant now sleeps for 8 ms. That [saves](../reports/logins-backups-idle.md#idle-workers) a third of its passes, and 0.5% of a core among four workers. Among 644 it saves 0.2% or nothing, so the goal of 2% is still not safely met.
+We had expected the same saving in both. It seems that the passes which are gone were the cheap ones, and that the cost is in gossip and the timers.
+
+A request to such a worker waits 2 ms longer on average, since its mailbox is polled. It cannot sleep until the next tick, because the controller takes a gap of over a tick for a stall.
 
 ## The default number of shards
 

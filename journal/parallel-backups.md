@@ -15,4 +15,5 @@ Putting `const-hex` in the place of `hex` everywhere looked harmless, but its se
 
 A file is compressed only if its name ends in `.zst`, since the guide has always said that a backup is JSON lines. Equal states compress absurdly well, so these runs say nothing of the ratio.
 
-A million different players, on an idle machine, have not been measured.
+[A million different players](../reports/logins-backups-idle.md#a-million-players-backup) went about as fast, with two standbys too. They compress to 40%, which is little better than undoing the hex.
+A restore over the same players was a third slower than into an empty store.

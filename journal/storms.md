@@ -25,7 +25,7 @@ A silent client is now timed out in an overload if its shard has been served for
 
 Storms at 600 to 900 players a core had 1 to 8% of their logins refused, and the lab said "despite room". It knew of no room: without `--seats`, it takes the room for endless.
 With one datagram for each input, a search finds some 750 to 850 a core through a kill, and admission aims at 85% of that. So refusals in the upper part of that range are right.
-Whether admission is too cautious at 600 has not been measured.
+At 600, two storms have since [had no refusal](../reports/logins-backups-idle.md#storms-at-600-players-a-core).
 
 Such refusals still fail a trial, or a cluster could pass by admitting nobody. The verdict now says "within the load that should fit". Admission is unchanged.
 
@@ -42,3 +42,7 @@ Rehearsals on four cores of a busy machine, with three workers and three nodes o
 | --- | --- | --- | --- |
 | 560 | 45 ms | 0 | 99.1% |
 | 1,570 | 230 ms | 0 | 59%, while compilers shared the cores |
+
+[At full size](../reports/logins-backups-idle.md), twelve workers took 10,500 a second in all three runs, with no change. One run failed around the storm.
+In its read-back, which logs in as fast as it can, 544 logins got no answer for 15 s. That is not traced. The moves of that time were spread evenly over workers and shards, and no server logged a warning.
+The run ended 17 s after the read-back began, so those logins were among its first. `login_backlog` is the first suspect, since a request that it drops gets no refusal.
