@@ -46,6 +46,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | --- | --- |
 | [The baseline](baseline.md) | What all gains are measured against |
 | [Speed](speed.md) | Each attack in turn, the failed ones too |
+| [Huge pages for a server](huge-pages.md) | mimalloc, what it saves, and what it costs in memory |
 | [The leader's path, in stages](staged-path.md) | Fetching in groups, the cipher on VAES, huge pages, and checkpoints that do not stall |
 | [Touching less memory](footprint.md) | A step's footprint, lazier followers, and a generator that keeps up |
 | [One step for each input](one-step-client.md) | The client's prediction as the lab's replay, and where a generator's time goes |

@@ -24,7 +24,6 @@
 //! ```
 
 mod endpoint;
-pub mod heap;
 mod inbox;
 mod socket;
 mod sources;

@@ -14,6 +14,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Parser;
+// As in a server.
+use mimalloc as _;
 use surefoot_game::Playtest;
 
 pub use crate::rig::Rig;
@@ -49,7 +51,6 @@ enum Command {
 
 /// The whole of the replay bench's program.
 pub fn main<G: Playtest>() -> Result<()> {
-    surefoot_net::heap::return_large_buffers();
     let run = || match Command::parse() {
         Command::Record { tape, plan } => replay::record::<G>(&tape, plan),
         Command::Play { tape, lockstep } => {
