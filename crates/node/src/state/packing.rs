@@ -223,6 +223,17 @@ fn packed_bytes(widths: &[u8], rows: usize) -> usize {
     (usize::from(widths.iter().map(|bits| u16::from(*bits)).sum::<u16>()) * rows).div_ceil(8)
 }
 
+/// The sum of the two widths that a byte holds.
+static PAIR_BITS: [u8; 256] = {
+    let (mut sums, mut pair) = ([0; 256], 0);
+    while pair < sums.len() {
+        let (low, high) = (pair as u8 & 0xf, pair as u8 >> 4);
+        sums[pair] = (if low < 8 { low } else { 8 }) + (if high < 8 { high } else { 8 });
+        pair += 1;
+    }
+    sums
+};
+
 /// The rows of one run.
 pub(super) struct Rows<'a, Row> {
     /// The columns' widths, two to a byte.
@@ -234,11 +245,12 @@ pub(super) struct Rows<'a, Row> {
 
 impl<'a, Row: Pod> Rows<'a, Row> {
     /// Takes a run of `count` rows off `reader`. It fails only if there are too few bytes.
-    #[inline]
+    #[inline(always)]
     pub fn read(reader: &mut Reader<'a>, count: usize) -> Result<Self, Rejected> {
         let pairs = reader.bytes(size_of::<Row>().div_ceil(2))?;
         let run = Rows { pairs, bytes: reader.rest(), row: PhantomData };
-        reader.bytes(packed_bytes(bytes_of(&run.widths()), count))?;
+        let row_bits: usize = pairs.iter().map(|it| usize::from(PAIR_BITS[usize::from(*it)])).sum();
+        reader.bytes((row_bits * count).div_ceil(8))?;
         Ok(run)
     }
 
@@ -284,6 +296,20 @@ impl<'a, Row: Pod> Rows<'a, Row> {
                 next_bit += layout.bits;
             }
             *place = convert(row);
+        }
+    }
+}
+
+impl Rows<'_, [u8; 2]> {
+    /// [`Rows::unpack`], with each row as a number. Two columns need no [`Layout`], which would take
+    /// longer to make than a short run does to read.
+    #[inline(always)]
+    pub fn unpack_pairs<T>(&self, out: &mut [T], mut convert: impl FnMut(u16) -> T) {
+        let [low, high] = self.widths().map(usize::from);
+        let (low_mask, high_mask) = ((1 << low) - 1, ((1 << high) - 1) << low);
+        for (nth, place) in out.iter_mut().enumerate() {
+            let row = word_at::<[u8; 2]>(self.bytes, nth * (low + high));
+            *place = convert(((row & low_mask) + (row & high_mask) * (256 >> low)) as u16);
         }
     }
 }

@@ -151,13 +151,16 @@ impl<G: Game> Worker<G> {
             outcome.unwrap_or_else(|why| self.count_drops(why, 1));
             return 1;
         };
+        let mut is_unusual = true;
         for (nth, place) in run.iter().enumerate() {
+            // No packet can make a usual shard unusual.
+            is_unusual = is_unusual && inputs::is_unusual(&serving);
             if let Some(next) = run.get(nth + 1) {
                 serving.prefetch_step(next.slot);
             }
             let PlayerPacket { from, bytes } = &mut batch[place.packet as usize];
             let copy = copies.and_then(|(opener, first)| opener.get(first + nth));
-            if let Err(why) = inputs::handle_packet(&mut serving, from, bytes, copy) {
+            if let Err(why) = inputs::handle_packet((&mut serving, is_unusual), from, bytes, copy) {
                 std::hint::cold_path();
                 serving.cx.io.counters.dropped[why] += 1;
                 // Any other worker may lack a connection that lives on: it may have restarted, or
