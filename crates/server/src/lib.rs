@@ -36,13 +36,13 @@ mod worker;
 
 use std::time::SystemTime;
 
-// It becomes the program's allocator. Its huge pages spare a worker a walk of the page tables for each session.
-use mimalloc as _;
-
 pub use admin_client::{AdminClient, AdminError, Metrics};
 pub use cli::main;
 pub use config::Config;
 pub use http::openapi;
+/// The global allocator for a server or a lab. It asks for huge pages, which spare a worker a walk of the
+/// page tables for each session.
+pub use mimalloc::MiMalloc as Allocator;
 pub use rules::Served;
 pub use secrets::Secrets;
 

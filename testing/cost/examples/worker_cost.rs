@@ -1,5 +1,8 @@
 //! The replay bench, for Skyreach. `docs/lab.md` says how to use it.
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> anyhow::Result<()> {
     surefoot_cost::main::<skyreach::Skyreach>()
 }

@@ -14,8 +14,6 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Parser;
-// As in a server.
-use mimalloc as _;
 use surefoot_game::Playtest;
 
 pub use crate::rig::Rig;

@@ -33,10 +33,7 @@ use rig::Sandbox;
 
 /// The global allocator for a lab's program. It asks for huge pages: a generator touches a dozen
 /// pages for each input, and without them spends a tenth of its time translating addresses.
-///
-/// The program must declare it. If this crate did, a server that shares the lab's package would
-/// get it too.
-pub use mimalloc::MiMalloc as Allocator;
+pub use surefoot_server::Allocator;
 
 /// Runs the command line. The exit code is 0 for passed, 1 for failed, 2 for could not run.
 pub fn main<G: Playtest>() -> ExitCode {

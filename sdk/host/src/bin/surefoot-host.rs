@@ -3,6 +3,9 @@
 use surefoot::c::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};
 use surefoot::server::main as run;
 
+#[global_allocator]
+static ALLOCATOR: surefoot::server::Allocator = surefoot::server::Allocator;
+
 fn main() -> std::process::ExitCode {
     // A large library can take a while to load.
     surefoot_service::signals::handle().expect("a new process can handle signals");

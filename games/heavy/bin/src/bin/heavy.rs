@@ -1,5 +1,8 @@
 //! The server, for the heavy test game.
 
+#[global_allocator]
+static ALLOCATOR: surefoot::server::Allocator = surefoot::server::Allocator;
+
 fn main() -> std::process::ExitCode {
     surefoot::server::main::<heavy::Heavy>()
 }

@@ -3,6 +3,9 @@
 #[path = "../../../../../testing/end-to-end/server/brittle.rs"]
 mod brittle;
 
+#[global_allocator]
+static ALLOCATOR: surefoot_server::Allocator = surefoot_server::Allocator;
+
 fn main() -> std::process::ExitCode {
     brittle::IS_SERVER.store(true, std::sync::atomic::Ordering::Relaxed);
     surefoot_server::main::<brittle::Brittle>()
