@@ -22,28 +22,24 @@ use crate::status::StoreHealth;
 const LONGEST_WRITE_TICKS: u64 = 500;
 
 /// It is forgotten when the leader steps down. What must outlast that goes through the log.
-/// What every pass touches comes first, to share cache lines.
-#[repr(C)]
 pub(crate) struct Players {
     /// By slot.
     pub(super) locals: Vec<LocalSession>,
+    pub(super) pending: PendingReplies,
     /// The sessions that get no state until the lease is renewed, each with since when.
     pub(super) awaiting_lease: BTreeMap<Slot, Time>,
-    /// Whether its last follower is about to stop, or has.
-    pub is_deserted: bool,
-    pub(super) pending: PendingReplies,
     pub(super) void_cookies: VoidCookies,
     pub(super) reads: Reads,
     pub(super) store: StoreSync,
     pub(super) sweep: Sweep,
+    /// Whether its last follower is about to stop, or has.
+    pub is_deserted: bool,
     /// Whether it has logged every state since the world closed for a patch.
     pub(super) has_shared_states: bool,
     pub census: Census,
 }
 
 impl Players {
-    pub const HOT_BYTES: usize = std::mem::offset_of!(Self, pending) + size_of::<PendingReplies>();
-
     /// The whole of `replica` must be committed.
     pub fn new<G: Game>(now: Time, replica: &Replica<G>) -> Players {
         // The last leader had written everybody whose turn came before it took its last write.
@@ -75,9 +71,6 @@ impl Players {
     #[inline(always)]
     pub fn prefetch_head<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
         replica.sessions.prefetch(slot);
-        if false {
-            self.locals.get(usize::from(slot.0)).inspect(|it| prefetch_start(&it.strikes, 1));
-        }
         self.locals
             .get(usize::from(slot.0))
             .inspect(|local| prefetch_start(*local, size_of_val(&local.hot)));
@@ -94,7 +87,6 @@ impl Players {
     #[inline(always)]
     pub fn prefetch_step<G: Game>(&self, replica: &Replica<G>, slot: Slot) {
         if let Some(session) = replica.sessions.get(slot) {
-            replica.sessions.last_inputs.prefetch(slot);
             prefetch_blocks(bytes_of(&session.state), session.likely_footprint);
             self.local(slot).hot.prefetch_step(bytes_of(&session.state));
         }

@@ -61,17 +61,8 @@ impl<G: Game> Worker<G> {
         self.prefetch_heads(ahead.next().unwrap_or_default());
         places.first().inspect(|it| self.prefetch_step(it));
         for group in places.chunks(BATCH) {
-            let next = ahead.next().unwrap_or_default();
-            if true {
-                next.iter().for_each(|it| surefoot_game::prefetch(&batch[it.packet as usize]));
-            }
-            self.prefetch_heads(next);
+            self.prefetch_heads(ahead.next().unwrap_or_default());
             self.open_copies(group, batch, &mut opener);
-            if true {
-                next.iter().for_each(|it| {
-                    surefoot_game::prefetch_spare(&batch[it.packet as usize].bytes[..0], 128)
-                });
-            }
             for run in runs(group) {
                 places.get(done + run.len()).inspect(|it| self.prefetch_step(it));
                 let mut rest = run;

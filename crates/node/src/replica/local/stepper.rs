@@ -119,13 +119,14 @@ impl<G: Game> Stepper<'_, G> {
         {
             self.log_result(used, is_filler);
         } else if is_filler {
-            log_inputs::<G>(self.batch, self.log);
+            log_inputs::<G>(self.batch, self.last_inputs, self.log);
             Entry::<G>::Filler(self.slot, step).write(&mut self.log.tail);
         } else {
             if self.batch.is_full() {
-                log_inputs::<G>(self.batch, self.log);
+                log_inputs::<G>(self.batch, self.last_inputs, self.log);
             }
-            self.batch.push(self.slot, step, self.last_inputs);
+            self.batch.push(self.slot, step);
+            self.last_inputs.prefetch(self.slot);
             self.log.is_entry_open = true;
         }
         Ok(changed)
@@ -134,7 +135,7 @@ impl<G: Game> Stepper<'_, G> {
     /// Logs the events of the step that the session has just made. It had emitted `count` before.
     #[cold]
     fn log_events(&mut self, env: &Env<G>, layout: EventsLayout, count: u64) {
-        log_inputs::<G>(self.batch, self.log);
+        log_inputs::<G>(self.batch, self.last_inputs, self.log);
         let (session, tick, state) =
             (self.session.id, self.session.tick, bytes_of(&self.session.state));
         let world_time = env.game.surroundings().map(|it| it.time(state)).unwrap_or_default();
@@ -151,7 +152,7 @@ impl<G: Game> Stepper<'_, G> {
     /// Logs the step that the session has just made by the state that it gave.
     #[cold]
     fn log_result(&mut self, input: G::Input, is_filler: bool) {
-        log_inputs::<G>(self.batch, self.log);
+        log_inputs::<G>(self.batch, self.last_inputs, self.log);
         let mut state = Vec::with_capacity(size_of::<G::State>());
         pack_state(&self.session.state, &mut state);
         let base = self.last_inputs.base_after(self.slot, input);
@@ -163,9 +164,13 @@ impl<G: Game> Stepper<'_, G> {
 }
 
 /// Empties the batch into the log.
-pub(super) fn log_inputs<G: Game>(batch: &mut InputBatch<G::Input>, log: &mut Log) {
+pub(super) fn log_inputs<G: Game>(
+    batch: &mut InputBatch<G::Input>,
+    last_inputs: &mut LastInputs<G::Input>,
+    log: &mut Log,
+) {
     if !batch.is_empty() {
-        Entry::<G>::Inputs(batch.pack()).write(&mut log.tail);
+        Entry::<G>::Inputs(batch.pack(last_inputs)).write(&mut log.tail);
         log.is_entry_open = false;
     }
 }

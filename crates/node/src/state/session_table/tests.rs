@@ -66,7 +66,7 @@ impl Pair {
     fn send(&mut self, entry: &Entry<Hasher>) {
         let mut log = Vec::new();
         if !self.batch.is_empty() {
-            Entry::<Hasher>::Inputs(self.batch.pack()).write(&mut log);
+            Entry::<Hasher>::Inputs(self.batch.pack(&mut self.leader.last_inputs)).write(&mut log);
         }
         entry.write(&mut log);
         self.log.extend(&log);
@@ -108,7 +108,7 @@ impl Pair {
         } else if is_filler {
             self.send(&Entry::Filler(slot, step));
         } else {
-            self.batch.push(slot, step, &mut self.leader.last_inputs);
+            self.batch.push(slot, step);
         }
     }
 
@@ -191,8 +191,8 @@ fn a_batch_that_names_an_empty_slot_is_refused_whole() {
     last.cover(Slot(SLOTS));
     for empty in [5, SLOTS] {
         let step = Step { input: 1, digest: StateDigest(1) };
-        [4, empty].into_iter().for_each(|slot| batch.push(Slot(slot), step, &mut last));
-        assert!(pair.follower.apply(&Entry::Inputs(batch.pack())).is_err());
+        [4, empty].into_iter().for_each(|slot| batch.push(Slot(slot), step));
+        assert!(pair.follower.apply(&Entry::Inputs(batch.pack(&mut last))).is_err());
     }
     pair.enter(Slot(5));
     pair.assert_a_takeover_would_match();
