@@ -34,29 +34,23 @@ impl<G: Game> Worker<G> {
         }
     }
 
-    /// Fetches the shards that a datagram's appends and acks are for, so that it waits for them together.
-    fn prefetch_shards(&self, mut frames: Reader) {
-        let mut shards = SmallVec::<[_; 128]>::new();
-        while let Some(id) = Frame::skip_append_or_ack(&mut frames)
-            && let Some(shard) = self.shards.get(usize::from(id.0))
-        {
-            shard.prefetch_message(Depth::Shard);
-            shards.push(shard);
-        }
-        shards.iter().for_each(|shard| shard.prefetch_message(Depth::Parts));
-        shards.iter().for_each(|shard| shard.prefetch_message(Depth::Buffers));
-    }
-
+    /// A datagram has messages for many shards, and waits for their memory together.
     fn route_peer(
         &mut self,
         from: Peer,
-        mut frames: Reader,
+        mut bytes: Reader,
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
-        self.prefetch_shards(frames);
-        while !frames.is_empty() {
+        let mut frames = SmallVec::<[_; 64]>::new();
+        while !bytes.is_empty() {
+            frames.push(Frame::read(&mut bytes)?);
+        }
+        self.prefetch_shards(&frames, Depth::Shard);
+        self.prefetch_shards(&frames, Depth::Parts);
+        self.prefetch_shards(&frames, Depth::Buffers);
+        for frame in frames.drain(..) {
             let cx = &mut self.cx;
-            match Frame::read(&mut frames)? {
+            match frame {
                 Frame::Padding => {}
                 Frame::Carried(piece) => self.handle_piece(from, piece, out),
                 Frame::Gossip(gossip) => {
@@ -96,6 +90,17 @@ impl<G: Game> Worker<G> {
             }
         }
         Ok(())
+    }
+
+    #[inline(always)]
+    fn prefetch_shards(&self, frames: &[Frame], depth: Depth) {
+        for frame in frames {
+            if let Frame::Shard { shard, .. } = frame
+                && let Some(shard) = self.shards.get(usize::from(shard.0))
+            {
+                shard.prefetch_message(depth);
+            }
+        }
     }
 
     /// Takes part of a player's packet that goes by way of a follower. See [`crate::carrier`].
