@@ -47,20 +47,6 @@ impl<G: Game> Stepper<'_, G> {
         game.surroundings().map(|it| it.updates(bytes_of(&self.session.state)))
     }
 
-    /// A player is as far behind the world's time as it has let its credit grow.
-    #[inline(always)]
-    fn briefing<'a>(&self, env: &'a Env<G>) -> Option<Briefing<'a>> {
-        let layout = env.game.surroundings()?;
-        let time = env.wall_clock.world_time(env.now) + HEAD_START;
-        Some(Briefing {
-            layout,
-            tick: self.session.tick + 1,
-            time: WorldTime(time.0.saturating_sub(self.credit())),
-            facts: env.facts.as_deref(),
-            is_arriving: self.is_arriving,
-        })
-    }
-
     /// Makes a step, with a filler if there is no input, and logs it only if the game's code returns.
     ///
     /// Returns the blocks that have changed. `cx.before_step` has what they held.
@@ -70,7 +56,8 @@ impl<G: Game> Stepper<'_, G> {
         cx: &mut Context<G>,
         input: Option<&G::Input>,
     ) -> Result<Blocks, Box<Incident>> {
-        let (briefing, world_updates) = (self.briefing(&cx.env), self.world_updates(&cx.env.game));
+        let (occasion, world_updates) =
+            ((self.clock, self.is_arriving), self.world_updates(&cx.env.game));
         let emitted = cx.env.game.events().map(|it| (it, it.count(bytes_of(&self.session.state))));
         let session = &mut *self.session;
         if let Some(input) = input {
@@ -84,6 +71,8 @@ impl<G: Game> Stepper<'_, G> {
             call,
             #[inline(always)]
             || {
+                // Made outside this closure, it would be passed in and tested at run time, even for a game with none.
+                let briefing = briefing(&cx.env, session, occasion);
                 let briefed = briefing.as_ref().map(|it| Blocks::holding(it.layout.bytes()));
                 let footprint = session.footprint() | briefed.unwrap_or_default();
                 copy_blocks::<G>(footprint, &session.state, before);
@@ -161,6 +150,24 @@ impl<G: Game> Stepper<'_, G> {
             Entry::Stepped { slot: self.slot, is_filler, base: Some(base), state: &state };
         entry.write(&mut self.log.tail);
     }
+}
+
+/// A player is as far behind the world's time as it has let its credit grow.
+#[inline(always)]
+fn briefing<'a, G: Game>(
+    env: &'a Env<G>,
+    session: &Session<G>,
+    (clock, is_arriving): (u64, bool),
+) -> Option<Briefing<'a>> {
+    let layout = env.game.surroundings()?;
+    let time = env.wall_clock.world_time(env.now) + HEAD_START;
+    Some(Briefing {
+        layout,
+        tick: session.tick + 1,
+        time: WorldTime(time.0.saturating_sub(session.credit(clock))),
+        facts: env.facts.as_deref(),
+        is_arriving,
+    })
 }
 
 /// Empties the batch into the log.
