@@ -175,17 +175,20 @@ impl<G: Playtest> Script<G> {
         bookmark.1 = *state.state();
     }
 
-    /// Steps again from the script's `first` state. Returns the state after `settled` lines, and the
-    /// bot after `sent`, which reach into the latest [`Script::play`].
+    /// Steps again, from the bookmark or else from the script's `first` state.
+    /// Returns the state after `settled` lines, and the bot after `sent`, which reach into the latest
+    /// [`Script::play`].
     pub fn replay(
         &self,
         game: &G,
         first: &G::State,
         [settled, sent]: [usize; 2],
     ) -> (G::State, G::Bot) {
-        let (mut state, mut confirmed) = (*first, *first);
+        let bookmark = self.writer.bookmark;
+        let (start, mut state) = if bookmark.0 <= settled { bookmark } else { (0, *first) };
+        let mut confirmed = state;
         let (played_from, mut bot) = self.writer.bot_before.clone();
-        for (nth, line) in self.lines[..sent].iter().enumerate() {
+        for (nth, line) in self.lines[..sent].iter().enumerate().skip(start) {
             if nth >= played_from {
                 game.play(&mut bot, &state);
             }

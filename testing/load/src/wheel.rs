@@ -18,6 +18,8 @@ pub(crate) struct Wheel {
     cursor: u64,
     ready: VecDeque<u32>,
     ring: Vec<Vec<u32>>,
+    /// Emptied slots' room. The last to be emptied is used first, while it is still in the cache.
+    spare: Vec<Vec<u32>>,
     occupied: [u64; SLOTS / 64],
     distant: BinaryHeap<Reverse<(u64, u32)>>,
 }
@@ -29,6 +31,7 @@ impl Wheel {
             cursor: 0,
             ready: VecDeque::new(),
             ring: vec![Vec::new(); SLOTS],
+            spare: Vec::new(),
             occupied: [0; SLOTS / 64],
             distant: BinaryHeap::new(),
         }
@@ -46,6 +49,9 @@ impl Wheel {
             self.ready.push_back(user);
         } else if slot - self.cursor < SLOTS as u64 {
             let place = slot as usize % SLOTS;
+            if self.occupied[place / 64] >> (place % 64) & 1 == 0 {
+                self.ring[place] = self.spare.pop().unwrap_or_default();
+            }
             self.ring[place].push(user);
             self.occupied[place / 64] |= 1 << (place % 64);
         } else {
@@ -75,7 +81,9 @@ impl Wheel {
         while let Some(slot) = self.next_slot().filter(|slot| *slot <= present) {
             self.cursor = slot;
             let place = slot as usize % SLOTS;
-            self.ready.extend(self.ring[place].drain(..));
+            let mut users = std::mem::take(&mut self.ring[place]);
+            self.ready.extend(users.drain(..));
+            self.spare.extend(Some(users).filter(|it| it.capacity() > 0));
             self.occupied[place / 64] &= !(1 << (place % 64));
             while let Some(&Reverse((_, user))) = self.distant.peek().filter(|it| it.0.0 <= slot) {
                 self.ready.push_back(user);

@@ -21,7 +21,7 @@ use crate::{Audit, Checker, ClientId, Sent};
 
 /// How many steps are added to a script at once. More would fetch the state less often, and waste
 /// more when the player becomes a real one.
-const STEPS_AHEAD: usize = 32;
+const STEPS_AHEAD: usize = 64;
 
 /// One session's prediction and check, from [`Checker::begin_lean`] until [`Checker::end_lean`].
 /// Meanwhile the checker, the bot and the client's prediction are out of date, and must not be used.
