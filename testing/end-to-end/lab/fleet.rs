@@ -6,37 +6,7 @@ use serde_json::Value;
 
 use crate::harness::{Bench, run};
 
-/// Joins so many machines by a bridge, runs the lab on each, and ends as the first does. If a
-/// file called `doomed` names a machine, that one is destroyed 3 s into play.
-const FLEET: &str = r#"
-lab=$1; last=$(($2 - 1)); shift 2
-PATH=$PATH:/usr/sbin:/sbin
-set -e
-mount -t tmpfs tmpfs /run
-ip link add switch up type bridge
-for i in $(seq 0 $last); do
-    ip netns add m$i
-    ip link add port$i up master switch type veth peer name eth0 netns m$i
-    printf 'link set lo up\nlink set eth0 up\naddress add 10.0.0.%s/24 dev eth0\n' 1$i | ip -n m$i -batch -
-done
-hosts=$(seq -s, -f 10.0.0.1%g 0 $last)
-for i in $(seq 0 $last); do
-    ip netns exec m$i "$lab" fleet plan.toml --hosts $hosts --index $i --out out$i --data data$i \
-        --no-pin "$@" >log$i 2>&1 &
-    eval pid$i=$!
-done
-set +e
-if [ -e doomed ]; then
-    read -r doomed <doomed
-    for _ in $(seq 600); do grep -q 'play begins' log0 && break; sleep 0.1; done
-    sleep 4
-    ip link del port$doomed
-    eval kill -KILL '$'pid$doomed
-fi
-wait $pid0; code=$?
-wait
-tail -n 100 log*
-exit $code"#;
+const REHEARSE: &str = include_str!("../../../plans/rehearse.sh");
 
 const PLAN: &str = r#"
 scenario = "scenario.toml"
@@ -49,8 +19,9 @@ etcd_on = "generators"
 generator_threads = 1
 "#;
 
-/// The report of a plan on six machines, each in a network namespace.
-fn fleet(bench: &Bench, runs: &str, code: i32) -> Value {
+/// The report of a plan on six machines, each in a network namespace. The one that is `doomed` is
+/// destroyed 3 s into play.
+fn fleet(bench: &Bench, runs: &str, doomed: Option<&str>, code: i32) -> Value {
     let unshare = || {
         let mut command = Command::new("unshare");
         command.args(["--map-root-user", "--net", "--mount"]).current_dir(bench.path(""));
@@ -58,10 +29,9 @@ fn fleet(bench: &Bench, runs: &str, code: i32) -> Value {
     };
     assert!(unshare().arg("true").status().unwrap().success(), "namespaces are refused here");
     std::fs::write(bench.path("plan.toml"), format!("{PLAN}{runs}")).unwrap();
-    run(
-        unshare().args(["sh", "-c", FLEET, "fleet", env!("CARGO_BIN_EXE_surefoot-lab"), "6"]),
-        code,
-    );
+    let mut rehearsal = unshare();
+    rehearsal.args(["sh", "-c", REHEARSE, "rehearse", env!("CARGO_BIN_EXE_surefoot-lab"), "6", "plan.toml"]);
+    run(rehearsal.envs(doomed.map(|it| ("DOOMED", it))).env("DOOMED_AT_S", "3"), code);
     serde_json::from_slice(&std::fs::read(bench.path("out0/report.json")).unwrap()).unwrap()
 }
 
@@ -78,7 +48,7 @@ fn a_plan_plays_its_runs_in_turn_with_their_faults_and_floors() {
     bench.write_scenario("duration_s = 6\nfault = [{ at_s = 2, action = 'kill' }]");
     let runs =
         "[[run]]\nname = 'bundled'\n[[run]]\nname = 'relayed'\npath = 'relayed'\nfloor = false";
-    let report = fleet(&bench, runs, 0);
+    let report = fleet(&bench, runs, None, 0);
     for (run, path) in [(&report["runs"][0], "bundled"), (&report["runs"][1], "relayed")] {
         assert_eq!((&run["path"], &run["sessions_joined"]), (&path.into(), &60.into()));
         assert_played_through(&run["faults"][0]);
@@ -97,10 +67,9 @@ fn a_plan_plays_its_runs_in_turn_with_their_faults_and_floors() {
 fn a_machine_that_is_destroyed_from_outside_is_judged_and_hangs_nobody() {
     let bench = Bench::new();
     bench.write_scenario("duration_s = 8\nfault = [{ id = 'gone', at_s = 2, action = 'kill' }]");
-    std::fs::write(bench.path("doomed"), "3\n").unwrap();
     let runs = "[[run]]\nname = 'first'\nfloor = false\noutside = { fault = 'gone', machine = 3 }\n\
                 [[run]]\nname = 'second'\ngenerators = 2";
-    let report = fleet(&bench, runs, 2);
+    let report = fleet(&bench, runs, Some("3"), 2);
     let (first, fault) = (&report["runs"][0], &report["runs"][0]["faults"][0]);
     assert_eq!(first["passed"], true);
     assert_played_through(fault);
