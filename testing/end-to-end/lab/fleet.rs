@@ -30,7 +30,15 @@ fn fleet(bench: &Bench, runs: &str, doomed: Option<&str>, code: i32) -> Value {
     assert!(unshare().arg("true").status().unwrap().success(), "namespaces are refused here");
     std::fs::write(bench.path("plan.toml"), format!("{PLAN}{runs}")).unwrap();
     let mut rehearsal = unshare();
-    rehearsal.args(["sh", "-c", REHEARSE, "rehearse", env!("CARGO_BIN_EXE_surefoot-lab"), "6", "plan.toml"]);
+    rehearsal.args([
+        "sh",
+        "-c",
+        REHEARSE,
+        "rehearse",
+        env!("CARGO_BIN_EXE_surefoot-lab"),
+        "6",
+        "plan.toml",
+    ]);
     run(rehearsal.envs(doomed.map(|it| ("DOOMED", it))).env("DOOMED_AT_S", "3"), code);
     serde_json::from_slice(&std::fs::read(bench.path("out0/report.json")).unwrap()).unwrap()
 }

@@ -115,6 +115,7 @@ impl Generators {
                     crowd.expect_offline_players(offline);
                     crowd.read_through_api();
                     crowd.allow_lean(lean);
+                    crowd.put_victims_last();
                     if replay == Replay::Predicted {
                         crowd.reuse_predictions();
                     }

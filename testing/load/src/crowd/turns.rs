@@ -23,7 +23,8 @@ impl<G: Playtest> Crowd<G> {
         due.clear();
         due.extend(std::iter::from_fn(|| self.wheel.pop(now)).take(USERS_PER_ADVANCE));
         self.outbox.clear();
-        self.take_turns(now, &due);
+        self.victims.iter_mut().for_each(|victims| victims.reorder(now, &mut due));
+        due.chunks(USERS_PER_ADVANCE).for_each(|numbers| self.take_turns(now, numbers));
         self.outbox.unencrypted.encrypt(&mut self.outbox.bytes);
         self.due = due;
     }

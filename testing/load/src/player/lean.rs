@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use surefoot_check::Lean;
 use surefoot_game::{Playtest, Tick, Time};
 use surefoot_wire::Kind;
+use surefoot_wire::notice::Notice;
 
 use super::VirtualUser;
 use super::device::{Device, Session};
@@ -76,7 +77,7 @@ impl<G: Playtest> VirtualUser<G> {
 
 impl<G: Playtest> Device<G> {
     /// Takes a datagram if the player is lean and it is the expected reply. Otherwise the player is
-    /// left a real one.
+    /// left a real one, unless the datagram only tells of a route.
     #[inline]
     pub(super) fn deliver_to_lean(
         &mut self,
@@ -103,7 +104,11 @@ impl<G: Playtest> Device<G> {
             }
             return true;
         }
-        self.end_lean(session, stage);
+        // All of a dead server's players are told of routes at once, and the client needs no state for that.
+        let is_route = |key| matches!(Notice::open(&mut stage.packet, &key), Ok(Notice::Route(_)));
+        if !(Kind::of(packet) == Ok(Kind::Notice) && self.key().is_some_and(is_route)) {
+            self.end_lean(session, stage);
+        }
         false
     }
 

@@ -125,7 +125,7 @@ impl<G: Playtest> Device<G> {
         self.consider_lean(is_plain, session, stage);
     }
 
-    fn key(&mut self) -> Option<Key> {
+    pub(super) fn key(&mut self) -> Option<Key> {
         self.client.as_mut().and_then(Client::uplink).map(|uplink| uplink.key)
     }
 

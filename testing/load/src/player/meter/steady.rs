@@ -7,7 +7,6 @@ use surefoot_game::{Tick, Time};
 use super::{DISTURBING_NS, Meter, ON_TIME_NS, Pending, RECOVERY_JUDGED_FOR, Wound};
 use crate::NEVER;
 use crate::player::served::Served;
-use crate::scenario::CRASH_SPACING;
 use crate::stage::{Books, overlapping};
 use crate::tally::{Tally, grown_to, second_of};
 
@@ -16,6 +15,8 @@ pub(crate) struct SteadyMeter {
     pub population: u32,
     idle_between_frames_ns: u32,
     progress_at: Time,
+    /// The last fault that hit the player, and until when its inputs count towards the recovery from that.
+    recovery: (usize, Time),
     pub served: Served,
     /// By the lowest bits of their ticks.
     waiting: [Waiting; Steady::MOST_WAITING],
@@ -49,11 +50,11 @@ impl Meter {
             self.progress_at.filter(|_| self.pending.len() <= Steady::MOST_WAITING)?;
         let from = self.pending.front().map_or(progress_at, |it| it.scheduled.min(progress_at));
         let lately = Time(from.nanos_since(RECOVERY_JUDGED_FOR.into()));
-        let is_open = |wound: Wound| wound.stalled || from < wound.until + CRASH_SPACING;
+        let is_open = |wound: Wound| wound.stalled || from < wound.until;
         if self.is_excused(from, NEVER)
             || self.wound.is_some_and(is_open)
-            || overlapping(&books.strikes, lately, NEVER)
-                .any(|it| it.is_throttle || self.is_victim_of(it))
+            || books.throttles(lately, NEVER).next().is_some()
+            || overlapping(&books.strikes, from, NEVER).any(|it| self.is_victim_of(it))
         {
             return None;
         }
@@ -61,6 +62,8 @@ impl Meter {
             population: self.it.population as u32,
             idle_between_frames_ns: self.it.idle_between_frames.as_nanos().try_into().ok()?,
             progress_at,
+            recovery: (self.wound.filter(|wound| wound.is_victim))
+                .map_or((0, Time(0)), |wound| (wound.fault, wound.recovery().end)),
             served: self.served.clone(),
             waiting: Default::default(),
         };
@@ -118,6 +121,9 @@ impl SteadyMeter {
             if timed {
                 players.clean.replies_due += u64::from(input.wants_reply);
                 input.count(input.latency_ns(), players, second, &mut self.served);
+            }
+            if timed && input.scheduled < self.recovery.1 {
+                faults[self.recovery.0].recovery.count(input.latency_ns() <= ON_TIME_NS);
             }
             if timed && input.scheduled < horizon {
                 for strike in overlapping(&books.strikes, input.scheduled, input.deadline()) {
