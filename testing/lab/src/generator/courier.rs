@@ -18,6 +18,8 @@ const COURIERS: usize = 16;
 /// After this, the crowd repeats the command under the same key, to a server that is well.
 const PATIENCE: Duration = Duration::from_secs(1);
 const READS_PER_REQUEST: usize = 512;
+/// A large crowd is read just as it has left, while the player store is taking all of it in.
+const PATIENCE_PER_READ: Duration = Duration::from_millis(10);
 
 /// The crowd's idempotency keys, by the hashes under which the API lists them.
 type Keys = Mutex<HashMap<u128, u128>>;
@@ -87,7 +89,8 @@ fn read_in_bulk(queue: &Receiver<AdminCall>, admin: &Mutex<AdminClient>, keys: &
         let batch: Vec<_> = batch.collect();
         let sessions: Vec<_> = batch.iter().map(|admin_call| admin_call.session).collect();
         let admin = admin.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        let Ok(found) = admin.with_command_patience(PATIENCE).players(&sessions) else {
+        let patience = PATIENCE + PATIENCE_PER_READ * sessions.len() as u32;
+        let Ok(found) = admin.with_command_patience(patience).players(&sessions) else {
             // A shard may be stalled, and then all that has queued up would wait in vain too.
             let waiting = batch.into_iter().chain(queue.try_iter());
             waiting.for_each(|admin_call| answer(admin_call, Response::Failed(Failure::Busy)));
