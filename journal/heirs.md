@@ -27,3 +27,30 @@ Two trials ran at a time, in shuffled order, on a 32-core EPYC VM that was also 
 
 1.3 steps a µs is just this debt divided by this time, and would be wrong for any other load or game. So the rule has no rate. After a share of the time that it takes to suspect a leader, its successor has replayed that share of each shard's sessions.
 The old limit of 3 steps a µs stays, for a debt that cannot fit. `serve/catch_up.rs`, its counter and three constants are deleted.
+
+## How evenly the load lies
+
+With the uneven crowd, the busiest of six servers had 1.02 to 1.03 times the mean before the kill: balance had already undone the crowd's skew. After it, the busiest heir had 1.28 times that mean. Four heirs make 1.25, and five would make 1.20.
+
+| Option | Measured | |
+| --- | --- | --- |
+| Choose each shard's successor by sessions and by the peers' loads, not by the count of shards | It could win the 2.4% between 1.28 and 1.25. Each change of a successor is a write to etcd | Not built |
+| Balance a full cluster too: a taker may be 110% busy, not 85%, and the slack is 3%, not 7% | On twelve servers, bystanders were 97.2, 98.0 and 98.8% on time bundled, against 99.7, 99.8 and 98.9. On sockets the busiest still had 1,319 to 1,331 | Not kept. Each move is one more replay |
+| Eight heirs | On twelve servers with 13,800 direct sessions, the busiest had 1,324 to 1,342, against 1,475 to 1,495 with four. Bystanders: 99.8% thrice, against 99.0, 99.1 and 93.3 | A setting, as before |
+| **Six heirs** | Below | The new default |
+
+The second and third rows are from the busy machine. These are from an idle EPYC VM, in turn, at `2c512e43`, each at a load just over the limit:
+
+| | Heirs | Sessions of the busiest | On time at the worst server, % | Bystanders, % | CPU an input, µs |
+| --- | --- | --- | --- | --- | --- |
+| Bundled, 25,000 on six | 4 | 5,202, 5,051, 5,318 | 93.6, 94.5, 94.6 | 95.5, 96.8, 95.2 | 1.88, 1.82, 1.80 |
+| | 5 | 5,071, 5,097, 5,054 | 98.3, 98.5, 99.7 | 98.5, 98.5, 99.7 | 1.82, 1.87, 1.75 |
+| Sockets, 6,000 on six | 4 | 1,283, 1,261, 1,270 | 97.7, 99.3, 98.5 | 98.1, 99.0, 98.7 | 8.77, 8.56, 8.56 |
+| | 5 | 1,208, 1,222, 1,225 | 88.0, 96.8, 99.4 | 89.8, 98.6, 99.6 | 8.76, 8.77, 8.50 |
+| Sockets, 13,200 on twelve | 4 | 1,432, 1,474, 1,412 | 95.7, 92.7, 95.3 | 97.5, 95.7, 97.5 | 8.67, 8.57, 8.45 |
+| | 6 | 1,332, 1,315, 1,333 | 99.2, 98.5, 98.8 | 99.5, 99.1, 99.2 | 8.47, 8.56, 8.53 |
+
+So more heirs helped bundled and on twelve servers. On six servers with sockets no gain showed: in the two bad runs, 7.4% and 2.4% of the inputs left their generators late.
+
+By arithmetic, six heirs carry 7% more than four in any fleet of seven servers or more, and eight 11%. We stopped at six, because [one network](fleet.md#200000-on-56-vms) was 2 ms slower with eight.
+The price is in a double crash. Of the other 19 in a fleet of 20, up to 12 now share a shard with a given server, where up to 8 did.
