@@ -13,6 +13,7 @@ The watchdog blames only a single call of 40 ms. The busy owner is taken for dea
 ## Fix
 
 `crates/node/src/guard/meter.rs` times calls. It times one step in 128, and every call for a second after that sample or the watchdog has found a long one.
+A sample is long only [if the thread spent that time](heirs.md#a-worker-that-fails-with-time-to-spare).
 
 - **The verdict.** Each step may spend 2 ms, or four times the worker's usual step up to 10 ms. A player who is 100 ms beyond that is quarantined, between two steps, as after a panic.
   What counts is the thread's CPU time and the sleep that the watchdog saw. Neither grows while a server is starved, throttled or frozen. One call counts for at most 20 ms, so it takes six.

@@ -54,3 +54,16 @@ So more heirs helped bundled and on twelve servers. On six servers with sockets 
 
 By arithmetic, six heirs carry 7% more than four in any fleet of seven servers or more, and eight 11%. We stopped at six, because [one network](fleet.md#200000-on-56-vms) was 2 ms slower with eight.
 The price is in a double crash. Of the other 19 in a fleet of 20, up to 12 now share a shard with a given server, where up to 8 did.
+
+## A worker that fails with time to spare
+
+Bundled probes failed T1 at one server while the survivors were only 80% busy. We guessed at the snapshots of the repair, and at their page faults. A profile in steps of 50 ms showed neither.
+It showed one worker giving 15 to 20% of its core to `Guard::with_meter` and the clock, from one moment on.
+
+The guard [times one step in 128](bug-slow-step.md), and times every call for a second once such a sample takes 250 µs. It went by the wall. So any thread that took the worker's core during a sample set that off,
+and a worker that never sleeps loses its core to its own journal and HTTP threads all the time. A fifth more work for a second is more than an heir has.
+
+| Option | |
+| --- | --- |
+| Time every call for 50 ms, not for a second | A player whose every tenth step is slow could hide |
+| **A sample also reads the thread's CPU clock** | Chosen. It is one system call in 128 steps. A step that sleeps is now left to the watchdog, which needs it to last 500 µs |

@@ -66,11 +66,13 @@ struct Account {
     has_spent_long_step: bool,
 }
 
-/// The clocks at the start of a call. The costlier one is read only for a session with an account.
+/// The clocks at the start of a call. The costlier one is read only for a sample, and for a
+/// session with an account.
 #[derive(Clone, Copy)]
 pub(super) struct Start {
     wall: Duration,
     spent: Option<Duration>,
+    is_sample: bool,
 }
 
 impl Meter {
@@ -85,9 +87,11 @@ impl Meter {
         }
     }
 
-    pub fn start(&self, session: SessionId) -> Start {
-        let spent = self.accounts.contains_key(&session).then(|| self.clocks.spent());
-        Start { spent, wall: self.clocks.wall() }
+    /// A sample is a call that is timed while the others are not.
+    pub fn start(&self, session: SessionId, is_sample: bool) -> Start {
+        let needs_spent = is_sample || self.accounts.contains_key(&session);
+        let spent = needs_spent.then(|| self.clocks.spent());
+        Start { spent, wall: self.clocks.wall(), is_sample }
     }
 
     /// Charges a call that has returned. If the session is too slow, the error says why.
@@ -99,6 +103,15 @@ impl Meter {
     ) -> Result<(), String> {
         let now = self.clocks.wall();
         let took = now.saturating_sub(start.wall);
+        let spent = start.spent.map(|before| match took >= LONG_CALL {
+            true => self.clocks.spent().saturating_sub(before).min(MOST_CHARGED),
+            false => Duration::ZERO,
+        });
+        // The thread only lost its core. To time every call for that would cost a full worker a
+        // fifth of its time.
+        if start.is_sample && took >= LONG_CALL && spent < Some(LONG_CALL) {
+            return Ok(());
+        }
         let usual = self.usual_step.unwrap_or_default();
         if is_step {
             self.note_step(took);
@@ -114,11 +127,7 @@ impl Meter {
             account.was_last_step_long = took >= LONG_CALL;
         }
         account.unlogged += took * u32::from(is_step);
-        let Some(before) = start.spent else { return Ok(()) };
-        let spent = match took >= LONG_CALL {
-            true => self.clocks.spent().saturating_sub(before).min(MOST_CHARGED),
-            false => Duration::ZERO,
-        };
+        let Some(spent) = spent else { return Ok(()) };
         if spent >= LONG_CALL {
             self.timing_until = Some(now + MEMORY);
             account.has_spent_long_step |= is_step;

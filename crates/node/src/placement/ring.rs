@@ -10,10 +10,11 @@ use std::ops::Range;
 
 use crate::gossip::ClusterView;
 use crate::map::{Member, Peer};
+use crate::settings::MOST_PEERS;
 use crate::status::Condition;
 
 /// A worker uses this many neighbours on each side at most.
-const REACH: usize = 4;
+const REACH: usize = MOST_PEERS as usize / 2;
 /// Less than this is an error of rounding.
 const LEAST_OVERLAP: f64 = 1e-6;
 
