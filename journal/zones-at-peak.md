@@ -43,7 +43,19 @@ A donor now prefers shards whose size is its surplus of players divided by its s
 After `zone-cut` and `zone-deaf`, the players rose from 4,400 to 5,900 and 6,400, and under 99% were on time. The cluster was then far too full for the next loss. After a death, or loss of packets, they rose by under a tenth.
 
 We first blamed the estimate's shape, since a busier worker batches better. But a worker that is cut off keeps its sessions, and they cost it nothing. It came back believing in a far higher capacity, and its peers took its word for the fleet's room.
-Capacity is now measured by the players that are heard.
+Capacity is now measured by the players that are heard. **That was the smaller part:** `zone-deaf` still rose from 4,100 to 5,900.
+
+A thousand of those came in the second in which the cut ended. The zone's workers had yet to hear from etcd, thought that they still led, and so called themselves fit for half a second. The full survivors saw a fleet with room, let newcomers in, and had to carry them through the zone's probation.
+Such a worker now believes gossip that others lead every shard, and the fleet's room counts only while the fleet is steady.
+
+## What 3,000 seeds of zones' faults found
+
+| Seeds, at `b5c2f490` | What happened | Change |
+| --- | --- | --- |
+| 49102067, 49103810: pauses of 2.3 and 2.7 s | A zone lost 92% of its packets. One of its workers got a lucky echo, and displaced a healthy candidate. Such a claim stands for 1.2 s | To displace a candidate early takes a link to another zone that loses little and has just worked both ways |
+| 49104383: 25 writes | A zone was cut for 200 ms in every 430. That was too short to isolate its workers and too little to count as loss, but cost some leader a follower each time | A link with two outages in 1.2 s counts as lossy, so the zone steps aside as a lossy one does |
+
+We did not lower the limit for isolation instead. A worker cannot tell its own isolation from a blip of the whole network, and half of a full fleet would step aside. The watch on loss needs accusers with clean links.
 
 ## No safe default for `retire_on_stop`
 

@@ -33,6 +33,8 @@ pub(super) struct FailureDetector {
     is_suspected: bool,
     /// Silence is counted from here: the arrival of the latest echo, or else the start of the watch.
     trusted_at: Time,
+    /// When the latest echo would have come, had the peer not held it.
+    pub reached_at: Time,
     watched_since: Time,
     watched_until: Option<Time>,
     /// When a check began that no echo has ended yet, and whether its next heartbeat is due.
@@ -141,6 +143,7 @@ impl FailureDetector {
             return None;
         }
         (self.trusted_at, self.checked_since) = (self.trusted_at.max(now), None);
+        self.reached_at = Time(now.0.saturating_sub(held.as_nanos() as u64));
         let age = Duration::from_micros((now.micros() as u32).wrapping_sub(time).into());
         Some(self.rtt.measure(now, age.saturating_sub(held).min(OLDEST_ECHO)))
     }

@@ -1,5 +1,9 @@
 //! How many of one link's datagrams are lost, judged by the gaps in their sequence.
 
+use std::time::Duration;
+
+use surefoot_game::Time;
+
 /// The share is an average over about so many datagrams.
 const MEMORY: f32 = 32.0;
 /// A longer gap counts as this long. It is an outage or a full queue, and says little of the next datagram.
@@ -23,24 +27,42 @@ const HOPELESS_UNTIL: f32 = 3.0;
 const GAP_MEMORY: f32 = 8.0;
 /// So many heartbeats come within a [`crate::health::loss_watch`]'s patience.
 const UNBROKEN_RUN: u8 = 8;
+/// A long gap that takes this long is an outage. It is less than it takes to be suspected.
+const OUTAGE: Duration = Duration::from_millis(150);
+/// A link flaps if one outage ends within this of the last, and until this has passed again.
+const FLAP_PERIOD: Duration = Duration::from_millis(1_200);
 
 #[derive(Default)]
 pub(super) struct Loss {
     share: f32,
     steady_share: f32,
-    pub is_heavy: bool,
+    is_heavy: bool,
     is_noticeable: bool,
     mean_gap: f32,
     pub is_hopeless: bool,
     /// How many have come since the last gap.
     run: u8,
+    came_at: Time,
+    outage_ended_at: Option<Time>,
+    flaps_until: Time,
 }
 
 impl Loss {
     /// The share falls slowly on a link that has only heartbeats, so it outlasts the loss.
     #[inline]
     pub fn goes_on(&self) -> bool {
-        self.is_heavy && self.run < UNBROKEN_RUN
+        (self.is_heavy && self.run < UNBROKEN_RUN) || self.flaps()
+    }
+
+    #[inline]
+    pub fn is_heavy(&self) -> bool {
+        self.is_heavy || self.flaps()
+    }
+
+    /// Outages hardly count in the share, but a link that keeps having them is no better than a lossy one.
+    #[inline]
+    fn flaps(&self) -> bool {
+        self.came_at < self.flaps_until
     }
 
     /// How often the sender should double its datagrams.
@@ -64,7 +86,7 @@ impl Loss {
     }
 
     pub fn is_light(&self) -> bool {
-        self.share < HEAVY_UNTIL
+        self.share < HEAVY_UNTIL && !self.flaps()
     }
 
     /// A datagram that was taken for lost has come after all. Jitter is not this measure's business.
@@ -74,7 +96,14 @@ impl Loss {
 
     /// A datagram has come, after `gap` that did not.
     #[inline]
-    pub fn note(&mut self, gap: u8) {
+    pub fn note(&mut self, now: Time, gap: u8) {
+        let before = std::mem::replace(&mut self.came_at, now);
+        if gap >= LONGEST_GAP
+            && now - before >= OUTAGE
+            && self.outage_ended_at.replace(now).is_some_and(|last| now - last < FLAP_PERIOD)
+        {
+            self.flaps_until = now + FLAP_PERIOD;
+        }
         let gap = gap.min(if self.run == 1 { LONGEST_SECOND_GAP } else { LONGEST_GAP });
         self.mean_gap =
             (self.mean_gap + (f32::from(gap) - self.mean_gap) / GAP_MEMORY).max(f32::EPSILON);
@@ -100,8 +129,21 @@ mod tests {
 
     fn after(gaps: &[u8]) -> Loss {
         let mut loss = Loss::default();
-        gaps.iter().for_each(|gap| loss.note(*gap));
+        gaps.iter().for_each(|gap| loss.note(Time(0), *gap));
         loss
+    }
+
+    #[test]
+    fn a_link_is_lossy_for_as_long_as_it_flaps() {
+        let mut loss = Loss::default();
+        let mut run = |from_ms: u64, gap| {
+            let times = (from_ms..from_ms + 400).map(|ms| Time::from(Duration::from_millis(ms)));
+            times.enumerate().for_each(|(nth, now)| loss.note(now, gap * u8::from(nth == 0)));
+            loss.goes_on()
+        };
+        let stretches = [(0, 0), (600, 200), (1_200, 200), (1_600, 0), (2_000, 0), (2_400, 0)];
+        let verdicts = stretches.map(|(from_ms, gap)| run(from_ms, gap));
+        assert_eq!(verdicts, [false, false, true, true, true, false]);
     }
 
     #[test]

@@ -49,7 +49,7 @@ impl Resequencer {
         }
         let may_fill = || self.reordered_at.is_some_and(|at| now - at < REORDERS_FOR);
         if is_first && (self.is_next(place.sequence) || !may_fill()) {
-            self.deliver(place);
+            self.deliver(now, place);
             return Ok(true);
         }
         self.held.entry(place.number).or_insert_with(|| (place.sequence, now, body.to_vec()));
@@ -57,9 +57,9 @@ impl Resequencer {
     }
 
     #[inline]
-    fn deliver(&mut self, place: Place) {
+    fn deliver(&mut self, came_at: Time, place: Place) {
         if let Some(last) = self.delivered.replace(place) {
-            self.loss.note(place.sequence.wrapping_sub(last.sequence).wrapping_sub(1));
+            self.loss.note(came_at, place.sequence.wrapping_sub(last.sequence).wrapping_sub(1));
         }
     }
 
@@ -76,7 +76,7 @@ impl Resequencer {
             return None;
         }
         let (number, (sequence, came_at, body)) = self.held.pop_first()?;
-        self.deliver(Place { number, sequence });
+        self.deliver(came_at, Place { number, sequence });
         Some((came_at, body))
     }
 

@@ -92,7 +92,7 @@ impl PeerLink {
 
     /// Whether many datagrams are lost, in either direction.
     pub fn is_lossy(&self) -> bool {
-        self.order.loss.is_heavy || self.says(LOSES_MANY)
+        self.order.loss.is_heavy() || self.says(LOSES_MANY)
     }
 
     /// Whether datagrams are lost because they are too many, in either direction.
@@ -196,7 +196,7 @@ impl PeerLink {
         // Nobody is to step aside on our word for loss that may be a shortage.
         let withheld = flag(HAS_CLEAN_LINK, self.repetition.policing.is_suspected(now));
         surveyed & !withheld
-            | flag(LOSES_MANY, self.order.loss.is_heavy)
+            | flag(LOSES_MANY, self.order.loss.is_heavy())
             | flag(STILL_LOSES, self.order.loss.goes_on())
             | flag(IS_POLICED, self.repetition.has_found_limit())
             | flag(LOSES_BY_CHANCE, self.repetition.policing.is_noise(now))
