@@ -67,3 +67,21 @@ and a worker that never sleeps loses its core to its own journal and HTTP thread
 | --- | --- |
 | Time every call for 50 ms, not for a second | A player whose every tenth step is slow could hide |
 | **A sample also reads the thread's CPU clock** | Chosen. It is one system call in 128 steps. A step that sleeps is now left to the watchdog, which needs it to last 500 µs |
+
+## Admission
+
+The default should let in 90% of what the search finds, and never more than it. These are from the idle VM at `2c512e43`, with a third more offered than fits. The capacities are judged from its probes at set loads, not from a search.
+
+| | Capacity, about | Let in | Share, % | On time at the worst server, % |
+| --- | --- | --- | --- | --- |
+| Sockets, four heirs | 5,700 | 4,145, 4,540, 4,677 | 73 to 82 | 100, 99.98, 100 |
+| Sockets, five heirs | 5,800 | 4,713, 4,642, 4,937 | 80 to 85 | 100, **95.5**, 100 |
+| AF_XDP, six runs | 12,700 | 9,098 to 10,370 | 72 to 82 | 99.8 or more |
+| Bundled, five heirs | 24,000 | 24,088, 26,936, 26,322 | **100 to 112** | **95.7, 96.9, 94.0** |
+
+**So bundled admission let in too many,** and more still as inputs got cheaper: 34,425 and 35,420 on the busy machine, with 90 and 77% on time.
+It kept room for the inherited players' inputs. But the replay and their backlog take 3 µs a tick for each, whatever an input costs. We had [removed that reserve](passes.md#admission) along with the spare-time rule's arrival, and had only offered it the capacity since.
+Admission now keeps whichever is larger: the room for the takeover, or that for its players. On the direct paths nothing changes.
+
+**The direct paths miss the 90%.** At their capacity the survivors are 99% busy, and hold only because passes grow long and up to 5% of replies are merged. Admission aims at 85%, and would have to aim at about 93.
+We left that. A game with costly steps has neither cushion, and the trials of [zones](../reports/zones.md) rest on 85.
