@@ -26,7 +26,7 @@ Two trials ran at a time, in shuffled order, on a 32-core EPYC VM that was also 
 **We had blamed the wrong debt.** Holding back the players' backlog gains nothing that we can see. It was the pace of the replay that made the bystanders late.
 
 1.3 steps a µs is just this debt divided by this time, and would be wrong for any other load or game. So the rule has no rate. After a share of the time that it takes to suspect a leader, its successor has replayed that share of each shard's sessions.
-The old limit of 3 steps a µs stays, for a debt that cannot fit. `serve/catch_up.rs`, its counter and three constants are deleted.
+The old limit of 3 steps a µs stays, for a debt that cannot fit, but is no longer halved behind a queue: at 30,000 sessions that would be too slow. `serve/catch_up.rs`, its counter and three constants are deleted.
 
 ## How evenly the load lies
 
@@ -80,7 +80,7 @@ The default should let in 90% of what the search finds, and never more than it. 
 | Bundled, five heirs | 24,000 | 24,088, 26,936, 26,322 | **100 to 112** | **95.7, 96.9, 94.0** |
 
 **So bundled admission let in too many,** and more still as inputs got cheaper: 34,425 and 35,420 on the busy machine, with 90 and 77% on time.
-It kept room for the inherited players' inputs. But the replay and their backlog take 3 µs a tick for each, whatever an input costs. We had [removed that reserve](passes.md#admission) along with the spare-time rule's arrival, and had only offered it the capacity since.
+It kept room for the inherited players' inputs. But the replay and their backlog take 3 µs a tick for each, whatever an input costs. We had [removed that reserve](passes.md#admission) when the spare-time rule came, and had only offered it the capacity since.
 Admission now keeps whichever is larger: the room for the takeover, or that for its players. On the direct paths nothing changes.
 
 **The direct paths miss the 90%.** At their capacity the survivors are 99% busy, and hold only because passes grow long and up to 5% of replies are merged. Admission aims at 85%, and would have to aim at about 93.

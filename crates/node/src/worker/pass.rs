@@ -16,8 +16,7 @@ use crate::shard::Shard;
 const LAZY_WRITE_EVERY: Duration = Duration::from_millis(50);
 /// A gap between passes longer than this means that the process was frozen or starved.
 const PAUSE: Duration = Duration::from_millis(80);
-/// How fast a worker makes another leader's steps at most. That takes about half of a core. With a
-/// backlog it goes half as fast.
+/// How fast a worker makes another leader's steps at most. That takes about half of a core.
 const DEFERRED_STEPS_PER_US: usize = 3;
 /// A pass catches up for no more time than this, or a long pass would make the next one longer.
 const MOST_CATCH_UP: Duration = Duration::from_millis(4);
@@ -48,7 +47,6 @@ impl<G: Game> Worker<G> {
         }
         let cx = &mut self.cx;
         let steps = DEFERRED_STEPS_PER_US * gap.min(MOST_CATCH_UP).as_micros() as usize;
-        let steps = if pass.backlogged { steps / 2 } else { steps };
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.shards.end_pass(cx, out);
         cx.replies.end_pass();
