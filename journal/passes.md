@@ -46,6 +46,8 @@ One build had a switch for each idea (the commit "Try ways to order a pass"). An
 
 ## An heir's spare time
 
+This rule has since been [replaced](heirs.md).
+
 An heir has two debts: the steps in the dead leader's log, and the quarter of a second of inputs that each player then brings. The first was paid at a rate that grew with the length of a pass, and the second all at once.
 
 | Option for the second | |
@@ -142,9 +144,33 @@ The aim was that the default lets in 90% of what the search finds. Offered far m
 So 92% breaks T1 when bundled, and we went back to 85%. We did not trace how much of that was the 15,000 who were refused and kept asking. The 330 ns are gone, since a takeover's steps now wait for spare time.
 With that, bundled, admission [let in 91 to 95%](../reports/twice-the-players.md#bundled-at-set-loads) when offered just the capacity, and T1 and T4 held. We did not offer it more again.
 
-## What is left
+## Why sockets gained nothing
 
-[The searches](../reports/twice-the-players.md) gave 1.28 times `f130a716` bundled, 1.15 on AF_XDP and 0.97 on sockets. All three aims are missed.
+At `2a7952b8` the searches gave 1.28 times `f130a716` bundled, 1.15 on AF_XDP and 0.97 on sockets. We profiled the servers' cores after the kill, with the kernel, and the echo's beyond its limit: one profile each, on a busy 32-core EPYC VM.
+The figures are µs an input, from each stage's samples. The echo's are scaled to its limit of 1,661 a core.
 
-- **Sockets gained nothing.** Just over its limit the old build mostly failed T2, and the new one mostly fails T1. Our guess is that passes of 512 datagrams have only traded one for the other. A limit by time, not by count, is the next thing to try.
-- **The pause is longer:** up to 773 ms at capacity, against about 300. Spare time was never searched with and without, so what it gains in capacity by itself is not known. A floor under its budget would shorten the pause.
+| Stage | The echo | Sockets, 5,400 on five survivors | AF_XDP, 11,000 on six workers | Bundled, 21,000 on five |
+| --- | --- | --- | --- | --- |
+| Receiving | 1.0 | 0.7 | under 0.1 | 0.06 |
+| Sending: the call, the route, the buffer, the way down | 3.0 | 2.8 | 0.8 | 0.12 |
+| Delivery to the generator, which loopback and veth charge to the sender | 1.9 | 1.8 | 1.2 | 0.08 |
+| The lab's packet filter, after the kill | | 0.1 | | 0.01 |
+| **The kernel in all** | **5.9** | **5.6** | **2.1** | **0.29** |
+| The worker's own code | 0.1 | 1.7 | 1.4 | 1.1 |
+| The server's other threads, half of it for the checker's reads | | 0.3 | 0.1 | 0.11 |
+
+- **A worker's kernel costs what the echo's does.** Nothing there is ours to save. The profile is flat, and this processor pays for every return from a function in the kernel (Safe RET).
+- **So a quarter off user space was 7% of an input,** which is about what a search can resolve.
+- **Probes fail because the worst heir is full:** 1,160 sessions at 8.5 µs are 99% of its core. It then merges replies, and fails T2 or T1 as chance has it. On the idle machine the generators mostly sent under 0.1% late, so they were not the limit.
+  A full worker never sleeps, so there is no wake-up to save.
+- **Our guess, a pass that is limited by time, was wrong.** That would shorten passes on sockets, and shorter ones are worse. These had 6,200 sessions on six servers, three times each:
+
+| Datagrams in a pass, at most | Inputs with a reply of their own, % | On time at the worst server, % | Held |
+| --- | --- | --- | --- |
+| 320 | 92.5, 96.7, 97.6 | 99.3, 99.7, 99.9 | 2 |
+| **512,** as it is | 96.8, 99.3, 99.3 | 99.4, 99.9, 100 | 3 |
+| 768 | 97.4, 99.4, 99.5 | 98.3, 99.8, 100 | 2 |
+| 512, with 10 shards a worker and not 32 | 99.3, 99.3, 99.4 | 99.9, 99.9, 100 | 3 |
+
+**The aim of 1.4 is beyond the roofline on this machine.** The echo holds 1,661 a core, and would hold 1,384 if it too lost one server of six. That is 1.49 times `f130a716`. To reach 1.4, all else would have to fit in 0.4 µs.
+With only the 1.1 µs of a bundled input, it would be 1.26.
