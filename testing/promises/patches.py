@@ -15,7 +15,7 @@ from words import recovers
 def library(c: Cluster, version: int) -> str:
     path = c.work / ("tally.so" if version == 1 else f"tally-{version}.so")
     if not path.exists():
-        sh(f"cc -O2 -shared -fPIC -DPATCHES={version - 1} -xc {Path(__file__).parent}/players/tally.h -o {path}")
+        sh(f"cc -O2 -shared -fPIC $CGO_CPPFLAGS -DPATCHES={version - 1} -xc {Path(__file__).parent}/players/tally.h -o {path}")
     return str(path)
 
 

@@ -1,0 +1,114 @@
+"""Schedules that attack facts and events. `--world` gives any other schedule the same game and judges."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from cluster import ETCD, STORE, Cluster, within
+from patches import patch_to, patching
+from schedules import backup, crash, excusing, one, pause, put_back_old_store, schedule
+from words import recovers, recovers_or_stalls, resumes, stalls, store_health
+
+
+@contextmanager
+def unread(c: Cluster, seconds: float = 2) -> Iterator[None]:
+    """Events pile up before the body, and are read only after it."""
+    c.tell("stop-reading")
+    pause(c, seconds)
+    yield
+    c.tell("read-again")
+    pause(c, 3)
+
+
+def accept_old_store(c: Cluster) -> None:
+    if within(5, lambda: store_health(c) == "behind"):
+        c.tell("loss", Text="accept-store-loss", Began=time.time())
+        c.hold("O15", any(c.cli("accept-store-loss", "--yes")[0] == 0 for _ in range(3)), "accept-store-loss failed")
+    recovers(c, "O15")
+
+
+@schedule(world=True, saved="disk", shards=48)
+def world_kept(c: Cluster) -> None:
+    """Unread events must outlast the loss of every disk in turn, a stop of everything, a crash of everything, and a patch."""
+    with excusing(c, "beyond", tail=5):
+        with unread(c):
+            for server in c.ids:
+                crash(c, server, ["empty"])()
+                pause(c, 0.5)
+                recovers(c, "O6")
+        with unread(c):
+            c.stop(*c.ids)()
+            recovers(c, "O2")
+        with unread(c):
+            c.kill(*c.ids, STORE)()
+            stalls(c, "L2")
+            resumes(c, "O2")
+    with unread(c), patching(c, 2):
+        patch_to(c, 2)
+
+
+@schedule(world=True, shards=2)
+def world_overflow(c: Cluster) -> None:
+    """Nobody reads until the shards have dropped events, and a leader crashes. The gaps must count them all."""
+    with excusing(c, "unread"), unread(c, 25), excusing(c, "single"):
+        crash(c, one(c))()
+        recovers(c, "T3", 10)
+    with excusing(c, "unread"), unread(c, 20), excusing(c, "beyond", tail=5):
+        c.stop(*c.ids)()
+        recovers(c, "O2")
+
+
+@schedule(world=True, shards=48)
+def world_losses(c: Cluster) -> None:
+    """Unread events meet an accepted loss and a restore. A restart follows each before anybody reads, and must not hide the gap."""
+    with excusing(c, "beyond", tail=5):
+        path = backup(c)
+        for loss in c.rng.sample(["all", "most", "restore"], 3):
+            with unread(c):
+                if loss == "restore":
+                    c.tell("loss", Text="restore", Began=time.time())
+                    c.cli("restore", "--while-online", path)
+                else:
+                    c.kill(*c.ids[loss == "most" :], disk="empty")()
+                recovers_or_stalls(c)
+                c.stop(*c.ids)()
+                recovers(c, "O2")
+
+
+@schedule(world=True, servers=4, followers=2)
+def world_without_store(c: Cluster) -> None:
+    """While the store is away, every server in turn loses its disk, so the facts are only handed on. Then etcd is away."""
+    with excusing(c, "beyond"):
+        undo = c.rng.choice([c.kill, c.freeze])(STORE)
+        for server in c.ids:
+            crash(c, server, ["empty"])()
+            pause(c, 1)
+            recovers(c, "O14")
+            pause(c, 0.01, 2)
+        undo()
+        recovers(c, "O14")
+    pause(c, 6)
+    with excusing(c, "single"):
+        thaw = c.freeze(*ETCD)
+        pause(c, 8)
+        thaw()
+        recovers(c, "O5")
+
+
+@schedule(world=True, followers=2)
+def world_old_store(c: Cluster) -> None:
+    """The store goes back, and at first only a server that has just started can reach it. No confirmed fact may be lost."""
+    for is_cut in c.rng.sample([False, True, True], 3):
+        c.copy_disk(STORE)
+        pause(c, 4)
+        with excusing(c, "beyond"):
+            fresh = one(c)
+            mend = c.cut([it for it in c.ids if it != fresh] if is_cut else [c.spare], [STORE])
+            revive = c.kill(fresh)
+            put_back_old_store(c)
+            revive()
+            pause(c, 2, 6)
+            mend()
+            pause(c, 4)
+            accept_old_store(c)
+        pause(c, 5)
