@@ -63,3 +63,14 @@ Eight forgeries are new, and two sound records that must hold.
 
 **One more false alarm.** A deletion explains a new life only if it was answered after the old life was first seen in that era. But a backup may take a state seconds before it ends.
 So a slow backup across a restart and a deletion broke S1, A4 or O10. For that one comparison, the judge now dates a backup by its start.
+
+## With the living world
+
+No second reader has checked these yet.
+
+| Change | Why |
+| --- | --- |
+| V1 also takes a view whose tick and position `/v1/near` gave in an era of which the record has no state, if the player's replay passes through that position between two eras | A false alarm, in `stop-all` with seed 28102. A view's tick lacks its era. The player had made 86 fillers in an era that no client or read saw, and the judge compared tick 86 of the era before |
+| Each node has a process group of its own, where it had a session | Linux schedules sessions as groups. When the check was given a higher priority, its servers did not inherit that, and ran behind its players and judges: 3% to 55% of inputs were on time |
+| In a living game, a correction with no filler or command breaks S9 only if there was no update either. With an update it is judged under W1 | A late fact or a jump of the time is a rightful correction. A game without surroundings is judged as before |
+| `--forge` runs the living game | It then has the record for all the forgeries. Its trail is 20 words and not 52, to make room for the world |

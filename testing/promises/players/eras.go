@@ -78,7 +78,7 @@ func (s *Story) judgeCrossing(before, next *Stretch) {
 	next.life = before.life
 	state := before.state
 	state.replay(next.runs, next.first.Steps, func(run Run, tick uint64) {
-		if run.Who != 0 {
+		if s.crossed = append(s.crossed, uint32(state.Chain)); run.Who != 0 {
 			s.hold("S2", s.isTickOf(next, uint64(state.Steps), tick), next.first, "the input for tick %d was applied at step %d", tick, state.Steps)
 			s.judgeOusted(run.Who>>8, tick, next.first)
 		}
@@ -168,6 +168,14 @@ func (s *Story) isFirstOfUndoneEra(confirmed, next *Event) bool {
 	return confirmed.Tick&(1<<34-1) == 0 && slices.ContainsFunc(global["loss"], isPutBack) && slices.ContainsFunc(s.of["state"], isLost)
 }
 
+// isOfUnseenEra tells whether `/v1/near` gave a view's tick and position in an era of which the record has no state, and the player was there.
+func (s *Story) isOfUnseenEra(e *Event) bool {
+	return slices.Contains(s.crossed, uint32(e.Sum)) && slices.ContainsFunc(s.of["near"], func(near *Event) bool {
+		return near.Text == "" && near.Tick&(1<<34-1) == e.Tick && near.Sum == e.Sum &&
+			!slices.ContainsFunc(s.eras, func(it *Event) bool { return era(it.Tick) == era(near.Tick) })
+	})
+}
+
 // judgePositions: a view's ticks lack their era, so one must fit some era in which the player was at about that time.
 func (s *Story) judgePositions() {
 	for _, e := range s.of["near"] {
@@ -193,7 +201,7 @@ func (s *Story) judgePositions() {
 			}
 		}
 		if right > 0 || wrong > 0 && wrong == len(ticks) {
-			s.hold("V1", right > 0, e, "that was not its position")
+			s.hold("V1", right > 0 || e.Text == "view" && s.isOfUnseenEra(e), e, "that was not its position")
 		}
 	}
 }
