@@ -1,17 +1,19 @@
 //! The client's calls about the world's time, facts, events and batches of commands.
 
+use std::time::Duration;
+
 use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
 use surefoot_game::WorldTime;
 
-use super::{AdminClient, AdminError};
-use crate::api::{BatchedCommand, CommandAnswer, Events, EventsRequest};
+use super::{AdminClient, AdminError, QUICK};
+use crate::api::{BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Events, EventsRequest};
 use crate::api::{Fact, FactChanges, FactRequest, FactsAfter, Now};
 
 impl AdminClient {
     /// The cluster's clock.
     pub fn world_time(&self) -> Result<WorldTime, AdminError> {
-        Ok(self.get::<Now>("/v1/time")?.world_time)
+        Ok(self.send(Method::GET, "/v1/time", |it| it.timeout(QUICK))?.json::<Now>()?.world_time)
     }
 
     /// Gives each name its value, or with `None` deletes it: all together, and 4,096 at most.
@@ -26,7 +28,8 @@ impl AdminClient {
                 (name, None) => body.delete.push(name),
             }
         }
-        self.post("/v1/facts", &body)
+        let finish = |it: RequestBuilder| it.json(&body).timeout(self.command_patience);
+        Ok(self.send(Method::POST, "/v1/facts", finish)?.json()?)
     }
 
     /// Every fact, in order of name.
@@ -43,7 +46,9 @@ impl AdminClient {
 
     /// Acknowledges the last events, and waits for the next.
     pub fn events(&self, asked: &EventsRequest) -> Result<Events, AdminError> {
-        self.post("/v1/events", asked)
+        let wait = Duration::from_millis(asked.wait_ms.unwrap_or(DEFAULT_WAIT_MS).into());
+        let finish = |it: RequestBuilder| it.json(asked).timeout(wait + self.command_patience);
+        Ok(self.send(Method::POST, "/v1/events", finish)?.json()?)
     }
 
     /// Sends up to 4,096 commands, and gives an answer for each.

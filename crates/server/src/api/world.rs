@@ -12,6 +12,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Commanded, decimal};
 
+/// See [`EventsRequest::wait_ms`].
+pub const DEFAULT_WAIT_MS: u16 = 1_000;
+
 /// The cluster's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Now {

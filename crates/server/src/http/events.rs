@@ -12,12 +12,12 @@ use surefoot_wire::ShardId;
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Refusal, Shared};
-use crate::api::{Event, Events, EventsRequest, Gap};
+use crate::api::{DEFAULT_WAIT_MS, Event, Events, EventsRequest, Gap};
 use crate::hub::Hub;
 
-const DEFAULT_WAIT_MS: u16 = 1_000;
 const MAX_WAIT_MS: u16 = 5_000;
-const POLL_EVERY: Duration = Duration::from_millis(10);
+/// Each poll asks every shard. At 10 ms, a waiting reader cost each of four servers 8% of a core.
+const POLL_EVERY: Duration = Duration::from_millis(25);
 /// A leader that takes longer counts as missing.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// The shards share this evenly, but none gets less than [`LEAST_PAGE_EVENTS`].

@@ -43,6 +43,8 @@ pub fn run(cluster: &AdminClient, options: &Options, end: Instant) -> Result<Str
         let saved = cluster.change_facts(chunk.iter().map(|nth| on_the_grid(*nth, 0)))?;
         expected.extend(saved.into_iter().map(|it| (it.name.clone(), it)));
     }
+    // A server that the lab has killed closes no connection.
+    let cluster = &cluster.clone().with_command_patience(Duration::from_millis(500));
     let (loaded_in, clients) = (began.elapsed(), cluster.one_for_each_server());
     std::thread::sleep(Duration::from_millis(options.first_ms).saturating_sub(loaded_in));
     let (doors, changes) = std::thread::scope(|scope| {

@@ -3,6 +3,7 @@
 mod doors;
 mod plate;
 
+use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -17,15 +18,19 @@ enum Trial {
     Plate(plate::Options),
 }
 
-fn main() -> Result<()> {
+/// The lab reports the last line.
+fn main() -> ExitCode {
+    let finding = run().inspect(|it| println!("{it}")).inspect_err(|why| println!("{why:#}"));
+    ExitCode::from(u8::from(finding.is_err()))
+}
+
+fn run() -> Result<String> {
     let seconds = Duration::from_secs_f64(std::env::var("SUREFOOT_SECONDS")?.parse()?);
     let (cluster, end) = (AdminClient::from_env()?, Instant::now() + seconds);
-    let finding = match Trial::parse() {
-        Trial::Doors(options) => doors::run(&cluster, &options, end)?,
-        Trial::Plate(options) => plate::run(&cluster, &options, end)?,
-    };
-    println!("{finding}");
-    Ok(())
+    match Trial::parse() {
+        Trial::Doors(options) => doors::run(&cluster, &options, end),
+        Trial::Plate(options) => plate::run(&cluster, &options, end),
+    }
 }
 
 /// Gives each moment at which something is due until `end`, once that has come, or at once if it is past.

@@ -19,7 +19,7 @@ use surefoot_node::events::Event;
 use crate::{every, spread};
 
 const PLAYER_THREADS: u64 = 4;
-const SENDERS: u64 = 4;
+const SENDERS: u64 = 16;
 const BATCH: u32 = 500;
 const JOINED_WITHIN: Duration = Duration::from_secs(5);
 
