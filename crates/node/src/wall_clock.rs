@@ -80,7 +80,7 @@ impl WallClock {
         dates.sort_unstable();
         if dates.len() > 1 {
             // Here a tie goes to the earlier date, which a later one can still put right.
-            self.world_ms = dates[(dates.len() - 1) / 2].saturating_sub(now.millis());
+            self.follow_median(dates[(dates.len() - 1) / 2].saturating_sub(now.millis()));
         }
         let median = dates[dates.len() / 2];
         let is_outvoted = median.abs_diff(own) > SKEW_MS;
@@ -88,6 +88,14 @@ impl WallClock {
             tracing::warn!(own, median, "most servers disagree with this one's wall clock");
         }
         self.median_ms = is_outvoted.then(|| median.saturating_sub(now.millis()));
+    }
+
+    /// Gossip that has waited in a queue makes the others' clocks look slow, and never fast. So the
+    /// world's clock follows a small fall only by a millisecond a round. Otherwise a fact that a backend
+    /// dates by a busy server's clock would come with too little notice.
+    fn follow_median(&mut self, median_ms: u64) {
+        let may_be_delayed = (1..=SKEW_MS).contains(&self.world_ms.saturating_sub(median_ms));
+        self.world_ms = if may_be_delayed { self.world_ms - 1 } else { median_ms };
     }
 
     /// A token from the future must wait, because using it would bar every token that is issued
@@ -120,14 +128,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_world_time_follows_most_clocks_and_not_a_wrong_one() {
+    fn the_world_time_follows_most_clocks_and_neither_a_wrong_one_nor_late_gossip() {
         let (date, hour) = (1_800_000_000_000, 3_600_000);
         let mut clock = WallClock::new(Time(0), date + hour);
         let mut after_hearing = |others: &[u64]| {
             clock.compare(Time(0), others.iter().copied());
             clock.world_time(Time(0))
         };
-        for others in [&[date + 5, date + 5][..], &[], &[date + 5]] {
+        for others in [&[date + 5, date + 5][..], &[], &[date + 5], &[date - 300, date - 300]] {
             assert_eq!(after_hearing(others), WorldTime::from_unix_ms(date));
         }
         assert_eq!(after_hearing(&[date - hour; 2]), WorldTime::from_unix_ms(date - hour));

@@ -32,6 +32,12 @@ impl AdminClient {
         Ok(self.send(Method::POST, "/v1/facts", finish)?.json()?)
     }
 
+    /// Goes on with the store's facts, even if it has lost confirmed changes of them.
+    pub fn accept_loss_of_facts(&self) -> Result<(), AdminError> {
+        let body = FactChanges { accept_loss: true, ..FactChanges::default() };
+        self.post::<Vec<Fact>>("/v1/facts", &body).map(drop)
+    }
+
     /// Every fact, in order of name.
     pub fn facts(&self) -> Result<Vec<Fact>, AdminError> {
         let mut all: Vec<Fact> = Vec::new();

@@ -62,6 +62,17 @@ pub struct FactChanges {
     pub put: BTreeMap<String, FactRequest>,
     /// The names of the facts to delete.
     pub delete: Vec<String>,
+    /// First give up any confirmed changes that the store has lost, and that no running server has.
+    pub accept_loss: bool,
+}
+
+/// When to delete a fact.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct FactCondition {
+    /// Only if it has this revision.
+    pub if_revision: Option<u64>,
 }
 
 /// A saved fact.

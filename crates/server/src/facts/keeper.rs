@@ -7,19 +7,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::http::StatusCode;
-use reqwest::Method;
 use surefoot_coordinator::Stage;
 use surefoot_game::SurroundingsLayout;
 use surefoot_node::facts::Fact;
-use surefoot_node::map::ServerId;
 use surefoot_node::store::{Failure, Run};
 use surefoot_service::Failures;
 use surefoot_store::FactsPort;
-use surefoot_store::facts::{Mirror, Record, Value};
+use surefoot_store::facts::{Mirror, Value};
 use tokio::runtime::Handle;
 
-use super::{Atlas, Change, Edit, Job, shown};
-use crate::api::{self, FactsAfter, MAX_BULK};
+use super::{Atlas, Change, Edit, Job, seen, shown};
+use crate::api::MAX_BULK;
 use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
 use crate::worker::Control;
@@ -29,7 +27,6 @@ const POLL_EVERY: Duration = Duration::from_millis(25);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// On a core that it shares with a worker, a hundred thousand new facts must not hold up the inputs.
 const NICENESS: i32 = 10;
-const PEER_ANSWERS_WITHIN: Duration = Duration::from_secs(4);
 
 pub struct Keeper {
     hub: Arc<Hub>,
@@ -87,6 +84,10 @@ impl Keeper {
             match job {
                 Job::Change(change) => changes.push(change),
                 Job::Read(read) => reads.push(read),
+                Job::AcceptLoss(reply) => {
+                    let outcome = self.accept_loss().map_err(|why| format!("{why:#}"));
+                    reply.send(outcome.map_err(Refusal::unavailable)).ok();
+                }
             }
         }
         let outcome = self.synchronize(&mut changes);
@@ -98,9 +99,6 @@ impl Keeper {
                 }
                 let refusal = || Err(Refusal::unavailable(format!("{why:#}")));
                 changes.into_iter().for_each(|Change(_, reply)| _ = reply.send(refusal()));
-                if !self.hub.facts.has_published() {
-                    self.borrow_from_a_peer();
-                }
             }
         }
         reads.into_iter().for_each(|read| read(&self.mirror));
@@ -123,7 +121,22 @@ impl Keeper {
         }
     }
 
+    /// Once it has the facts, a server mends an old store. Until then it can only refuse to believe one.
     fn catch_up(&mut self) -> Result<()> {
+        if !self.hub.facts.has_published() {
+            self.ask_peers()?;
+        }
+        self.read_store()?;
+        let (facts, position) = (&self.hub.facts, self.mirror.position());
+        ensure!(
+            position >= facts.position.fetch_max(position, Relaxed) || facts.has_published(),
+            "the store has lost confirmed changes of facts, and no running server has them: bring back \
+             its later copy, or give `\"accept_loss\": true` to POST /v1/facts"
+        );
+        self.publish()
+    }
+
+    fn read_store(&mut self) -> Result<()> {
         loop {
             let page = self.port.read(self.hub.cluster.id, self.mirror.position())?;
             // A server that starts has made sure already that the store is no clone's.
@@ -132,7 +145,7 @@ impl Keeper {
             }
             self.unplaced.extend(self.mirror.take(page));
             if self.mirror.is_current() {
-                return self.publish();
+                return Ok(());
             }
         }
     }
@@ -209,6 +222,10 @@ impl Keeper {
         }
         self.undo(draft.undo);
         let Some(revisions) = self.append(draft.values)? else { return Ok(()) };
+        // What is confirmed must be in a mirror too, in case the store goes back at once.
+        let run = self.mirror.head().run;
+        self.catch_up()?;
+        ensure!(self.mirror.head().run == run, "the store has restarted meanwhile");
         for Change(edits, reply) in changes.drain(..drafted) {
             let saved =
                 |it: &Edit| Some(shown(&it.name, (revisions[&it.name], it.value.as_ref()?)));
@@ -253,48 +270,48 @@ impl Keeper {
         values: BTreeMap<String, Option<Value>>,
     ) -> Result<Option<BTreeMap<String, u64>>> {
         self.check_listed(self.mirror.head().run)?;
-        let append = self.mirror.append(self.hub.cluster.id, 1_000 * crate::unix_ms(), values);
+        let least = (1_000 * crate::unix_ms()).max(self.hub.facts.position.load(Relaxed) + 1);
+        let append = self.mirror.append(self.hub.cluster.id, least, values);
         let revisions = append.records.iter().map(|(_, it)| (it.name.clone(), it.revision));
         let revisions = BTreeMap::from_iter(revisions);
+        let position = append.head.position;
         match if revisions.is_empty() { Ok(()) } else { self.port.append(append) } {
-            Err(error) if error.failure == Failure::Superseded => Ok(None),
-            outcome => Ok(outcome.map(|()| Some(revisions))?),
+            Err(error) if error.failure == Failure::Superseded => return Ok(None),
+            outcome => outcome?,
         }
+        self.hub.facts.position.fetch_max(position, Relaxed);
+        Ok(Some(revisions))
     }
 
-    /// A server that starts while the store is away may still have to lead players.
-    fn borrow_from_a_peer(&mut self) {
-        let members = self.hub.coordinator.read(|map| Vec::from_iter(map.members.keys().copied()));
-        let peers = Vec::from_iter(members.into_iter().filter(|it| *it != self.hub.me.id));
-        let nth = usize::from_le_bytes(crate::random()).checked_rem(peers.len());
-        let facts = nth.and_then(|nth| self.runtime.block_on(facts_of(&self.hub, peers[nth])));
-        let Some(facts) = facts else { return };
-        self.mirror = Mirror::default();
-        for api::Fact { name, revision, min_mm, max_mm, hex: bytes, game_version } in facts {
-            let region = surefoot_game::Region { min_mm, max_mm };
-            self.unplaced.push(name.clone());
-            self.mirror.borrow(Record {
-                name,
-                revision,
-                value: Some(Value { region, game_version, bytes }),
-            });
+    /// A server that starts may find the store away, or older than what the others hold.
+    fn ask_peers(&mut self) -> Result<()> {
+        let Some((seen, peer)) = self.runtime.block_on(seen::best_peer(&self.hub)) else {
+            return Ok(());
+        };
+        let ours = self.hub.facts.position.fetch_max(seen.position, Relaxed);
+        let stored = self.port.read(self.hub.cluster.id, i64::MAX.cast_unsigned());
+        if seen.has_facts
+            && seen.position >= ours
+            && !stored.is_ok_and(|page| page.head.position >= seen.position)
+            && let Some(records) = self.runtime.block_on(seen::records_of(&self.hub, peer))
+        {
+            self.unplaced = records.iter().map(|it| it.name.clone()).collect();
+            self.mirror = Mirror::borrowed(records);
+            self.publish()?;
         }
-        self.publish().inspect_err(|why| tracing::warn!("{why:#}")).ok();
+        Ok(())
+    }
+
+    /// Any new record takes the store beyond all that a server has seen, and so ends every server's doubt.
+    fn accept_loss(&mut self) -> Result<()> {
+        loop {
+            self.read_store()?;
+            if self.append([(String::new(), None)].into())?.is_some() {
+                return Ok(());
+            }
+        }
     }
 }
 
 /// A fact as players know it, or `None` if it is deleted, or why no player can know it.
 type Known = Result<Option<Arc<Fact>>, String>;
-
-async fn facts_of(hub: &Hub, server: ServerId) -> Option<Vec<api::Fact>> {
-    let mut all: Vec<api::Fact> = Vec::new();
-    loop {
-        let after = FactsAfter { after: all.last().map(|it| it.name.clone()) };
-        let call = hub.call(Method::GET, server, "/v1/facts")?.timeout(PEER_ANSWERS_WITHIN);
-        let answer = call.query(&after).send().await.ok()?.error_for_status().ok()?;
-        match answer.json::<Vec<api::Fact>>().await.ok()? {
-            page if page.is_empty() => return Some(all),
-            page => all.extend(page),
-        }
-    }
-}

@@ -2,8 +2,9 @@
 
 mod atlas;
 mod keeper;
+pub mod seen;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub struct Change(Vec<Edit>, oneshot::Sender<Answer<Vec<Fact>>>);
 
 pub enum Job {
     Change(Change),
+    /// An operator gives up any changes that the store has lost.
+    AcceptLoss(oneshot::Sender<Answer<()>>),
     Read(Box<dyn FnOnce(&Mirror) + Send>),
 }
 
@@ -42,19 +45,24 @@ pub struct Handle {
     jobs: mpsc::SyncSender<Job>,
     /// Whether the workers have been given the facts at least once.
     has_published: AtomicBool,
+    /// How far the store's log is known to have got.
+    position: AtomicU64,
 }
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
-    (Handle { jobs: sender, has_published: false.into() }, jobs)
+    (Handle { jobs: sender, has_published: false.into(), position: 0.into() }, jobs)
 }
 
 /// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
 /// facts, or the first attempt to read them has failed.
 pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
     let Some(layout) = hub.rules.facts() else { return Ok(()) };
+    hub.facts.position.store(seen::load(hub), Relaxed);
     let mut keeper = Keeper::new(hub.clone(), layout);
     keeper.work(Vec::new());
+    let (hub, saver) = (hub.clone(), std::thread::Builder::new().name("facts-seen".into()));
+    saver.spawn(move || seen::keep_saved(&hub)).context("cannot start a thread")?;
     let thread = std::thread::Builder::new().name("facts".into());
     thread.spawn(move || keeper.run(&jobs)).map(drop).context("cannot start a thread")
 }
@@ -73,10 +81,18 @@ impl Handle {
         // The keeper may be asking a peer for them, and that peer's keeper may be who is asking here.
         if !self.has_published() {
             return Err(Refusal::unavailable(
-                "this server has yet to read the facts from the store",
+                "this server has no facts yet: the store is away, or has lost changes of them. Its log says which",
             ));
         }
         self.ask(|reply| Job::Read(Box::new(|mirror| _ = reply.send(Ok(look(mirror)))))).await
+    }
+
+    pub async fn accept_loss(&self) -> Answer<()> {
+        self.ask(Job::AcceptLoss).await
+    }
+
+    pub fn seen(&self) -> seen::Seen {
+        seen::Seen { position: self.position.load(Relaxed), has_facts: self.has_published() }
     }
 
     fn has_published(&self) -> bool {

@@ -10,7 +10,7 @@ use surefoot_store::facts::Value;
 
 use super::players::check_bulk;
 use super::{Answer, Refusal, Shared};
-use crate::api::{Fact, FactChanges, FactRequest, FactsAfter, MAX_BULK, Now};
+use crate::api::{Fact, FactChanges, FactCondition, FactRequest, FactsAfter, MAX_BULK, Now};
 use crate::facts::{Edit, shown};
 use crate::hub::Hub;
 use crate::translator::Calls;
@@ -49,11 +49,15 @@ pub async fn list_facts(
         (status = 412, description = "A fact has another revision than its `if_revision`")))]
 pub async fn change_facts(
     State(hub): Shared,
-    Json(FactChanges { put, delete }): Json<FactChanges>,
+    Json(FactChanges { put, delete, accept_loss }): Json<FactChanges>,
 ) -> Answer<Json<Vec<Fact>>> {
     check_bulk(put.len() + delete.len())?;
     if let Some(name) = delete.iter().find(|it| put.contains_key(*it)) {
         return Err(Refusal::bad_request(format!("fact `{name}` is both put and deleted")));
+    }
+    if accept_loss {
+        check_game(&hub)?;
+        hub.facts.accept_loss().await?;
     }
     let put = put.into_iter().map(|(name, value)| (name, Some(value)));
     change(&hub, put.chain(delete.into_iter().map(|name| (name, None))).collect()).await.map(Json)
@@ -83,10 +87,23 @@ pub async fn put_fact(
 }
 
 /// Delete a fact, if there is one.
-#[utoipa::path(delete, path = "/v1/facts/{name}", tag = "world", params(("name" = String, Path)),
-    responses((status = 204)))]
-pub async fn delete_fact(State(hub): Shared, Path(name): Path<String>) -> Answer<StatusCode> {
-    change(&hub, [(name, None)].into()).await.map(|_| StatusCode::NO_CONTENT)
+#[utoipa::path(delete, path = "/v1/facts/{name}", tag = "world",
+    params(("name" = String, Path), FactCondition),
+    responses((status = 204),
+        (status = 412, description = "The fact has another revision than `if_revision`")))]
+pub async fn delete_fact(
+    State(hub): Shared,
+    Path(name): Path<String>,
+    Query(FactCondition { if_revision }): Query<FactCondition>,
+) -> Answer<StatusCode> {
+    check_game(&hub).and(check_name(&name).map_err(Refusal::bad_request))?;
+    hub.facts.change(vec![Edit { name, value: None, if_revision }]).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn records(State(hub): Shared) -> Answer<Vec<u8>> {
+    let bytes = hub.facts.read(|mirror| postcard::to_stdvec(&Vec::from_iter(mirror.records())));
+    bytes.await?.map_err(Refusal::unavailable)
 }
 
 fn check_game(hub: &Hub) -> Answer<()> {
@@ -94,14 +111,18 @@ fn check_game(hub: &Hub) -> Answer<()> {
     hub.rules.facts().map(drop).ok_or_else(refusal)
 }
 
+fn check_name(name: &str) -> Result<(), String> {
+    let is_good = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
+    let refusal = || format!("a fact's name has 1 to {MAX_NAME_BYTES} bytes of plain text");
+    is_good.then_some(()).ok_or_else(refusal)
+}
+
 async fn change(hub: &Hub, asked: BTreeMap<String, Option<FactRequest>>) -> Answer<Vec<Fact>> {
     check_game(hub)?;
     let version = hub.cluster.game.version;
     let edits = hub.translator.run(move |game| {
         let edit = |(name, asked): (String, Option<FactRequest>)| {
-            if !(1..=MAX_NAME_BYTES).contains(&name.len()) || name.contains(char::is_control) {
-                return Err(format!("a fact's name has 1 to {MAX_NAME_BYTES} bytes of plain text"));
-            }
+            check_name(&name)?;
             let if_revision = asked.as_ref().and_then(|it| it.if_revision);
             let value = asked.map(|asked| parse(game, version, asked)).transpose();
             Ok(Edit {

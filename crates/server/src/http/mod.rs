@@ -45,6 +45,7 @@ use utoipa_axum::routes;
 pub use self::feed::point;
 pub use self::metrics::Scrape;
 use self::problem::{Answer, Refusal};
+use crate::facts::seen;
 use crate::hub::Hub;
 use crate::{Config, api, route};
 
@@ -107,6 +108,8 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(dashboard::FIGURES_PATH, get(dashboard::figures))
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
         .route(patch::PROGRESS_PATH, post(patch::progress))
+        .route(seen::SEEN_PATH, get(async |State(hub): Shared| Json(hub.facts.seen())))
+        .route(seen::RECORDS_PATH, get(facts::records))
         .route(route::LEADERS_PATH, get(leaders))
         .route(crate::hub::DATE_PATH, get(async || Json(crate::unix_ms())))
 }

@@ -62,9 +62,15 @@ impl Mirror {
         held.map(|(_, it)| &it.record).filter(|it| it.value.is_some())
     }
 
-    /// Takes a record from another server, before the first page.
-    pub fn borrow(&mut self, record: Record) {
-        self.by_name.insert(record.name.clone(), Held { record, position: None });
+    /// The last change of each fact, deletions included.
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        self.by_name.values().map(|held| &held.record)
+    }
+
+    /// One that begins with another server's [`Mirror::records`].
+    pub fn borrowed(records: Vec<Record>) -> Mirror {
+        let hold = |record: Record| (record.name.clone(), Held { record, position: None });
+        Mirror { by_name: records.into_iter().map(hold).collect(), ..Mirror::default() }
     }
 
     /// Returns the names of the facts that have changed.

@@ -192,3 +192,40 @@ fn a_command_that_expires_is_taken_only_in_time_and_never_waits_for_a_login() {
     assert_eq!(admin.commands(&[command(1, 3, past)]).unwrap()[0], answers[3]);
     assert!(admin.player(SessionId(2)).unwrap().is_none());
 }
+
+#[test]
+fn no_server_that_starts_believes_a_store_that_has_lost_facts_until_that_is_accepted() {
+    let mut studio = Studio::new();
+    let [file, old] = ["store/players.redb", "old"].map(|it| studio.path(it));
+    let put = |admin: AdminClient, from| {
+        let change = || admin.change_facts([door("door", OpenDoor::region(), WorldTime(from))]);
+        wait_until("the store takes a change", || change().is_ok());
+        admin.facts().unwrap()
+    };
+    let first = put(studio.serve(server), 1);
+    studio.stop();
+    std::fs::copy(&file, &old).unwrap();
+    put(studio.serve(server), 2);
+    std::thread::sleep(Duration::from_secs(2));
+    studio.stop();
+    std::fs::copy(&old, &file).unwrap();
+
+    studio.serve(server);
+    // This server's disk forgets, so only its peers know better.
+    let files = std::fs::read_dir(studio.path("data-0")).unwrap().flatten();
+    let note = files.filter(|it| it.file_name().to_string_lossy().starts_with("facts-")).last();
+    std::thread::sleep(Duration::from_secs(1));
+    std::fs::remove_file(note.unwrap().path()).unwrap();
+    studio.restart(0, server);
+    for client in [0, 1].map(|id| studio.client_of(id)) {
+        wait_until("it is up", || client.world_time().is_ok());
+        assert!(refusal(client.facts()).contains("503"));
+        assert!(
+            refusal(client.change_facts([("door".into(), None)])).contains("has lost confirmed")
+        );
+    }
+    wait_until("the loss is accepted", || studio.client_of(1).accept_loss_of_facts().is_ok());
+    wait_until("another server goes on", || {
+        studio.client_of(0).facts().is_ok_and(|it| it == first)
+    });
+}
