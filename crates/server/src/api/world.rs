@@ -115,7 +115,7 @@ pub struct FactsAfter {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EventsRequest {
-    /// The `cursor` of the last answer that the backend has dealt with. Its events are not given again.
+    /// The `cursor` of the last answer that the backend has dealt with. Its events are then dropped, unless a new era has begun meanwhile.
     pub acknowledge: Option<String>,
     /// How long to wait for an event, up to 5,000. The default is 1,000.
     pub wait_ms: Option<u16>,

@@ -101,7 +101,7 @@ impl Keeper {
                 changes.into_iter().for_each(|Change(_, reply)| _ = reply.send(refusal()));
             }
         }
-        reads.into_iter().for_each(|read| read(&self.mirror));
+        reads.into_iter().for_each(|read| read(&self.mirror, outcome.is_ok()));
         outcome.is_ok()
     }
 

@@ -33,11 +33,14 @@ pub struct Edit {
 /// Edits that are made together or not at all, and who waits for the facts that they put.
 pub struct Change(Vec<Edit>, oneshot::Sender<Answer<Vec<Fact>>>);
 
+/// It is given the mirror, and whether that has caught up with the store since the job was queued.
+type Read = Box<dyn FnOnce(&Mirror, bool) + Send>;
+
 pub enum Job {
     Change(Change),
     /// An operator gives up any changes that the store has lost.
     AcceptLoss(oneshot::Sender<Answer<()>>),
-    Read(Box<dyn FnOnce(&Mirror) + Send>),
+    Read(Read),
 }
 
 /// The other threads' end of the keeper's queue.
@@ -47,11 +50,16 @@ pub struct Handle {
     has_published: AtomicBool,
     /// How far the store's log is known to have got.
     position: AtomicU64,
+    /// What this server's disk says of that.
+    saved: parking_lot::Mutex<u64>,
 }
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
-    (Handle { jobs: sender, has_published: false.into(), position: 0.into() }, jobs)
+    (
+        Handle { jobs: sender, has_published: false.into(), position: 0.into(), saved: 0.into() },
+        jobs,
+    )
 }
 
 /// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
@@ -73,10 +81,23 @@ impl Handle {
         self.ask(|reply| Job::Change(Change(edits, reply))).await
     }
 
-    /// Looks at the facts. While the store is away, those are the last that this server has read.
+    /// Looks at the facts, with every change that has been confirmed so far.
     pub async fn read<T: Send + 'static>(
         &self,
         look: impl FnOnce(&Mirror) -> T + Send + 'static,
+    ) -> Answer<T> {
+        let seen = self.read_as_held(|mirror, is_current| is_current.then(|| look(mirror))).await?;
+        seen.ok_or_else(|| {
+            Refusal::unavailable(
+                "this server cannot use the store, so its facts may be out of date",
+            )
+        })
+    }
+
+    /// Looks at the last facts that this server has read, and is told whether they are current.
+    pub async fn read_as_held<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Mirror, bool) -> T + Send + 'static,
     ) -> Answer<T> {
         // The keeper may be asking a peer for them, and that peer's keeper may be who is asking here.
         if !self.has_published() {
@@ -84,7 +105,10 @@ impl Handle {
                 "this server has no facts yet: the store is away, or has lost changes of them. Its log says which",
             ));
         }
-        self.ask(|reply| Job::Read(Box::new(|mirror| _ = reply.send(Ok(look(mirror)))))).await
+        self.ask(|reply| {
+            Job::Read(Box::new(|mirror, is_current| _ = reply.send(Ok(look(mirror, is_current)))))
+        })
+        .await
     }
 
     pub async fn accept_loss(&self) -> Answer<()> {

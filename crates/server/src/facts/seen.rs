@@ -65,23 +65,25 @@ pub fn load(hub: &Hub) -> u64 {
         .unwrap_or(0)
 }
 
-/// It has a thread of its own, so that a slow disk delays no fact.
-pub fn keep_saved(hub: &Hub) {
-    let (mut saved, mut failures) = (0, Failures::default());
-    let save = |position: u64| {
+/// Brings the disk up to date. A server does so as it stops, too.
+pub fn save(hub: &Hub) -> Result<()> {
+    let (mut saved, position) = (hub.facts.saved.lock(), hub.facts.position.load(Relaxed));
+    if position > *saved {
         let mut draft = Draft::of(&file(hub))?;
         writeln!(draft, "{position}")?;
-        anyhow::Ok(draft.replace()?)
-    };
+        draft.replace()?;
+        *saved = position;
+    }
+    Ok(())
+}
+
+/// It has a thread of its own, so that a slow disk delays no fact.
+pub fn keep_saved(hub: &Hub) {
+    let mut failures = Failures::default();
     loop {
         std::thread::sleep(SAVE_EVERY);
-        let position = hub.facts.position.load(Relaxed);
-        match (position > saved).then(|| save(position)) {
-            Some(Ok(())) => saved = position,
-            Some(Err(why)) if failures.is_new(&why) => {
-                tracing::warn!("cannot write {}: {why:#}", file(hub).display());
-            }
-            _ => {}
+        if let Some(why) = save(hub).err().filter(|why| failures.is_new(why)) {
+            tracing::warn!("cannot write {}: {why:#}", file(hub).display());
         }
     }
 }

@@ -102,7 +102,8 @@ pub async fn delete_fact(
 }
 
 pub async fn records(State(hub): Shared) -> Answer<Vec<u8>> {
-    let bytes = hub.facts.read(|mirror| postcard::to_stdvec(&Vec::from_iter(mirror.records())));
+    let bytes =
+        hub.facts.read_as_held(|mirror, _| postcard::to_stdvec(&Vec::from_iter(mirror.records())));
     bytes.await?.map_err(Refusal::unavailable)
 }
 

@@ -160,7 +160,8 @@ fn servers_keep_the_facts_while_the_store_is_away_and_mend_it_if_it_comes_back_o
     studio.kill_store();
     assert!(refusal(admin.change_facts([("door".into(), None)])).contains("503"));
     studio.restart(0, server);
-    wait_until("a peer has lent its facts", || has_them(studio.client_of(0)));
+    let is_lent = || refusal(studio.client_of(0).facts()).contains("its facts may be out of date");
+    wait_until("a peer has lent its facts", is_lent);
 
     std::fs::copy(&old, &file).unwrap();
     studio.start_store(server);
@@ -206,7 +207,6 @@ fn no_server_that_starts_believes_a_store_that_has_lost_facts_until_that_is_acce
     studio.stop();
     std::fs::copy(&file, &old).unwrap();
     put(studio.serve(server), 2);
-    std::thread::sleep(Duration::from_secs(2));
     studio.stop();
     std::fs::copy(&old, &file).unwrap();
 
