@@ -66,7 +66,7 @@ pub fn load(hub: &Hub) -> u64 {
 }
 
 /// Brings the disk up to date. A server does so as it stops, too.
-pub fn save(hub: &Hub) -> Result<()> {
+pub fn save(hub: &Hub) -> anyhow::Result<()> {
     let (mut saved, position) = (hub.facts.saved.lock(), hub.facts.position.load(Relaxed));
     if position > *saved {
         let mut draft = Draft::of(&file(hub))?;
