@@ -28,6 +28,9 @@ Seeds 6,000,000 to 6,099,999 ran on `031d12f4`, which also draws zones' faults a
 Of seeds 8,000,000 to 8,002,499 on `4f40b203`, 8002400 broke S10. A cheat's copy was salvaged from a deposed leader, and the checker could not replay the place that a command had there.
 That was **the checker's** fault. The cheat had sent two payloads for three of the copy's ticks, and the replay tried only all first ones, or all second ones. With mixes, it reaches the very state.
 
+Seed 4701511, on `2c512e43` with six neighbours, said that a nonce was used again. A debugger showed that the two packets had different keys. An old connection's last state had followed the next Welcome,
+because a login cancelled it by slot, and the player had been evicted meanwhile. It is now cancelled by the player's ID.
+
 ## The rule's size
 
 The commits of the rule and its mends took about 170 lines out of `crates/node/src` and `crates/server/src`. The largest were the disks (-780), the eras (+360), vouching (+217) and the store (-151).

@@ -140,6 +140,20 @@ fn requests_and_logins_need_only_the_coordinator_or_only_most_members() {
 /// A silent player's last fillers wait for the lease, and it logs in again before that is renewed.
 #[test]
 fn no_state_of_an_old_connection_follows_a_welcome() {
+    assert_no_old_state_follows_a_welcome(|_| {});
+}
+
+#[test]
+fn nor_does_one_if_the_player_has_come_back_in_another_slot() {
+    assert_no_old_state_follows_a_welcome(|cluster| {
+        play(cluster, 40, NO_CUT, |sent, _| sent.clear());
+        cluster.ask(Request::Command { session: SessionId(99), key: 1, bytes: [0; _] });
+        play(cluster, 20, NO_CUT, |sent, _| sent.clear());
+    });
+}
+
+/// A silent player's last state waits for the lease. After `meanwhile`, the player logs in again.
+fn assert_no_old_state_follows_a_welcome(meanwhile: fn(&mut Cluster)) {
     let mut cluster = Cluster::playing();
     add_absent_members(&mut cluster, 3);
     play(&mut cluster, 450, NO_CUT, |sent, _| sent.clear());
