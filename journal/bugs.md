@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug that was known at `9de5545` or found since: how it showed, its cause, its fix, its tests and what the fix cost.
-The worst come first. [The README](../README.md#known-issues) says what the open ones mean for a user.
+The worst come first. [The README](../docs/known-issues.md) says what the open ones mean for a user.
 
 ## Lost data and wrong answers
 

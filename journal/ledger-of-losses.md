@@ -47,7 +47,7 @@ One process takes the key with a `ttl` of 3 s, and is stopped just before `updat
 | `etcd3` | 10 | believed that it led, in all 10 | the one that woke |
 | `etcd`, which `deploy/` and the lab use | 10 | was refused, in all 10 | the successor |
 
-That shows this race to be gone, and not that patroni has no other. If a failover does lose a write, the servers find the store `behind`, and [`merge-store`](../docs/merging-stores.md) can bring it back from the other copy.
+That shows this race to be gone, and not that patroni has no other. If a failover does lose a write, the servers find the store `behind`, and [`merge-store`](../docs/recovery.md#merge-two-copies) can bring it back from the other copy.
 
 ## A second odd server
 

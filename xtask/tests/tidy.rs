@@ -85,15 +85,15 @@ fn the_book_lists_every_guide_once() {
     }
 }
 
-/// That section of the README, which is as long as it has to be.
+/// That section of the README.
 fn known_issues(readme: &str) -> &str {
     readme.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap()
 }
 
 #[test]
-fn every_bug_is_in_the_index_and_each_open_one_has_a_test_and_a_line_in_the_readme() {
+fn every_bug_is_in_the_index_and_each_open_one_has_a_test_and_a_line_in_the_known_issues() {
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
-    let (readme, index) = (read("README.md"), read("journal/bugs.md"));
+    let (known, index) = (read("docs/known-issues.md"), read("journal/bugs.md"));
     let sources = String::from_iter(files("rs").into_iter().map(|(_, text)| text));
     for (path, text) in files("md") {
         let stem = path.file_stem().unwrap().to_str().unwrap();
@@ -101,7 +101,7 @@ fn every_bug_is_in_the_index_and_each_open_one_has_a_test_and_a_line_in_the_read
         let is_open = !text.split("\n\n").nth(1).unwrap().starts_with("Mended");
         let link = format!("bug-{bug}.md)");
         assert!(index.contains(&link), "{bug} in journal/bugs.md");
-        assert_eq!(known_issues(&readme).contains(&link), is_open, "{bug} in the README");
+        assert_eq!(known.contains(&link), is_open, "{bug} in the known issues");
         let marks = ["should_panic(expected = \"", "most_runs(\"", "known issue "]
             .map(|it| format!("{it}{bug}"));
         assert_eq!(marks.iter().any(|it| sources.contains(it)), is_open, "a failing test of {bug}");

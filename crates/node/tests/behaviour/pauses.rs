@@ -148,7 +148,9 @@ fn nor_does_one_if_the_player_has_come_back_in_another_slot() {
     assert_no_old_state_follows_a_welcome(|cluster| {
         play(cluster, 40, NO_CUT, |sent, _| sent.clear());
         cluster.ask(Request::Command { session: SessionId(99), key: 1, bytes: [0; _] });
+        let reads = cluster.count(Count::StoreReads);
         play(cluster, 20, NO_CUT, |sent, _| sent.clear());
+        assert_eq!(cluster.count(Count::StoreReads), reads + 1);
     });
 }
 
