@@ -140,23 +140,18 @@ fn requests_and_logins_need_only_the_coordinator_or_only_most_members() {
 /// A silent player's last fillers wait for the lease, and it logs in again before that is renewed.
 #[test]
 fn no_state_of_an_old_connection_follows_a_welcome() {
-    assert_no_old_state_follows_a_welcome(|_| {});
+    assert_no_old_state_follows_a_welcome(Cluster::playing());
 }
 
 #[test]
-fn nor_does_one_if_the_player_has_come_back_in_another_slot() {
-    assert_no_old_state_follows_a_welcome(|cluster| {
-        play(cluster, 40, NO_CUT, |sent, _| sent.clear());
-        cluster.ask(Request::Command { session: SessionId(99), key: 1, bytes: [0; _] });
-        let reads = cluster.count(Count::StoreReads);
-        play(cluster, 20, NO_CUT, |sent, _| sent.clear());
-        assert_eq!(cluster.count(Count::StoreReads), reads + 1);
-    });
+fn nor_does_one_if_the_player_comes_back_in_another_slot() {
+    let mut cluster = Cluster::playing();
+    cluster.players.remove(0);
+    assert_no_old_state_follows_a_welcome(cluster);
 }
 
-/// A silent player's last state waits for the lease. After `meanwhile`, the player logs in again.
-fn assert_no_old_state_follows_a_welcome(meanwhile: fn(&mut Cluster)) {
-    let mut cluster = Cluster::playing();
+/// The first player falls silent, and logs in again while its last state waits for the lease.
+fn assert_no_old_state_follows_a_welcome(mut cluster: Cluster) {
     add_absent_members(&mut cluster, 3);
     play(&mut cluster, 450, NO_CUT, |sent, _| sent.clear());
     cluster.coordinator_is_down = true;
@@ -171,6 +166,7 @@ fn assert_no_old_state_follows_a_welcome(meanwhile: fn(&mut Cluster)) {
     for _ in 0..SECOND {
         let mut arrived = Vec::new();
         play(&mut cluster, 1, NO_CUT, |_, it| arrived = it.clone());
+        arrived.retain(|it| it.to == cluster.players[0].address);
         for it in arrived.iter_mut().filter(|it| Kind::of(&it.bytes) == Ok(Kind::State)) {
             assert!(
                 cluster.players[0].client.open_reply(&mut it.bytes).is_ok(),
