@@ -124,7 +124,7 @@ impl Log {
     pub fn trim(&mut self, offset: LogOffset, usual_bytes: usize) {
         assert!(offset <= self.end(), "only what was logged can be trimmed");
         let spare = offset.since(self.start).unwrap_or(0);
-        if spare <= (self.tail.len() / 4).max(usual_bytes / 2) {
+        if spare <= self.tail.len() / 4 {
             return;
         }
         let room = self.tail.len().max(usual_bytes);

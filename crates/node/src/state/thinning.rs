@@ -17,9 +17,9 @@ use super::input_batch::distinct;
 
 /// It holds only scratch space.
 pub(crate) struct Thinner<G> {
-    /// By slot: the last write that had it. Within a write, batches are read from the last back.
-    seen_in: Vec<u64>,
-    writes: u64,
+    slots: Vec<Slot>,
+    /// By slot: whether a later batch of this write has it.
+    steps_again: Vec<bool>,
     /// What is left out of this write, last first.
     cuts: Vec<Range<usize>>,
     game: PhantomData<G>,
@@ -27,7 +27,7 @@ pub(crate) struct Thinner<G> {
 
 impl<G: Game> Thinner<G> {
     pub fn new() -> Self {
-        Thinner { seen_in: Vec::new(), writes: 0, cuts: Vec::new(), game: PhantomData }
+        Thinner { slots: Vec::new(), steps_again: Vec::new(), cuts: Vec::new(), game: PhantomData }
     }
 
     /// Appends whole entries, which the disk must take atomically. A thinned batch has 0 for its
@@ -39,19 +39,18 @@ impl<G: Game> Thinner<G> {
                 batches.push((batch, log.len() - entries.rest().len()));
             }
         }
-        self.writes += 1;
-        let (seen_in, write) = (&mut self.seen_in, self.writes);
-        for (batch, end) in batches.iter().rev() {
+        self.steps_again.clear();
+        for (batch, end) in batches.into_iter().rev() {
+            batch.read_slots(&mut self.slots);
             let mut is_needless = true;
-            batch.for_each_slot(|Slot(at)| {
-                if usize::from(at) >= seen_in.len() {
-                    std::hint::cold_path();
-                    seen_in.resize(usize::from(at) + 1, 0);
+            for at in self.slots.iter().map(|slot| usize::from(slot.0)) {
+                if at >= self.steps_again.len() {
+                    self.steps_again.resize(2 * at + 1, false);
                 }
-                is_needless &= std::mem::replace(&mut seen_in[usize::from(at)], write) == write;
-            });
+                is_needless &= std::mem::replace(&mut self.steps_again[at], true);
+            }
             if is_needless {
-                self.cuts.push(end - (batch.bytes.len() - batch.runs().len())..*end);
+                self.cuts.push(end - (batch.bytes.len() - batch.runs().len())..end);
             }
         }
         let mut from = 0;
