@@ -1,7 +1,8 @@
 # One straight path for an input
 
 **The problem.** At `f130a716` a worker took 2.7 to 3 times the bare work of an input. The aim was 1.6 times, towards twice the bundled players on a core.
-**It is missed: a worker now takes 0.74 to 0.76 of the time, which is 2.1 to 2.2 times that floor.**
+**It is missed.** The changes on this page took a worker to 0.74 to 0.76 of the time, at `6870e8e3`. [A second round](cost-of-a-shard.md) took 0.76 to 0.79 of that, which leaves **1.83 times the floor**.
+[What is left](#what-is-left) is as of that round.
 
 ## How it was measured
 
@@ -78,24 +79,31 @@ So the bytes to peers rose by up to 0.8%. Of that, 0.03 bytes are the input that
 
 ## What is left
 
-One profile with 32 shards, before thinning. The floor is about 40% of this total.
+Six real servers of one worker each carried 30,000 bundled players, with 32 shards a worker and no kill. `perf` sampled all their threads for six seconds, once for each build, on the busy machine.
+The figures are nanoseconds an input. The later build lacks only the second round's last 2%.
 
-| Stage | Share, % | What might be had |
-| --- | --- | --- |
-| The game's step | 21 | It is the game's |
-| Checks, the guard and the reply | 14 | About 1,200 instructions, many of them spills, and none costly alone |
-| Footprint, digest and code | 11 | In the floor too |
-| Fetching sessions, and laying out lanes | 9 | Huge pages |
-| `memmove`: states, replies, the log | 7 | The log is copied four times on a follower |
-| The ciphers: lanes 3.7, bundles and links 2.0 | 6 | Little |
-| Followers' tallies and logged states | 5 | [No tallies](packed-backlog.md) |
-| Packing the log | 5 | |
-| The disk's queue | 5 | Stores to 96 cold buffers in each pass. One buffer for all shards was not tried |
-| Peers' messages, and each shard's end of a pass | 6 | |
-| Bundling, sweeps and the rest | 11 | |
+| Stage | `6870e8e3` | After | What bounds it |
+| --- | --- | --- | --- |
+| The game's step | 175 | 161 | It is the game's: 1,420 instructions, and chains of square roots |
+| Checks, the guard, digest, code and reply | 288 | 193 | Some 2,000 instructions, which run as fast as the game's. Digest and code are about a third, and are in the floor too |
+| Sorting, fetching and opening packets | 126 | 39 | 13 cache lines a session. The cipher's rounds take 8 |
+| Encrypting replies | 23 | 15 | The rounds take 8 here too |
+| `memmove` | 68 | 52 | A state's footprint, and the copies of replies and of the log |
+| Bundles, and their cipher and the links' | 46 | 40 | About 200 instructions, and 100 bytes through the cipher |
+| Packing the log, and reading its slots | 82 | 53 | Slots are read five times: by two followers, and to thin three journals |
+| Followers' tallies, backlog and states | 74 | 32 | [At most 5% of a worker](cost-of-a-shard.md#ceilings), with the row above |
+| The disk's queue, and thinning | 14 | 10 | |
+| Peers' messages, and each shard's end of a pass | 84 | 55 | It falls as passes grow longer |
+| Sweeps and timers | 26 | 15 | Each session is visited 20 times a second |
+| Timing steps | 35 | 6 | One step in 128 is timed |
+| Allocation, the loop, and all that is too small to name | 68 | 82 | |
+| **The worker, in user space** | **1,107** | **753** | **The floor is about 360,** by its ratio to the game's step in the replay |
+| The worker, in the kernel | 267 | 285 | A quicker worker makes more passes. See [passes](passes.md) |
+| The server's other threads | 116 | 105 | Over half is the lab's own reads of the API |
+| **The server** | **1,491** | **1,143** | |
 
-**Huge pages** for the whole heap still gave 0.938 and 0.912, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864`. That is not built in:
-it also keeps large buffers from going back to the kernel, and an earlier trial of real servers found half again as much memory and no gain. An allocator for the sessions alone would avoid that, and needs `unsafe`.
+So 1.6 floors would need an eighth less in the replay, and with 32 shards a quarter. No stage has that to give. Followers that read nothing, no thinning and no checkpoints would together just reach it in the replay,
+and each of those buys something that we will not give up. The floor itself has no follower, disk, bundle or check at all.
 
 ## The count of instructions
 
