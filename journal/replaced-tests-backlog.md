@@ -10,3 +10,8 @@
 
 Three planted bugs were fitted to the new code: `unsaved-filler`, which now waits for the start of the log and not for the commit point, `store-08-lifted-in-memory` and `seal-without-the-last-entries`.
 They apply. Their seeds have not been run again.
+
+## Since
+
+- `a_recovered_replica_never_sends_log_that_has_lost_its_digests` first stopped its servers in order. Their last checkpoints left no log to recover, so it passed with the fault planted. It now writes only their seals, and asserts the same.
+- `each_slot_gets_its_inputs_back_in_order` asserts the same, but finds each digest by `digest`, since `with_digests` is gone.
