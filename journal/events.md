@@ -25,6 +25,11 @@ An event is named by its player, its tick and its place in that step. Ticks neve
 
 A cursor names its era, and acknowledges nothing in another, since that may have gone on from an older copy and counted other events. The price is a repeat after each restart of the cluster.
 
+## What went wrong
+
+After an accepted loss, a deposed leader's copy gave out events that had never been saved. The outside check found 63 with the name of an event that the backend had had, but other contents, and 8 out of order.
+The simulator's judge had been written to excuse just that after a loss, which was the real mistake. The log does not say how far it was committed, so a salvaged copy now drops all its events, and the judge excuses nothing.
+
 ## Commands that expire
 
 The plan was to log the expiry with the command, and make `expired` an outcome. But a receipt promises a tick, and restores and outcomes rest on that. So the expiry is judged once, as the leader takes the command:

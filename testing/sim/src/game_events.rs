@@ -40,12 +40,7 @@ impl<G: Playtest> World<G> {
             told_of_gaps.insert(shard);
         }
         for event in &page.events {
-            // A loss may bring back a copy of the shard with steps that were never saved.
-            match ledger.receive(event.clone()) {
-                Ok(is_new) => self.outcome.game_events += u64::from(is_new),
-                Err(violation) if !told_of_gaps.contains(&shard) => return Err(violation),
-                Err(_) => {}
-            }
+            self.outcome.game_events += u64::from(ledger.receive(event.clone())?);
         }
         if !self.rng.chance(FORGOTTEN) {
             cursors.insert(shard, page.next);

@@ -36,6 +36,11 @@ impl EventQueue {
         self.events.pop_back();
     }
 
+    /// The cursor that drops every event, if there are any. It acknowledges no loss.
+    pub fn end(&self) -> Option<EventCursor> {
+        self.events.back().map(|&(count, _)| EventCursor { count, ..self.acknowledged })
+    }
+
     fn count(&self) -> u64 {
         self.events.back().map_or(self.acknowledged.count, |(count, _)| *count)
     }
