@@ -55,3 +55,40 @@ Views had no room for a second tick: forty neighbours fill exactly 1,200 bytes. 
 | What if the store goes back? | Revisions follow the date, and a mirror only goes forward. At each new run of the store, a server reads it all again, and appends what is missing | Refusing until an operator speaks, while every server holds the very data that was lost |
 | How do workers share 100,000 facts? | Grids in 512 tables, of which a change copies at most four. A worker is handed a new `Arc` | A lock on the path of an input, or a copy for each worker |
 | Where are the tables in PostgreSQL? | In the schema `surefoot`, made only by a game that has facts | A new version of the schema, after which no earlier dump would restore |
+
+## What it costs a game that has none
+
+Skyreach, on one tape of the replay bench, with `6870e8e3` and the new build taking turns on one core. The bytes sent and written had the same hash in every run.
+
+| Build | Time, three runs | Instructions |
+| --- | --- | --- |
+| The briefing made outside the guard's closure | 1.082, 1.093, 1.106 | 1.005 |
+| Made inside it | 1.007, 0.997, 1.009 | not counted again |
+
+The closure is not inlined, so a `None` that it captured was copied and tested for every input. The count of instructions hardly showed that.
+
+## The trials
+
+Each is one run of `cargo xtask trials world`, or of its lab by hand, on a machine that other work shared: 42 to 58% of the cores' time, where that was noted. Round trips are 20 to 250 ms, and the busiest server is killed.
+All came before the mends of the old store and of salvaged events.
+
+| Trial | Servers | On time | Corrections | Also |
+| --- | --- | --- | --- | --- |
+| A door for 5,000, dated 500 ms ahead, 8 openings | 6 | 99.74% | 0 | |
+| The same | 8 | 99.90% | 0 | |
+| Not dated ahead, as a control | 6 | 99.72% | 690 | Failed T4 and T5 |
+| Dated 500 ms ahead, and put just as the server dies | 6 | 99.83% | **3**, all among its 863 players | |
+| Dated 800 ms ahead, likewise | 6, 8 | 99.80%, 99.95% | 0, 0 | |
+| 100,000 facts on PostgreSQL, 100 changes a second | 6 | 99.87% | 0 | **Failed T5:** 494 logins were refused while the facts were put, in 4.0 s |
+| The same, with the facts' thread at a lower priority | 8 | 99.94% | 0 | Put in 2.7 s. A change took 7 ms, and 46 at p99 |
+| 3,000 players on the plate | 6, 6 | 99.98%, 99.99% | 0 | All 467,612 and 469,747 crossings came in order, at p99 within 46 and 39 ms |
+| 55,000 commands a second through one server, 4 batches in flight | 6 | 99.74% | 0 | **Failed:** 48,988 a second |
+| The same, 16 in flight | 6 | 99.78% | 0 | 54,871 a second. **Failed T4,** with 98.84% |
+
+Six servers are rated for 4,500 players, so the trials of 5,000 moved to eight. The lower priority was not measured by itself. In the last two, one core has that server's worker, its HTTP threads and the reader of events.
+
+A failover takes 380 ms, so 500 ms of notice cannot cover it and a round trip of 250 ms as well. W1 therefore says *healthy*, and the guide advises 800 ms where that matters.
+
+Two browsers on the ferry, at round trips of 20 and 20, 20 and 250, and 250 and 250 ms, each drew the other within 3.2 cm in every frame, through a kill. The machine gave them only 22 to 35 frames in the five seconds.
+
+Five planted bugs are caught by the simulator, each within 25 seeds. A sixth, a step with news that is logged by its input alone, had not been found when its hunt was stopped, and is not kept.
