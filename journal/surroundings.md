@@ -43,6 +43,7 @@ Views had no room for a second tick: forty neighbours fill exactly 1,200 bytes. 
 - **A server that started believed an old store.** The outside check put the store back while three servers were cut off from it, and restarted the fourth. That one listed some 20 confirmed changes too few, and stepped 2,300 states on superseded facts.
   A server now starts from the furthest position that its disk or any peer has seen. If the store is behind that, it copies the peer, or else has no facts until an operator accepts the loss. If every server crashes, the last 200 ms are still unguarded.
 - **A server that was cut off from the store listed its own copy,** 5 s and 18 changes old, and a backup through it would have lacked them. A read now needs a poll that began after it.
+- **The footprint was taken before the briefing.** A review showed that a footprint which depends on a fact let a step write outside it, and a state be confirmed that was never saved. A game with surroundings now has its whole state compared.
 - **The checker took a later command for proof that an earlier one was lost.** It asked whether a command would change an era's first state. With the filler, that state can already have a later teleport.
   It now asks whether the state before, with the command, leads elsewhere. That and the states between two that could not be joined made 100 of 1,443 seeds fail, none by a fault of the servers.
 

@@ -73,8 +73,8 @@ impl<G: Game> Stepper<'_, G> {
             || {
                 // Made outside this closure, it would be passed in and tested at run time, even for a game with none.
                 let briefing = briefing(&cx.env, session, occasion);
-                let briefed = briefing.as_ref().map(|it| Blocks::holding(it.layout.bytes()));
-                let footprint = session.footprint() | briefed.unwrap_or_default();
+                // Like a command, news of the world may change what the step goes on to touch.
+                let footprint = if briefing.is_some() { Blocks::ALL } else { session.footprint() };
                 copy_blocks::<G>(footprint, &session.state, before);
                 blocks = footprint;
                 let used = session.step_state(&cx.env.game, briefing, input);
