@@ -47,6 +47,7 @@ Capacity is now measured by the players that are heard. **That was the smaller p
 
 A thousand of those came in the second in which the cut ended. The zone's workers had yet to hear from etcd, thought that they still led, and so called themselves fit for half a second. The full survivors saw a fleet with room, let newcomers in, and had to carry them through the zone's probation.
 Such a worker now believes gossip that others lead every shard, and the fleet's room counts only while the fleet is steady.
+Nobody now gets in during the probation. [The rise after it remains](bug-zone-reserve.md).
 
 ## What 3,000 seeds of zones' faults found
 
