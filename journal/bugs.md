@@ -152,7 +152,6 @@ The worst come first. [The README](../docs/known-issues.md) says what the open o
 | [`light-loss`](bug-light-loss.md) | Mended |
 | [`all-links-cut`](bug-all-links-cut.md) | Partly mended |
 | [`lossy-zone-flaps`](bug-lossy-zone-flaps.md) | Mended |
-| [`zone-reserve`](bug-zone-reserve.md) | Open |
 | [`shortage-without-queue`](bug-shortage-without-queue.md) | Partly mended |
 | [`crash-in-a-shortage`](bug-crash-in-a-shortage.md) | Open |
 | [`eager-clients`](bug-eager-clients.md) | Open |
