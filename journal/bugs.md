@@ -191,3 +191,6 @@ The worst come first. [The README](../docs/known-issues.md) says what the open o
 | [`large-snapshot`](bug-large-snapshot.md) | Open |
 | [`stale-replica-unsaved`](bug-stale-replica-unsaved.md) | Mended |
 | [`limping-voter`](bug-limping-voter.md) | Mended |
+| [`old-facts-believed`](bug-old-facts-believed.md) | Mended |
+| [`salvaged-events`](bug-salvaged-events.md) | Mended |
+| [`footprint-before-briefing`](bug-footprint-before-briefing.md) | Mended |

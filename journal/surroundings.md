@@ -40,6 +40,7 @@ Views had no room for a second tick: forty neighbours fill exactly 1,200 bytes. 
 - **The first ferry turned at once, and its riders were drawn up to 54 cm off.** Two of the first three rides were 18 and 19.5 cm off, which is just what a jump of six ticks would give. So the clock was blamed, and made to ignore late gossip.
   The next rides were 10 and 54 cm off with no correction at all. Neighbours are drawn on a straight line between two views, and that cut the corner, most of all across the kill's pause. The ferry now follows a cosine.
   The change of the clock was taken back, and then made again for a true reason: the outside check saw `/v1/time` up to 310 ms behind on busy cores, and a fact's notice is counted from that.
+  That was not the whole cause: on a starved machine it has since been 290 ms behind. A worker reports the time of its last pass, which is the next suspect.
 - **A server that started believed an old store.** The outside check put the store back while three servers were cut off from it, and restarted the fourth. That one listed some 20 confirmed changes too few, and stepped 2,300 states on superseded facts.
   A server now starts from the furthest position that its disk or any peer has seen. If the store is behind that, it copies the peer, or else has no facts until an operator accepts the loss. If every server crashes, the last 200 ms are still unguarded.
 - **A server that was cut off from the store listed its own copy,** 5 s and 18 changes old, and a backup through it would have lacked them. A read now needs a poll that began after it.
