@@ -51,7 +51,9 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Touching less memory](footprint.md) | A step's footprint, lazier followers, and a generator that keeps up |
 | [One step for each input](one-step-client.md) | The client's prediction as the lab's replay, and where a generator's time goes |
 | [What the load costs](generator-cost.md) | AF_XDP between generators and relays, and a build guided by a profile |
-| [Lean players](lean-players.md) | Checking a reply by its step code, and why that made the generator only a fifth cheaper |
+| [Lean players](lean-players.md) | Checking a reply by its step code, making steps ahead, and a player's three forms |
+| [75,000 on one machine](seventy-five-thousand.md) | What made bystanders late at a kill, in the generator too |
+| [Planning the million](million-plan.md) | The question that only a fleet can answer, the smallest fleets, and their rehearsals |
 | [What a shard costs a pass](cost-of-a-shard.md) | Why a real worker cost more than its replay, batches by shard, shared buffers, and the ceilings of what was not built |
 | [One straight path for an input](straight-path.md) | A replay bench, four packets to a register, fewer cache misses, and what is left above the floor |
 | [Followers that leave inputs packed](packed-backlog.md) | Tallies in place of decoding, and logged states that let older inputs be dropped unread |

@@ -1,77 +1,90 @@
 # Lean players
 
-The generator costs more than the servers, and limits every large run. We wanted an input to cost it at most 40% of what it did at `f130a716`, with every state still checked, and then 75,000 bundled players on 32 cores.
-**Both were missed.** With nine players in ten lean, an input costs 80% of what it did.
+The generator cost more than the servers, and limited every large run. We wanted an input to cost it at most 40% of what it did at `f130a716`, with every state still checked.
+With nine players in ten lean, it costs **41% in a run of 24 s, and 44% in one of 12 s. That is a miss, though a near one.** [The run of 75,000](seventy-five-thousand.md) has a page of its own.
 
-## The options
+## The designs
 
-| Design | Result | Verdict |
+Figures are the generator's nanoseconds for an input, with the kernel, the logins and the read-back, on idle machines with 32 virtual cores of AMD's family 25. The crowd is that of `scenarios/fleet-million.toml`, with no fault, and
+`--sessions 36000 --servers 14 --workers 1 --generators 14 --bundled --bundle-bytes 16000 --set gather_us=1000 --admit everyone`. Old and new ran in turn, each against its own servers, in plain release builds. The new one had `--lean 0.9`.
+
+| Design | Seconds | `f130a716` | New | Ratio of medians |
+| --- | --- | --- | --- | --- |
+| 1. The real client and meter, with only the states and the checker replaced | 10 | 3,687, 3,589, 3,475 | 2,856, 2,450, 2,974 | 0.80 |
+| The same, with `--replay predicted` | 10 | 3,340, 3,201, 3,280 | 2,694, 2,506, 2,853 | 0.82 |
+| 2. Steps made 32 at a time, a turn of its own on the client's real connection, and one waking for each bundle | 12 | 3,973, 3,763, 3,815 | 1,957, 2,039, 1,835 | 0.51 |
+| **3. Steps made 64 at a time, and steady players** (`fe67a756`) | 12 | 3,860, 3,499, 3,598 | 1,602, 1,465, 1,583 | 0.44 |
+| The same | 24 | 3,802, 3,641, 3,527 | 1,507, 1,401, 1,567 | 0.41 |
+
+Design 3 had cheaper servers beside it than the others, and virtual cores share real ones, so a little of its gain may be theirs. It was not timed against `--replay predicted`, which made the old generator 9% cheaper.
+Design 2 ends at the commit "Hand a crowd its datagrams in batches".
+
+Before all these, a prototype with a flat array of players took 35% of the cost, on a Xeon and without the kernel. It had no pacing, resending, failover, meter or real clients, and its regular order flattered the servers.
+
+## How it works now
+
+A player is in one of three forms, and each gives way to the one above at anything that it does not expect.
+
+| Form | Has | Going up a row costs |
 | --- | --- | --- |
-| A prototype: a flat array of players in the order of their turns, with its own sender | 35% of the cost, on a Xeon, without the kernel | It had no pacing, resending, failover or meter, and its regular order flattered the servers. Finishing it meant a second client |
-| The real client and meter, with only the states and the checker replaced | 80%, on real clusters | Kept |
+| Real | the client, its three states and the checker | |
+| Lean | the client, for pacing, resending and probing; a script in place of the states | about 32 steps made again, and as many thrown away |
+| Steady | the script, and the few numbers of the client and the meter that change while replies come within 40 ms | a copy of those numbers |
 
-A `Lean` steps once, codes the step as a server would, and compares each reply's codes and digest with its own. It calls no state wrong: any other reply ends it, and goes to the real client and checker.
-Players take their turns from the same wheel at the same random phases, so the order is as shuffled as before. `testing/load/tests/play/lean.rs` plays kills, loss, commands and planted wrong steps with and without lean players, and demands the same datagrams and the same report.
+**A script.** A bot's input depends on the predicted state, and not on the clock. So 64 steps are made in a row, while the state is in the nearest cache. Each is held to the game's limits, compared in all its blocks, and coded as a server would.
+A turn then touches 32 bytes of the script in place of the state's 1,200. A reply is right if it has those very codes and that digest. The price is that a bot must be `Clone`, so that it can be wound back.
 
-The checker is handed a state every 64 steps, which bounds the replay when a player becomes real. A late reply does not end a `Lean`, or a short overload would make the generator dearer.
+**Why three forms.** A steady player repeats one rule of the client: while at most four inputs wait, and for under 40 ms, each leaves at once with all the others. Without the middle form, a stall of 50 ms would make every player real,
+and the generator would then be too dear to catch up. Without the steady form, we had design 2: its turn took 1,650 instructions spread thinly over the connection's and the meter's questions, and about 25 cache lines.
 
-## What it gave
+`testing/load/tests/play/lean.rs` plays kills, loss, commands, swelling delay, a stuttering generator and planted wrong steps, with and without lean players. It demands the same datagrams at the same times, and the same report.
+Players take their turns from the same wheel at the same random phases, so the order is as shuffled as before.
 
-An idle machine with 32 virtual cores of AMD's family 25. The crowd is that of `scenarios/fleet-million.toml`, for 10 s with no fault, with
-`--sessions 36000 --servers 14 --workers 1 --generators 14 --bundled --bundle-bytes 16000 --set gather_us=1000 --admit everyone`. Old and new ran in turn, each against its own servers.
-Figures are the generator's nanoseconds for an input, with the kernel, the logins and the read-back. The new build was not timed there without `--lean`.
+## What each change gave
 
-| | `f130a716` | With `--lean 0.9` | Ratio of medians |
-| --- | --- | --- | --- |
-| `--replay own` | 3,687, 3,589, 3,475 | 2,856, 2,450, 2,974 | 0.80 |
-| `--replay predicted` | 3,340, 3,201, 3,280 | 2,694, 2,506, 2,853 | 0.82 |
+Only the rows above were timed on an idle machine. These are instructions for an input in `input_cost 1000 1000 0 0.9`, where the game's own are 2,400, and Valgrind's cipher takes about 900.
 
-These had `--lean 0.9` and a kill. Each is one run, each failed, and none had a violation.
+| After | Instructions | On a busy machine |
+| --- | --- | --- |
+| Design 1 | 9,019 | 1,658 ns, with 5,000 players on one thread, where `f130a716` took 1,848 to 2,006 |
+| Scripts, a turn of their own, and the cipher's four lanes | 8,648 | 1,561, 1,609 |
+| The usual reply read and booked in a straight line | 8,264 | |
+| The relay's table mapped directly, and one waking for each bundle | 8,124 | 1,336, 1,311 |
+| Steady players; the relay guesses a sender by its number; no copy of the state for each step | 7,472 | With 36,000 on 14 threads: 1,279 and 1,216, against 1,557 before and 2,478 for `f130a716` |
+| 64 steps at a time, and the wheel's room used again while it is warm | not counted | 1,289, at a busier time: no gain was seen |
 
-| Players | Seconds | Servers, generators | On time | Inputs that left late | Generator, servers (ns) |
-| --- | --- | --- | --- | --- | --- |
-| 75,000 | 16 | 14, 17 | 32.2% | 74% | 2,476, 1,993 |
-| 75,000 | 16 | 16, 15 | 64.5% | 56% | 2,177, 2,017 |
-| 75,000 | 16 | 18, 13 | 35.4% | 92% | 2,094, 2,360 |
-| 48,000 | 128 | 15, 16 | 98.9% | 1.5% | 2,929, 2,236 |
+## Wrong guesses
 
-At 4.2 µs for both sides, 75,000 players need all 32 of these cores, with no slack. The run of 48,000 dropped no input and paused for 836 ms at most, but missed T1, T4, and T3's recovery.
-
-## Why so little
-
-The wrong guess was that the three states and the decoder were most of the cost. In `input_cost`, the first lean build took 9,019 instructions an input with 1,000 players, against the recorded 9,834 for 4,000 real clients that trust their predictions.
-One profile of the trial above gave these shares. A cache miss counts where it was waited for.
-
-| Part | Share |
-| --- | --- |
-| The game: step, bot and limits | 16% |
-| Taking a reply: meter, tally, pace and the comparison | 13% |
-| Wheel, mail and the rest of a turn | 11% |
-| Waiting in prefetches | 10% |
-| The kernel | 9% |
-| The lean player's code, digest and comparison of blocks | 7% |
-| The client's sending | 6% |
-| Copies | 5% |
-| The relay | 5% |
-| The cipher | 4% |
-
-The game, coding, copies, cipher, relay and kernel are 46% of today's cost, or 37% of `f130a716`'s. So on this processor the goal leaves almost nothing for pacing and measuring.
-A lean turn still touches about 60 cache lines: 23 are the virtual user, and 19 the state.
+- **That the three states and the decoder were most of the cost.** Design 1 took only a fifth off.
+- **That the rest was the state's cache misses.** Scripts took those out of the turn, and at first gained almost nothing. A step is as slow in the cache as out of it, and a turn that has no step has nothing to hide its own misses behind.
+- **That most codes fit in eight bytes.** So many did not that fetching them took 4% of the time. A line of a script now has room for 16.
+- **That a sleep is free.** One thread took 2,700 ns an input with 1,000 players and 1,560 with 5,000, which comes to over 50 µs for each waking. Every function was slower alike, so we think that the host leaves a halted core's caches cold.
+  A bundle leaves only once a millisecond, so a bundled generator now sleeps for that long, and then sends its bundles without waiting again. By itself, in design 1, that sleep gave 2,559, 2,502 and 2,655 against 3,107, 3,077 and 2,988, for 0.1 to 0.7 ms of median latency.
 
 ## What else was tried
 
-The same trial, in turn, on another machine of that family. The code is in the commit "Try three ways to make a lean player cheaper", which the next reverts.
+| Each by itself | Result |
+| --- | --- |
+| The wheel's slots as linked lists in one array | Following the links cost what the vectors' misses had. Undone in "Arm the wheel in a loop of its own" |
+| In design 1, prefetching the state past the larger caches | 3,157, 2,975, 3,067 against 3,107, 3,077, 2,988 |
+| In design 1, copying and comparing only the game's footprint | 2,987, 2,848, 2,975. It checks less |
+| Letting the client undo a bad reply by blocks | 4% of a real client, for a hundred lines in the decoder that games ship |
 
-| Each by itself | Generator (ns) | Verdict |
-| --- | --- | --- |
-| As it is | 3,107, 3,077, 2,988 | |
-| Prefetch the state past the larger caches | 3,157, 2,975, 3,067 | No gain |
-| Copy and compare only the game's footprint | 2,987, 2,848, 2,975 | 3%, and the servers varied as much. It checks less |
-| Sleep for 1 ms between batches, not 0.4 | 2,559, 2,502, 2,655 | 17%, for 0.1 to 0.7 ms of median latency. Not kept: a full generator does not sleep, and direct players were not measured |
+We did not sort players in memory by their moments in the tick. Clocks that are 100 ppm apart undo that order within a minute, so it would only have flattered short runs.
 
-Two cache misses showed only in a profile, since the compiler loaded the session's ID before it knew whether a violation or the wiretap needed it. Each in turn took about a tenth of the generator's time in `input_cost`. The lean player and the device now keep a copy.
+## What is left
 
-Three smaller drafts had given 6% together. Two are kept in part, and were not timed by themselves: the checker forgets a read that showed no commands, and a real player's session is prefetched.
-The third let the client undo a bad reply by blocks, for 4%. It is left out, since it adds a hundred lines to the decoder that games ship, and now serves a tenth of a large crowd.
+One profile of design 3 with 32 steps at a time, on a busy machine of family 26:
 
-Not tried: keeping the virtual user's hot fields together, booking the meter's counts once a second, skipping frames that have no input, the cipher's four lanes, and a build guided by a profile.
+| Part | Share |
+| --- | --- |
+| The game: step, bot and limits | 28% |
+| Steady players' turns | 13% |
+| The wheel, the mail and fetching ahead | 12% |
+| The real tenth, without its game | about 12% |
+| Scripts: comparing, digests, codes, and handing over to the checker | 11% |
+| The relay | 7% |
+| The cipher | 5% |
+| The kernel, and all else | about 12% |
+
+Codes of over 16 bytes still take 1.5%, the bundler's two searches for a lane 2%, and a real client copies 2,048 bytes where its state has 1,200. A build guided by a profile was not timed.

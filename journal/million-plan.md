@@ -1,0 +1,53 @@
+# Planning the million
+
+`plans/million.toml` has been rehearsed on one machine, and not yet played on many.
+
+## The question that only a fleet can answer
+
+**With every machine carrying its share of a million, does the whole fleet stay on time through the loss of one?**
+
+One machine has shown a worker's share: [about 4,000 players each, through a kill](seventy-five-thousand.md). It cannot show three things.
+
+1. Whether a machine's network carries 150 MB a second each way within the 20 ms, while a dead server's shards are copied over it too.
+2. What the slowest of 80 shared machines does to the worst server's share. Only the floor, beside each run, tells that from our own lateness.
+3. Whether etcd and PostgreSQL keep up when 180 shards change owner at once, and when a million players leave and are read back.
+
+The first needs no million, so `fifth` comes first. If it fails, give the machines back.
+
+## The arithmetic
+
+A machine has 8 cores. Its network is a tunnel, which carried 65 to 130 MB a second to one peer, about 250 from three, or 80,000 small datagrams. In [an earlier profile](fleet-profile.md), the tunnel and interrupts took half a core for 560,000 inputs a second.
+An input is 29 bytes up and 33 down, with 3 more each way in a bundle, and 25 between servers. On the slower of our two kinds of processor, it costs a generator about 1.5 µs, and a server 1.5 to 1.7. On the quicker they are 1.0 and 1.3.
+
+| For 25,000 players | Each server | Each generator's machine |
+| --- | --- | --- |
+| Out, MB a second | 2.5 × (36 + 25) = 153 | 80 |
+| In | 2.5 × (32 + 25) = 143 | 90 |
+| Cores for the work | 3.3 to 4.3, on 6 workers | 2.5 to 3.8, on 6 threads |
+| Cores for the tunnel, scaled up | about 2 | about 1.3 |
+
+So a server is at the edge of both its network and its cores. Admission keeps a worker under 73% busy, and the slower processor would be at 63 to 71%. **On those machines it may refuse some of the million.**
+No core can be taken offline, as one was in earlier fleets.
+
+| Run | Servers, generators, etcd | Why no fewer | Minutes, with the floor | Core-hours |
+| --- | --- | --- | --- | --- |
+| `probe` | 4, 4, 3 | A shard has three replicas, and each server should have a choice of peers | 2 | 3 |
+| `fifth` | 8, 8, 3 | A dead server needs six heirs. Each survivor gains a seventh, against a thirty-ninth on average in the million | 6 | 15 |
+| `relayed` | 10, 34, 3 | 20 million datagrams a second each way would need 250 machines' tunnels, so each relay is on its players' machine. An input last cost a relay 2.8 µs, and a generator of real clients 3.8. With three cores of each, they are 55% and at most 75% busy | 6 | 38 |
+| `million` | 40, 40, 3 | 240 workers, six to a machine. Thirty generators would be 83% busy | 8 | 89 |
+| `million-on-twenty` | 20, 40, 3 | It is asked for. At 305 MB a second a server cannot be on time | 5 | 42 |
+| `ordinary-mtu` | 4, 4, 3 | A tunnel carried 40,000 full datagrams a second, with a p99 of 31 ms. An input takes 0.044 of one, so expect 5,000 to 7,000 players a server | 6 | 9 |
+
+A ninth more machines lets the lab's probe leave out the least punctual.
+
+Players join at 10,000 a second, which is the rate that [logins from PostgreSQL](../reports/logins-backups-idle.md) were tried at. The plan sets `gather_us` back to the servers' default.
+
+## The rehearsals
+
+`plans/rehearse.sh` gave each machine a network namespace. Each run had three members of etcd, PostgreSQL under patroni, `lean = 0.9`, its floor, and a machine whose link was deleted in mid-play. Scenarios were cut to 20 s.
+The machine was shared, so their timeliness means nothing.
+
+| Run | Machines | Players | Pause, ms | Dropped, unread, violations |
+| --- | --- | --- | --- | --- |
+| `relayed`, over AF_XDP | 9 | 400 | 350 | 0, 0, 0 |
+| `ordinary-mtu`, on links of 1,460 | 11 | 1,500 | 428 | 0, 0, 0 |
