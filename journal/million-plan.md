@@ -26,7 +26,7 @@ An input is 29 bytes up and 33 down, with 3 more each way in a bundle, and 25 be
 | Cores for the work | 3.3 to 4.3, on 6 workers | 2.5 to 3.8, on 6 threads |
 | Cores for the tunnel, scaled up | about 2 | about 1.3 |
 
-So a server is at the edge of both its network and its cores. Admission keeps a worker under 73% busy, and the slower processor would be at 63 to 71%. **On those machines it may refuse some of the million.**
+So a server is at the edge of both its network and its cores. Admission keeps such a worker under about 65% busy, and the slower processor would be at 63 to 71%. **On those machines it will probably refuse some of the million.**
 No core can be taken offline, as one was in earlier fleets.
 
 | Run | Servers, generators, etcd | Why no fewer | Minutes, with the floor | Core-hours |
@@ -44,10 +44,20 @@ Players join at 10,000 a second, which is the rate that [logins from PostgreSQL]
 
 ## The rehearsals
 
-`plans/rehearse.sh` gave each machine a network namespace. Each run had three members of etcd, PostgreSQL under patroni, `lean = 0.9`, its floor, and a machine whose link was deleted in mid-play. Scenarios were cut to 20 s.
+`plans/rehearse.sh` gave each machine a network namespace. Each run had three members of etcd, PostgreSQL under patroni, `lean = 0.9`, its floor unless the table says otherwise, and a machine whose link was deleted in mid-play. Scenarios were cut to 20 s.
 The machine was shared, so their timeliness means nothing.
 
 | Run | Machines | Players | Pause, ms | Dropped, unread, violations |
 | --- | --- | --- | --- | --- |
 | `relayed`, over AF_XDP | 9 | 400 | 350 | 0, 0, 0 |
 | `ordinary-mtu`, on links of 1,460 | 11 | 1,500 | 428 | 0, 0, 0 |
+| `fifth`, with two workers a server | 19 | 800 | 489 | 0, 0, 0 |
+| `million`, with all 240 workers on 24 cores | 83 | 12,000 | **14,724** | **497,646**, 0, 0 |
+| The same, with no floor | 83 | 600 | **21,561** | **72,174**, 0, 0 |
+| The same on 32 cores, of which other clusters took about 10 | 83 | 600 | **4,239** | **963**, 0, 0 |
+| `million-on-twenty`, with one worker a server | 26 | 600 | **It did not begin** | |
+
+**The rehearsals of `million` show only that its steps work at that width.** A worker with hardly any players took 7% of a core there, and the machine was full: by their own counters, workers were kept from running for 50 to 80% of the time.
+We take that for the cause of the pauses, but have not proved it. So whether 240 workers fail over in time is open, and should be tried on an idle machine first.
+
+`million-on-twenty` waited in vain for 90 s for its shards to be spread evenly, while another trial had its four cores. The cause was not traced. `probe` differs from `fifth` only in size and scenario, and was not rehearsed.
