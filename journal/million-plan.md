@@ -60,4 +60,4 @@ The machine was shared, so their timeliness means nothing.
 **The rehearsals of `million` show only that its steps work at that width.** A worker with hardly any players took 7% of a core there, and the machine was full: by their own counters, workers were kept from running for 50 to 80% of the time.
 We take that for the cause of the pauses, but have not proved it. So whether 240 workers fail over in time is open, and should be tried on an idle machine first.
 
-`million-on-twenty` waited in vain for 90 s for its shards to be spread evenly, while another trial had its four cores. The cause was not traced. `probe` differs from `fifth` only in size and scenario, and was not rehearsed.
+`million-on-twenty` waited in vain for 90 s for its shards to be spread evenly, while other trials took its four cores. etcd lost its leader again and again. `probe` differs from `fifth` only in size and scenario, and was not rehearsed.
