@@ -56,6 +56,7 @@ The machine was shared, so their timeliness means nothing.
 | The same, with no floor | 83 | 600 | **21,561** | **72,174**, 0, 0 |
 | The same on 32 cores, of which other clusters took about 10 | 83 | 600 | **4,239** | **963**, 0, 0 |
 | `million-on-twenty`, with one worker a server | 26 | 600 | **It did not begin** | |
+| The same, with 200 shards and no floor | 26 | 600 | 410 | 0, 0, 0 |
 
 **The rehearsals of `million` show only that its steps work at that width.** A worker with hardly any players took 7% of a core there, and the machine was full: by their own counters, workers were kept from running for 50 to 80% of the time.
 We take that for the cause of the pauses, but have not proved it. So whether 240 workers fail over in time is open, and should be tried on an idle machine first.
