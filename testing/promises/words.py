@@ -9,8 +9,18 @@ def settles(c: Cluster, seconds: float) -> bool:
     """Whether every shard becomes protected. The judge learns of it, since no earlier word excuses anything afterwards."""
     is_settled = bool(within(seconds, lambda: c.supervise() or c.is_settled()))
     if is_settled:
+        accept_lost_facts(c)
         c.note_quiet()
     return is_settled
+
+
+def accept_lost_facts(c: Cluster) -> None:
+    """Facts may wait for this word only if the store went back while no server ran."""
+    if c.is_living and c.may_lack_facts and not within(3, c.has_facts):
+        c.say("the loss of facts is accepted")
+        c.tell("facts-lost", Began=time.time())
+        c.hold("W1", within(10, lambda: c.ask("/v1/facts", body={"accept_loss": True}) is not None), "the loss of facts could not be accepted")
+    c.may_lack_facts = False
 
 
 def has_stalls(c: Cluster) -> bool:

@@ -7,7 +7,7 @@ package main
 //	report     the game's event with index Number and world time ID, in answer Epoch. Text is `taken` if that was to be acknowledged
 //	gap        Shard has dropped Number events. Text is `loss` if it follows one
 //	corrected  the project's client was corrected by an update alone. It knew the wind ID. Number is 0 unless its time was set
-//	facts-lost the store was replaced by another copy and no server ran throughout
+//	facts-lost an operator gave facts up, or the store and every server's disk went back
 
 import (
 	"encoding/binary"
