@@ -77,12 +77,12 @@ func init() {
 		},
 		"lost-event":       changeReport(func(e *Event) { e.Text = "" }),
 		"late-event":       changeReport(func(e *Event) { e.At, e.Epoch = e.At+3, e.Epoch+1<<30 }),
-		"early-event":      func(r *Record) { eachOf(r, "report", func(e *Event) { e.At -= 0.3 }) },
+		"early-event":      func(r *Record) { eachOf(r, "report", func(e *Event) { e.At -= min(0.3, (e.At-r.Events[0].At)/20) }) },
 		"mistimed-event":   func(r *Record) { eachOf(r, "report", func(e *Event) { e.ID++ }) },
 		"unreported-drops": func(r *Record) { eachOf(r, "gap", func(e *Event) { e.Number = 0 }) },
 		"false-gap":        func(r *Record) { late(r, func(e *Event) bool { return e.Kind == "gap" }).Text = "loss" },
 		"invented-event": func(r *Record) { // It comes before all others, and so in order.
-			r.Events = append(r.Events, Event{Kind: "report", Session: steadyState(r, anyState).Session, Tick: 1, Steps: 1, At: r.Events[0].At})
+			r.Events = append(r.Events, Event{Kind: "report", Session: r.Events[0].Session, Tick: 1, Steps: 1, At: r.Events[0].At})
 		},
 	})
 }
