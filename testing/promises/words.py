@@ -16,11 +16,13 @@ def settles(c: Cluster, seconds: float) -> bool:
 
 def accept_lost_facts(c: Cluster) -> None:
     """Facts may wait for this word only if the store went back while no server ran."""
-    if c.is_living and c.may_lack_facts and not within(3, c.has_facts):
+    if c.is_living and c.factless_since and not within(3, c.has_facts):
         c.say("the loss of facts is accepted")
         c.tell("facts-lost", Began=time.time())
         c.hold("W1", within(10, lambda: c.ask("/v1/facts", body={"accept_loss": True}) is not None), "the loss of facts could not be accepted")
-    c.may_lack_facts = False
+    if c.factless_since:
+        c.tell("fault", Text="factless", Began=c.factless_since, At=time.time() + 1)
+    c.factless_since = 0
 
 
 def has_stalls(c: Cluster) -> bool:

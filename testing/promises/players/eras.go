@@ -147,7 +147,9 @@ func (s *Story) judgeUntold(e, confirmed *Event) {
 	}
 	s.hold("L1", causeSince(s.playedAt(confirmed.Tick), e.At), e, "its new era can only have been a loss, and it was not told")
 	first := s.of["state"][slices.IndexFunc(s.of["state"], func(it *Event) bool { return it.Tick == e.Tick })]
-	isWhole, isTold := s.extends(s.stretchOf(first), first, confirmed), confirmed.Tick > e.Number
+	// A filler of the new era may have the same bytes as one that was lost.
+	hadItsSteps := uint64(first.Steps) >= uint64(confirmed.Steps)+first.Tick&(1<<34-1)
+	isWhole, isTold := hadItsSteps && s.extends(s.stretchOf(first), first, confirmed), confirmed.Tick > e.Number
 	if slices.ContainsFunc(s.of["delete"], func(it *Event) bool { return it.Began < e.At && (it.At > confirmed.At-5 || lossBefore(e.At)) }) {
 		checked["traceless"]++ // A deletion has ended that history.
 	} else if checked["untold"]++; isWhole {

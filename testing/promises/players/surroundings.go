@@ -85,15 +85,17 @@ func judgeFacts() {
 // judgeKnowledge judges what a state's last step knew.
 func (s *Story) judgeKnowledge(e *Event) {
 	w := e.World
+	// While no server has the facts, a player keeps those that it knows, and learns none.
+	isUntold := during((float64(w.Now)-mostLead)/100, min(e.At, (float64(w.Now)+mostLag)/100), "factless")
 	for name := range firstStone {
-		if seen := w.known(name); name != strip || w.X < stripWidth || seen.ID != 0 {
+		if seen := w.known(name); !isUntold && (name != strip || w.X < stripWidth || seen.ID != 0) {
 			s.judgeValue(e, name, seen, func(it *Change) bool { return it.due*100 < float64(w.Now)-mostLead })
 		}
 	}
 	for _, it := range w.Slots {
 		if it.isKnown() {
 			s.hold("W1", it == w.known(it.Name), e, "it knows two values of fact %d", it.Name)
-			s.hold("W1", it.Name < strip || it.Name == strip && w.X <= stripWidth+2000, e, "it knows fact %d, from %d mm", it.Name, w.X)
+			s.hold("W1", it.Name < strip || it.Name == strip && (isUntold || w.X <= stripWidth+2000), e, "it knows fact %d, from %d mm", it.Name, w.X)
 			s.hold("P1", uint64(it.Patches) == e.Patches, e, "fact %d is of version %d", it.Name, it.Patches+1)
 		}
 	}
