@@ -74,3 +74,12 @@ No second reader has checked these yet.
 | Each node has a process group of its own, where it had a session | Linux schedules sessions as groups. When the check was given a higher priority, its servers did not inherit that, and ran behind its players and judges: 3% to 55% of inputs were on time |
 | In a living game, a correction with no filler or command breaks S9 only if there was no update either. With an update it is judged under W1 | A late fact or a jump of the time is a rightful correction. A game without surroundings is judged as before |
 | `--forge` runs the living game | It then has the record for all the forgeries. Its trail is 20 words and not 52, to make room for the world |
+| A new era has lost nothing of a client's only if it *began* with all the steps that the client had confirmed | A false alarm, in `false-resume` and `whole-site` with `--world` and seed 28206. One confirmed filler was lost, the login's filler gave the same bytes, and the judge objected to the player being told. It now requires that |
+
+Three rules of W1 changed within an hour of being written, each with [its document](../docs/world.md):
+
+| First | Now |
+| --- | --- |
+| An old store excused lost facts whenever no server ran throughout | Stricter: only after `accept_loss`, or if no server has its latest disk |
+| Players had to learn and forget facts while no server had any | Laxer: the guide says that they keep those that they know, and learn none. `store-flips` with seed 28206 broke the first rule |
+| `/v1/time` could be 60 ms old, which no document promised | Laxer: 1 s, since the guide now allows "some tenths of a second" on busy cores. With `--strict` it is still 60 ms. The worst seen was 310 ms |
