@@ -31,7 +31,7 @@ const BUILDS: [(&str, &str); 6] = [
          RUSTDOCFLAGS=--deny=warnings cargo doc --workspace --lib --no-deps --all-features",
     ),
     ("cargo-nextest", tools::INSTALL_NEXTEST),
-    ("licences", tools::CHECK_LICENCES),
+    ("cargo-deny", tools::INSTALL_DENY),
     ("format", "cargo fmt --all --check"),
 ];
 
@@ -85,6 +85,7 @@ pub fn run(shell: &Shell, args: &Args) -> Result<ExitCode> {
     shell.set_var("WORKSPACE", WORKSPACE);
     let steps = Steps::new(shell)?;
     build(shell, &steps)?;
+    steps.run_together(vec![Step::new(shell, ("licences", tools::CHECK_LICENCES))]);
     // Otherwise a server's first `fsync` may wait while the builds' gigabytes are written out.
     cmd!(shell, "sync").quiet().run()?;
     let built = started.elapsed().as_secs();

@@ -42,10 +42,11 @@ pub const HAS_CHROMIUM: &str = "test -n \"$CHROMIUM\" || command -v chromium";
 pub const INSTALL_NEXTEST: &str = "unset CARGO_TARGET_DIR
     cargo nextest show-config version || CARGO_PROFILE_DEV_DEBUG=false \\
         cargo install --quiet --locked --debug --no-default-features cargo-nextest@0.9.154";
-pub const CHECK_LICENCES: &str = "unset CARGO_TARGET_DIR
+pub const INSTALL_DENY: &str = "unset CARGO_TARGET_DIR
     cargo deny --version || CARGO_PROFILE_DEV_DEBUG=false \\
-        cargo install --quiet --locked --debug cargo-deny@0.22.3
-    cargo fetch --quiet
+        cargo install --quiet --locked --debug cargo-deny@0.22.3";
+/// It maps Cargo's index into memory, and dies of SIGBUS if a build rewrites that meanwhile.
+pub const CHECK_LICENCES: &str = "cargo fetch --quiet
     cargo deny --offline check licenses sources";
 
 /// Debian 12's patroni loses commits on etcd's v3 API. This release does not, and is the last to take
