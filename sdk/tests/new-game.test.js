@@ -25,7 +25,7 @@ test('from nothing to a game in a browser, with a second player in sight', async
   await t.test('two tabs see each other and the bots, and one plays through a kill', async (t) => {
     const [first, second] = [await joinIn(await openTab(t, browser), cluster), await joinIn(await openTab(t, browser), cluster)];
     await first.reach('the first sees the second, and bots', (now) => second.session in now.neighbours && Object.keys(now.neighbours).length > 1);
-    await pressKill(t, first, ['ArrowRight']);
+    await pressKill(t, first, ['ArrowRight'], { fillersAtLogin: 1 });
     await second.reach('the second has seen the first move', (now) => now.neighbours[first.session]?.position_m[0] > 0.5);
     await first.page.evaluate(async () => (await import('./main.js')).client.leave());
     await second.reach('the first has left', (now) => !(first.session in now.neighbours));

@@ -84,8 +84,11 @@ export async function joinIn(page, cluster) {
   return { page, read, reach, session: await page.evaluate('sessionStorage.session') };
 }
 
-/** Presses that page's button while some keys are held, and checks that the kill cost only time. */
-export async function pressKill(t, { page, read, reach }, keys) {
+/**
+ * Presses that page's button while some keys are held, and checks that the kill cost only time.
+ * In a game with surroundings, a login takes one filler.
+ */
+export async function pressKill(t, { page, read, reach }, keys, { fillersAtLogin = 0 } = {}) {
   const start = await read();
   for (const key of keys) await page.keyboard.down(key);
   const before = await reach('it has moved', (now) => now.confirmed.position_m[0] > start.confirmed.position_m[0] + 0.5);
@@ -96,6 +99,6 @@ export async function pressKill(t, { page, read, reach }, keys) {
   const { corrections, fillers, logins, pauseMs } = await reach('it has played on', (now) => now.confirmed.tick > confirmed.tick + 200);
   for (const key of keys) await page.keyboard.up(key);
   t.diagnostic(`states paused for ${pauseMs.toFixed(0)} ms, with ${corrections} corrections`);
-  assert.deepEqual({ corrections, fillers, logins }, { corrections: 0, fillers: 0, logins: 1 });
+  assert.deepEqual({ corrections, fillers, logins }, { corrections: 0, fillers: fillersAtLogin, logins: 1 });
   assert.ok(pauseMs < 2000);
 }
