@@ -12,6 +12,6 @@ That rule is [gone](heirs.md), and with it what three tests in `heirs` asserted.
 
 | Test | Change |
 | --- | --- |
-| `the_inputs_of_an_outage_are_spread_over_a_few_passes_and_none_is_lost` | Replaced by `a_dead_leaders_steps_are_spread_over_the_time_that_it_takes_to_suspect_it`. The other two still assert that no input is lost |
+| `the_inputs_of_an_outage_are_spread_over_a_few_passes_and_none_is_lost` | Replaced by `a_dead_leaders_steps_are_spread_over_the_time_that_it_takes_to_suspect_it`. `no_pass_steps_more_than_the_inputs_of_one_outage_and_none_beside_the_replay` keeps its 8 passes. **It is less strict:** a pass may step 6,000 of 200 players' inputs, where 2,000 was the deleted rule's own limit. It steps 4,212. The other two assert that no input is lost |
 | `an_heir_that_is_behind_puts_them_off_but_not_for_long` | Replaced by `an_heir_that_is_behind_keeps_nobody_waiting_longer`. It allowed 32 passes more, and now allows none |
 | `forged_packets_from_the_players_own_addresses_hold_nobody_up` | It compares how many passes the players wait, where it compared the inputs of each pass |

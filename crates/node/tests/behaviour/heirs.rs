@@ -48,16 +48,32 @@ fn catch_up(cluster: &mut Cluster, meddle: impl Fn(&mut Cluster)) -> u32 {
     passes
 }
 
-#[test]
-fn a_dead_leaders_steps_are_spread_over_the_time_that_it_takes_to_suspect_it() {
+/// The steps that each pass after a crash replays, and the new inputs that it steps.
+fn steps_by_pass() -> [(u64, u64); 60] {
     let mut cluster = after_a_crash();
     cluster.servers.iter_mut().for_each(|server| server.quirk = Some(&IS_SERVER));
     ON_STEP.set(|_| SERVERS_STEPS.set(SERVERS_STEPS.get() + u64::from(IS_SERVER.get())));
-    let replayed = [(); 40].map(|()| {
-        let inputs = cluster.count(Count::Inputs);
+    [(); 60].map(|()| {
+        let before = cluster.count(Count::Inputs);
         cluster.run(1);
-        SERVERS_STEPS.take() - (cluster.count(Count::Inputs) - inputs)
-    });
+        let inputs = cluster.count(Count::Inputs) - before;
+        (SERVERS_STEPS.take() - inputs, inputs)
+    })
+}
+
+#[test]
+fn no_pass_steps_more_than_the_inputs_of_one_outage_and_none_beside_the_replay() {
+    let (passes, usual) = (steps_by_pass(), u64::from(PLAYERS));
+    let fits = |&(replayed, inputs): &(u64, u64)| inputs <= 30 * usual && replayed * inputs == 0;
+    assert!(passes.iter().all(fits), "{passes:?}");
+    let mut inputs = passes.iter().map(|it| it.1).skip_while(|it| *it == 0);
+    assert!(inputs.by_ref().take(8).sum::<u64>() > 4_000, "{passes:?}");
+    assert_eq!(inputs.max(), Some(usual), "{passes:?}");
+}
+
+#[test]
+fn a_dead_leaders_steps_are_spread_over_the_time_that_it_takes_to_suspect_it() {
+    let replayed = steps_by_pass().map(|it| it.0);
     let all: u64 = replayed.iter().sum();
     assert!(all > 15_000 && replayed.iter().all(|it| *it < all / 8), "{replayed:?}");
     assert!(replayed[24..].iter().all(|it| *it == 0), "{replayed:?}");
