@@ -66,7 +66,7 @@ So a slow backup across a restart and a deletion broke S1, A4 or O10. For that o
 
 ## With the living world
 
-No second reader has checked these yet.
+A second reader has checked these, but for the change of `etcd`.
 
 | Change | Why |
 | --- | --- |
@@ -75,6 +75,7 @@ No second reader has checked these yet.
 | In a living game, a correction with no filler or command breaks S9 only if there was no update either. With an update it is judged under W1 | A late fact or a jump of the time is a rightful correction. A game without surroundings is judged as before |
 | `--forge` runs the living game | It then has the record for all the forgeries. Its trail is 20 words and not 52, to make room for the world |
 | A new era has lost nothing of a client's only if it *began* with all the steps that the client had confirmed | A false alarm, in `false-resume` and `whole-site` with `--world` and seed 28206. One confirmed filler was lost, the login's filler gave the same bytes, and the judge objected to the player being told. It now requires that |
+| In `etcd` with an odd seed, a shard may be exposed as `no_coordinator` while a server doubts etcd | The schedule expects that doubt and ends it by `resume`, but first demanded `protected`, which the runbook rules out. With seed 28301 it so gave up, and accepted a needless loss. After `resume` all must still be protected, and T3 holds throughout |
 
 Three rules of W1 changed within an hour of being written, each with [its document](../docs/world.md):
 
@@ -82,4 +83,4 @@ Three rules of W1 changed within an hour of being written, each with [its docume
 | --- | --- |
 | An old store excused lost facts whenever no server ran throughout | Stricter: only after `accept_loss`, or if no server has its latest disk |
 | Players had to learn and forget facts while no server had any | Laxer: the guide says that they keep those that they know, and learn none. `store-flips` with seed 28206 broke the first rule |
-| `/v1/time` could be 60 ms old, which no document promised | Laxer: 1 s, since the guide now allows "some tenths of a second" on busy cores. With `--strict` it is still 60 ms. The worst seen was 310 ms |
+| `/v1/time` could be 60 ms old, which no document promised | The same again. It was 1 s while the guide allowed "some tenths of a second" on busy cores, until `8ac5c2fe` mended the server. The worst seen was 310 ms |

@@ -6,7 +6,6 @@ package main
 //	fact       the API gave fact Client with the value ID and the revision Number, or lacked it if those are 0
 //	report     the game's event with index Number and world time ID, in answer Epoch. Text is `taken` if that was to be acknowledged
 //	gap        Shard has dropped Number events. Text is `loss` if it follows one
-//	old-time   `/v1/time` was over 60 ms old, as only that of a server that is short of CPU may be
 //	corrected  the project's client was corrected by an update alone. It knew the wind ID. Number is 0 unless its time was set
 //	facts-lost an operator gave facts up, or the store and every server's disk went back
 
@@ -161,10 +160,8 @@ func askTime() {
 		Time float64 `json:"world_time"`
 	}
 	began := now()
-	if status, host := call("GET", "/v1/time", nil, &answer); status == 200 && (answer.Time < began*100-100 || answer.Time > now()*100+5) {
+	if status, host := call("GET", "/v1/time", nil, &answer); status == 200 && (answer.Time < began*100-6 || answer.Time > now()*100+5) {
 		broken("W1", "the time of server %d is %.0f ticks from when it was asked, %.3f s ago, and all clocks are right", host>>16, answer.Time-began*100, now()-began)
-	} else if status == 200 && answer.Time < began*100-6 {
-		note(Event{Kind: "old-time", Host: host})
 	}
 	sleep(0.05)
 }
