@@ -30,6 +30,14 @@ It also read [the backlog's](replaced-tests-backlog.md), `unseen-restore` and C4
 | `has_old_coordinator` | It holds back only the operator's restore and `accept-store-loss`, and only while no running server is sure of the coordinator. A server that is wrongly sure lets both through, so it hides no fault of vouching |
 | The fleet's tests, `new-game.test.js`, and the known issues' new page | No assertion changed |
 
+## Since, up to `ca7f9e90`
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's S11 excuses only the time until that worker thawed | Stricter. It closes the third row above |
+| `no_pass_steps_more_than_the_inputs_of_one_outage_…` | It bounds a pass again, at 6,000 inputs where the old test had 2,000, and the catching up at 8 passes |
+| [`new-game` expects one filler](replaced-tests-world.md) | As strict. The protocol gives a login that one, and the count must be exact |
+
 ## New `unsafe`
 
 | Where | Verdict |
