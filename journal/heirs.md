@@ -83,5 +83,8 @@ The default should let in 90% of what the search finds, and never more than it. 
 It kept room for the inherited players' inputs. But the replay and their backlog take 3 µs a tick for each, whatever an input costs. We had [removed that reserve](passes.md#admission) when the spare-time rule came, and had only offered it the capacity since.
 Admission now keeps whichever is larger: the room for the takeover, or that for its players. On the direct paths nothing changes.
 
-**The direct paths miss the 90%.** At their capacity the survivors are 99% busy, and hold only because passes grow long and up to 5% of replies are merged. Admission aims at 85%, and would have to aim at about 93.
+**The direct paths missed the 90% here.** At their capacity the survivors are 99% busy, and hold only because passes grow long and up to 5% of replies are merged. Admission aims at 85%, and would have to aim at about 93.
 We left that. A game with costly steps has neither cushion, and the trials of [zones](../reports/zones.md) rest on 85.
+
+[Against real searches](../reports/twice-the-players.md#the-pause-and-admission), at `a8818434`, it let in 91 to 94% on sockets and 89 to 98% on AF_XDP. We did not trace what raised those.
+Bundled it let in 98 to 104%, and T1 and T4 held, but that leaves no slack. In the probes that held, the pause was 277 to 311 ms.

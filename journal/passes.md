@@ -174,3 +174,18 @@ The figures are µs an input, from each stage's samples. The echo's are scaled t
 
 **The aim of 1.4 is beyond the roofline on this machine.** The echo holds 1,661 a core, and would hold 1,384 if it too lost one server of six. That is 1.49 times `f130a716`. To reach 1.4, all else would have to fit in 0.4 µs.
 With only the 1.1 µs of a bundled input, it would be 1.26.
+
+## What is left
+
+[At `a8818434`](../reports/twice-the-players.md) all three aims are still missed. A survivor's *budget* is its core's time for each input, at the capacity found.
+
+| Path | Ratio, plain and profile-guided | Budget now, µs | For the aim | Where it goes |
+| --- | --- | --- | --- | --- |
+| Sockets | 1.16, 1.17 | 8.3, 8.3 | 6.9 | The echo's own budget was 7.2 on that VM. So we have 86% of the roofline, and the aim is beyond it |
+| AF_XDP | 1.38, 1.43 | 4.2, 4.0 | 3.6 | About half is the kernel's, and over half of that is the veth's delivery, which a real NIC would not charge to the sender |
+| Bundled | 1.41, 1.70 | 2.2, 1.8 | 1.5 | 1.8 and 1.5 are CPU, which [the input's own path](straight-path.md) divides by stage. The rest is room for [the takeover](heirs.md#the-debt) |
+
+- **Bundled, the takeover now needs more room than its players do.** States logged twice as often would halve the replay, for 3.3 bytes an input. No input was to take more bytes, so we did not try it.
+- **A move for balance still replays at full pace,** and a successor reads its whole backlog at once, in about 4 ms. Both could be spread out too.
+- **The profile is worth 1.21 times bundled,** and nothing that we can see on sockets.
+- One attempt at the baseline and renet was of no use. Its host kept the cores waiting for as long as they ran, and the one search of each that ended gave 143 and 130 a core.
