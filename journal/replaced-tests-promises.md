@@ -66,7 +66,7 @@ So a slow backup across a restart and a deletion broke S1, A4 or O10. For that o
 
 ## With the living world
 
-A second reader has checked these, but for the change of `etcd`.
+A second reader has checked these.
 
 | Change | Why |
 | --- | --- |

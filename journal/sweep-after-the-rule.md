@@ -34,6 +34,11 @@ because a login cancelled it by slot, and the player had been evicted meanwhile.
 Seed 285 of `--story within --faults zone-cut,zone-crash --servers 4` breaks S11 on `8ac5c2fe`, and **is not mended.** One zone fails twice, 1.9 s apart, and no command is refused for the second in between.
 So the judge adds two outages up, and we did not trace why that command was not taken meanwhile. Each outage lasts nearly a second because a leader with one follower tries the dead zone's four workers in turn.
 
+## The third sweep
+
+Seeds 11,000,000 to 11,049,999 ran on `8ac5c2fe`, and none failed. **The other half did not finish.** One of the next 10,000 had spent minutes in the game's step when we stopped it.
+We suspect the checker's replay of mixed payloads, which has no budget of steps. An earlier sweep, on `f2ee4eb5`, was ended by mistake before it had reported.
+
 ## The rule's size
 
 The commits of the rule and its mends took about 170 lines out of `crates/node/src` and `crates/server/src`. The largest were the disks (-780), the eras (+360), vouching (+217) and the store (-151).
