@@ -11,6 +11,13 @@ pub type Appearance = [u8; 8];
 /// The longest [`Game::view_range_mm`]. A view must fit one datagram.
 pub const MAX_VIEW_RANGE_MM: u32 = 900_000;
 
+/// A player who moves faster than this along an axis, 200 m/s, has teleported. It is neither drawn
+/// nor rewound to anywhere on the way.
+pub const TELEPORT_MM_PER_TICK: u32 = 2_000;
+
+/// Nor is a player drawn or rewound between two states that are more ticks apart than this.
+pub const LONGEST_LINE_TICKS: u32 = 300;
+
 /// One saved state, reduced to what decides who sees it and what they are shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Presence {

@@ -1,5 +1,6 @@
 //! A blocking client for the HTTP API, for the command line, the lab and tests.
 
+mod views;
 mod world;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use surefoot_game::SessionId;
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_wire::{Secret, ShardId};
 
+pub use self::views::ViewClient;
 use crate::api::*;
 
 /// For answers that one server gives from its own memory.

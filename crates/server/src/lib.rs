@@ -36,15 +36,19 @@ mod worker;
 
 use std::time::SystemTime;
 
-pub use admin_client::{AdminClient, AdminError, Metrics};
+pub use admin_client::{AdminClient, AdminError, Metrics, ViewClient};
 pub use cli::main;
 pub use config::Config;
-pub use http::openapi;
 /// The global allocator for a server or a lab. It asks for huge pages, which spare a worker a walk of the
 /// page tables for each session.
 pub use mimalloc::MiMalloc as Allocator;
 pub use rules::Served;
 pub use secrets::Secrets;
+
+/// The OpenAPI description of the servers' and the view servers' API, as `docs/openapi.json` holds it.
+pub fn openapi() -> String {
+    http::openapi(view::public_routes().into_openapi())
+}
 
 /// Bytes from the operating system's generator.
 fn random<const N: usize>() -> [u8; N] {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use foldhash::HashMap;
-use surefoot_game::{Presence, SessionId, Tick};
+use surefoot_game::{Presence, SessionId, Tick, WorldTime};
 use surefoot_wire::codec::{Reader, Writer};
 use surefoot_wire::view::{Range, Tile, put_position, read_position};
 use surefoot_wire::{Key, Rejected, ShardId};
@@ -11,7 +11,7 @@ use surefoot_wire::{Key, Rejected, ShardId};
 use crate::{ViewServer, home_of};
 
 /// Raised whenever a frame's layout changes.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// An online player, as a view server knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,12 +27,14 @@ pub struct Member {
 pub struct Part {
     /// The shard. A part replaces the last one of the same shard.
     pub shard: ShardId,
+    /// The cluster's time when its leader read it.
+    pub read_at: WorldTime,
     /// The players.
     pub members: Vec<Member>,
 }
 
 /// One answer of the feed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Frame {
     /// The HTTP address of every server of the cluster.
     pub servers: Vec<SocketAddr>,
@@ -42,21 +44,20 @@ pub struct Frame {
     pub parts: Vec<Part>,
 }
 
+/// A shard, the cluster's time when it was read, and its online players with their view keys.
+pub type ShardRead = (ShardId, WorldTime, Vec<(Presence, Key)>);
+
 /// Deals the players of `shards` out. Returns the parts for each of `views`, in the same order.
-pub fn divide(
-    range: Range,
-    views: &[ViewServer],
-    shards: &[(ShardId, Vec<(Presence, Key)>)],
-) -> Vec<Vec<Part>> {
+pub fn divide(range: Range, views: &[ViewServer], shards: &[ShardRead]) -> Vec<Vec<Part>> {
     let mut homes = HashMap::<Tile, Option<usize>>::default();
     let mut home = |point| {
         let tile = range.tile_of(point);
         *homes.entry(tile).or_insert_with(|| home_of(tile, views))
     };
-    let empty = |(shard, _): &(ShardId, _)| Part { shard: *shard, members: Vec::new() };
+    let empty = |&(shard, read_at, _): &ShardRead| Part { shard, read_at, members: Vec::new() };
     let mut parts = vec![Vec::from_iter(shards.iter().map(empty)); views.len()];
     let reach = range.leave_mm() as i64;
-    for (index, (_, players)) in shards.iter().enumerate() {
+    for (index, (.., players)) in shards.iter().enumerate() {
         for &(presence, key) in players {
             let [x, y, z] = presence.position_mm;
             let own = home([x, y, z]);
@@ -86,6 +87,7 @@ impl Frame {
         });
         out.put_list(&self.parts, |out, part| {
             out.put_u16(part.shard.0);
+            out.put_varint(part.read_at.0);
             out.put_list(&part.members, |out, Member { presence, key }| {
                 out.put_u64(presence.session.0);
                 out.put_varint(presence.tick.0);
@@ -123,8 +125,13 @@ impl Frame {
                     admin: it.address()?,
                 })
             })?,
-            parts: reader
-                .list(|it| Ok(Part { shard: ShardId(it.u16()?), members: it.list(member)? }))?,
+            parts: reader.list(|it| {
+                Ok(Part {
+                    shard: ShardId(it.u16()?),
+                    read_at: WorldTime(it.varint()?),
+                    members: it.list(member)?,
+                })
+            })?,
         })
     }
 }

@@ -3,17 +3,20 @@
 //!
 //! ```text
 //!  owners ── Frame ──▶ World ── Snapshot ──▶ Watchers ── View ──▶ client
-//!            (divide)                    └─▶ who is near a point
+//!            (divide) │                  └─▶ who is near a point
+//!                     └─▶ History ──▶ who was near a point
 //! ```
 
 mod division;
 mod frame;
+mod history;
 mod snapshot;
 mod watchers;
 mod world;
 
 pub use division::{ViewServer, home_of};
-pub use frame::{Frame, Member, Part, divide};
+pub use frame::{Frame, Member, Part, ShardRead, divide};
+pub use history::{History, Missing, Placed, Question, Rewound};
 pub use snapshot::Snapshot;
 pub use watchers::{Count, Counters, MAX_NEAREST, Settings, Watchers};
 pub use world::World;

@@ -241,4 +241,5 @@ fn a_lossy_zone_of_a_large_cluster_moves_no_shard_back_and_forth() {
 fn a_game_with_a_world_time_facts_and_events_keeps_every_promise() {
     let summary = Simulator::<puck::Puck>::new(Fixed::default()).sweep(0..1_000, 1);
     assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
+    assert!(summary.rewound_states > 100_000);
 }

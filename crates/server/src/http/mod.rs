@@ -61,7 +61,8 @@ type Shared = State<Arc<Hub>>;
         description = "Any server takes any request, and passes it to the shard's leader. Every \
             request is safe to repeat. Every failure has a `Problem` as its body; after a 503, \
             the request may or may not have taken effect. Session IDs and ticks are 64-bit \
-            numbers, written as decimal strings."
+            numbers, written as decimal strings. Requests with the tag `views` go to a view \
+            server's `--admin` port instead, with the `views` secret."
     ),
     components(schemas(api::Problem)),
     security(("admin" = []))
@@ -114,11 +115,13 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(crate::hub::DATE_PATH, get(async || Json(crate::unix_ms())))
 }
 
-/// The API's OpenAPI description, as `docs/openapi.json` holds it.
-pub fn openapi() -> String {
-    let mut description = open_routes().merge(guarded_routes()).into_openapi();
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("admin", bearer);
+/// The API's OpenAPI description, together with that of the view servers'.
+pub fn openapi(of_views: utoipa::openapi::OpenApi) -> String {
+    let mut description = open_routes().merge(guarded_routes()).into_openapi().merge_from(of_views);
+    for secret in ["admin", "views"] {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        description.components.get_or_insert_default().add_security_scheme(secret, bearer);
+    }
     description.to_pretty_json().expect("a description is plain data") + "\n"
 }
 

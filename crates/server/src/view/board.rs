@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
+use axum::http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use surefoot_game::Time;
 use surefoot_service::Reloaded;
@@ -11,6 +12,8 @@ use surefoot_view::{Counters, Snapshot, ViewServer};
 
 use super::bars::Bars;
 use crate::Secrets;
+use crate::http::bearer;
+use crate::http::problem::{Answer, Refusal};
 
 pub struct Board {
     pub me: ViewServer,
@@ -43,6 +46,12 @@ impl Board {
             feed_bytes: 0.into(),
             started_at: Instant::now(),
         }
+    }
+
+    pub fn authorize(&self, headers: &HeaderMap) -> Answer<()> {
+        let is_admitted = bearer(headers).is_some_and(|it| self.secrets.get().admits_view(it));
+        let why = "the view secret is missing or wrong";
+        is_admitted.then_some(()).ok_or_else(|| Refusal::new(StatusCode::UNAUTHORIZED, why))
     }
 
     pub fn now(&self) -> Time {

@@ -17,6 +17,7 @@ use tokio::task::{JoinHandle, block_in_place};
 use tokio::time::{Instant, sleep};
 
 use super::board::Board;
+use super::rewind::Rewinder;
 use crate::http::view_feed::{Asker, FRAME_PATH, GAME_PATH, ServedGame};
 
 /// A dead machine closes no connection.
@@ -64,8 +65,8 @@ impl Feed {
         anyhow::bail!("--cluster names no server")
     }
 
-    /// Keeps the board's snapshot up to date for ever.
-    pub async fn follow(self) -> Result<()> {
+    /// Keeps the board's snapshot and the history up to date for ever.
+    pub async fn follow(self, rewinder: &Rewinder) -> Result<()> {
         let (sender, mut frames) = channel(QUEUED_FRAMES);
         let mut askers = BTreeMap::<SocketAddr, (Instant, JoinHandle<()>)>::new();
         let (mut world, mut seeds) = (World::default(), self.seeds.iter().cycle());
@@ -78,7 +79,9 @@ impl Feed {
             };
             sleep(GATHER).await;
             let others = std::iter::from_fn(|| frames.try_recv().ok());
-            for (asked_at, frame) in first.into_iter().chain(others) {
+            let gathered = Vec::from_iter(first.into_iter().chain(others));
+            rewinder.handle_frames(gathered.iter().map(|(_, frame)| frame));
+            for (asked_at, frame) in gathered {
                 for &server in &frame.servers {
                     let start = || tokio::spawn(self.clone().keep_asking(server, sender.clone()));
                     askers.entry(server).or_insert_with(|| (Instant::now(), start())).0 =

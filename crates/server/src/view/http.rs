@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::http::{HeaderMap, Uri};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
@@ -17,8 +17,9 @@ use surefoot_http::{Limits, Listener};
 use surefoot_wire::view::Range;
 
 use super::board::Board;
+use super::rewind::Rewinder;
 use crate::http::problem::{self, Answer, Refusal};
-use crate::http::{Scrape, bearer, point};
+use crate::http::{Scrape, point};
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 1_000;
@@ -45,16 +46,19 @@ struct Nearby {
     visibility: String,
 }
 
-pub async fn serve(board: Arc<Board>, range: Range) -> Result<()> {
+pub async fn serve(board: Arc<Board>, range: Range, rewinder: Arc<Rewinder>) -> Result<()> {
     let listener = Listener::bind(board.me.admin, None)?;
     let near = move |board, uri, headers, asked| near(range, board, uri, headers, asked);
+    let rewinds = rewinder.clone().routes();
     let routes = Router::new()
         .route("/v1/near", get(near))
         .route("/healthz", get(healthz))
         .route("/readyz", get(readyz))
-        .route("/metrics", get(metrics))
+        .route("/metrics", get(move |board| metrics(board, rewinder)))
+        .with_state(board)
+        .merge(rewinds)
         .layer(map_response(problem::as_json));
-    listener.serve(routes.with_state(board), Limits::default()).await
+    listener.serve(routes, Limits::default()).await
 }
 
 /// The game hides nobody from a gameplay server.
@@ -65,9 +69,7 @@ async fn near(
     headers: HeaderMap,
     Query(asked): Query<Near>,
 ) -> Answer<Response> {
-    if !bearer(&headers).is_some_and(|bearer| board.secrets.get().admits_view(bearer)) {
-        return Err(Refusal::new(StatusCode::UNAUTHORIZED, "the view secret is missing or wrong"));
-    }
+    board.authorize(&headers)?;
     let at = point(&asked.at_mm)?;
     let (most_mm, limit) = (range.enter_mm(), asked.limit.unwrap_or(DEFAULT_LIMIT));
     let radius_mm = asked.radius_mm.unwrap_or(most_mm);
@@ -105,7 +107,7 @@ async fn readyz(State(board): Shared) -> Answer<&'static str> {
     board.latest().is_fresh(board.now()).then_some("ok\n").ok_or_else(no_frames)
 }
 
-async fn metrics(State(board): Shared) -> Answer<impl IntoResponse> {
+async fn metrics(State(board): Shared, rewinder: Arc<Rewinder>) -> Answer<impl IntoResponse> {
     let (mut scrape, report) = (Scrape::default(), board.report.lock().clone());
     for (count, &total) in &report.counters {
         let name: &str = count.into();
@@ -119,6 +121,7 @@ async fn metrics(State(board): Shared) -> Answer<impl IntoResponse> {
     ] {
         scrape.add(name, help, &[], value as f64);
     }
+    rewinder.add_metrics(&mut scrape);
     scrape.add_link("view_players", &report.link);
     scrape.into_response().map_err(Refusal::unavailable)
 }

@@ -81,7 +81,7 @@ impl Rig {
     /// What each server would be sent now.
     pub fn frames(&self) -> Vec<Vec<u8>> {
         let views: Vec<_> = self.servers.iter().map(|it| it.name).collect();
-        let parts = divide(range(), &views, &[(ShardId(0), self.players.clone())]);
+        let parts = divide(range(), &views, &[(ShardId(0), <_>::default(), self.players.clone())]);
         let frame = |parts| Frame { servers: Vec::new(), views: views.clone(), parts }.write();
         parts.into_iter().map(frame).collect()
     }

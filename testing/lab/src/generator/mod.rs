@@ -4,6 +4,7 @@ mod audience;
 mod bundled;
 mod courier;
 mod news;
+mod rewinds;
 mod thread;
 pub mod transport;
 mod way;
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use crossbeam_channel::{Sender, bounded, unbounded};
 use surefoot_game::{Loaded, Playtest};
-use surefoot_load::views::{Audience, Ledger, ViewTally};
+use surefoot_load::views::{Audience, Ledger, RewindReport, ViewTally};
 use surefoot_load::{Crowd, Hit, OfflinePlayers, Replay, Scenario, Setup, Tally};
 use surefoot_net::thread::pin_to_cores;
 use surefoot_node::status::Status;
@@ -69,6 +70,7 @@ pub struct Generators {
     threads: Vec<(Sender<News>, JoinHandle<Option<Tally>>)>,
     /// Each is told when the run begins, and watches until its sender is dropped.
     audiences: Vec<(Sender<Instant>, JoinHandle<ViewTally>)>,
+    rewinders: Option<rewinds::Rewinders>,
     couriers: Couriers,
     status: Arc<Status>,
 }
@@ -92,7 +94,12 @@ impl Generators {
         let ledger = (!plan.audiences.is_empty()).then(Arc::<Ledger>::default);
         let audiences = ledger.as_ref().map(|ledger| plan.start_audiences(&game, ledger));
         let audiences = audiences.transpose()?.unwrap_or_default();
-        let mut all = Generators { start, go, threads: Vec::new(), audiences, couriers, status };
+        let rewinders = (plan.play.rewinds > 0).then(|| {
+            rewinds::start(plan, &*game, ledger.as_ref().context("--rewinds needs --views")?)
+        });
+        let rewinders = rewinders.transpose()?;
+        let mut all =
+            Generators { start, go, threads: Vec::new(), audiences, rewinders, couriers, status };
         let (ready, readiness) = unbounded();
         let count = plan.cores.len() as u32;
         for (index, cores) in (0..).zip(plan.cores.iter().cloned()) {
@@ -142,6 +149,7 @@ impl Generators {
         let go = self.go.take().context("the run has begun already")?;
         self.start = Instant::now();
         self.audiences.iter().try_for_each(|(run, _)| run.send(self.start))?;
+        self.rewinders.iter().try_for_each(|(run, _)| run.send(self.start))?;
         Ok(self.threads.iter().try_for_each(|_| go.send(self.start))?)
     }
 
@@ -197,6 +205,12 @@ impl Generators {
                 .merge(thread.join().ok().context("a watching thread failed")?);
         }
         Ok(sum)
+    }
+
+    /// Stops asking for rewinds, if it was, and judges the last answers.
+    pub fn finish_rewinds(&mut self) -> Result<Option<RewindReport>> {
+        let thread = self.rewinders.take().map(|(_run, thread)| thread);
+        thread.map(|it| it.join().ok().context("a rewinding thread failed")).transpose()
     }
 
     fn tell(&self, news: &News) {

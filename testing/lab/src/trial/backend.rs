@@ -24,6 +24,8 @@ impl Backend {
         command.args(["-c", &format!("exec {script}")]).env("SUREFOOT_CLUSTER", servers.join(","));
         command.env("SUREFOOT_SECRETS", rig.workspace.root().join("secrets.toml"));
         command.env("SUREFOOT_SECONDS", duration.as_secs_f64().to_string());
+        let views = Vec::from_iter(rig.views.endpoints().iter().map(ToString::to_string));
+        command.envs((!views.is_empty()).then(|| ("SUREFOOT_VIEW_ADMINS", views.join(","))));
         let log = rig.workspace.log("backend");
         Ok(Backend { process: Process::start(&mut command, &log)?, log })
     }

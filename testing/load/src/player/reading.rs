@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use surefoot_game::{Playtest, SessionId, Tick, Time};
+use surefoot_game::{Playtest, Presence, SessionId, Tick, Time};
 use surefoot_node::admin::{Player, Request};
 use surefoot_node::commands::CommandLog;
 use surefoot_node::outbox::CommandList;
@@ -77,6 +77,11 @@ impl<G: Playtest> VirtualUser<G> {
 
     pub fn has_held(&self, id: SessionId) -> bool {
         self.sessions.iter().any(|session| session.id == id)
+    }
+
+    pub fn judge_rewound(&mut self, shown: &Presence, stage: &mut Stage<G>) -> bool {
+        let session = self.sessions.iter_mut().find(|session| session.id == shown.session);
+        session.is_some_and(|it| it.checker.rewind_shown(&mut stage.audit, shown))
     }
 
     pub fn judge_read(

@@ -45,7 +45,7 @@ pub struct ViewTally {
 #[derive(Clone, Debug, Serialize)]
 #[expect(missing_docs, reason = "the guide explains each key")]
 pub struct ViewReport {
-    pub staleness_ms: Staleness,
+    pub staleness_ms: Quantiles,
     pub nearest_share: f64,
     pub wrong: u64,
     pub first_wrong: Option<String>,
@@ -58,13 +58,20 @@ pub struct ViewReport {
     pub cpu_s: f64,
 }
 
-/// From when an input was made, until another player received the position that it led to.
-#[derive(Clone, Debug, Serialize)]
+/// Three figures of a spread.
+#[derive(Clone, Debug, Default, Serialize)]
 #[expect(missing_docs, reason = "they are quantiles")]
-pub struct Staleness {
+pub struct Quantiles {
     pub p50: f64,
     pub p99: f64,
     pub max: f64,
+}
+
+impl Quantiles {
+    pub(super) fn of(spread: &Spread) -> Quantiles {
+        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| spread.quantile_ms(quantile));
+        Quantiles { p50, p99, max }
+    }
 }
 
 pub(super) struct Judge<G> {
@@ -169,9 +176,8 @@ impl ViewTally {
 
     /// `cpu_s` is what the view servers used.
     pub fn report(self, cpu_s: f64) -> ViewReport {
-        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| self.staleness.quantile_ms(quantile));
         ViewReport {
-            staleness_ms: Staleness { p50, p99, max },
+            staleness_ms: Quantiles::of(&self.staleness),
             nearest_share: self.nearest_received as f64 / self.nearest.max(1) as f64,
             wrong: self.wrong,
             first_wrong: self.first_wrong,
@@ -198,7 +204,7 @@ impl ViewReport {
 impl fmt::Display for ViewReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let ViewReport { wrong, checked, unchecked, pause_max_ms, received, cpu_s, .. } = self;
-        let (Staleness { p50, p99, max }, bytes) = (&self.staleness_ms, self.bytes_per_view);
+        let (Quantiles { p50, p99, max }, bytes) = (&self.staleness_ms, self.bytes_per_view);
         writeln!(f, "views: {received} of {bytes:.0} bytes, for {cpu_s:.1} s of CPU")?;
         if self.datagrams_too_large > 0 {
             writeln!(f, "  dropped as too large for the MTU: {}", self.datagrams_too_large)?;

@@ -6,8 +6,10 @@
 mod audience;
 mod judge;
 mod ledger;
+mod rewinds;
 
 pub use audience::Audience;
-pub use judge::{Staleness, ViewReport, ViewTally};
+pub use judge::{Quantiles, ViewReport, ViewTally};
 pub use ledger::Ledger;
 pub(crate) use ledger::Page;
+pub use rewinds::{RewindJudge, RewindReport, Shooter};

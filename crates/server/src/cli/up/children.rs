@@ -215,11 +215,12 @@ impl Store {
 }
 
 impl GameBackend {
-    pub fn start(dir: &Path, cluster: &str) -> Result<GameBackend> {
+    pub fn start(dir: &Path, cluster: &str, view: SocketAddr) -> Result<GameBackend> {
         let mut program = std::env::current_exe()?.into_os_string();
         program.push("-backend");
         let mut command = Command::new(program);
         command.env("SUREFOOT_CLUSTER", cluster).env("SUREFOOT_SECRETS", dir.join(SECRETS_FILE));
+        command.env("SUREFOOT_VIEW_ADMINS", view.to_string());
         let mut process = Process::new(command, dir.join("backend.log"))?;
         process.start().map(|()| GameBackend(process))
     }

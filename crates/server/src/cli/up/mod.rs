@@ -105,9 +105,9 @@ impl Up {
         let servers = configs.iter().map(|config| Server::start(&dir, config, &self.set, token));
         let mut servers = servers.collect::<Result<Vec<_>>>()?;
         let mut relay = Relay::start(&dir, endpoint, gateway, &configs, &secrets)?;
-        let mut view = View::start(&dir, view, &listed, self.world.as_deref(), &secrets)?;
         let mut game_backend =
-            self.backend.then(|| GameBackend::start(&dir, &listed)).transpose()?;
+            self.backend.then(|| GameBackend::start(&dir, &listed, view.0)).transpose()?;
+        let mut view = View::start(&dir, view, &listed, self.world.as_deref(), &secrets)?;
         let mut screen = Screen::new(&self.dir, site, self.page.is_some())?;
         let mut outcome = Ok(());
         while !stop.is_requested() && outcome.is_ok() {

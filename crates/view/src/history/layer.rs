@@ -1,0 +1,147 @@
+//! The reads that came together, and the line that leads to each of their players from the read before.
+//!
+//! The players of one read differ by half a second or more in world time, though most are within a few
+//! ticks. So the lines are grouped by time, and a search visits only the groups that reach its moment.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use foldhash::HashMap;
+use surefoot_game::{LONGEST_LINE_TICKS, Presence, Region, Tick, WorldTime};
+use surefoot_wire::ShardId;
+
+use super::search::{Search, is_teleport};
+use super::tree::{Tree, union};
+use crate::Part;
+
+/// The lines of a group all end within so many ticks.
+const GROUP_TICKS: u64 = 4;
+
+/// One shard's players, as far as this view server is told of them.
+pub(super) struct Read {
+    pub shard: ShardId,
+    pub at: WorldTime,
+    pub players: Vec<Presence>,
+    span: Span,
+}
+
+#[derive(Default)]
+pub(super) struct Layer {
+    /// Each read, after the one of its shard that it follows.
+    reads: Vec<(Option<Arc<Read>>, Arc<Read>)>,
+    span: Span,
+    groups: OnceLock<Vec<Group>>,
+}
+
+#[derive(Default)]
+struct Group {
+    span: Span,
+    lines: Vec<Line>,
+    tree: OnceLock<Tree<Line>>,
+}
+
+/// Indexes of a read in the layer, and of one player in the previous read and in that one.
+#[derive(Clone, Copy)]
+struct Line {
+    read: u32,
+    before: Option<u32>,
+    after: u32,
+}
+
+/// From the first to the last of some world times.
+#[derive(Clone, Copy)]
+struct Span(f64, f64);
+
+impl Read {
+    pub fn of(part: &Part) -> Read {
+        let players = Vec::from_iter(part.members.iter().map(|it| it.presence));
+        let span = players.iter().fold(Span::default(), Span::with);
+        Read { shard: part.shard, at: part.read_at, players, span }
+    }
+}
+
+impl Layer {
+    pub fn add(&mut self, previous: Option<Arc<Read>>, read: Arc<Read>) {
+        self.span = previous.iter().chain([&read]).fold(self.span, |all, it| all.union(it.span));
+        self.reads.push((previous, read));
+    }
+
+    pub fn reads(&self) -> impl Iterator<Item = &Arc<Read>> {
+        self.reads.iter().map(|(_, read)| read)
+    }
+
+    /// A player of a read that `is_latest` stays where it is for all later times, as it does in views.
+    /// `None` says that there is no such read here.
+    pub fn search(&self, search: &mut Search, is_latest: Option<impl Fn(&Arc<Read>) -> bool>) {
+        let time = search.question.time;
+        let reaches = |Span(first, last)| first <= time && (time <= last || is_latest.is_some());
+        if !reaches(self.span) {
+            return;
+        }
+        let consider = |search: &mut Search, line: Line| {
+            let [before, after] = self.ends(line);
+            let [from, to] = [before, after].map(|it| it.tick.0 as f64);
+            let read = &self.reads[line.read as usize].1;
+            if time == to || from < time && time < to {
+                search.consider(before, Some(after));
+            } else if to < time && is_latest.as_ref().is_some_and(|is_latest| is_latest(read)) {
+                search.consider(after, None);
+            }
+        };
+        for group in self.groups.get_or_init(|| self.group()).iter().filter(|it| reaches(it.span)) {
+            let boxed = group.lines.iter().map(|&line| (self.box_of(line), line));
+            group.tree.get_or_init(|| Tree::new(boxed.collect())).search(search, &consider);
+        }
+    }
+
+    fn group(&self) -> Vec<Group> {
+        let (mut groups, mut earlier) = (BTreeMap::<u64, Group>::new(), HashMap::default());
+        for ((previous, latest), read) in self.reads.iter().zip(0..) {
+            earlier.clear();
+            let players = previous.iter().flat_map(|it| &it.players);
+            earlier.extend(players.zip(0..).map(|(it, index)| (it.session, (it.tick, index))));
+            for (player, after) in latest.players.iter().zip(0..) {
+                let leads_here =
+                    |from: Tick| (from..=from + LONGEST_LINE_TICKS.into()).contains(&player.tick);
+                let before = earlier.get(&player.session).filter(|(tick, _)| leads_here(*tick));
+                let line = Line { read, before: before.map(|(_, index)| *index), after };
+                let group = groups.entry(player.tick.0 / GROUP_TICKS).or_default();
+                group.span = self.ends(line).into_iter().fold(group.span, Span::with);
+                group.lines.push(line);
+            }
+        }
+        groups.into_values().collect()
+    }
+
+    /// A newcomer's line begins where it ends.
+    #[inline]
+    fn ends(&self, line: Line) -> [&Presence; 2] {
+        let (previous, read) = &self.reads[line.read as usize];
+        let after = &read.players[line.after as usize];
+        let before = previous.as_ref().zip(line.before);
+        [before.map_or(after, |(read, index)| &read.players[index as usize]), after]
+    }
+
+    fn box_of(&self, line: Line) -> Region {
+        let [before, after] = self.ends(line);
+        let point = |it: &Presence| Region { min_mm: it.position_mm, max_mm: it.position_mm };
+        union(point(if is_teleport(before, after) { after } else { before }), point(after))
+    }
+}
+
+impl Span {
+    fn with(self, player: &Presence) -> Span {
+        self.union(Span(player.tick.0 as f64, player.tick.0 as f64))
+    }
+
+    fn union(self, other: Span) -> Span {
+        Span(self.0.min(other.0), self.1.max(other.1))
+    }
+}
+
+impl Default for Span {
+    /// It holds no time.
+    fn default() -> Span {
+        Span(f64::INFINITY, f64::NEG_INFINITY)
+    }
+}

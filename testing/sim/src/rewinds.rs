@@ -1,0 +1,138 @@
+//! A view server's history, fed by the real leaders; a backend that rewinds; and the judging of W3.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use surefoot_check::rewind::{check_answer, is_owed, on_the_line};
+use surefoot_game::{LONGEST_LINE_TICKS, Playtest, Presence, SessionId, Time};
+use surefoot_node::admin::Request;
+use surefoot_view::{Frame, History, Question, Rewound, ShardRead, ViewServer, divide};
+use surefoot_wire::ShardId;
+use surefoot_wire::view::Range;
+
+use crate::world::World;
+
+/// By then the player's own client has usually heard of a state that was shown.
+const REPLAY_AFTER: Duration = Duration::from_secs(2);
+/// In ticks, and further back than a history reaches.
+const FURTHEST_BACK: f64 = 400.0;
+/// Enough for that.
+const READS_KEPT: usize = 64;
+/// A login puts back a world time that is more ticks ahead, after most clocks were wrong.
+const WRONGLY_AHEAD: u64 = 100;
+/// The chance at each inspection that other view servers come or go.
+const REDIVIDED: f64 = 0.02;
+
+#[derive(Default)]
+pub(crate) struct Rewinds {
+    history: Option<History>,
+    other_view_servers: u16,
+    /// Each shard's reads in full, whether or not the view server had their tiles.
+    reads: BTreeMap<ShardId, VecDeque<ShardRead>>,
+    /// The latest state that has been shown of each player, and when.
+    latest_shown: BTreeMap<SessionId, (Presence, Time)>,
+    unreplayed: VecDeque<(Time, Presence)>,
+}
+
+fn view_server(number: u16) -> ViewServer {
+    let address = ([10, 9, 0, 1], number).into();
+    ViewServer { players: address, players_ipv6: None, admin: address }
+}
+
+impl<G: Playtest> World<G> {
+    /// Called at each inspection.
+    pub fn tend_rewinds(&mut self) {
+        if self.game.surroundings().is_none() {
+            return;
+        }
+        if self.rng.chance(REDIVIDED) {
+            self.rewinds.other_view_servers = self.rng.one_of([0, 0, 1, 7]);
+        }
+        for shard in (0..self.plan.shards).map(ShardId) {
+            self.ask(shard, Request::Presences { shard }, None);
+        }
+        while let Some((_, shown)) = self.rewinds.unreplayed.pop_front_if(|it| it.0 <= self.now) {
+            self.with_crowd(|world, crowd, _| {
+                world.outcome.rewound_states += u64::from(crowd.judge_rewound(&shown));
+            });
+        }
+    }
+
+    /// Takes a read that began at `asked_at`, and rewinds to one of its players.
+    pub fn take_presences(&mut self, asked_at: Time, read: ShardRead) -> Result<(), String> {
+        let (range, shard) = (Range::new(self.game.view_range_mm()), read.0);
+        let has_lost = self.highest_era(shard).0 > 0;
+        let Rewinds { history, other_view_servers, reads, latest_shown, .. } = &mut self.rewinds;
+        for (player, _) in read.2.iter().filter(|_| !has_lost) {
+            if let Some((shown, _)) = latest_shown.get(&player.session).filter(|it| it.1 < asked_at)
+                && (1..=WRONGLY_AHEAD).contains(&shown.tick.0.saturating_sub(player.tick.0))
+            {
+                return Err(format!("{shown:?} was shown, but a later read gives {player:?}"));
+            }
+        }
+        let views = Vec::from_iter((0..=*other_view_servers).map(view_server));
+        let parts = divide(range, &views, std::slice::from_ref(&read)).swap_remove(0);
+        history
+            .get_or_insert_with(|| History::new(view_server(0), range, self.plan.shards))
+            .handle_frames(self.now, [&Frame { views, parts, ..Frame::default() }]);
+        let (target, reads) = (self.rng.pick(&read.2), reads.entry(shard).or_default());
+        match reads.back() {
+            Some(last) if last.1 > read.1 + WRONGLY_AHEAD => reads.clear(),
+            Some(last) if last.1 >= read.1 => {}
+            _ => reads.push_back(read),
+        }
+        reads.drain(..reads.len().saturating_sub(READS_KEPT));
+        target.map_or(Ok(()), |(target, _)| self.rewind(range, &target))
+    }
+
+    fn rewind(&mut self, range: Range, target: &Presence) -> Result<(), String> {
+        let back = self.rng.one_of([0.0, 50.0, FURTHEST_BACK]) * self.rng.within(0.0..1.0);
+        let question = Question {
+            at_mm: target.position_mm,
+            time: target.tick.0 as f64 - back,
+            radius_mm: range.enter_mm() >> self.rng.within(0..6),
+            limit: self.rng.one_of([1, 3, 100]),
+        };
+        let Some(history) = &self.rewinds.history else { return Ok(()) };
+        let (answer, missing) = (history.rewind(&question), history.missing(&question));
+        check_answer(&question, &answer)?;
+        for (shard, reads) in &self.rewinds.reads {
+            if !missing.shards.contains(shard) && self.highest_era(*shard).0 == 0 {
+                check_complete(range, (&question, &answer), reads)?;
+            }
+        }
+        for shown in answer.players.iter().flat_map(|it| it.after.into_iter().chain([it.before])) {
+            self.rewinds.unreplayed.push_back((self.now + REPLAY_AFTER, shown));
+            let latest =
+                self.rewinds.latest_shown.entry(shown.session).or_insert((shown, self.now));
+            if latest.0.tick < shown.tick {
+                *latest = (shown, self.now);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Tries every line between two successive reads of a shard, and each player of the last.
+fn check_complete(
+    range: Range,
+    (question, answer): (&Question, &Rewound),
+    reads: &VecDeque<ShardRead>,
+) -> Result<(), String> {
+    let is_earlier = |it: &Presence| (it.tick.0 as f64) < question.time;
+    let is_in_range = |it: &Presence| it.distance_squared(question.at_mm) < range.leave_mm().pow(2);
+    let (mut waiting, mut placed) = (Vec::<Presence>::new(), Vec::new());
+    for (.., players) in reads {
+        let (earlier, later) =
+            players.iter().map(|it| it.0).filter(is_in_range).partition(is_earlier);
+        for before in std::mem::replace(&mut waiting, earlier) {
+            let after = later.iter().find(|it| it.session == before.session);
+            let after = after.filter(|it| it.tick <= before.tick + LONGEST_LINE_TICKS.into());
+            placed.extend(after.map(|after| on_the_line(&before, after, question.time)));
+        }
+    }
+    match placed.into_iter().chain(waiting).find(is_owed(question, answer)) {
+        Some(absent) => Err(format!("{absent:?} is left out of the answer to {question:?}")),
+        None => Ok(()),
+    }
+}
