@@ -1,7 +1,8 @@
 /* Plays for a while, as an engine would: `SUREFOOT_TOKEN=... SUREFOOT_VIEWS=... play SECONDS`.
  *
  * As it stands, it plays Rover on the built-in socket. With -DOWN_SOCKET it brings its own. With
- * -DRUST_GAME=NAME it plays a Rust game that exports NAME, and whose input has the same two bytes. */
+ * -DRUST_GAME=NAME it plays a Rust game that exports NAME, and whose input has the same two bytes.
+ * With -DPUCK it plays Puck, and shoots at a neighbour. */
 #define _POSIX_C_SOURCE 200809L
 
 #include <inttypes.h>
@@ -9,7 +10,12 @@
 #include <stdlib.h>
 #include <time.h>
 
+#ifdef PUCK
+#include "puck.h"
+#else
 #include "rover.h"
+typedef RoverInput Input;
+#endif
 
 static void check(SurefootResult result) {
     if (result >= 0) return;
@@ -44,7 +50,7 @@ static SurefootClient *log_in(const char *token) {
     return client;
 }
 
-static SurefootView frame(SurefootClient *client, uint64_t now, RoverInput input) {
+static SurefootView frame(SurefootClient *client, uint64_t now, Input input) {
     SurefootView view;
     receive(client, now);
     while (surefoot_client_input_due(client, now) == SUREFOOT_RESULT_OK)
@@ -54,8 +60,7 @@ static SurefootView frame(SurefootClient *client, uint64_t now, RoverInput input
     return view; /* Draw the player at view.position_mm. */
 }
 
-static size_t draw_neighbours(SurefootClient *client, uint64_t now) {
-    SurefootNeighbour others[SUREFOOT_MAX_NEIGHBOURS];
+static size_t draw_neighbours(SurefootClient *client, uint64_t now, SurefootNeighbour *others) {
     size_t count;
     check(surefoot_client_neighbours(client, now, others, SUREFOOT_MAX_NEIGHBOURS, &count));
     return count; /* Draw each at others[i].position_mm. */
@@ -71,13 +76,18 @@ int main(int count, char **arguments) {
     const char *views = getenv("SUREFOOT_VIEWS");
     if (views) check(surefoot_client_set_view_servers(client, views));
     SurefootView view = {0};
+    SurefootNeighbour others[SUREFOOT_MAX_NEIGHBOURS];
     size_t neighbours = 0;
     uint64_t end = clock_ns() + strtoull(arguments[1], NULL, 10) * 1000000000;
     uint64_t confirmed_at = clock_ns(), longest_pause = 0;
     for (uint64_t now = confirmed_at; now < end; now = clock_ns()) {
         uint64_t confirmed = view.confirmed_tick;
-        view = frame(client, now, (RoverInput){(uint8_t)(now >> 24), 255});
-        neighbours = draw_neighbours(client, now);
+        Input input = {.heading = (uint8_t)(now >> 24), .throttle = 255};
+#ifdef PUCK
+        if (neighbours > 0) input.shot = shot_at(others[0]);
+#endif
+        view = frame(client, now, input);
+        neighbours = draw_neighbours(client, now, others);
         if (view.status == SUREFOOT_STATUS_ENDED || view.needs_token) break;
         if (now - confirmed_at > longest_pause) longest_pause = now - confirmed_at;
         if (view.confirmed_tick > confirmed) confirmed_at = now;

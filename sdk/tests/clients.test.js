@@ -4,7 +4,7 @@ import { test } from 'node:test';
 
 import { built, playThroughAKill, scratch, sdk, sh, startCluster } from './rig.js';
 
-const PLAY_C = '-O2 -Wall -Wextra -Werror -DRUST_GAME=puck_game -Isdk/c/include sdk/examples/play.c';
+const PLAY_C = '-O2 -Wall -Wextra -Werror -DPUCK -Isdk/c/include sdk/examples/play.c';
 
 async function play(t, client) {
   const cluster = await startCluster([built('puck'), 'up', '--bots', '5']);

@@ -1,4 +1,4 @@
-// Two tabs of the template's page ride its ferry through a kill, and cross its plate.
+// Two tabs of the template's page ride its ferry through a kill, cross its plate, and shoot.
 
 import assert from 'node:assert/strict';
 
@@ -7,6 +7,7 @@ import { joinIn, openTab, until } from './rig.js';
 const [FERRY, OWN, NEIGHBOUR] = ['#35586e', '#ffc857', '#6f9fd0'];
 /** Where each player is put down, from the ferry's middle. No bot keeps to the same line. */
 const SEATS_M = [[-1, -2.003], [1, 1.507]];
+const RACE_Z_M = 11.003;
 
 /** Runs in the page. It notes what each frame really draws, measured from the ferry as that is drawn. */
 function watchCanvas([ferryColour, ...colours]) {
@@ -20,6 +21,19 @@ function watchCanvas([ferryColour, ...colours]) {
     const { ferry, players } = drawn.at(-1);
     players[colours.indexOf(this.fillStyle)].push([x - ferry[0], z - ferry[1]]);
     arc.call(this, x, z, ...rest);
+  };
+}
+
+/** Runs in the page. It clicks once, on the first neighbour that is drawn on this line and near the middle. */
+function shootOnLine([colour, line]) {
+  const { arc } = CanvasRenderingContext2D.prototype;
+  CanvasRenderingContext2D.prototype.arc = function (x, z, ...rest) {
+    arc.call(this, x, z, ...rest);
+    if (this.fillStyle !== colour || Math.abs(z - line) > 1e-6 || Math.abs(x) > 20) return;
+    CanvasRenderingContext2D.prototype.arc = arc;
+    const [{ left, top, width }, pixel] = [this.canvas.getBoundingClientRect(), this.getTransform().transformPoint({ x, y: z })];
+    const [clientX, clientY] = [left + (pixel.x * width) / this.canvas.width, top + (pixel.y * width) / this.canvas.width];
+    this.canvas.dispatchEvent(new PointerEvent('pointerdown', { clientX, clientY }));
   };
 }
 
@@ -71,4 +85,11 @@ export async function rideTheFerry(t, browser, cluster, lagsMs, shoot = () => {}
   await tabs[0].page.keyboard.down('ArrowLeft');
   await until("the backend has opened the other's door", async () => (await tabs[1].read()).confirmed.is_door_open);
   await shoot(tabs[1].page, 'door');
+
+  // The first races across the rink, and is drawn metres behind where it is. Only a hit takes it off its line.
+  await putDown(cluster, tabs[1], [0, -5]);
+  await playOn(tabs[1], 100);
+  await tabs[1].page.evaluate(shootOnLine, [NEIGHBOUR, RACE_Z_M]);
+  await putDown(cluster, tabs[0], [29, RACE_Z_M]);
+  await tabs[0].reach('one shot has hit it', (now) => now.confirmed.position_m[2] === 0);
 }

@@ -31,7 +31,7 @@ test('from nothing to a game in a browser, with a second player in sight', async
     await second.reach('the first has left', (now) => !(first.session in now.neighbours));
   });
 
-  await t.test('two tabs ride the ferry through a kill, and the plate opens the door', (t) => rideTheFerry(t, browser, cluster, [20, 100]));
+  await t.test('two tabs ride the ferry through a kill, the plate opens the door, and a shot hits', (t) => rideTheFerry(t, browser, cluster, [20, 100]));
 
   await t.test('the game was built from no file of the repository', async () => {
     const { packages } = JSON.parse(await sh('cargo metadata --format-version=1', { cwd: game, env }));
@@ -52,7 +52,7 @@ test('from nothing to a game in a browser, with a second player in sight', async
   const rules = join(game, 'src/lib.rs');
   const original = readFileSync(rules, 'utf8');
   const edit = (change) => writeFileSync(rules, change(readFileSync(rules, 'utf8')));
-  const addField = (source) => source.replace('pub events: Events<PlateCrossed>,', '$& pub bounces: u32,');
+  const addField = (source) => source.replace('pub reload: u32,', '$& pub bounces: u32,');
 
   await t.test('a player stays where it was through the patches of the guide, and a change between two runs', async (t) => {
     const guide = readFileSync(join(root, 'docs/patching.md'), 'utf8');

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use surefoot::fixed::{ONE, cos};
 use surefoot::{Region, WorldTime};
 
-use crate::State;
+use crate::{Event, State};
 
 /// From the ferry's middle to each of its sides.
 pub const FERRY_REACH: u32 = 4_000;
@@ -34,14 +34,6 @@ pub struct OpenDoor {
     pub from: WorldTime,
     /// When it shuts again.
     pub until: WorldTime,
-}
-
-/// An event: a puck has slid onto the plate.
-#[derive(Clone, Copy, Debug, Pod, Zeroable, Serialize)]
-#[repr(C)]
-pub struct PlateCrossed {
-    /// Where it then was.
-    pub at: [i32; 2],
 }
 
 impl OpenDoor {
@@ -84,7 +76,7 @@ pub(crate) fn step(state: &mut State, from: [i32; 2], rink: i32) {
 
     let is_on_plate = |at| is_within(at, PLATE, PLATE_REACH);
     if is_on_plate(state.position) && !is_on_plate(from) {
-        state.events.emit(PlateCrossed { at: state.position });
+        state.events.emit(Event { kind: Event::PLATE_CROSSED, at: state.position, ticks_ago: 0 });
     }
 }
 

@@ -3,6 +3,7 @@
 //! Lengths are in millimetres, and speeds in millimetres per tick.
 
 pub mod level;
+pub mod shot;
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,8 @@ use surefoot::fixed::{ONE, Rng, cos, sin};
 use surefoot::{Events, EventsLayout, Region, Surroundings, SurroundingsLayout, WorldTime};
 use surefoot::{Game, Movement, Playtest, SessionId};
 
-use crate::level::{FERRY_SPEED, OpenDoor, PlateCrossed};
+use crate::level::{FERRY_SPEED, OpenDoor};
+use crate::shot::Shot;
 
 const USUAL_RINK: i32 = 30_000;
 const FULL_THRUST: i64 = 8;
@@ -34,10 +36,12 @@ pub struct State {
     /// The time that all players share, and up to four facts that the backend has put nearby.
     pub world: Surroundings<OpenDoor, 4>,
     /// What a step tells the backend.
-    pub events: Events<PlateCrossed>,
+    pub events: Events<Event, 2>,
+    /// Ticks until it can shoot again.
+    pub reload: u32,
 }
 
-/// A push. Players can send any bytes, so every value has to be fair.
+/// A push and a shot. Players can send any bytes, so every value has to be fair.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub struct Input {
@@ -45,6 +49,8 @@ pub struct Input {
     pub direction: u8,
     /// From none to full at 255.
     pub thrust: u8,
+    /// Most inputs have none.
+    pub shot: Shot,
 }
 
 /// The referee's command: put the puck down at a point.
@@ -53,6 +59,32 @@ pub struct Input {
 pub struct FaceOff {
     /// A point outside the rink means the nearest one inside.
     pub at: [i32; 2],
+}
+
+/// What a step tells the backend.
+#[derive(Clone, Copy, Debug, Pod, Zeroable, Serialize)]
+#[repr(C)]
+pub struct Event {
+    /// [`Event::PLATE_CROSSED`] or [`Event::SHOT_FIRED`].
+    pub kind: u32,
+    /// Where the puck was, or where it aimed.
+    pub at: [i32; 2],
+    /// How long before a shot's own world time its target was drawn.
+    pub ticks_ago: u32,
+}
+
+impl Event {
+    /// A puck has slid onto the plate.
+    pub const PLATE_CROSSED: u32 = 1;
+    /// A puck has fired.
+    pub const SHOT_FIRED: u32 = 2;
+}
+
+impl Input {
+    /// With no shot.
+    pub fn push(direction: u8, thrust: u8) -> Input {
+        Input { direction, thrust, shot: Shot::default() }
+    }
 }
 
 impl Game for Puck {
@@ -91,6 +123,7 @@ impl Game for Puck {
             state.velocity[axis] = if bounced { -velocity } else { velocity };
         }
         level::step(state, from, self.rink);
+        shot::step(state, input.shot);
     }
 
     fn filler(&self, _state: &State) -> Input {
@@ -120,7 +153,7 @@ impl Playtest for Puck {
 
     fn bot(&self, seed: u64, movement: Movement) -> Self::Bot {
         let thrust = if movement == Movement::Active { u8::MAX } else { 0 };
-        (Rng::new(seed), Input { direction: seed as u8, thrust })
+        (Rng::new(seed), Input::push(seed as u8, thrust))
     }
 
     fn play(&self, (rng, input): &mut Self::Bot, predicted: &State) -> Input {

@@ -29,7 +29,7 @@ fn main() -> Result {
 }
 
 fn steer(time: Res<Time>, mut controls: ResMut<Controls<Puck>>) {
-    controls.input = Input { direction: (time.elapsed().as_millis() / 16) as u8, thrust: 255 };
+    controls.input = Input::push((time.elapsed().as_millis() / 16) as u8, 255);
 }
 
 /// Prints the summary, once it has checked that the entities are where the client says.

@@ -29,7 +29,7 @@ fn steer(keys: Res<ButtonInput<KeyCode>>, mut controls: ResMut<Controls<Puck>>) 
     let x = axis(KeyCode::ArrowRight, KeyCode::ArrowLeft);
     let z = axis(KeyCode::ArrowDown, KeyCode::ArrowUp);
     let direction = (z.atan2(x) / TAU * 256.0) as i32 as u8;
-    controls.input = Input { direction, thrust: (x.hypot(z) * 255.0) as u8 };
+    controls.input = Input::push(direction, (x.hypot(z) * 255.0) as u8);
 }
 
 /// Gives each new entity of the plugin's a square, which lies flat on the ice.

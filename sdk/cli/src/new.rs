@@ -9,7 +9,7 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 /// Each file's path and text. A manifest has another name in the template, because `cargo package`
 /// leaves out a directory that holds one.
-const FILES: [(&str, &str); 15] = [
+const FILES: [(&str, &str); 16] = [
     (".gitignore", "/target\n/.surefoot\n/web/game.wasm\n/web/node_modules\n"),
     ("Cargo.toml", include_str!("../template/manifest.toml")),
     ("README.md", include_str!("../template/README.md")),
@@ -21,6 +21,7 @@ const FILES: [(&str, &str); 15] = [
     ("src/level.rs", include_str!("../template/src/level.rs")),
     ("src/lib.rs", include_str!("../template/src/lib.rs")),
     ("src/page.rs", include_str!("../template/src/page.rs")),
+    ("src/shot.rs", include_str!("../template/src/shot.rs")),
     ("tests/wasm.rs", include_str!("../template/tests/wasm.rs")),
     ("web/index.html", include_str!("../template/web/index.html")),
     ("web/main.js", include_str!("../template/web/main.js")),

@@ -21,7 +21,8 @@ pub fn build_page(shell: &Shell, page: &Path) -> Result<()> {
             .replace("pub mod level;", "pub mod level;\npub mod page;")
     };
     for file in
-        "manifest.toml src/level.rs src/lib.rs src/page.rs web/index.html web/main.js".split(' ')
+        "manifest.toml src/level.rs src/lib.rs src/page.rs src/shot.rs web/index.html web/main.js"
+            .split(' ')
     {
         let text = fill(shell.read_file(Path::new(TEMPLATE).join(file))?);
         shell.write_file(page.join(file.replace("manifest", "Cargo")), text)?;

@@ -61,7 +61,7 @@ fn a_c_client_plays_the_rust_game_through_a_kill() {
     let library = std::env::current_exe().unwrap().with_file_name("libpuck_c.so");
     let mut studio = Studio::new();
     let files = [Path::new("sdk/examples/play.c"), &library];
-    let client = studio.cc("play", "-DRUST_GAME=puck_game", &files);
+    let client = studio.cc("play", "-DPUCK", &files);
     let admin = studio.serve(|| Command::new(SERVER));
     studio.play_through_a_kill(&admin, &client);
 }

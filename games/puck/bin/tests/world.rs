@@ -32,10 +32,7 @@ fn play(
     steer: fn(&State) -> Option<u8>,
     is_so: impl Fn(&State) -> bool,
 ) -> State {
-    let push = |it: &State| Input {
-        direction: steer(it).unwrap_or(0),
-        thrust: steer(it).map_or(0, |_| 255),
-    };
+    let push = |it: &State| Input::push(steer(it).unwrap_or(0), steer(it).map_or(0, |_| 255));
     let began = Instant::now();
     loop {
         player.frame(push).unwrap();

@@ -6,6 +6,7 @@ use serde::Deserialize;
 use surefoot::WorldTime;
 use surefoot::web::{Page, Value, json};
 
+use crate::shot::Shot;
 use crate::{Input, Puck, State, level};
 
 surefoot::web::export_page!(PuckPage);
@@ -13,20 +14,34 @@ surefoot::web::export_page!(PuckPage);
 /// What the wasm module exports.
 pub struct PuckPage;
 
-/// What the page passes to `steer`: a stick, from -1 to 1 along each axis.
+/// What the page passes to `steer`: a stick, from -1 to 1 along each axis, and any shot.
 #[derive(Deserialize)]
-pub struct Stick {
+pub struct Controls {
     x: f64,
     z: f64,
+    aim: Option<Aim>,
+}
+
+/// A point, and the moment at which the page drew whoever is there.
+#[derive(Deserialize)]
+struct Aim {
+    position_m: [f64; 3],
+    world_time: f64,
 }
 
 impl Page for PuckPage {
     type Game = Puck;
-    type Controls = Stick;
+    type Controls = Controls;
 
-    fn input(Stick { x, z }: Stick) -> Input {
+    fn input(Controls { x, z, aim }: Controls) -> Input {
         let direction = (z.atan2(x) / TAU * 256.0).round() as i32 as u8;
-        Input { direction, thrust: (x.hypot(z) * 255.0) as u8 }
+        let shot = aim.map(|it| Shot::at(it.position_m.map(|metres| metres * 1e3), it.world_time));
+        Input { direction, thrust: (x.hypot(z) * 255.0) as u8, shot: shot.unwrap_or_default() }
+    }
+
+    /// A click lasts less than a tick.
+    fn merge(unused: Input, newer: Input) -> Input {
+        if newer.shot == Shot::default() { Input { shot: unused.shot, ..newer } } else { newer }
     }
 
     fn pose(state: &State) -> Value {

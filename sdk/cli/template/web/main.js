@@ -22,10 +22,11 @@ export const client = new Client({ game: GAME, ticket: () => askBackend('ticket'
 $('kill').onclick = () => askBackend('kill-owner');
 
 const held = new Set();
+const axis = (plus, minus) => held.has(plus) - held.has(minus);
+const steer = (aim) => client.steer({ x: axis('ArrowRight', 'ArrowLeft'), z: axis('ArrowDown', 'ArrowUp'), aim });
 onkeydown = onkeyup = ({ type, code }) => {
   held[type === 'keydown' ? 'add' : 'delete'](code);
-  const axis = (plus, minus) => held.has(plus) - held.has(minus);
-  client.steer({ x: axis('ArrowRight', 'ArrowLeft'), z: axis('ArrowDown', 'ArrowUp') });
+  steer();
 };
 
 const world = await World.load({ game: GAME, seed: (await client.started).world_seed });
@@ -61,12 +62,27 @@ function withTheFerry({ position_m: [x, y, z], world_time }, now) {
   return { position_m: [x + (nowX - thenX) * share, y, z] };
 }
 
+/** The last frame's neighbours: each one's pose, and where that was drawn. */
+let onScreen = [];
+
+$('view').onpointerdown = ({ offsetX, offsetY, target: { clientWidth } }) => {
+  const [x, z] = [offsetX, offsetY].map((pixels) => (pixels / clientWidth - 0.5) * (2 * rink_m + 2));
+  const miss = ({ position_m }) => [x - position_m[0], 0, z - position_m[2]];
+  const [nearest] = onScreen.toSorted((a, b) => Math.hypot(...miss(a)) - Math.hypot(...miss(b)));
+  if (!nearest) return;
+  // Each neighbour is drawn at a moment of its own, so a shot names that of the one it is meant for.
+  const { position_m, world_time } = nearest.pose;
+  steer({ position_m: miss(nearest).map((metres, along) => position_m[along] + metres), world_time });
+  steer();
+};
+
 requestAnimationFrame(function frame() {
   const [{ predicted }, others] = [client.poses(), client.neighbours()];
   pen.clearRect(-rink_m - 1, -rink_m - 1, 2 * rink_m + 2, 2 * rink_m + 2);
   if (predicted) {
     drawLevel(predicted);
-    for (const [, pose] of others) drawPlayer(withTheFerry(pose, predicted.world_time), '#6f9fd0');
+    onScreen = others.map(([, pose]) => ({ pose, ...withTheFerry(pose, predicted.world_time) }));
+    for (const other of onScreen) drawPlayer(other, '#6f9fd0');
     drawPlayer(predicted, '#ffc857');
   }
   const { status, needs_update, corrections = 0 } = client.latest;

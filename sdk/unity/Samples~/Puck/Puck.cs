@@ -4,8 +4,8 @@ using System.Runtime.InteropServices;
 /// <summary>The tutorial's game, as its native library exports it. The structs mirror the Rust ones.</summary>
 public static class Puck
 {
-    /// <summary>The size leaves room for the surroundings and the events, which this sample does not read.</summary>
-    [StructLayout(LayoutKind.Sequential, Size = 176)]
+    /// <summary>The size leaves room for the later fields, which this sample does not read.</summary>
+    [StructLayout(LayoutKind.Sequential, Size = 204)]
     public struct State
     {
         public int X, Z, VelocityX, VelocityZ;
@@ -15,6 +15,8 @@ public static class Puck
     public struct Input
     {
         public byte Direction, Thrust;
+        /// <summary>A shot, unless all are zero: where it is aimed, and the low bits of its target's <c>Tick</c>.</summary>
+        public short ShotXCm, ShotZCm, ShotDrawn;
     }
 
     [DllImport("surefoot")]

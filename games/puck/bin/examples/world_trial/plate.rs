@@ -90,8 +90,7 @@ fn play(
     };
     let sessions = (thread..players).step_by(PLAYER_THREADS as usize).map(SessionId);
     let mut players = sessions.map(connect).collect::<Result<Vec<_>>>()?;
-    let to_and_fro =
-        |state: &State| Input { direction: way_to_plate(state).unwrap_or(0), thrust: 255 };
+    let to_and_fro = |state: &State| Input::push(way_to_plate(state).unwrap_or(0), 255);
     for _ in every(TICK, end) {
         players.iter_mut().try_for_each(|(_, player)| player.frame(to_and_fro))?;
     }

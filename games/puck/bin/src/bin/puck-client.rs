@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let started = Instant::now();
     while started.elapsed().as_secs() < seconds {
         let direction = (started.elapsed().as_millis() / 16) as u8;
-        player.frame(|_predicted| Input { direction, thrust: 255 })?;
+        player.frame(|_predicted| Input::push(direction, 255))?;
         // A real game draws here: itself at `player.position_mm()`, and `player.neighbours()`.
         std::thread::sleep(Duration::from_millis(4));
     }

@@ -1,0 +1,1 @@
+../../../../games/puck/src/shot.rs
