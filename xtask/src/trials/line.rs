@@ -4,6 +4,7 @@ use serde_json::Value;
 
 /// The busiest server's sessions over the mean, above which a second counts as uneven.
 const UNEVEN: f64 = 1.25;
+const REWIND_P99_MS: f64 = 20.0;
 
 pub fn of(report: &Value) -> String {
     let get = |pointer| number(report, pointer);
@@ -32,12 +33,27 @@ pub fn of(report: &Value) -> String {
         let back = get("/strangers/bytes_received") / get("/strangers/bytes_sent");
         parts.push(format!("strangers got {:.0}% of their bytes", 100.0 * back));
     }
+    if report["rewinds"].is_object() {
+        let get = |pointer| number(&report["rewinds"], pointer);
+        parts.push(format!("{} rewinds, {} unanswered", get("/answered"), get("/unanswered")));
+        parts.push(format!("their p99 {:.1} ms", get("/latency_ms/p99")));
+        parts.push(format!(
+            "{} of their states checked, {} not",
+            get("/checked"),
+            get("/unchecked")
+        ));
+    }
     let with_figures = rows(report, "verdicts")
         .iter()
         .filter(|it| (it["promise"] == "Z1" || it["promise"] == "backend") && it["held"] == true);
     parts.extend(with_figures.filter_map(|it| Some(it["finding"].as_str()?.to_string())));
     let failures = rows(report, "failures").iter().filter_map(Value::as_str);
     failures.fold(parts.join(", "), |line, failure| format!("{line}; {failure}"))
+}
+
+pub fn has_slow_rewinds(report: &Value) -> bool {
+    let get = |pointer| number(&report["rewinds"], pointer);
+    get("/latency_ms/p99") > REWIND_P99_MS || get("/unanswered") > 0.0
 }
 
 fn number(value: &Value, pointer: &str) -> f64 {

@@ -90,6 +90,7 @@ impl Lab {
             Ok(report) if self.must_fill && report["joins_refused"] == 0 => {
                 (false, format!("{}; nobody was refused: raise --capacity", line::of(&report)))
             }
+            Ok(report) if line::has_slow_rewinds(&report) => (false, line::of(&report)),
             // A door that is dated ahead must make no player jump.
             Ok(report) if self.is_world && report["corrections"] != 0 => (false, line::of(&report)),
             Ok(report) => (report["passed"] == true, line::of(&report)),
