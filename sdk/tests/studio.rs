@@ -18,6 +18,7 @@ const PLAYER: SessionId = SessionId(7);
 pub struct Studio {
     servers: Vec<Child>,
     store: Option<Child>,
+    view: Option<Child>,
     directory: TempDir,
 }
 
@@ -46,7 +47,7 @@ pub fn trial(studio: &Studio, mut lab: Command) {
 
 impl Studio {
     pub fn new() -> Studio {
-        Studio { servers: Vec::new(), store: None, directory: TempDir::new().unwrap() }
+        Studio { servers: Vec::new(), store: None, view: None, directory: TempDir::new().unwrap() }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -85,6 +86,19 @@ impl Studio {
             command.arg(format!("--bind={store}")).current_dir(self.directory.path());
             command.spawn().unwrap()
         });
+    }
+
+    /// Starts a view server, after it has killed any earlier one. Gives its address, for UDP and for HTTP.
+    #[allow(dead_code, reason = "not every test program that includes this file has views")]
+    pub fn start_view(&mut self, mut server: Command) -> SocketAddr {
+        if let Some(mut old) = self.view.take() {
+            old.kill().and_then(|()| old.wait()).unwrap();
+        }
+        let address = at(SERVERS, 27_700);
+        server.args(["view", "--stop-with-parent"]);
+        server.args([format!("--players={address}"), format!("--admin={address}")]);
+        self.view = Some(self.pointed(&mut server).spawn().unwrap());
+        address
     }
 
     fn spawn_server(&self, id: u8, mut command: Command) -> Child {
@@ -192,7 +206,7 @@ impl Studio {
 
 impl Drop for Studio {
     fn drop(&mut self) {
-        for server in self.servers.iter_mut().chain(&mut self.store) {
+        for server in self.servers.iter_mut().chain(&mut self.store).chain(&mut self.view) {
             server.kill().and_then(|()| server.wait()).unwrap();
         }
     }
