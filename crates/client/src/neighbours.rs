@@ -3,15 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use surefoot_game::{Appearance, SessionId, TICK, Time};
+use surefoot_game::{Appearance, LONGEST_LINE_TICKS, SessionId, TELEPORT_MM_PER_TICK, TICK, Time};
 use surefoot_wire::view::{Sighting, View};
 
 /// Two views at the lowest rate, so that one lost view does not show.
 const BEHIND_TICKS: f64 = 22.0;
-/// A step of more ticks than this, forward or back, is a new beginning and is not played through.
-const RESTART_TICKS: u32 = 300;
-/// Faster than this, 200 m/s, is a teleport.
-const TELEPORT_MM_PER_TICK: f64 = 2_000.0;
 /// A player has gone once so many views in a row lack it. By then its last steps have been drawn.
 const GONE_AFTER_VIEWS: u8 = 3;
 /// Longer than it takes to find another view server.
@@ -33,7 +29,7 @@ pub struct Neighbour {
     /// Who it is.
     pub session: SessionId,
     /// The moment that is drawn, in the low 32 bits of that player's own ticks, or of its world time if
-    /// the game has one. `Player::neighbours` gives a world time in full.
+    /// the game has one. `Player::neighbours` gives a world time in full, which is what a shot should name.
     pub tick: f64,
     /// On the line between two of its saved positions. It is never guessed beyond the last.
     pub position_mm: [f64; 3],
@@ -106,7 +102,7 @@ impl Track {
     fn add(&mut self, now: Time, sighting: Sighting) {
         self.views_missed = 0;
         let step = sighting.tick.wrapping_sub(self.sightings[0].tick).cast_signed();
-        if step.unsigned_abs() > RESTART_TICKS {
+        if step.unsigned_abs() > LONGEST_LINE_TICKS {
             *self = Track::new(now, sighting);
         } else if step > 0 {
             self.sightings.push_front(sighting);
@@ -129,15 +125,18 @@ impl Track {
         let later = self.sightings.iter().rposition(|it| age(it) <= self.behind).unwrap_or(0);
         let (after, before) = (&self.sightings[later], self.sightings.get(later + 1));
         let mut position_mm = after.position_mm.map(|along| along as f64);
+        // A newcomer, or one who has teleported, waits at `after`, so that is the moment to name.
+        let mut behind = age(after);
         if let Some(before) = before {
             let ticks = age(before) - age(after);
             let back = [0, 1, 2].map(|axis| before.position_mm[axis] as f64 - position_mm[axis]);
-            if back.iter().all(|along| along.abs() <= ticks * TELEPORT_MM_PER_TICK) {
+            if back.iter().all(|along| along.abs() <= ticks * f64::from(TELEPORT_MM_PER_TICK)) {
                 let part = (self.behind - age(after)) / ticks;
                 position_mm = [0, 1, 2].map(|axis| position_mm[axis] + back[axis] * part);
+                behind = self.behind;
             }
         }
-        let tick = f64::from(newest.tick) - self.behind;
+        let tick = f64::from(newest.tick) - behind;
         Neighbour { session: newest.session, tick, position_mm, appearance: after.appearance }
     }
 }

@@ -30,3 +30,16 @@ fn numbers_that_use_their_top_bit_are_declared_wide_enough() {
     let after = export.unwrap().iter().find(|it| it["name"] == "after").unwrap();
     assert!(after["schema"]["type"].to_string().contains("string"), "{after}");
 }
+
+#[test]
+fn only_a_parameter_that_its_path_names_is_declared_to_be_there() {
+    let described: serde_json::Value = serde_json::from_str(&surefoot_server::openapi()).unwrap();
+    for (path, methods) in described["paths"].as_object().unwrap() {
+        let lists =
+            methods.as_object().unwrap().values().filter_map(|it| it["parameters"].as_array());
+        for parameter in lists.flatten() {
+            let is_named = path.contains(&format!("{{{}}}", parameter["name"].as_str().unwrap()));
+            assert_eq!(parameter["in"] == "path", is_named, "{path}: {parameter}");
+        }
+    }
+}

@@ -38,7 +38,10 @@ const MAX_LIMIT: usize = 1_000;
 const MAX_LISTED: usize = MAX_BULK * DEFAULT_LIMIT;
 /// A time that is more ticks than this after the newest read is a mistake, and not merely early.
 const FURTHEST_AHEAD: f64 = 1_000.0;
-/// How many threads search at once. Neither the feed nor the views wait for them.
+/// A larger batch is answered on a thread of its own, so that no health check waits for it. For a
+/// small one, waking that thread would cost more than the search.
+const SMALL_BATCH: usize = 16;
+/// How many such threads there are at most.
 const SEARCHERS: usize = 2;
 
 type Shared = State<Arc<Rewinder>>;
@@ -61,6 +64,7 @@ pub struct Rewinder {
 
 /// A [`Rewind`], as a query.
 #[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 struct RewindQuery {
     /// The point, as `x,y,z`.
@@ -195,16 +199,15 @@ impl Rewinder {
         share.into_keys().zip(answers).collect()
     }
 
-    /// Answers the rest of the batch from its own history, on a thread that may take its time.
+    /// Answers the rest of the batch from its own history.
     async fn search(
         self: Arc<Self>,
         batch: Vec<Rewind>,
         mut answered: ByIndex,
         finish: Finish,
     ) -> Answer<Response> {
-        let turn = self.searchers.clone().acquire_owned().await;
-        let work = move || {
-            let _turn = turn;
+        let (is_small, searchers) = (batch.len() <= SMALL_BATCH, self.searchers.clone());
+        let mut work = move || {
             let answer = |(index, asked)| {
                 answered.remove(&index).unwrap_or_else(|| {
                     let answer = shown(self.answer(asked));
@@ -214,7 +217,15 @@ impl Rewinder {
             };
             finish(batch.iter().enumerate().map(answer).collect())
         };
-        tokio::task::spawn_blocking(work).await.map_err(Refusal::unavailable)
+        if is_small {
+            return Ok(work());
+        }
+        let turn = searchers.acquire_owned().await;
+        let in_turn = move || {
+            let _turn = turn;
+            work()
+        };
+        tokio::task::spawn_blocking(in_turn).await.map_err(Refusal::unavailable)
     }
 
     fn check(&self, asked: &Rewind) -> Answer<Question> {
