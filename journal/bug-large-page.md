@@ -13,7 +13,7 @@ Writes, and batches of logins' reads, were bounded by rows alone as well.
 
 ## Fix
 
-A scan or a write ends with the row that brings it to `PAGE_BYTES`. A batch of writes starts at one page, and doubles up to 2 MiB while the store takes it in a quarter of the time allowed. Nobody knows the size of a read beforehand, so the store answers the first requests of a batch until their rows come to that size, and the lane asks the rest again. New requests go before those, so a login or a probe does not wait for a line of large players.
+A scan or a write ends with the row that brings it to `PAGE_BYTES`. A batch of writes starts at one page, and doubles up to 2 MiB while the store takes it in a quarter of the time allowed. Nobody knows the size of a read beforehand, so the store answers the first requests of a batch until their rows come to that size, and the lane asks the rest again. New requests went before those, so that a login or a probe would not wait for a line of large players. [That starved the old ones](bug-starved-reads.md), and they now take turns.
 
 An export merges the store's page with the players in memory. If that page was cut short, the export's page ends at the same player, or the next one would skip those in between.
 

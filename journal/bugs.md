@@ -90,6 +90,7 @@ The worst come first. [The README](../docs/known-issues.md) says what the open o
 | [`silent-exit`](bug-silent-exit.md) | Mended |
 | [`may-see`](bug-may-see.md) | Mended |
 | [`large-page`](bug-large-page.md) | Mended |
+| [`starved-reads`](bug-starved-reads.md) | Mended |
 | [`browser-cannot-follow-a-new-view-server`](bug-browser-cannot-follow-a-new-view-server.md) | Mended |
 
 ## Broken promises of time

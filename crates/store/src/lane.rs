@@ -2,7 +2,12 @@
 //! way becomes the next, so batches grow with the load and no timer is needed.
 //!
 //! Reads and writes have a lane each, so that a login never waits for a commit.
+//!
+//! Batches of reads come from the two ends of the line in turn. The newest get half of them, so that
+//! a login or a probe need not wait for a restore, or for a line of large players. The oldest get
+//! the other half, so that no storm can keep a read waiting for as long as it lasts.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -26,9 +31,12 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const FRESH_FOR: Duration = Duration::from_secs(1);
 /// A batch takes no more requests once it reads or writes this many rows.
 const BATCH_ROWS: usize = 1_024;
+/// However large the last rows were, the next may be small.
+const LEAST_READ_ROWS: usize = 64;
 /// The most that a batch of writes grows to, on a link that has shown that it is fast enough.
 const BATCH_BYTES: usize = 16 * PAGE_BYTES;
-/// Requests beyond this many are answered [`Failure::Unavailable`] at once.
+/// The line holds this many requests, and so does the queue that leads to it. Any more are answered
+/// [`Failure::Unavailable`] at once.
 const QUEUED_REQUESTS: usize = 65_536;
 
 /// The duty to answer one request. If it is dropped, the answer is [`Failure::Unavailable`], so
@@ -48,9 +56,19 @@ enum Kind {
     Writes,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    Oldest,
+    Newest,
+}
+
 pub struct Lane {
     kind: Kind,
     queue: queue::Receiver<(Request, Responder)>,
+    /// What has come through the queue and is unanswered, oldest first.
+    line: VecDeque<(Request, Responder)>,
+    /// Where the present batch was taken from.
+    end: End,
     connector: Arc<Connector>,
     connection: Option<(Instant, Connection)>,
     /// When one lane fails, the other's connection is suspect too: it may lead to a primary that
@@ -60,6 +78,9 @@ pub struct Lane {
     failures: Failures,
     /// A batch takes no more requests once it writes this many bytes.
     write_budget: usize,
+    /// The same in rows. The store answers reads only until their rows fill a page, but it looks all
+    /// of them up. So it is asked for as many as would have filled the last answer.
+    row_budget: usize,
 }
 
 impl Responder {
@@ -90,12 +111,15 @@ impl Lane {
             let lane = Lane {
                 kind,
                 queue,
+                line: VecDeque::new(),
+                end: End::Newest,
                 connector: connector.clone(),
                 connection: None,
                 tell_other,
                 other_failed,
                 failures: Failures::default(),
                 write_budget: PAGE_BYTES,
+                row_budget: BATCH_ROWS,
             };
             (way_in, lane)
         })
@@ -115,10 +139,16 @@ impl Lane {
             self.log_change(outcomes.as_ref().err());
             let keeps_connection = outcomes.as_ref().is_err_and(|it| it.is::<UnsafeCommits>());
             if let Ok(outcomes) = outcomes {
-                // Large rows may leave some reads unanswered, and those go in the next batch.
                 requests.drain(..outcomes.len());
                 let answered = responders.drain(..outcomes.len());
                 answered.zip(outcomes).for_each(|(responder, it)| responder.respond(it));
+                // Large rows may leave some reads unanswered, and those go back to their places.
+                for unanswered in requests.drain(..).zip(responders.drain(..)).rev() {
+                    match self.end {
+                        End::Oldest => self.line.push_front(unanswered),
+                        End::Newest => self.line.push_back(unanswered),
+                    }
+                }
                 continue;
             }
             if !keeps_connection {
@@ -128,6 +158,7 @@ impl Lane {
             // Those in the queue have waited as long as this batch, and their senders will retry.
             requests.clear();
             responders.clear();
+            self.line.clear();
             (0..self.queue.len()).for_each(|_| drop(self.queue.try_recv()));
             tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
         }
@@ -139,24 +170,27 @@ impl Lane {
         requests: &mut Vec<Request>,
         responders: &mut Vec<Responder>,
     ) -> bool {
-        let rows_of = |it: &Request| written(it).len().max(Span::of(&it.op).limit).max(1);
-        let mut rows = requests.iter().map(rows_of).fold(0, usize::saturating_add);
-        let (mut bytes, left_over) = (0, requests.len());
-        while rows < BATCH_ROWS && bytes < self.write_budget {
-            let next = match requests.is_empty() {
-                true => self.queue.recv().await,
-                false => self.queue.try_recv().ok(),
+        if self.line.is_empty() {
+            self.line.extend(self.queue.recv().await);
+        }
+        let room = QUEUED_REQUESTS - self.line.len();
+        self.line.extend(std::iter::from_fn(|| self.queue.try_recv().ok()).take(room));
+        self.end = match (self.kind, self.end) {
+            (Kind::Reads, End::Oldest) => End::Newest,
+            _ => End::Oldest,
+        };
+        let (mut rows, mut bytes) = (0, 0);
+        while rows < self.row_budget && bytes < self.write_budget {
+            let next = match self.end {
+                End::Oldest => self.line.pop_front(),
+                End::Newest => self.line.pop_back(),
             };
             let Some((request, responder)) = next else { break };
-            rows = rows.saturating_add(rows_of(&request));
+            rows += written(&request).len().max(Span::of(&request.op).limit).clamp(1, BATCH_ROWS);
             bytes += written_bytes(&request);
             requests.push(request);
             responders.push(responder);
         }
-        // A login or a probe must not wait for a long line of large players. Those still get their
-        // turn, because no more requests are taken while a batch's worth is left over.
-        requests.rotate_left(left_over);
-        responders.rotate_left(left_over);
         !requests.is_empty()
     }
 
@@ -167,6 +201,7 @@ impl Lane {
             let fits = (1..=requests.len()).contains(&outcomes.len());
             ensure!(fits, "the answer does not fit the question");
             if is_fresh || !may_be_deposed(&outcomes) {
+                self.row_budget = rows_in_a_page(&outcomes).clamp(LEAST_READ_ROWS, BATCH_ROWS);
                 return Ok(outcomes);
             }
             (self.connection, is_fresh) = (None, true);
@@ -222,6 +257,13 @@ impl Lane {
 /// has confirmed. That is no loss, so the primary is looked for again.
 fn may_be_deposed(outcomes: &[Outcome]) -> bool {
     outcomes.iter().any(|it| matches!(it, Err(Failure::Behind | Failure::Unlisted)))
+}
+
+/// How many rows like these would fill a page. A read that found none counts as an empty one.
+fn rows_in_a_page(outcomes: &[Outcome]) -> usize {
+    let rows: usize = outcomes.iter().flatten().map(|rows| rows.len().max(1)).sum();
+    let bytes: usize = outcomes.iter().flatten().flatten().map(Row::bytes).sum();
+    (PAGE_BYTES * rows).div_ceil(bytes.max(1))
 }
 
 fn written_bytes(request: &Request) -> usize {

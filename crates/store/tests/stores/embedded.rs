@@ -1,6 +1,7 @@
 //! `surefoot store`'s server: whom it lets in, and what it does with rubbish and with damage.
 //! The lab's trials kill it.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use surefoot_node::store::Failure::Unavailable;
-use surefoot_node::store::Row;
+use surefoot_node::store::{Request, Row};
 use surefoot_store::embedded::Server;
 use surefoot_store::{Client, Config, Credentials};
 use surefoot_wire::Secret;
@@ -192,6 +193,29 @@ fn slow_link(to: SocketAddr) -> SocketAddr {
         }
     });
     address
+}
+
+#[test]
+fn no_read_waits_for_the_end_of_a_storm_that_outruns_the_store() {
+    let store = Embedded::start();
+    store.client().found();
+    let rows = Vec::from_iter((0..4).map(|id| Row { rest: vec![7; 30_000], ..row(id, 1) }));
+    assert!(store.client().ask(write(1, &rows)).is_ok());
+    let port = client_of(slow_link(store.address), SECRET).port();
+    let mut reads =
+        (2..).map(|number| Request { serial: serial(0, 1, number), ..fetch(number % 4) });
+    let mut first = BTreeSet::new();
+    for read in reads.by_ref().take(20) {
+        first.insert(read.serial);
+        port.submit(read);
+    }
+    for _ in 0..80 {
+        reads.by_ref().take(10).for_each(|read| port.submit(read));
+        let answer = next_answer(&port);
+        assert!(answer.outcome.is_ok_and(|found| found.len() == 1));
+        first.remove(&answer.serial);
+    }
+    assert_eq!(first.len(), 0);
 }
 
 #[test]
