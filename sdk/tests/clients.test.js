@@ -1,20 +1,25 @@
 // Puck's client in each engine and on each system: it plays through a kill, and sees a neighbour.
 
+import assert from 'node:assert/strict';
 import { test } from 'node:test';
 
-import { built, playThroughAKill, scratch, sdk, sh, startCluster } from './rig.js';
+import { built, playThroughAKill, scratch, sdk, sh, startCluster, streamFigures } from './rig.js';
 
 const PLAY_C = '-O2 -Wall -Wextra -Werror -DPUCK -Isdk/c/include sdk/examples/play.c';
 
 async function play(t, client) {
   const cluster = await startCluster([built('puck'), 'up', '--bots', '5']);
   t.after(cluster.stop);
-  await playThroughAKill(t, cluster, built('puck'), client);
+  await cluster.whole();
+  streamFigures(t, cluster, [{ id: '9', position_mm: [4000, 0, -2500], appearance: '0102000000000000' }]);
+  return playThroughAKill(t, cluster, built('puck'), client);
 }
+
+const playWithAFigure = async (t, client) => assert.match(await play(t, client), /figures 1$/);
 
 test('Rust, with the ready socket loop', (t) => play(t, `'${built('puck-client')}'`));
 
-test('Bevy', (t) => play(t, `'${sdk('bevy/debug/examples/headless')}'`));
+test('Bevy', (t) => playWithAFigure(t, `'${sdk('bevy/debug/examples/headless')}'`));
 
 test("C#, with the Unity package's code on Mono", async (t) => {
   const dir = scratch(t);
@@ -22,7 +27,7 @@ test("C#, with the Unity package's code on Mono", async (t) => {
     mcs -warnaserror -target:library -out:'${dir}/SurefootPackage.dll' sdk/unity/Runtime/*.cs
     mcs -warnaserror -r:'${dir}/SurefootPackage.dll' -out:'${dir}/Play.exe' sdk/unity/Samples~/Puck/*.cs sdk/tests/csharp/*.cs
     cp '${built('libpuck_c.so')}' '${dir}/libsurefoot.so'`);
-  await play(t, `mono '${dir}/Play.exe'`);
+  await playWithAFigure(t, `mono '${dir}/Play.exe'`);
 });
 
 test('C, with the DLL for Windows, under Wine', async (t) => {

@@ -69,6 +69,9 @@ export async function rideTheFerry(t, browser, cluster, lagsMs, shoot = () => {}
   await tabs[0].page.click('#kill');
   await tabs[0].reach('it has a new server', (now) => now.epoch > before[0].epoch);
   await playOn(tabs[0], 400);
+  // Around its turn, the ferry covers only 3 m in that time.
+  const hasGoneFar = () => Math.max(...drawn.map((it) => it.ferry[0])) - Math.min(...drawn.map((it) => it.ferry[0])) > 5;
+  for (const { page } of tabs) await page.waitForFunction(hasGoneFar);
   for (const [nth, { page, read }] of tabs.entries()) {
     const [frames, [x, z]] = [await page.evaluate('drawn'), seats[1 - nth]];
     const errors = frames.map(({ players }) => Math.min(...players[1].map((it) => Math.hypot(it[0] - x, it[1] - z))));

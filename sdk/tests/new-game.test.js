@@ -8,6 +8,7 @@ import { test } from 'node:test';
 
 import { rideTheFerry } from './ferry.js';
 import { firstPort, joinIn, openTab, pressKill, root, sh, startBrowser, startCluster } from './rig.js';
+import { watchTheSweeper } from './sweeper.js';
 
 test('from nothing to a game in a browser, with a second player in sight', async (t) => {
   let cluster, browser;
@@ -32,6 +33,8 @@ test('from nothing to a game in a browser, with a second player in sight', async
   });
 
   await t.test('two tabs ride the ferry through a kill, the plate opens the door, and a shot hits', (t) => rideTheFerry(t, browser, cluster, [20, 100]));
+
+  await t.test("a tab sees the backend's NPC through a kill", (t) => watchTheSweeper(t, browser, cluster));
 
   await t.test('the game was built from no file of the repository', async () => {
     const { packages } = JSON.parse(await sh('cargo metadata --format-version=1', { cwd: game, env }));

@@ -5,6 +5,7 @@ import { execFile } from 'node:child_process';
 import { mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 
@@ -35,12 +36,27 @@ export function scratch(t) {
   return dir;
 }
 
+/** Streams these figures until the test `t` ends. */
+export async function streamFigures(t, cluster, figures) {
+  const servers = [...cluster.servers()];
+  const headers = { authorization: `Bearer ${cluster.adminToken()}`, 'content-type': 'application/json' };
+  let isOver = false;
+  t.after(() => (isOver = true));
+  while (!isOver) {
+    const body = JSON.stringify({ source: 'forest', world_time: Math.floor(Date.now() / 10), figures });
+    const request = { method: 'POST', headers, body, signal: AbortSignal.timeout(300) };
+    const answer = await fetch(`http://${servers[0]}/v1/figures`, request).catch(() => null);
+    if (!answer || answer.status >= 500) servers.push(servers.shift());
+    await sleep(100);
+  }
+}
+
 const PLAYER = 7;
 const PLAY_S = 8;
 
 /**
  * Runs a native client, and kills its server once it has played for a second. `client` is a script
- * that takes the seconds to play, and prints the summary that all the examples do.
+ * that takes the seconds to play, and prints the summary that all the examples do. Gives that summary.
  */
 export async function playThroughAKill(t, cluster, server, client) {
   await cluster.whole();
@@ -68,6 +84,7 @@ export async function playThroughAKill(t, cluster, server, client) {
   assert.ok(pauseMs <= 2000);
   assert.ok(neighbours > 0, 'it sees a neighbour');
   assert.ok((await savedTick()) >= tick);
+  return summary;
 }
 
 /** Opens a page that `cargo surefoot new` wrote, or one like it, and waits until it plays. */

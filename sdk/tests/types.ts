@@ -10,6 +10,8 @@ client.steer({ x: 1, z: 0 });
 const { predicted } = client.poses();
 if (predicted) draw(predicted.position_m, predicted.mode);
 for (const [session, pose] of client.neighbours()) draw(pose.position_m, session);
+for (const [id, pose] of client.figures()) draw(pose.position_m, id);
+client.setViewRate(5);
 
 const world = await World.load<null, { rink_m: number }>({ game: 'game.wasm', seed: 1n });
 world.query().rink_m.toFixed();

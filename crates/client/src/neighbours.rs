@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use surefoot_game::{Appearance, LONGEST_LINE_TICKS, SessionId, TELEPORT_MM_PER_TICK, TICK, Time};
-use surefoot_wire::view::{Sighting, View};
+use surefoot_wire::view::{Sighting, View, ViewInterval};
 
-/// Two views at the lowest rate, so that one lost view does not show.
+/// Two views at a view server's lowest rate, so that one lost view does not show.
 const BEHIND_TICKS: f64 = 22.0;
 /// A player has gone once so many views in a row lack it. By then its last steps have been drawn.
 const GONE_AFTER_VIEWS: u8 = 3;
@@ -44,6 +44,7 @@ pub struct Neighbours {
     tracks: BTreeMap<SessionId, Track>,
     view_at: Time,
     advanced_at: Time,
+    interval: ViewInterval,
 }
 
 struct Track {
@@ -56,16 +57,22 @@ struct Track {
 }
 
 impl Neighbours {
+    /// Says how seldom views come. Everybody is drawn so much later, and so still moves smoothly.
+    pub fn set_interval(&mut self, interval: ViewInterval) {
+        self.interval = interval;
+    }
+
     /// Takes in a view.
     pub fn handle_view(&mut self, now: Time, view: &View, mut report: impl FnMut(NeighbourEvent)) {
         self.view_at = now;
+        let delay = self.delay_ticks();
         self.tracks.values_mut().for_each(|track| track.views_missed += 1);
         for &sighting in &view.neighbours {
             let track = self.tracks.entry(sighting.session).or_insert_with(|| {
                 report(NeighbourEvent::Came(sighting.session));
-                Track::new(now, sighting)
+                Track::new(now, sighting, delay)
             });
-            track.add(now, sighting);
+            track.add(now, sighting, delay);
         }
         self.remove(|track| track.views_missed >= GONE_AFTER_VIEWS, report);
     }
@@ -73,8 +80,9 @@ impl Neighbours {
     /// Moves everybody on to `now`.
     pub fn advance(&mut self, now: Time, report: impl FnMut(NeighbourEvent)) {
         let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
-        self.tracks.values_mut().for_each(|track| track.advance(now, elapsed));
-        if now - self.view_at >= GONE_AFTER_SILENCE {
+        let delay = self.delay_ticks();
+        self.tracks.values_mut().for_each(|track| track.advance(now, elapsed, delay));
+        if now - self.view_at >= GONE_AFTER_SILENCE + self.interval.extra() {
             self.remove(|_| true, report);
         }
     }
@@ -82,6 +90,11 @@ impl Neighbours {
     /// Everybody in view, in order of ID.
     pub fn iter(&self) -> impl Iterator<Item = Neighbour> {
         self.tracks.values().map(Track::drawn)
+    }
+
+    /// How far behind a sighting that has just arrived its player should be drawn.
+    fn delay_ticks(&self) -> f64 {
+        BEHIND_TICKS + self.interval.extra().div_duration_f64(TICK)
     }
 
     fn remove(
@@ -95,15 +108,15 @@ impl Neighbours {
 }
 
 impl Track {
-    fn new(now: Time, first: Sighting) -> Track {
-        Track { sightings: [first].into(), newest_at: now, behind: BEHIND_TICKS, views_missed: 0 }
+    fn new(now: Time, first: Sighting, delay: f64) -> Track {
+        Track { sightings: [first].into(), newest_at: now, behind: delay, views_missed: 0 }
     }
 
-    fn add(&mut self, now: Time, sighting: Sighting) {
+    fn add(&mut self, now: Time, sighting: Sighting, delay: f64) {
         self.views_missed = 0;
         let step = sighting.tick.wrapping_sub(self.sightings[0].tick).cast_signed();
         if step.unsigned_abs() > LONGEST_LINE_TICKS {
-            *self = Track::new(now, sighting);
+            *self = Track::new(now, sighting, delay);
         } else if step > 0 {
             self.sightings.push_front(sighting);
             self.sightings.truncate(SIGHTINGS_KEPT);
@@ -112,8 +125,8 @@ impl Track {
     }
 
     /// Plays at between half and twice the true speed, to get back to the usual delay.
-    fn advance(&mut self, now: Time, elapsed: Duration) {
-        let wanted = BEHIND_TICKS - (now - self.newest_at).div_duration_f64(TICK);
+    fn advance(&mut self, now: Time, elapsed: Duration, delay: f64) {
+        let wanted = delay - (now - self.newest_at).div_duration_f64(TICK);
         let ticks = elapsed.div_duration_f64(TICK);
         let speed = (1.0 + (self.behind - ticks - wanted) / 50.0).clamp(0.5, 2.0);
         self.behind = (self.behind - ticks * speed).max(0.0);

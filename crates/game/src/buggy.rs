@@ -181,6 +181,10 @@ impl<G: Game> Game for Buggy<G> {
         self.0.may_see(viewer, other)
     }
 
+    fn may_see_figure(&self, viewer: &Presence, figure: &Presence) -> bool {
+        self.0.may_see_figure(viewer, figure)
+    }
+
     fn view_range_mm(&self) -> u32 {
         self.0.view_range_mm()
     }

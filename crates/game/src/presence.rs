@@ -8,6 +8,8 @@ use crate::{Game, SessionId, Tick};
 /// What other players are shown of a player besides its position, packed as the game likes.
 pub type Appearance = [u8; 8];
 
+/// What [`Game::view_range_mm`] is unless a game says otherwise.
+pub const DEFAULT_VIEW_RANGE_MM: u32 = 200_000;
 /// The longest [`Game::view_range_mm`]. A view must fit one datagram.
 pub const MAX_VIEW_RANGE_MM: u32 = 900_000;
 

@@ -188,9 +188,15 @@ pub trait Game: Send + Sync + Sized + 'static {
         true
     }
 
+    /// The same for one of the figures that the studio's servers stream, which `docs/figures.md`
+    /// explains. Its `session` is its own ID, and no player's. By default it is hidden as a player is.
+    fn may_see_figure(&self, viewer: &Presence, figure: &Presence) -> bool {
+        self.may_see(viewer, figure)
+    }
+
     /// How far a player can see others, up to [`MAX_VIEW_RANGE_MM`](crate::MAX_VIEW_RANGE_MM).
     fn view_range_mm(&self) -> u32 {
-        200_000
+        crate::DEFAULT_VIEW_RANGE_MM
     }
 }
 

@@ -1,5 +1,6 @@
 //! A blocking client for the HTTP API, for the command line, the lab and tests.
 
+mod figures;
 mod views;
 mod world;
 
@@ -20,6 +21,7 @@ use surefoot_game::SessionId;
 use surefoot_node::map::{Cluster, ServerId};
 use surefoot_wire::{Secret, ShardId};
 
+pub use self::figures::FigureSource;
 pub use self::views::ViewClient;
 use crate::api::*;
 
@@ -355,6 +357,8 @@ impl AdminClient {
                     return Ok(response);
                 }
                 Err(error @ AdminError::Refused(status, _)) if status.is_client_error() => {
+                    // A list of figures may be refused only because dead servers have used up its time.
+                    self.preferred.store(index, Relaxed);
                     return Err(error);
                 }
                 // What one server said tells more than that a later one is down.

@@ -29,6 +29,8 @@ pub struct Secrets {
     /// Bearer tokens for the view feed, and for asking a view server who is near a point. They are
     /// all that a view server holds.
     pub views: Vec<Secret>,
+    /// Bearer tokens that can stream figures, and do nothing else.
+    pub figures: Vec<Secret>,
     /// The password of `coordinator.user`.
     pub etcd_password: Option<String>,
     /// The password of the user in `store.url`, if the store is PostgreSQL.
@@ -45,6 +47,7 @@ impl Secrets {
             admin: fresh(),
             relays: fresh(),
             views: fresh(),
+            figures: fresh(),
             ..Secrets::default()
         }
     }
@@ -63,7 +66,7 @@ impl Secrets {
 
     pub(crate) fn load_any(file: Option<&Path>) -> Result<Secrets> {
         let mut secrets = file.map(Secrets::read).transpose()?.unwrap_or_default();
-        let Secrets { tokens, peers, admin, relays, views, etcd_password, store_password } =
+        let Secrets { tokens, peers, admin, relays, views, figures, etcd_password, store_password } =
             &mut secrets;
         for (name, list) in [
             ("TOKENS", tokens),
@@ -71,6 +74,7 @@ impl Secrets {
             ("ADMIN", admin),
             ("RELAYS", relays),
             ("VIEWS", views),
+            ("FIGURES", figures),
         ] {
             if let Ok(text) = std::env::var(format!("SUREFOOT_SECRET_{name}")) {
                 let parsed = text.split(',').map(|text| Secret::try_from(text.to_owned()));
@@ -93,9 +97,9 @@ impl Secrets {
         toml::from_str(&text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             anyhow!(
-                "{name}, line {}: expected `tokens`, `peers`, `admin`, `relays` and `views`, each a \
-                 list of 32-byte secrets in unpadded URL-safe base64, and perhaps `etcd_password` \
-                 and `store_password`",
+                "{name}, line {}: expected `tokens`, `peers`, `admin`, `relays`, `views` and \
+                 `figures`, each a list of 32-byte secrets in unpadded URL-safe base64, and perhaps \
+                 `etcd_password` and `store_password`",
                 before.matches('\n').count() + 1
             )
         })
@@ -109,6 +113,7 @@ impl Secrets {
             ("admin", &self.admin),
             ("relays", &self.relays),
             ("views", &self.views),
+            ("figures", &self.figures),
         ];
         let mut table = toml::Table::new();
         for (name, list) in lists {
@@ -156,6 +161,11 @@ impl Secrets {
     /// Whether `bearer` is one of the view secrets.
     pub fn admits_view(&self, bearer: &str) -> bool {
         is_among(&self.views, bearer)
+    }
+
+    /// Whether `bearer` may stream figures, as an admin token also may.
+    pub fn admits_figures(&self, bearer: &str) -> bool {
+        is_among(&self.figures, bearer) || self.admits(bearer)
     }
 }
 

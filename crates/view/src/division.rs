@@ -2,8 +2,9 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use foldhash::HashMap;
 use surefoot_game::fixed::mix;
-use surefoot_wire::view::Tile;
+use surefoot_wire::view::{Range, Tile};
 
 /// A view server, by the addresses at which others reach it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,4 +38,33 @@ pub fn home_of(Tile([x, z]): Tile, servers: &[ViewServer]) -> Option<usize> {
         words.into_iter().fold(tile, |hash, word| mix(hash ^ word))
     };
     (0..servers.len()).max_by_key(|&index| weight(servers[index].players))
+}
+
+/// Answers for many points, and so hashes each tile only once.
+pub(crate) struct Division<'a> {
+    range: Range,
+    servers: &'a [ViewServer],
+    homes: HashMap<Tile, Option<usize>>,
+}
+
+impl<'a> Division<'a> {
+    pub fn new(range: Range, servers: &'a [ViewServer]) -> Self {
+        Division { range, servers, homes: HashMap::default() }
+    }
+
+    /// The index of the server whose tile holds a point.
+    pub fn home(&mut self, point_mm: [i64; 3]) -> Option<usize> {
+        let tile = self.range.tile_of(point_mm);
+        *self.homes.entry(tile).or_insert_with(|| home_of(tile, self.servers))
+    }
+
+    /// Each server from whose tiles a point can be seen, once.
+    pub fn onlookers(&mut self, [x, y, z]: [i64; 3]) -> impl Iterator<Item = usize> + use<> {
+        // The corners of its range fall in every tile that can see it, its own included.
+        let reach = self.range.leave_mm() as i64;
+        let corners = [[-reach, -reach], [-reach, reach], [reach, -reach], [reach, reach]];
+        let homes = corners.map(|[a, b]| self.home([x.saturating_add(a), y, z.saturating_add(b)]));
+        (0..homes.len())
+            .filter_map(move |nth| homes[nth].filter(|_| !homes[..nth].contains(&homes[nth])))
+    }
 }

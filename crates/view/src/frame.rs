@@ -2,16 +2,16 @@
 
 use std::net::SocketAddr;
 
-use foldhash::HashMap;
 use surefoot_game::{Presence, SessionId, Tick, WorldTime};
 use surefoot_wire::codec::{Reader, Writer};
-use surefoot_wire::view::{Range, Tile, put_position, read_position};
+use surefoot_wire::view::{Range, put_position, read_position};
 use surefoot_wire::{Key, Rejected, ShardId};
 
-use crate::{ViewServer, home_of};
+use crate::division::Division;
+use crate::{Revision, ViewServer};
 
 /// Raised whenever a frame's layout changes.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 /// An online player, as a view server knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +42,9 @@ pub struct Frame {
     pub views: Vec<ViewServer>,
     /// One for each shard that the sender leads.
     pub parts: Vec<Part>,
+    /// From [`Sources::revision`](crate::Sources::revision). Figures come by a request of their own, so
+    /// that no number of them delays a frame.
+    pub figures: Revision,
 }
 
 /// A shard, the cluster's time when it was read, and its online players with their view keys.
@@ -49,26 +52,15 @@ pub type ShardRead = (ShardId, WorldTime, Vec<(Presence, Key)>);
 
 /// Deals the players of `shards` out. Returns the parts for each of `views`, in the same order.
 pub fn divide(range: Range, views: &[ViewServer], shards: &[ShardRead]) -> Vec<Vec<Part>> {
-    let mut homes = HashMap::<Tile, Option<usize>>::default();
-    let mut home = |point| {
-        let tile = range.tile_of(point);
-        *homes.entry(tile).or_insert_with(|| home_of(tile, views))
-    };
+    let mut division = Division::new(range, views);
     let empty = |&(shard, read_at, _): &ShardRead| Part { shard, read_at, members: Vec::new() };
     let mut parts = vec![Vec::from_iter(shards.iter().map(empty)); views.len()];
-    let reach = range.leave_mm() as i64;
     for (index, (.., players)) in shards.iter().enumerate() {
         for &(presence, key) in players {
-            let [x, y, z] = presence.position_mm;
-            let own = home([x, y, z]);
-            // The corners of its range fall in every tile that can see it, its own included.
-            let corners = [[-reach, -reach], [-reach, reach], [reach, -reach], [reach, reach]];
-            let takers = corners.map(|[a, b]| home([x.saturating_add(a), y, z.saturating_add(b)]));
-            for (nth, taker) in takers.iter().enumerate() {
-                if let Some(view) = taker.filter(|_| !takers[..nth].contains(taker)) {
-                    let key = (*taker == own).then_some(key);
-                    parts[view][index].members.push(Member { presence, key });
-                }
+            let own = division.home(presence.position_mm);
+            for view in division.onlookers(presence.position_mm) {
+                let key = (Some(view) == own).then_some(key);
+                parts[view][index].members.push(Member { presence, key });
             }
         }
     }
@@ -97,6 +89,7 @@ impl Frame {
                 out.put_option(*key, |out, key| out.put(&key.0));
             });
         });
+        out.put_varint(self.figures.0);
         out
     }
 
@@ -132,6 +125,7 @@ impl Frame {
                     members: it.list(member)?,
                 })
             })?,
+            figures: Revision(reader.varint()?),
         })
     }
 }

@@ -5,9 +5,11 @@
 //!  owners ── Frame ──▶ World ── Snapshot ──▶ Watchers ── View ──▶ client
 //!            (divide) │                  └─▶ who is near a point
 //!                     └─▶ History ──▶ who was near a point
+//!  Sources ── FigureNews ──▶ Figures ── Snapshot ──▶ Watchers
 //! ```
 
 mod division;
+mod figures;
 mod frame;
 mod history;
 mod snapshot;
@@ -15,8 +17,12 @@ mod watchers;
 mod world;
 
 pub use division::{ViewServer, home_of};
+pub use figures::{
+    BadList, FigureList, FigureNews, Figures, LIST_LIFE, MAX_HELD_FIGURES, MAX_LIST_FIGURES,
+    Revision, Sources,
+};
 pub use frame::{Frame, Member, Part, ShardRead, divide};
 pub use history::{History, Missing, Placed, Question, Rewound};
 pub use snapshot::Snapshot;
-pub use watchers::{Count, Counters, MAX_NEAREST, Settings, Watchers};
+pub use watchers::{Count, Counters, Kind, MAX_NEAREST, Settings, Watchers};
 pub use world::World;

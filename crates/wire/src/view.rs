@@ -4,8 +4,9 @@
 //! connection's [view key](view_key).
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use surefoot_game::{Appearance, MAX_VIEW_RANGE_MM, Presence, SessionId};
+use surefoot_game::{Appearance, MAX_VIEW_RANGE_MM, Presence, SessionId, TICK};
 
 use crate::codec::{Reader, Rejected, Writer};
 use crate::secret::prefix;
@@ -21,6 +22,8 @@ const REFERRAL: u8 = 14;
 const HEADER_BYTES: usize = 9;
 /// A [`Watch`] is padded to this, which is more than any answer to an unproven address.
 const WATCH_BYTES: usize = 72;
+/// Among a [`Watch`]'s flags. A view server ignores those that it does not know.
+const WANTS_FIGURES: u8 = 1;
 /// A neighbour's offset has this many bits for each axis, which reach 1,048 m either way.
 const OFFSET_BITS: usize = 21;
 const OFFSET_BIAS: i64 = 1 << (OFFSET_BITS - 1);
@@ -68,6 +71,27 @@ impl Range {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Tile(pub [i32; 2]);
 
+/// The least time that a client wants between two views, in ticks. Zero is the view server's own rate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ViewInterval(u8);
+
+impl ViewInterval {
+    /// For at most `hz` views a second, which is held to between 1 and 20.
+    pub fn of_rate(hz: u32) -> ViewInterval {
+        ViewInterval(100_u32.div_ceil(hz.clamp(1, 20)) as u8)
+    }
+
+    /// The interval itself.
+    pub fn duration(self) -> Duration {
+        TICK * self.0.into()
+    }
+
+    /// How much longer it is than the slowest view server's own.
+    pub fn extra(self) -> Duration {
+        self.duration().saturating_sub(Duration::from_millis(100))
+    }
+}
+
 /// Client to view server: asks for views, or for them to go on. It cannot say what to show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watch {
@@ -79,6 +103,10 @@ pub struct Watch {
     pub number: u32,
     /// From the last [`Answer::Challenge`], or zero.
     pub cookie: u64,
+    /// How seldom it wants views.
+    pub interval: ViewInterval,
+    /// Whether it wants [`Answer::Figures`] too.
+    pub wants_figures: bool,
 }
 
 impl Watch {
@@ -89,6 +117,8 @@ impl Watch {
         key.encrypt_at_random(entropy, out, start, |out| {
             out.put_u32(self.number);
             out.put_u64(self.cookie);
+            out.put_u8(self.interval.0);
+            out.put_u8(if self.wants_figures { WANTS_FIGURES } else { 0 });
             out.resize(start + WATCH_BYTES - TAG_BYTES, 0);
         });
     }
@@ -104,7 +134,9 @@ impl Watch {
     pub fn open(packet: &mut [u8], key: &Key) -> Result<Watch, Rejected> {
         let (session, tile) = Watch::peek(packet)?;
         let mut body = key.open_at_random(packet, HEADER_BYTES + size_of::<Tile>())?;
-        Ok(Watch { session, tile, number: body.u32()?, cookie: body.u64()? })
+        let (number, cookie) = (body.u32()?, body.u64()?);
+        let (interval, wants_figures) = (ViewInterval(body.u8()?), body.u8()? & WANTS_FIGURES != 0);
+        Ok(Watch { session, tile, number, cookie, interval, wants_figures })
     }
 }
 
@@ -188,6 +220,8 @@ pub enum Answer {
     Moved(SocketAddr),
     /// What the client asked for.
     View(View),
+    /// Follows a view, if any figures are in sight. They stand in the place of players.
+    Figures(View),
 }
 
 impl Answer {
@@ -216,6 +250,10 @@ impl Answer {
                     out.put_u8(2);
                     view.write(out);
                 }
+                Answer::Figures(view) => {
+                    out.put_u8(3);
+                    view.write(out);
+                }
             }
         });
         assert_fits(out.len() - start);
@@ -230,6 +268,7 @@ impl Answer {
             0 => Answer::Challenge(body.u64()?),
             1 => Answer::Moved(body.address()?),
             2 => Answer::View(View::read(&mut body)?),
+            3 => Answer::Figures(View::read(&mut body)?),
             _ => return Err(Rejected::Malformed),
         };
         Ok((order, answer))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bevy::app::ScheduleRunnerPlugin;
 use bevy::prelude::*;
-use bevy_surefoot::{Connection, Controls, LocalPlayer, Neighbour, SurefootPlugin};
+use bevy_surefoot::{Connection, Controls, Figure, LocalPlayer, Neighbour, SurefootPlugin};
 use puck::{Input, Puck};
 use surefoot::Loaded;
 use surefoot::player::{Ticket, UdpPlayer};
@@ -38,12 +38,13 @@ fn finish(
     mut connection: ResMut<Connection<Puck>>,
     own: Query<&Transform, With<LocalPlayer>>,
     others: Query<(&Neighbour, &Transform)>,
+    figures: Query<(&Figure, &Transform)>,
     mut exit: MessageWriter<AppExit>,
 ) -> Result {
     if time.elapsed() < play_for.0 {
         return Ok(());
     }
-    println!("{}", connection.summary()?);
+    println!("{}, figures {}", connection.summary()?, figures.iter().count());
     let gap_m = |drawn: &Transform, mm: [f64; 3]| {
         drawn.translation.distance(mm.map(|mm| mm as f32 / 1000.0).into())
     };
@@ -54,6 +55,11 @@ fn finish(
             others.iter().find(|(it, _)| it.session == seen.session).ok_or("no entity")?;
         // It has moved on a little since the last frame.
         assert!(gap_m(drawn, seen.position_mm) < 10.0);
+    }
+    for seen in connection.figures() {
+        let figure = Figure { id: seen.session.0, appearance: seen.appearance };
+        let (_, drawn) = figures.iter().find(|(it, _)| **it == figure).ok_or("no entity")?;
+        assert!(gap_m(drawn, seen.position_mm) < 1.0);
     }
     exit.write(AppExit::Success);
     Ok(())

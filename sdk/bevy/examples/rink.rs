@@ -3,7 +3,7 @@
 use std::f32::consts::TAU;
 
 use bevy::prelude::*;
-use bevy_surefoot::{Connection, Controls, LocalPlayer, Neighbour, SurefootPlugin};
+use bevy_surefoot::{Connection, Controls, Figure, LocalPlayer, Neighbour, SurefootPlugin};
 use puck::{Input, Puck};
 use surefoot::Loaded;
 use surefoot::player::{Ticket, UdpPlayer};
@@ -20,6 +20,7 @@ fn main() -> Result {
         .add_systems(Update, steer)
         .add_observer(dress::<LocalPlayer, 45>)
         .add_observer(dress::<Neighbour, 210>)
+        .add_observer(dress::<Figure, 300>)
         .run();
     Ok(())
 }

@@ -2,12 +2,13 @@
 //!
 //! Add [`SurefootPlugin`], and insert a [`Connection`] once your backend has given you a ticket.
 //! Write the [`Controls`] in `Update`. The plugin keeps one entity for the [`LocalPlayer`] and one
-//! for each [`Neighbour`], with a `Transform` in metres, and you add whatever draws them.
+//! for each [`Neighbour`] and [`Figure`], with a `Transform` in metres, and you add whatever draws them.
 //! Remove the connection to log out.
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
+use bevy::ecs::component::Mutable;
 use bevy::prelude::*;
 use surefoot::player::UdpPlayer;
 use surefoot::{Appearance, Game, SessionId, Zeroable};
@@ -47,6 +48,47 @@ pub struct Neighbour {
     pub appearance: Appearance,
 }
 
+/// The entity of a figure that the studio's servers stream, which lasts for as long as that is in view.
+#[derive(Component, PartialEq)]
+#[require(Transform)]
+pub struct Figure {
+    /// As its source gave it.
+    pub id: u64,
+    /// Likewise.
+    pub appearance: Appearance,
+}
+
+/// A component whose entities follow the views.
+trait Other: Component<Mutability = Mutable> + PartialEq + Sized {
+    fn id(&self) -> u64;
+    /// Each with its position, in millimetres.
+    fn seen_by<G: Game>(player: &mut UdpPlayer<G>) -> impl Iterator<Item = (Self, [f64; 3])>;
+}
+
+impl Other for Neighbour {
+    fn id(&self) -> u64 {
+        self.session.0
+    }
+
+    fn seen_by<G: Game>(player: &mut UdpPlayer<G>) -> impl Iterator<Item = (Self, [f64; 3])> {
+        let seen = player.neighbours();
+        seen.map(|it| {
+            (Neighbour { session: it.session, appearance: it.appearance }, it.position_mm)
+        })
+    }
+}
+
+impl Other for Figure {
+    fn id(&self) -> u64 {
+        self.id
+    }
+
+    fn seen_by<G: Game>(player: &mut UdpPlayer<G>) -> impl Iterator<Item = (Self, [f64; 3])> {
+        let seen = player.figures();
+        seen.map(|it| (Figure { id: it.session.0, appearance: it.appearance }, it.position_mm))
+    }
+}
+
 impl<G> Default for SurefootPlugin<G> {
     fn default() -> Self {
         SurefootPlugin(PhantomData)
@@ -55,7 +97,9 @@ impl<G> Default for SurefootPlugin<G> {
 
 impl<G: Game> Plugin for SurefootPlugin<G> {
     fn build(&self, app: &mut App) {
-        let systems = (play::<G>, place_player::<G>, place_neighbours::<G>).chain();
+        let systems =
+            (play::<G>, place_player::<G>, place_others::<G, Neighbour>, place_others::<G, Figure>)
+                .chain();
         app.insert_resource(Controls::<G> { input: Zeroable::zeroed(), was_used: false })
             .configure_sets(PostUpdate, SurefootSystems.before(TransformSystems::Propagate))
             .add_systems(PostUpdate, systems.in_set(SurefootSystems));
@@ -91,29 +135,26 @@ fn place_player<G: Game>(
     }
 }
 
-fn place_neighbours<G: Game>(
+fn place_others<G: Game, C: Other>(
     mut commands: Commands,
     connection: Option<ResMut<Connection<G>>>,
-    mut drawn: Query<(Entity, &mut Neighbour, &mut Transform)>,
+    mut drawn: Query<(Entity, &mut C, &mut Transform)>,
 ) {
     let mut seen = BTreeMap::new();
     if let Some(mut connection) = connection {
-        seen.extend(connection.neighbours().map(|it| {
-            let neighbour = Neighbour { session: it.session, appearance: it.appearance };
-            (it.session, (neighbour, metres(it.position_mm)))
-        }));
+        seen.extend(C::seen_by(&mut connection).map(|(it, at)| (it.id(), (it, metres(at)))));
     }
-    for (entity, mut neighbour, mut transform) in &mut drawn {
-        match seen.remove(&neighbour.session) {
+    for (entity, mut other, mut transform) in &mut drawn {
+        match seen.remove(&other.id()) {
             Some((newer, position)) => {
-                neighbour.set_if_neq(newer);
+                other.set_if_neq(newer);
                 transform.translation = position;
             }
             None => commands.entity(entity).despawn(),
         }
     }
-    for (neighbour, position) in seen.into_values() {
-        commands.spawn((neighbour, Transform::from_translation(position)));
+    for (other, position) in seen.into_values() {
+        commands.spawn((other, Transform::from_translation(position)));
     }
 }
 

@@ -11,8 +11,8 @@ use bytemuck::{Pod, Zeroable};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use surefoot_game::{
-    EventsLayout, Game, Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES, Movement,
-    Playtest, SessionId, SurroundingsLayout, decode,
+    Appearance, EventsLayout, Game, Layout, MAX_COMMAND_BYTES, MAX_INPUT_BYTES, MAX_STATE_BYTES,
+    Movement, Playtest, Presence, SessionId, SurroundingsLayout, decode,
 };
 
 use crate::boundary::rules::{BotMemory, Rules, World};
@@ -151,6 +151,28 @@ impl<const INPUT: usize> Game for Foreign<INPUT> {
 
     fn position(&self, state: &State) -> [i64; 3] {
         self.0.position(state)
+    }
+
+    fn appearance(&self, state: &State) -> Appearance {
+        self.0.appearance(state)
+    }
+
+    fn visibility(&self, state: &State) -> u64 {
+        self.0.visibility(state)
+    }
+
+    #[inline]
+    fn may_see(&self, viewer: &Presence, other: &Presence) -> bool {
+        self.0.may_see(viewer, other)
+    }
+
+    #[inline]
+    fn may_see_figure(&self, viewer: &Presence, figure: &Presence) -> bool {
+        self.0.may_see_figure(viewer, figure)
+    }
+
+    fn view_range_mm(&self) -> u32 {
+        self.0.view_range_mm()
     }
 }
 

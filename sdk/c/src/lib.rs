@@ -13,7 +13,8 @@ mod types;
 pub use boundary::client::*;
 pub use boundary::game::*;
 pub use boundary::rules::{
-    SUREFOOT_ABI_VERSION, SUREFOOT_BOT_BYTES, SurefootClock, SurefootFactHead, SurefootRules,
+    SUREFOOT_ABI_VERSION, SUREFOOT_BOT_BYTES, SurefootClock, SurefootFactHead, SurefootMaySee,
+    SurefootPresence, SurefootRules,
 };
 pub use erased::SurefootGame;
 pub use foreign::{ANY_INPUT, Foreign, Hosted, SMALL_INPUT, host};

@@ -21,6 +21,8 @@ static void bad_rules() {
         [](SurefootRules &it) { it.input_bytes = 101; },
         [](SurefootRules &it) { it.command_bytes = 17; },
         [](SurefootRules &it) { it.step = nullptr; },
+        [](SurefootRules &it) { it.view_range_mm = 200; },
+        [](SurefootRules &it) { it.view_range_mm = 900001; },
         [](SurefootRules &it) { it.command = nullptr; },
         [](SurefootRules &it) { it.has_clock = true; },
         [](SurefootRules &it) { it.fact_slots = 1; },

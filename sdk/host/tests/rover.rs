@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use studio::{Studio, run, token, trial};
-use surefoot::server::api::{CommandRequest, EventsRequest, FactRequest};
+use surefoot::server::api::{CommandRequest, EventsRequest, FactRequest, Figure};
 use surefoot::{Region, SessionId};
 
 const SERVER: &str = env!("CARGO_BIN_EXE_surefoot-host");
@@ -308,4 +308,25 @@ fn rules_in_c_have_a_time_facts_and_events_through_a_kill_and_a_patch() {
             assert_eq!(report.hex[4..], (report.tick.0 as u32 * speed).to_le_bytes());
         }
     }
+}
+
+#[test]
+fn rules_in_c_say_how_players_look_and_who_sees_which_players_and_figures() {
+    let mut studio = Studio::new();
+    let game = studio.cc("dungeons.so", "-shared -fPIC sdk/examples/dungeons.c", &[]);
+    let files = [Path::new("sdk/host/tests/sight.c"), &game, &library("libsurefoot_c.so")];
+    let sight = studio.cc("sight", "-std=c11", &files);
+    let admin = studio.serve(|| hosting(SERVER, &game));
+    let views = studio.start_view(hosting(SERVER, &game));
+    let tokens = [1, 2, 3, 99].map(|id| token(&admin, SessionId(id)));
+    let mut watching = Command::new(sight).arg(views.to_string()).args(tokens).spawn().unwrap();
+    let figure =
+        |(id, visibility)| Figure { id, position_mm: [0, 0, -9], appearance: [8; 8], visibility };
+    let (source, figures) =
+        (admin.figure_source("dungeons"), [(0, 0), (1, 1), (2, u64::MAX)].map(figure));
+    while watching.try_wait().unwrap().is_none() {
+        source.show(admin.world_time().unwrap(), figures.into()).ok();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    assert!(watching.wait().unwrap().success());
 }

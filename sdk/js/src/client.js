@@ -6,7 +6,7 @@ import { Track } from './track.js';
 /** Frames fall between ticks. Drawing this far back leaves a tick on either side. */
 const DRAW_BEHIND_MS = 16;
 
-/** The same, for the other players, whom the thread reports less often. */
+/** The same, for the other players and the figures, which the thread reports less often. */
 const NEIGHBOURS_BEHIND_MS = 32;
 
 const RETRY_TICKET_AFTER_MS = 1000;
@@ -16,11 +16,24 @@ const sharedNow = () => performance.timeOrigin + performance.now();
 /** The thread would read a relative URL from its own script's. */
 const absolute = (url) => (url === undefined ? url : new URL(url, document.baseURI).href);
 
+/** The tracks of just those who have `poses`, each with its pose added. */
+function extended(tracks, at, poses) {
+  const kept = new Map(poses.map(([id]) => [id, tracks.get(id) ?? new Track()]));
+  for (const [id, pose] of poses) kept.get(id).add(at, pose);
+  return kept;
+}
+
+function drawn(tracks) {
+  const at = sharedNow() - NEIGHBOURS_BEHIND_MS;
+  return Array.from(tracks, ([id, track]) => [id, track.at(at)]);
+}
+
 export class Client {
   #worker = new Worker(new URL('./worker.js', import.meta.url), { type: 'module' });
   #predicted = new Track();
   #confirmed = new Track();
   #neighbours = new Map();
+  #figures = new Map();
   #progressAt = Infinity;
   #ticket;
   #isRenewing = false;
@@ -54,6 +67,10 @@ export class Client {
     this.#tell('setSendRate', hz);
   }
 
+  setViewRate(hz) {
+    this.#tell('setViewRate', hz);
+  }
+
   degradeLink(profile) {
     this.#tell('degradeLink', profile);
   }
@@ -72,8 +89,11 @@ export class Client {
   }
 
   neighbours() {
-    const at = sharedNow() - NEIGHBOURS_BEHIND_MS;
-    return Array.from(this.#neighbours, ([session, track]) => [session, track.at(at)]);
+    return drawn(this.#neighbours);
+  }
+
+  figures() {
+    return drawn(this.#figures);
   }
 
   /** Calls one of the handlers in `worker.js`, once that has joined. */
@@ -81,9 +101,9 @@ export class Client {
     this.started.then(() => this.#worker.postMessage([name, argument]));
   }
 
-  #see({ at, neighbours }) {
-    this.#neighbours = new Map(neighbours.map(([session]) => [session, this.#neighbours.get(session) ?? new Track()]));
-    for (const [session, pose] of neighbours) this.#neighbours.get(session).add(at, pose);
+  #see({ at, neighbours, figures }) {
+    this.#neighbours = extended(this.#neighbours, at, neighbours);
+    this.#figures = extended(this.#figures, at, figures);
   }
 
   #take(snapshot) {

@@ -70,8 +70,8 @@ export interface Options extends Files {
   transport?: 'webtransport' | 'websocket';
 }
 
-/** One player. The type's parameters are your `Page`'s `Controls`, `pose` and `figure`. */
-export class Client<Controls = unknown, Own = {}, Other = {}> {
+/** One player. The type's parameters are your `Page`'s `Controls`, `pose`, `figure` and `streamed_figure`. */
+export class Client<Controls = unknown, Own = {}, Other = {}, Streamed = Other> {
   /** Starts to log in. */
   constructor(options: Options);
   /** Gives the first ticket once the game is loaded. It fails if either cannot be had. */
@@ -89,8 +89,12 @@ export class Client<Controls = unknown, Own = {}, Other = {}> {
   poses(): { predicted?: Pose<Own>; confirmed?: Pose<Own> };
   /** The other players to draw in this frame. */
   neighbours(): [session: string, pose: Pose<Other>][];
+  /** The figures to draw in this frame, which your own servers stream. */
+  figures(): [id: string, pose: Pose<Streamed>][];
   /** Sends only about `hz` packets a second, from 25 to 100, each with several inputs. */
   setSendRate(hz: number): void;
+  /** Asks for at most `hz` views a second, a whole number from 1 to 20. Below 10, others are drawn later. */
+  setViewRate(hz: number): void;
   /** Says goodbye, and ends the client's thread. */
   leave(): void;
 

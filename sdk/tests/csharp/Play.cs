@@ -18,6 +18,7 @@ static class Play
         using (var client = Puck.Connect(token, views))
         {
             Expect(client.Predicted == null, "there is no state before the first frame");
+            client.SetViewRate(5);
             var clock = Stopwatch.StartNew();
             var view = new View();
             long confirmedAt = 0, longestPause = 0;
@@ -36,7 +37,8 @@ static class Play
             Expect(client.Predicted.Value.Z == view.Position.Z && client.Confirmed.HasValue, "the state is where the view says");
             Expect(client.Neighbours.All(it => it.Tick > 0 && Math.Abs(it.Position.Z) <= 30000 && it.Appearance == 0), "neighbours are on the rink");
             Expect(client.Neighbours.Any(it => it.Position.X != 0 || it.Position.Z != 0), "neighbours have left the centre");
-            Console.WriteLine($"tick {view.ConfirmedTick}, corrections {view.Corrections}, longest pause {longestPause} ms, neighbours {client.Neighbours.Count}");
+            Expect(client.Figures.All(it => it.Session == 9 && it.Position.Z == -2500 && it.Appearance == 0x201), "the figure is as it was streamed");
+            Console.WriteLine($"tick {view.ConfirmedTick}, corrections {view.Corrections}, longest pause {longestPause} ms, neighbours {client.Neighbours.Count}, figures {client.Figures.Count}");
         }
     }
 

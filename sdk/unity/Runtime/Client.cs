@@ -31,6 +31,9 @@ namespace Surefoot
         /// <summary>The other players in view, in order of ID, as of the last frame.</summary>
         public List<Neighbour> Neighbours { get; } = new List<Neighbour>(Native.MaxNeighbours);
 
+        /// <summary>The same for the figures that your own servers stream.</summary>
+        public List<Neighbour> Figures { get; } = new List<Neighbour>(Native.MaxNeighbours);
+
         /// <summary>How many ticks the last frame had. Until one has had any, keep a button that was only tapped.</summary>
         public int TicksInLastFrame { get; private set; }
 
@@ -51,8 +54,9 @@ namespace Surefoot
 
             UIntPtr count;
             Native.Check(Native.surefoot_client_neighbours(client, now, seen, (UIntPtr)seen.Length, out count));
-            Neighbours.Clear();
-            for (int i = 0; i < (int)count; i++) Neighbours.Add(seen[i]);
+            CopySeen(count, Neighbours);
+            Native.Check(Native.surefoot_client_figures(client, now, seen, (UIntPtr)seen.Length, out count));
+            CopySeen(count, Figures);
             View view;
             Native.Check(Native.surefoot_client_view(client, now, out view));
             return view;
@@ -83,6 +87,12 @@ namespace Surefoot
             Native.Check(Native.surefoot_client_set_send_rate(client, hz));
         }
 
+        /// <summary>Asks for at most this many views a second, from 1 to 20. Below 10, others are drawn later.</summary>
+        public void SetViewRate(uint hz)
+        {
+            Native.Check(Native.surefoot_client_set_view_rate(client, hz));
+        }
+
         /// <summary>Says goodbye to the server, and closes the socket.</summary>
         public void Dispose()
         {
@@ -90,6 +100,12 @@ namespace Surefoot
             Native.surefoot_client_leave(client);
             Native.surefoot_client_send(client, Now);
             client.Dispose();
+        }
+
+        void CopySeen(UIntPtr count, List<Neighbour> to)
+        {
+            to.Clear();
+            for (int i = 0; i < (int)count; i++) to.Add(seen[i]);
         }
 
         TState? Copied(Result result) => Native.Check(result) ? state[0] : (TState?)null;

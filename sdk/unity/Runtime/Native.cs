@@ -9,7 +9,7 @@ namespace Surefoot
     {
         /// <summary>Your game's library, as surefoot.dll or libsurefoot.so.</summary>
         const string Library = "surefoot";
-        public const uint AbiVersion = 4;
+        public const uint AbiVersion = 5;
         public const int MaxNeighbours = 128;
 
         /// <summary>Throws if the call failed. Otherwise says whether it gave anything.</summary>
@@ -29,6 +29,7 @@ namespace Surefoot
         [DllImport(Library)] public static extern Result surefoot_client_set_token(ClientHandle client, ulong now, string token);
         [DllImport(Library)] public static extern Result surefoot_client_set_view_servers(ClientHandle client, string servers);
         [DllImport(Library)] public static extern Result surefoot_client_set_send_rate(ClientHandle client, uint hz);
+        [DllImport(Library)] public static extern Result surefoot_client_set_view_rate(ClientHandle client, uint hz);
         [DllImport(Library)] public static extern Result surefoot_client_leave(ClientHandle client);
         [DllImport(Library)] public static extern Result surefoot_client_receive(ClientHandle client, ulong now);
         [DllImport(Library)] public static extern Result surefoot_client_send(ClientHandle client, ulong now);
@@ -38,6 +39,7 @@ namespace Surefoot
         [DllImport(Library)] public static extern Result surefoot_client_predicted(ClientHandle client, IntPtr state, UIntPtr size);
         [DllImport(Library)] public static extern Result surefoot_client_confirmed(ClientHandle client, IntPtr state, UIntPtr size);
         [DllImport(Library)] public static extern Result surefoot_client_neighbours(ClientHandle client, ulong now, [Out] Neighbour[] neighbours, UIntPtr capacity, out UIntPtr count);
+        [DllImport(Library)] public static extern Result surefoot_client_figures(ClientHandle client, ulong now, [Out] Neighbour[] figures, UIntPtr capacity, out UIntPtr count);
     }
 
     sealed class ClientHandle : SafeHandle

@@ -121,11 +121,11 @@ namespace Surefoot
         public bool NeedsUpdate => needsUpdate != 0;
     }
 
-    /// <summary>Another player, as it should be drawn now.</summary>
+    /// <summary>Another player or a figure, as it should be drawn now.</summary>
     [StructLayout(LayoutKind.Sequential)]
     public struct Neighbour
     {
-        /// <summary>Who it is.</summary>
+        /// <summary>The player's ID, or the figure's.</summary>
         public ulong Session;
         /// <summary>The moment that is drawn, in the low 32 bits of that player's own ticks.</summary>
         public double Tick;

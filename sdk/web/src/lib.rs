@@ -48,6 +48,11 @@ pub trait Page {
         json!({})
     }
 
+    /// The same, for one of `Client.figures()`, which the studio's servers stream.
+    fn streamed_figure(appearance: Appearance) -> Value {
+        Self::figure(appearance)
+    }
+
     /// Answers `World.query`, so that the page can draw the very shapes that the rules use.
     fn query(_game: &Self::Game, _question: Value) -> Result<Value, String> {
         Err("this game answers no queries".into())

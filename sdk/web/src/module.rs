@@ -59,6 +59,7 @@ enum Play<Controls> {
         views: Vec<SocketAddr>,
     },
     SetSendRate(u32),
+    SetViewRate(u32),
     /// Makes an input if one is due, and answers when it became due.
     Step,
     /// Makes an input that is not due, as a speed hack would.
@@ -68,7 +69,7 @@ enum Play<Controls> {
     /// Answers with an endpoint and a datagram, if one is due.
     Transmit,
     Snapshot,
-    Neighbours,
+    Others,
     Leave,
 }
 
@@ -136,6 +137,7 @@ impl<P: Page> Module<P> {
                 player.set_view_servers(views);
             }
             Play::SetSendRate(hz) => player.client_mut().set_send_rate(hz),
+            Play::SetViewRate(hz) => player.set_view_rate(hz),
             Play::Step => {
                 if let Some(due) = player.input_due(now) {
                     player.client_mut().push_input(now, self.unused.take().unwrap_or(self.held));
@@ -146,7 +148,7 @@ impl<P: Page> Module<P> {
             Play::Receive(from) => value = json!(player.handle_datagram(now, from, bytes).is_ok()),
             Play::Transmit => value = json!(player.poll_transmit(now, &mut out)),
             Play::Snapshot => value = snapshot::of_player::<P>(now, player),
-            Play::Neighbours => value = snapshot::of_neighbours::<P>(now, player),
+            Play::Others => value = snapshot::of_others::<P>(now, player),
             Play::Leave => player.client_mut().leave(),
         }
         Ok((value, out))

@@ -1,9 +1,9 @@
 //! What the page is told of a player, in metres and milliseconds. The npm package has the types.
 
 use serde_json::{Value, json};
-use surefoot_client::{Ending, Refusal, Status};
+use surefoot_client::{Ending, Neighbour, Refusal, Status};
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, Tick, Time};
+use surefoot_game::{Appearance, Game, Tick, Time};
 use surefoot_player::Player;
 
 use crate::Page;
@@ -34,14 +34,16 @@ pub fn of_player<P: Page>(now: Time, player: &Player<P::Game>) -> Value {
     })
 }
 
-/// Each `[session, pose]`.
-pub fn of_neighbours<P: Page>(now: Time, player: &mut Player<P::Game>) -> Value {
+/// The neighbours and the figures, each as `[id, pose]`.
+pub fn of_others<P: Page>(now: Time, player: &mut Player<P::Game>) -> Value {
     let has_world_time = player.world_time().is_some();
-    let pairs = player.neighbours(now).map(|it| {
+    let pair = |it: Neighbour, fields: fn(Appearance) -> Value| {
         let moment = (it.tick, has_world_time.then_some(it.tick));
-        json!([it.session.to_string(), placed(P::figure(it.appearance), moment, it.position_mm)])
-    });
-    pairs.collect()
+        json!([it.session.to_string(), placed(fields(it.appearance), moment, it.position_mm)])
+    };
+    let neighbours = Value::from_iter(player.neighbours(now).map(|it| pair(it, P::figure)));
+    let figures = player.figures(now).map(|it| pair(it, P::streamed_figure)).collect();
+    Value::from_iter([("neighbours", neighbours), ("figures", figures)])
 }
 
 fn placed(fields: Value, (tick, world_time): (f64, Option<f64>), position_mm: [f64; 3]) -> Value {

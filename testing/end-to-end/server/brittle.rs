@@ -19,6 +19,7 @@ pub const ENDS_SILENTLY: u64 = u64::from_le_bytes(*b"silently");
 pub const CRASHES_JSON: u64 = u64::from_le_bytes(*b"bad json");
 pub const CRASHES_MAY_SEE: u64 = u64::from_le_bytes(*b"bad view");
 pub const CRASHES_AS_VIEWER: u64 = u64::from_le_bytes(*b"bad eyes");
+pub const CRASHES_ON_FIGURES: u64 = u64::from_le_bytes(*b"no wolf!");
 pub const LOOPS_MAY_SEE: u64 = u64::from_le_bytes(*b"for ever");
 pub const SLOWS_MAY_SEE: u64 = u64::from_le_bytes(*b"slow eye");
 pub const LOOPS_JSON: u64 = u64::from_le_bytes(*b"all json");
@@ -144,5 +145,12 @@ impl Game for Brittle {
             work(15);
         }
         true
+    }
+
+    fn may_see_figure(&self, viewer: &Presence, figure: &Presence) -> bool {
+        if is_sprung(viewer.visibility, CRASHES_ON_FIGURES) {
+            abort();
+        }
+        self.may_see(viewer, figure)
     }
 }

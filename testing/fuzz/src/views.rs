@@ -1,7 +1,7 @@
 //! Real view servers and a real watcher, with the feed and both directions open to the fuzzer.
 
 use arbitrary::Arbitrary;
-use surefoot_view::Frame;
+use surefoot_view::{FigureNews, Frame, Revision};
 
 use crate::edit::Edit;
 use crate::targets::MOVES;
@@ -35,6 +35,16 @@ enum Move {
         encrypted: bool,
         edit: Edit,
     },
+    SetViewRate(u8),
+    Stream {
+        source: u8,
+        figures: [(u8, [i64; 3]); 2],
+    },
+    /// All the news of figures, changed, to either server.
+    News {
+        second: bool,
+        edit: Edit,
+    },
 }
 
 /// Anything in the view feed, or between a view server and a client. No answer to a packet is ever
@@ -46,6 +56,18 @@ pub fn views(bytes: &[u8]) {
     for next in crate::script(bytes, MOVES) {
         match next {
             Move::Wait(ticks) => rig.run((ticks / 8).into(), |_| {}),
+            Move::SetViewRate(hz) => rig.set_view_rate(hz.into()),
+            Move::Stream { source, figures: [(a, here), (b, there)] } => {
+                rig.stream(&source.to_string(), [(a.into(), here), (256 + u64::from(b), there)]);
+            }
+            Move::News { second, edit } => {
+                let Server { name, figures, figure_snapshot, .. } =
+                    &mut rig.servers[usize::from(second)];
+                let mut news = rig.sources.news(rig.now, *name, Revision(0)).expect("it has tiles");
+                edit.apply(&mut news);
+                FigureNews::read(&news).into_iter().for_each(|it| figures.handle_news(rig.now, it));
+                *figure_snapshot = figures.snapshot(rig.now);
+            }
             Move::Place { player, position_mm, is_hidden } => {
                 let (it, _) = &mut rig.players[usize::from(player) % 40];
                 (it.position_mm, it.visibility) = (position_mm, HIDDEN * u64::from(is_hidden));
@@ -75,7 +97,8 @@ pub fn views(bytes: &[u8]) {
             }
         }
         rig.run(1, |_| {});
-        assert!(rig.neighbours.iter().all(|it| it.position_mm.iter().all(|mm| mm.is_finite())));
+        let mut drawn = rig.neighbours.iter().chain(rig.figures.iter());
+        assert!(drawn.all(|it| it.position_mm.iter().all(|mm| mm.is_finite())));
     }
 }
 

@@ -11,7 +11,7 @@ use surefoot_node::map::ServerId;
 use crate::plan::{Fixed, Plan};
 use crate::rng::Rng;
 use crate::world::{WORLD_SEED, World};
-use crate::{Outcome, Summary};
+use crate::{Outcome, Story, Summary};
 
 /// Runs seeds of one game.
 pub struct Simulator<G: Playtest> {
@@ -34,6 +34,9 @@ impl<G: Playtest> Simulator<G> {
 
     fn run_plan(&self, seed: u64, plan: Plan, rng: Rng) -> Outcome {
         let outcome = Outcome::new(seed, &plan);
+        if plan.story == Story::Figures {
+            return crate::figures::run(rng, outcome);
+        }
         let mut world = World::new(self.game.clone(), plan, rng, outcome);
         let ran = catch_unwind(AssertUnwindSafe(|| {
             world.found();
@@ -91,7 +94,6 @@ mod tests {
     use surefoot_load::scenario::{Behaviour, Population, Span, Windows};
 
     use super::*;
-    use crate::Story;
 
     /// Two copies of a request come far enough apart to be answered twice.
     #[test]

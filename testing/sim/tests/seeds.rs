@@ -33,6 +33,14 @@ fn clocks_off_by_a_thousandth_drop_no_input_in_half_an_hour() {
 }
 
 #[test]
+fn figures_are_as_streamed_hide_nobody_vanish_and_return() {
+    let fixed = Fixed { story: Some(Story::Figures), ..Fixed::default() };
+    check(fixed.clone(), 0..300);
+    let [first, again] = [(); 2].map(|()| Simulator::<Skyreach>::new(fixed.clone()).run(0));
+    assert!(first.figures_checked > 0 && first.fingerprint == again.fingerprint);
+}
+
+#[test]
 fn fifty_servers_ride_out_crashes() {
     let (story, faults) = (Some(Story::Within), Some(vec![Fault::Crash]));
     check(Fixed { story, faults, servers: Some(50), seconds: Some(5), ..Fixed::default() }, 0..1);

@@ -5,6 +5,8 @@ use serde_json::Value;
 /// The busiest server's sessions over the mean, above which a second counts as uneven.
 const UNEVEN: f64 = 1.25;
 const REWIND_P99_MS: f64 = 20.0;
+/// No figure may stand still or be missing for longer, through a kill.
+const FIGURES_PAUSE_MS: f64 = 1_000.0;
 
 pub fn of(report: &Value) -> String {
     let get = |pointer| number(report, pointer);
@@ -43,6 +45,18 @@ pub fn of(report: &Value) -> String {
             get("/unchecked")
         ));
     }
+    if report["views"]["figures"].is_object() {
+        let of = |pointer| number(&report["views"]["figures"], pointer);
+        parts.push(format!("{} figures checked, {} not", of("/checked"), of("/unchecked")));
+        parts.push(format!(
+            "their age p99 {:.0} ms, max {:.0}",
+            of("/staleness_ms/p99"),
+            of("/staleness_ms/max")
+        ));
+        let [figures, players] =
+            [of("/nearest_share"), get("/views/nearest_share")].map(|it| 100.0 * it);
+        parts.push(format!("{figures:.1}% of the nearest figures, {players:.1}% of players"));
+    }
     let with_figures = rows(report, "verdicts")
         .iter()
         .filter(|it| (it["promise"] == "Z1" || it["promise"] == "backend") && it["held"] == true);
@@ -54,6 +68,11 @@ pub fn of(report: &Value) -> String {
 pub fn has_slow_rewinds(report: &Value) -> bool {
     let get = |pointer| number(&report["rewinds"], pointer);
     get("/latency_ms/p99") > REWIND_P99_MS || get("/unanswered") > 0.0
+}
+
+pub fn has_late_figures(report: &Value) -> bool {
+    let get = |pointer| number(&report["views"]["figures"], pointer);
+    get("/staleness_ms/max").max(get("/pause_max_ms")) > FIGURES_PAUSE_MS
 }
 
 fn number(value: &Value, pointer: &str) -> f64 {

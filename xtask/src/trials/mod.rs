@@ -91,6 +91,7 @@ impl Lab {
                 (false, format!("{}; nobody was refused: raise --capacity", line::of(&report)))
             }
             Ok(report) if line::has_slow_rewinds(&report) => (false, line::of(&report)),
+            Ok(report) if line::has_late_figures(&report) => (false, line::of(&report)),
             // A door that is dated ahead must make no player jump.
             Ok(report) if self.is_world && report["corrections"] != 0 => (false, line::of(&report)),
             Ok(report) => (report["passed"] == true, line::of(&report)),

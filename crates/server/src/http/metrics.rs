@@ -39,6 +39,10 @@ pub async fn metrics(State(hub): Shared) -> Answer<impl IntoResponse> {
             );
         }
     }
+    let lists =
+        Vec::from_iter(hub.views.figures.lock().lists(hub.views.now()).map(|it| it.figures.len()));
+    scrape.add("figure_sources", "Sources whose lists this server holds.", &[], lists.len() as f64);
+    scrape.add("figures", "Figures in those lists.", &[], lists.iter().sum::<usize>() as f64);
     for (index, report) in reports.iter().enumerate() {
         scrape.worker = Some(index.to_string());
         scrape.add_logic(report);

@@ -7,6 +7,7 @@ mod eras;
 mod events;
 mod facts;
 mod feed;
+mod figures;
 mod frame;
 mod loss;
 mod metrics;
@@ -115,10 +116,18 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(crate::hub::DATE_PATH, get(async || Json(crate::unix_ms())))
 }
 
+fn figure_routes() -> OpenApiRouter<Arc<Hub>> {
+    OpenApiRouter::new().routes(routes!(figures::put_figures))
+}
+
 /// The API's OpenAPI description, together with that of the view servers'.
 pub fn openapi(of_views: utoipa::openapi::OpenApi) -> String {
-    let mut description = open_routes().merge(guarded_routes()).into_openapi().merge_from(of_views);
-    for secret in ["admin", "views"] {
+    let mut description = open_routes()
+        .merge(guarded_routes())
+        .merge(figure_routes())
+        .into_openapi()
+        .merge_from(of_views);
+    for secret in ["admin", "figures", "views"] {
         let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
         description.components.get_or_insert_default().add_security_scheme(secret, bearer);
     }
@@ -198,11 +207,15 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
     let guarded = guarded_routes()
         .route_layer(map_request(decode_json))
         .route_layer(from_fn_with_state(hub.clone(), authorize));
+    let for_sources = figure_routes()
+        .route_layer(map_request(decode_json))
+        .route_layer(from_fn_with_state(hub.clone(), figures::authorize));
     let for_views = axum::Router::new()
         .route(view_feed::FRAME_PATH, get(view_feed::frame))
+        .route(view_feed::FIGURES_PATH, get(view_feed::figures))
         .route(view_feed::GAME_PATH, get(view_feed::game))
         .route_layer(from_fn_with_state(hub.clone(), authorize_view));
-    let app = axum::Router::from(open_routes().merge(guarded))
+    let app = axum::Router::from(open_routes().merge(guarded).merge(for_sources))
         .merge(for_views)
         .merge(dashboard::page())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

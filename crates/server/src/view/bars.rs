@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use surefoot_game::{Presence, SessionId};
+use surefoot_view::Kind;
 
 /// Carries the bars over when the process starts afresh. An operator's restart lifts them.
 pub const VARIABLE: &str = "SUREFOOT_VIEW_BARS";
@@ -14,6 +15,10 @@ pub enum Bar {
     Player(SessionId),
     /// Neither fails without the other, so only this viewer does not see this other.
     Pair(SessionId, SessionId),
+    /// This viewer sees no figures.
+    FiguresFor(SessionId),
+    /// Nobody does. Their source can make faulty ones faster than they could be barred singly.
+    Figures,
 }
 
 #[derive(Clone, Default)]
@@ -42,10 +47,12 @@ impl Bars {
     }
 
     #[inline]
-    pub fn covers(&self, viewer: SessionId, other: SessionId) -> bool {
+    pub fn covers(&self, kind: Kind, viewer: SessionId, other: SessionId) -> bool {
         self.0.iter().any(|bar| match *bar {
-            Bar::Player(it) => it == viewer || it == other,
-            Bar::Pair(..) => *bar == Bar::Pair(viewer, other),
+            Bar::Player(it) => it == viewer || (kind == Kind::Player && it == other),
+            Bar::Pair(..) => kind == Kind::Player && *bar == Bar::Pair(viewer, other),
+            Bar::FiguresFor(it) => kind == Kind::Figure && it == viewer,
+            Bar::Figures => kind == Kind::Figure,
         })
     }
 

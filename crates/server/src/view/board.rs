@@ -20,13 +20,14 @@ pub struct Board {
     pub secrets: Reloaded<Secrets>,
     /// The latest. Readers clone the pointer, and let go of the lock.
     pub snapshot: Mutex<Arc<Snapshot>>,
+    pub figures: Mutex<Arc<Snapshot>>,
     pub report: Mutex<Report>,
     pub bars: Mutex<Bars>,
     pub feed_bytes: AtomicU64,
     started_at: Instant,
 }
 
-/// The figures of the thread that serves clients.
+/// The counts of the thread that serves clients.
 #[derive(Clone, Default)]
 pub struct Report {
     pub made_at: Time,
@@ -41,6 +42,7 @@ impl Board {
             me,
             secrets,
             snapshot: Mutex::default(),
+            figures: Mutex::default(),
             report: Mutex::default(),
             bars: Bars::inherited().into(),
             feed_bytes: 0.into(),

@@ -8,26 +8,29 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use axum::body::Bytes;
 use reqwest::{Client, RequestBuilder, StatusCode};
 use surefoot_game::Time;
 use surefoot_service::Failures;
-use surefoot_view::{Frame, ViewServer, World};
+use surefoot_view::{FigureNews, Frame, Revision, ViewServer, World};
 use tokio::sync::mpsc::{Sender, channel};
+use tokio::sync::watch;
 use tokio::task::{JoinHandle, block_in_place};
 use tokio::time::{Instant, sleep};
 
 use super::board::Board;
+use super::figures::{Indexer, start_indexer};
 use super::rewind::Rewinder;
-use crate::http::view_feed::{Asker, FRAME_PATH, GAME_PATH, ServedGame};
+use crate::http::view_feed::{Asker, FIGURES_PATH, FRAME_PATH, GAME_PATH, ServedGame};
 
 /// A dead machine closes no connection.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The servers' frames of one round come within about this of each other.
-const GATHER: Duration = Duration::from_millis(5);
+pub const GATHER: Duration = Duration::from_millis(5);
 /// A server that no frame has named for this long has left the cluster.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
-const QUEUED_FRAMES: usize = 256;
+pub const QUEUED_FRAMES: usize = 256;
 
 #[derive(Clone)]
 pub struct Feed {
@@ -68,6 +71,7 @@ impl Feed {
     /// Keeps the board's snapshot and the history up to date for ever.
     pub async fn follow(self, rewinder: &Rewinder) -> Result<()> {
         let (sender, mut frames) = channel(QUEUED_FRAMES);
+        let indexer = start_indexer(self.board.clone())?;
         let mut askers = BTreeMap::<SocketAddr, (Instant, JoinHandle<()>)>::new();
         let (mut world, mut seeds) = (World::default(), self.seeds.iter().cycle());
         loop {
@@ -83,7 +87,10 @@ impl Feed {
             rewinder.handle_frames(gathered.iter().map(|(_, frame)| frame));
             for (asked_at, frame) in gathered {
                 for &server in &frame.servers {
-                    let start = || tokio::spawn(self.clone().keep_asking(server, sender.clone()));
+                    let start = || {
+                        let (frames, indexer) = (sender.clone(), indexer.clone());
+                        tokio::spawn(self.clone().keep_asking(server, frames, indexer))
+                    };
                     askers.entry(server).or_insert_with(|| (Instant::now(), start())).0 =
                         Instant::now();
                 }
@@ -96,12 +103,57 @@ impl Feed {
         }
     }
 
-    async fn keep_asking(self, server: SocketAddr, frames: Sender<(Time, Frame)>) {
-        let (server, mut failures) = (server.to_string(), Failures::default());
+    async fn keep_asking(self, server: SocketAddr, frames: Sender<(Time, Frame)>, to: Indexer) {
+        let (server, (announce, announced)) = (server.to_string(), watch::channel(Revision(0)));
+        tokio::join!(
+            self.keep_asking_for_frames(&server, frames, announce),
+            self.keep_asking_for_figures(&server, announced, to),
+        );
+    }
+
+    /// Asks only once a frame has `announced` news, so a game without figures never does.
+    async fn keep_asking_for_figures(
+        &self,
+        server: &str,
+        mut announced: watch::Receiver<Revision>,
+        indexer: Indexer,
+    ) {
+        let (mut heard, mut failures) = (Revision::default(), Failures::default());
+        while announced.wait_for(|it| it.is_news_since(heard)).await.is_ok() {
+            let hear = async {
+                let (asked_at, bytes) = self.fetch(server, FIGURES_PATH, heard).await?;
+                let news = FigureNews::read(&bytes).context("they cannot be read")?;
+                let revision = news.revision;
+                indexer.try_send((asked_at, news)).context("too many wait to be indexed")?;
+                anyhow::Ok(revision)
+            };
+            match hear.await {
+                Ok(revision) => {
+                    heard = revision;
+                    failures.clear();
+                }
+                Err(error) if failures.is_new(&error) => {
+                    tracing::warn!(server, "no figures: {error:#}");
+                }
+                Err(_) => {}
+            }
+            // The answer may reach further than the last frame did, so only the next can tell of more.
+            announced.changed().await.ok();
+        }
+    }
+
+    async fn keep_asking_for_frames(
+        &self,
+        server: &str,
+        frames: Sender<(Time, Frame)>,
+        announce: watch::Sender<Revision>,
+    ) {
+        let mut failures = Failures::default();
         while !frames.is_closed() {
-            match self.ask(&server).await {
+            match self.ask(server).await {
                 Ok(frame) => {
                     failures.clear();
+                    announce.send_replace(frame.1.figures);
                     frames.send(frame).await.ok();
                 }
                 Err(error) => {
@@ -116,15 +168,20 @@ impl Feed {
 
     /// One frame, and when it was asked for.
     async fn ask(&self, server: &str) -> Result<(Time, Frame)> {
+        let (asked_at, bytes) = self.fetch(server, FRAME_PATH, Revision::default()).await?;
+        Ok((asked_at, Frame::read(&bytes).context("the frame cannot be read")?))
+    }
+
+    async fn fetch(&self, server: &str, path: &str, heard: Revision) -> Result<(Time, Bytes)> {
         let (ViewServer { players, players_ipv6, admin }, asked_at) =
             (self.board.me, self.board.now());
         let barred = self.board.bars.lock().players();
-        let request =
-            self.get(server, FRAME_PATH).query(&Asker { players, players_ipv6, admin, barred });
+        let asker = Asker { players, players_ipv6, admin, barred, heard: heard.0 };
+        let request = self.get(server, path).query(&asker);
         let answer = async { request.send().await?.error_for_status()?.bytes().await };
         let bytes = answer.await.map_err(reqwest::Error::without_url)?;
         self.board.feed_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        Ok((asked_at, Frame::read(&bytes).context("the frame cannot be read")?))
+        Ok((asked_at, bytes))
     }
 
     fn get(&self, server: &str, path: &str) -> RequestBuilder {

@@ -114,9 +114,11 @@ async fn metrics(State(board): Shared, rewinder: Arc<Rewinder>) -> Answer<impl I
         let help = format!("The view server's count of {}.", name.replace('_', " "));
         scrape.add(&format!("view_{name}_total"), &help, &[], total as f64);
     }
+    let figures = board.figures.lock().players();
     for (name, help, value) in [
         ("view_watchers", "Clients that it serves.", report.watchers as u64),
         ("view_players", "Players in its tiles or in range.", board.latest().players() as u64),
+        ("view_figures", "Figures in its tiles or in range.", figures as u64),
         ("view_feed_bytes_total", "Bytes of frames received.", board.feed_bytes.load(Relaxed)),
     ] {
         scrape.add(name, help, &[], value as f64);

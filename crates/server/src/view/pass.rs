@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use surefoot_game::{Game, Presence, Time};
 use surefoot_net::{Endpoint, Inbox, UdpEndpoint, thread, wait_readable};
-use surefoot_view::Watchers;
+use surefoot_view::{Kind, Watchers};
 
 use super::board::{Board, Report};
 use super::watchdog::{Asking, watch_this_thread};
@@ -37,12 +37,15 @@ pub fn run(
             }
             inbox.is_full()
         });
+        let figures = board.figures.lock().clone();
         asking.world.lock().clone_from(&world);
+        asking.figures.lock().clone_from(&figures);
         let bars = board.bars.lock().clone();
-        let may_see = |viewer: &Presence, other: &Presence| {
-            !bars.covers(viewer.session, other.session) && asking.may_see(&*game, viewer, other)
+        let may_see = |kind: Kind, viewer: &Presence, other: &Presence| {
+            !bars.covers(kind, viewer.session, other.session)
+                && asking.may_see(&*game, kind, viewer, other)
         };
-        watchers.advance(now, &world, may_see, |to, bytes| endpoint.send(to, bytes));
+        watchers.advance(now, (&world, &figures), may_see, |to, bytes| endpoint.send(to, bytes));
         endpoint.flush();
         if now - reported_at >= REPORT_EVERY {
             reported_at = now;

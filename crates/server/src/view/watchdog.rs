@@ -8,7 +8,7 @@
 //! nothing but the bars. Those it passes on in its environment.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicU64, compiler_fence, fence};
+use std::sync::atomic::{AtomicBool, AtomicU64, compiler_fence, fence};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use surefoot_game::{Game, Presence, SessionId};
 use surefoot_net::thread::{Watched, trap_exits};
-use surefoot_view::Snapshot;
+use surefoot_view::{Kind, Snapshot};
 
 use super::bars::{self, Bar};
 use super::board::Board;
@@ -40,21 +40,34 @@ pub struct Asking {
     /// Goes up by one at each call and at each return, so it is odd within a call.
     count: AtomicU64,
     pair: [AtomicU64; 2],
+    /// Whether the second of the pair is a figure.
+    is_figure: AtomicBool,
     /// Where the pair is to be found.
     pub world: Mutex<Arc<Snapshot>>,
+    pub figures: Mutex<Arc<Snapshot>>,
 }
 
 impl Asking {
     /// If the game panics, the answer is no.
     #[inline]
-    pub fn may_see(&self, game: &impl Game, viewer: &Presence, other: &Presence) -> bool {
+    pub fn may_see(
+        &self,
+        game: &impl Game,
+        kind: Kind,
+        viewer: &Presence,
+        other: &Presence,
+    ) -> bool {
         let count = self.count.load(Relaxed);
         self.pair[0].store(viewer.session.0, Release);
         self.pair[1].store(other.session.0, Release);
+        self.is_figure.store(kind == Kind::Figure, Release);
         self.count.store(count + 1, Release);
         // The compiler may otherwise move a pure call ahead of the store that announces it.
         compiler_fence(SeqCst);
-        let answer = catch_panic(|| game.may_see(viewer, other));
+        let answer = catch_panic(|| match kind {
+            Kind::Player => game.may_see(viewer, other),
+            Kind::Figure => game.may_see_figure(viewer, other),
+        });
         self.count.store(count + 2, Release);
         answer.unwrap_or(false)
     }
@@ -63,13 +76,15 @@ impl Asking {
         Some(self.count.load(Acquire)).filter(|count| count % 2 == 1)
     }
 
-    fn current_pair(&self) -> Option<[Presence; 2]> {
+    fn current_pair(&self) -> Option<(Kind, [Presence; 2])> {
         let call = self.current_call()?;
         let pair = self.pair.each_ref().map(|it| SessionId(it.load(Relaxed)));
+        let kind = if self.is_figure.load(Relaxed) { Kind::Figure } else { Kind::Player };
         fence(Acquire);
         let world = self.world.lock().clone();
-        let pair = [*world.presence(pair[0])?, *world.presence(pair[1])?];
-        (self.current_call() == Some(call)).then_some(pair)
+        let others = if kind == Kind::Figure { self.figures.lock().clone() } else { world.clone() };
+        let pair = [*world.presence(pair[0])?, *others.presence(pair[1])?];
+        (self.current_call() == Some(call)).then_some((kind, pair))
     }
 }
 
@@ -109,14 +124,16 @@ impl<G: Game> Watchdog<G> {
                     std::process::abort();
                 }
                 (Finding::Stuck(call, _), _) if self.asking.current_call() != Some(call) => {}
-                (Finding::Crashed(how) | Finding::Stuck(_, how), Some(pair)) => {
+                (Finding::Crashed(how) | Finding::Stuck(_, how), Some((kind, pair))) => {
                     self.has_lost_thread = true;
-                    self.bar_culprits(pair, &how);
+                    self.bar_culprits(kind, pair, &how);
                 }
-                (Finding::Long { .. }, Some(pair)) if long_looks.count_ones() >= LONG_LOOKS => {
+                (Finding::Long { .. }, Some((kind, pair)))
+                    if long_looks.count_ones() >= LONG_LOOKS =>
+                {
                     long_looks = 0;
-                    if self.fails(pair) {
-                        self.bar_culprits(pair, "it is slow");
+                    if self.fails(kind, pair) {
+                        self.bar_culprits(kind, pair, "it is slow");
                     }
                 }
                 _ => {}
@@ -128,10 +145,28 @@ impl<G: Game> Watchdog<G> {
         std::process::abort();
     }
 
-    fn bar_culprits(&mut self, pair: [Presence; 2], why: &str) {
-        for bar in self.find_culprits(pair) {
+    fn bar_culprits(&mut self, kind: Kind, pair: [Presence; 2], why: &str) {
+        let bars = match kind {
+            Kind::Player => self.find_culprits(pair),
+            Kind::Figure => vec![self.blame_viewer_or_figure(pair)],
+        };
+        for bar in bars {
             tracing::error!(?bar, why, "the game's `may_see` has failed: barring that from views");
             self.board.bars.lock().add(bar);
+        }
+    }
+
+    /// The figure is at fault only if it fails with everybody, so that no few players can hide all figures.
+    fn blame_viewer_or_figure(&mut self, [viewer, figure]: [Presence; 2]) -> Bar {
+        tracing::error!(?viewer, ?figure, "the game's `may_see_figure` has failed");
+        let world = self.asking.world.lock().clone();
+        let mut controls =
+            world.sample(CONTROLS).filter(|it| it.session != viewer.session).peekable();
+        match controls.peek().is_some()
+            && controls.all(|it| self.fails(Kind::Figure, [*it, figure]))
+        {
+            true => Bar::Figures,
+            false => Bar::FiguresFor(viewer.session),
         }
     }
 
@@ -146,7 +181,7 @@ impl<G: Game> Watchdog<G> {
         let mut have_both_passed = false;
         // A player beside itself may well be a case that the game has not thought of, so that is last.
         for trials in with_bystanders.chain([[[viewer; 2], [other; 2]]]) {
-            match trials.map(|it| self.fails(it)) {
+            match trials.map(|it| self.fails(Kind::Player, it)) {
                 [true, false] => return vec![Bar::Player(viewer.session)],
                 [false, true] => return vec![Bar::Player(other.session)],
                 [false, false] => have_both_passed = true,
@@ -158,14 +193,14 @@ impl<G: Game> Watchdog<G> {
         }
         // Both fail with anybody. Barred by pairs, a group of such would cost the square of its size.
         let mut controls = world.sample(CONTROLS).filter(|it| is_bystander(it));
-        match self.has_lost_thread || controls.any(|it| !self.fails([*it; 2])) {
+        match self.has_lost_thread || controls.any(|it| !self.fails(Kind::Player, [*it; 2])) {
             true => pair.map(|it| Bar::Player(it.session)).into(),
             false => Vec::new(),
         }
     }
 
     /// Whether the call crashes, loops or is slow, on a thread of its own.
-    fn fails(&mut self, [viewer, other]: [Presence; 2]) -> bool {
+    fn fails(&mut self, kind: Kind, [viewer, other]: [Presence; 2]) -> bool {
         let (asking, game) = (Arc::<Asking>::default(), self.game.clone());
         let (shared, (introduce, introduced)) = (asking.clone(), mpsc::channel());
         let trial = move || {
@@ -173,7 +208,7 @@ impl<G: Game> Watchdog<G> {
             trap_exits().ok();
             // It stops early once the watchdog has let go.
             for _ in (0..TRIAL_CALLS).take_while(|_| Arc::strong_count(&shared) > 1) {
-                std::hint::black_box(shared.may_see(&*game, &viewer, &other));
+                std::hint::black_box(shared.may_see(&*game, kind, &viewer, &other));
             }
         };
         std::thread::Builder::new().name("trial".into()).spawn(trial).ok();

@@ -3,9 +3,12 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use surefoot_client::{NeighbourEvent, Neighbours, View, ViewPass, Watcher};
-use surefoot_game::{Presence, SessionId, TICK, Tick, Time};
-use surefoot_view::{Frame, Settings, Snapshot, ViewServer, Watchers, World, divide};
+use surefoot_client::{NeighbourEvent, Neighbours, View, ViewInterval, ViewPass, Watcher};
+use surefoot_game::{Presence, SessionId, TICK, Tick, Time, WorldTime};
+use surefoot_view::{
+    FigureList, FigureNews, Figures, Frame, Revision, Settings, Snapshot, Sources, ViewServer,
+    Watchers, World, divide,
+};
 use surefoot_wire::view::Range;
 use surefoot_wire::{Key, ShardId};
 
@@ -17,6 +20,8 @@ pub struct Server {
     pub name: ViewServer,
     pub world: World,
     pub snapshot: Snapshot,
+    pub figures: Figures,
+    pub figure_snapshot: Snapshot,
     pub watchers: Watchers,
 }
 
@@ -28,6 +33,8 @@ pub struct Rig {
     pub watcher: Watcher,
     pub pass: ViewPass,
     pub neighbours: Neighbours,
+    pub sources: Sources,
+    pub figures: Neighbours,
     pub views: Vec<(Time, View)>,
     pub events: Vec<NeighbourEvent>,
     /// The watcher's last packet.
@@ -38,6 +45,22 @@ pub struct Rig {
 
 pub fn range() -> Range {
     Range::new(200_000)
+}
+
+pub fn list(
+    source: &str,
+    time: u64,
+    figures: impl IntoIterator<Item = (u64, [i64; 3])>,
+) -> FigureList {
+    let figure = |(id, position_mm): (u64, _)| {
+        let (session, appearance) = (SessionId(id), id.to_be_bytes());
+        Presence { session, tick: Tick(time), position_mm, appearance, visibility: 0 }
+    };
+    FigureList {
+        source: source.into(),
+        time: WorldTime(time),
+        figures: figures.into_iter().map(figure).collect(),
+    }
 }
 
 impl Rig {
@@ -54,15 +77,28 @@ impl Rig {
         Rig {
             now: Time(0),
             pass: ViewPass { session: me.session, key, tile: range().tile_of(me.position_mm) },
-            watcher: Watcher::new(vec![servers[0].name.players], [1; 32]),
+            watcher: Watcher::new(vec![servers[0].name.players], [1; 32]).with_figures(),
             players,
             servers,
             neighbours: Neighbours::default(),
+            sources: Sources::new(range(), 9),
+            figures: Neighbours::default(),
             views: Vec::new(),
             events: Vec::new(),
             sent: Vec::new(),
             down: Vec::new(),
         }
+    }
+
+    pub fn set_view_rate(&mut self, hz: u32) {
+        self.watcher.set_interval(ViewInterval::of_rate(hz));
+        self.neighbours.set_interval(ViewInterval::of_rate(hz));
+    }
+
+    /// Streams a list of figures, each with its ID and its position.
+    pub fn stream(&mut self, source: &str, figures: impl IntoIterator<Item = (u64, [i64; 3])>) {
+        let list = list(source, self.now.millis() / 10, figures);
+        self.sources.put(self.now, list.time, list).unwrap();
     }
 
     /// Lets so many ticks pass. `change` may move the players before each.
@@ -82,14 +118,20 @@ impl Rig {
     pub fn frames(&self) -> Vec<Vec<u8>> {
         let views: Vec<_> = self.servers.iter().map(|it| it.name).collect();
         let parts = divide(range(), &views, &[(ShardId(0), <_>::default(), self.players.clone())]);
-        let frame = |parts| Frame { servers: Vec::new(), views: views.clone(), parts }.write();
+        let figures = self.sources.revision();
+        let frame =
+            |parts| Frame { servers: Vec::new(), views: views.clone(), parts, figures }.write();
         parts.into_iter().map(frame).collect()
     }
 
     fn feed(&mut self) {
+        self.sources.advance(self.now, &Vec::from_iter(self.servers.iter().map(|it| it.name)));
         for (frame, server) in self.frames().iter().zip(&mut self.servers) {
             server.world.handle_frame(self.now, Frame::read(frame).unwrap());
             server.snapshot = server.world.snapshot(self.now);
+            let news = self.sources.news(self.now, server.name, Revision::default()).unwrap();
+            server.figures.handle_news(self.now, FigureNews::read(&news).unwrap());
+            server.figure_snapshot = server.figures.snapshot(self.now);
         }
     }
 
@@ -100,18 +142,20 @@ impl Rig {
                 self.neighbours.handle_view(now, &view, |event| self.events.push(event));
                 self.views.push((now, view));
             }
+            self.watcher.take_figures().inspect(|it| self.figures.handle_view(now, it, drop));
         }
         self.neighbours.advance(now, |event| self.events.push(event));
+        self.figures.advance(now, drop);
         let mut packet = Vec::new();
         let to = self.watcher.poll_transmit(now, &self.pass, &mut packet);
-        for Server { name, snapshot, watchers, .. } in &mut self.servers {
+        for Server { name, snapshot, figure_snapshot, watchers, .. } in &mut self.servers {
             if to == Some(name.players) {
                 self.sent = packet.clone();
                 let answer = watchers.handle_datagram(now, snapshot, CLIENT, &mut packet);
                 self.down.extend(answer.map(|bytes| (name.players, bytes.to_vec())));
             }
-            let may_see = |_: &Presence, other: &Presence| other.visibility != HIDDEN;
-            watchers.advance(now, snapshot, may_see, |to, bytes| {
+            let may_see = |_, _: &Presence, other: &Presence| other.visibility != HIDDEN;
+            watchers.advance(now, (snapshot, figure_snapshot), may_see, |to, bytes| {
                 self.down.extend((to == CLIENT).then(|| (name.players, bytes.to_vec())));
             });
         }
@@ -122,11 +166,14 @@ impl Server {
     pub fn new(number: u16) -> Server {
         let address = SocketAddr::from(([192, 0, 2, 2], number));
         let interval = Duration::from_millis(100);
-        let settings = Settings { address, range: range(), nearest: 32, interval };
+        let settings =
+            Settings { address, range: range(), nearest: 32, nearest_figures: 16, interval };
         Server {
             name: ViewServer { players: address, players_ipv6: None, admin: address },
             world: World::default(),
             snapshot: Snapshot::default(),
+            figures: Figures::default(),
+            figure_snapshot: Snapshot::default(),
             watchers: Watchers::new(settings, [number as u8; 32]),
         }
     }

@@ -76,17 +76,21 @@ pub unsafe extern "C" fn surefoot_client_neighbours(
     capacity: usize,
     count: *mut usize,
 ) -> SurefootResult {
-    with(client, |client| {
-        let (out, count) = (given(NonNull::new(neighbours))?, given(NonNull::new(count))?);
-        let seen = client.inner.neighbours(Time(now_ns));
-        let written = seen.len().min(capacity);
-        // SAFETY: the header's terms, and no more than `capacity` are written.
-        unsafe {
-            out.as_ptr().copy_from_nonoverlapping(seen.as_ptr(), written);
-            count.write(written);
-        }
-        Ok(())
-    })
+    // SAFETY: the header's terms.
+    unsafe { copy_seen(client, |it| it.neighbours(Time(now_ns)), (neighbours, capacity), count) }
+}
+
+/// The same for the figures that your own servers stream, which docs/figures.md explains.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn surefoot_client_figures(
+    client: Option<&mut SurefootClient>,
+    now_ns: u64,
+    figures: *mut SurefootNeighbour,
+    capacity: usize,
+    count: *mut usize,
+) -> SurefootResult {
+    // SAFETY: the header's terms.
+    unsafe { copy_seen(client, |it| it.figures(Time(now_ns)), (figures, capacity), count) }
 }
 
 /// Sends only about `hz` packets a second, from 25 to 100, each with several inputs. That spares the
@@ -98,6 +102,19 @@ pub extern "C" fn surefoot_client_set_send_rate(
 ) -> SurefootResult {
     with(client, |client| {
         client.inner.set_send_rate(hz);
+        Ok(())
+    })
+}
+
+/// Asks for at most `hz` views a second, from 1 to 20. Below 10 that saves bandwidth, and others are
+/// drawn later by as much as the time between two views has grown.
+#[unsafe(no_mangle)]
+pub extern "C" fn surefoot_client_set_view_rate(
+    client: Option<&mut SurefootClient>,
+    hz: u32,
+) -> SurefootResult {
+    with(client, |client| {
+        client.inner.set_view_rate(hz);
         Ok(())
     })
 }
@@ -289,6 +306,26 @@ unsafe fn copy_state(
         require(size == client.state_bytes)?;
         // SAFETY: the caller's promise.
         unsafe { fill(out, &which(&*client.inner).ok_or(Nothing)?[..size]) };
+        Ok(())
+    })
+}
+
+/// `out` must be null or writable for `capacity` neighbours, and `count` null or writable.
+unsafe fn copy_seen(
+    client: Option<&mut SurefootClient>,
+    which: impl FnOnce(&mut dyn AnyClient) -> Vec<SurefootNeighbour>,
+    (out, capacity): (*mut SurefootNeighbour, usize),
+    count: *mut usize,
+) -> SurefootResult {
+    with(client, |client| {
+        let (out, count) = (given(NonNull::new(out))?, given(NonNull::new(count))?);
+        let seen = which(&mut *client.inner);
+        let written = seen.len().min(capacity);
+        // SAFETY: the caller's promise, and no more than `capacity` are written.
+        unsafe {
+            out.as_ptr().copy_from_nonoverlapping(seen.as_ptr(), written);
+            count.write(written);
+        }
         Ok(())
     })
 }

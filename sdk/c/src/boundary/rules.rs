@@ -2,6 +2,8 @@
 //!
 //! Every buffer that a callback gets is aligned, and at least as large as any valid table says.
 
+mod views;
+
 use std::ffi::{c_char, c_void};
 use std::mem::{MaybeUninit, offset_of};
 use std::path::Path;
@@ -9,14 +11,15 @@ use std::path::Path;
 use bytemuck::{Zeroable, bytes_of, bytes_of_mut};
 use surefoot_game::{
     EventsLayout, FactBytes, Layout, MAX_COMMAND_BYTES, MAX_EVENT_BYTES, MAX_FACT_BYTES,
-    MAX_FACT_SLOTS, MAX_INPUT_BYTES, MAX_STATE_BYTES, SurroundingsLayout,
+    MAX_FACT_SLOTS, MAX_INPUT_BYTES, MAX_STATE_BYTES, MAX_VIEW_RANGE_MM, SurroundingsLayout,
 };
 
+pub use self::views::SurefootPresence;
 use super::text;
 use crate::foreign::State;
 
 /// Rises whenever a function or a layout in this header changes.
-pub const SUREFOOT_ABI_VERSION: u32 = 4;
+pub const SUREFOOT_ABI_VERSION: u32 = 5;
 /// How much a bot may remember.
 pub const SUREFOOT_BOT_BYTES: usize = 256;
 
@@ -157,7 +160,29 @@ pub struct SurefootRules {
             fact: *mut c_void,
         ) -> *const c_char,
     >,
+    /// Optional. Fills in the 8 bytes that other players are shown of this one. docs/views.md explains
+    /// this and the rest.
+    pub appearance:
+        Option<unsafe extern "C" fn(world: *const c_void, state: *const c_void, bytes: *mut u8)>,
+    /// Optional. Whatever else `may_see` needs to know of a player, such as a team or an instance.
+    /// No client is sent it.
+    pub visibility: Option<unsafe extern "C" fn(world: *const c_void, state: *const c_void) -> u64>,
+    /// Optional. Whether `viewer` may be told of `other`, who is within range. Keep it cheap.
+    pub may_see: SurefootMaySee,
+    /// Optional. The same for a figure, whose `session` is its own ID. Without it, `may_see` decides.
+    pub may_see_figure: SurefootMaySee,
+    /// How far a player can see others, from 1,000 to 900,000. 0 stands for 200,000.
+    pub view_range_mm: u32,
 }
+
+/// A rule for who is shown to whom.
+pub type SurefootMaySee = Option<
+    unsafe extern "C" fn(
+        world: *const c_void,
+        viewer: *const SurefootPresence,
+        other: *const SurefootPresence,
+    ) -> bool,
+>;
 
 /// The time that all players share, as a field of a state. It begins as zeros, and the servers set it.
 #[repr(C)]
@@ -252,6 +277,7 @@ impl Rules {
         let size = match abi_version {
             2 => offset_of!(SurefootRules, migrate),
             3 => offset_of!(SurefootRules, has_clock),
+            4 => offset_of!(SurefootRules, appearance),
             SUREFOOT_ABI_VERSION => size_of::<SurefootRules>(),
             _ => return Err(format!("`abi_version` is {abi_version}, not {SUREFOOT_ABI_VERSION}")),
         };
@@ -274,6 +300,7 @@ impl Rules {
             ("events_offset", table.events_offset, 0, MAX_STATE_BYTES),
             ("event_slots", table.event_slots, 0, MAX_STATE_BYTES),
             ("event_bytes", table.event_bytes, 0, MAX_EVENT_BYTES),
+            ("view_range_mm", table.view_range_mm(), 1_000, MAX_VIEW_RANGE_MM as usize),
         ] {
             if !(least..=most).contains(&(size as usize)) {
                 return Err(format!("`{field}` is {size}, but must be from {least} to {most}"));

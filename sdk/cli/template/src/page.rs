@@ -3,8 +3,8 @@
 use std::f64::consts::TAU;
 
 use serde::Deserialize;
-use surefoot::WorldTime;
 use surefoot::web::{Page, Value, json};
+use surefoot::{Appearance, WorldTime};
 
 use crate::shot::Shot;
 use crate::{Input, Puck, State, level};
@@ -46,6 +46,11 @@ impl Page for PuckPage {
 
     fn pose(state: &State) -> Value {
         json!({ "is_door_open": level::is_door_open(state) })
+    }
+
+    /// The backend gives the sweeper's heading in 256ths of a turn.
+    fn streamed_figure([heading, ..]: Appearance) -> Value {
+        json!({ "heading": f64::from(heading) / 256.0 * TAU })
     }
 
     /// Gives the level at the world time that is asked for. Lengths are in metres.

@@ -42,6 +42,13 @@ function drawPlayer({ position_m: [x, , z] }, colour) {
   pen.fill();
 }
 
+function drawSweeper({ position_m: [x, , z], heading }) {
+  pen.fillStyle = '#d98ad9';
+  pen.beginPath();
+  for (const turn of [0, 2.5, -2.5]) pen.lineTo(x + 2 * Math.cos(heading + turn), z + 2 * Math.sin(heading + turn));
+  pen.fill();
+}
+
 function drawLevel({ world_time, is_door_open }) {
   const box = (colour, [x, z, reach], depth = reach) => {
     pen.fillStyle = colour;
@@ -83,6 +90,7 @@ requestAnimationFrame(function frame() {
     drawLevel(predicted);
     onScreen = others.map(([, pose]) => ({ pose, ...withTheFerry(pose, predicted.world_time) }));
     for (const other of onScreen) drawPlayer(other, '#6f9fd0');
+    for (const [, pose] of client.figures()) drawSweeper(pose);
     drawPlayer(predicted, '#ffc857');
   }
   const { status, needs_update, corrections = 0 } = client.latest;

@@ -5,6 +5,7 @@ mod bundled;
 mod courier;
 mod news;
 mod rewinds;
+mod sources;
 mod thread;
 pub mod transport;
 mod way;
@@ -71,6 +72,7 @@ pub struct Generators {
     /// Each is told when the run begins, and watches until its sender is dropped.
     audiences: Vec<(Sender<Instant>, JoinHandle<ViewTally>)>,
     rewinders: Option<rewinds::Rewinders>,
+    sources: sources::Sources,
     couriers: Couriers,
     status: Arc<Status>,
 }
@@ -91,15 +93,24 @@ impl Generators {
         let couriers = Couriers::start::<G>(plan.admin.clone());
         let (go, signal) = bounded(plan.cores.len());
         let (start, go) = (Instant::now(), Some(go));
-        let ledger = (!plan.audiences.is_empty()).then(Arc::<Ledger>::default);
+        let (herd, sources) = sources::start(plan, &*game)?;
+        let ledger = (!plan.audiences.is_empty()).then(|| Arc::new(Ledger::new(herd)));
         let audiences = ledger.as_ref().map(|ledger| plan.start_audiences(&game, ledger));
         let audiences = audiences.transpose()?.unwrap_or_default();
         let rewinders = (plan.play.rewinds > 0).then(|| {
             rewinds::start(plan, &*game, ledger.as_ref().context("--rewinds needs --views")?)
         });
         let rewinders = rewinders.transpose()?;
-        let mut all =
-            Generators { start, go, threads: Vec::new(), audiences, rewinders, couriers, status };
+        let mut all = Generators {
+            start,
+            go,
+            threads: Vec::new(),
+            audiences,
+            rewinders,
+            sources,
+            couriers,
+            status,
+        };
         let (ready, readiness) = unbounded();
         let count = plan.cores.len() as u32;
         for (index, cores) in (0..).zip(plan.cores.iter().cloned()) {
@@ -150,6 +161,7 @@ impl Generators {
         self.start = Instant::now();
         self.audiences.iter().try_for_each(|(run, _)| run.send(self.start))?;
         self.rewinders.iter().try_for_each(|(run, _)| run.send(self.start))?;
+        self.sources.iter().try_for_each(|run| run.send(self.start))?;
         Ok(self.threads.iter().try_for_each(|_| go.send(self.start))?)
     }
 
@@ -198,6 +210,7 @@ impl Generators {
 
     /// Stops the watchers, if there are any, and adds up what they counted.
     pub fn finish_views(&mut self) -> Result<Option<ViewTally>> {
+        self.sources.clear();
         let mut sum = None::<ViewTally>;
         for (run, thread) in self.audiences.drain(..) {
             drop(run);

@@ -65,7 +65,11 @@ impl Needs {
 
         let offered = scenario.sizes(play.sessions).iter().sum();
         let demand = options.fleet.demand(count(Action::Add), offered);
-        let demand = Demand { views: play.views.into(), rewinds: play.rewinds > 0, ..demand };
+        let demand = Demand {
+            views: play.views.into(),
+            wide_views: play.rewinds > 0 || play.figures.is_some(),
+            ..demand
+        };
         let cores = Cores::divide(&allowed_cores()?, demand);
         let caveats = [
             (!cores.separate, "servers and generators shared their cores"),

@@ -12,6 +12,7 @@ use surefoot_game::{Game, SessionId, Time};
 use surefoot_wire::Key;
 use surefoot_wire::view::session_of;
 
+use super::figures::FigureJudge;
 use super::judge::{Judge, Received, ViewTally};
 use super::ledger::{Ledger, Page};
 use crate::Scenario;
@@ -50,6 +51,7 @@ struct Seat {
     watcher: Watcher,
     /// The present connection's key, and its last view or else its first state.
     served: Option<(Key, Time)>,
+    figures_at: Option<Time>,
 }
 
 impl<G: Game> Audience<G> {
@@ -62,6 +64,12 @@ impl<G: Game> Audience<G> {
         (part, parts): (usize, usize),
     ) -> Self {
         let (pages, measure_from) = (HashMap::default(), scenario.measure_from().into());
+        let figures = ledger.herd.clone().map(|herd| FigureJudge {
+            herd,
+            measure_from,
+            ranked_at: Time(0),
+            tally: <_>::default(),
+        });
         Audience {
             ledger,
             part: (part, parts),
@@ -71,7 +79,14 @@ impl<G: Game> Audience<G> {
             seats: HashMap::default(),
             turns: VecDeque::new(),
             unjudged: VecDeque::new(),
-            judge: Judge { game, pages, measure_from, ranked_at: Time(0), tally: <_>::default() },
+            judge: Judge {
+                game,
+                pages,
+                measure_from,
+                ranked_at: Time(0),
+                tally: <_>::default(),
+                figures,
+            },
             rng: Rng::new(scenario.seed ^ part as u64),
             packet: Vec::new(),
         }
@@ -81,14 +96,21 @@ impl<G: Game> Audience<G> {
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, packet: &mut [u8]) {
         let seat = session_of(packet).ok().and_then(|session| self.seats.get_mut(&session));
         let Some(seat) = seat.filter(|_| now < self.ends_at) else { return };
+        let received = |view, is_of_figures| {
+            (now + JUDGE_AFTER, Received { by: seat.page.session, at: now, view, is_of_figures })
+        };
         if !seat.page.mtu.carries(from, packet) {
             self.judge.tally.too_large += 1;
         } else if let Ok(Some(view)) = seat.watcher.handle_datagram(now, from, packet) {
             seat.served.iter_mut().for_each(|(_, at)| *at = now);
             self.judge.tally.views += 1;
             self.judge.tally.bytes += packet.len() as u64;
-            let received = Received { by: seat.page.session, at: now, view };
-            self.unjudged.push_back((now + JUDGE_AFTER, received));
+            self.unjudged.push_back(received(view, false));
+        } else if let Some(figures) =
+            seat.watcher.take_figures().filter(|it| !it.neighbours.is_empty())
+        {
+            seat.figures_at = Some(now);
+            self.unjudged.push_back(received(figures, true));
         }
     }
 
@@ -116,7 +138,7 @@ impl<G: Game> Audience<G> {
     /// Judges what is left, and returns the count.
     pub fn finish(mut self) -> ViewTally {
         self.unjudged.iter().for_each(|(_, received)| _ = self.judge.judge(received, false));
-        self.judge.tally
+        ViewTally { figures: self.judge.figures.map(|it| it.tally), ..self.judge.tally }
     }
 
     fn seat_newcomers(&mut self, now: Time) {
@@ -125,8 +147,8 @@ impl<G: Game> Audience<G> {
             self.judge.pages.insert(page.session, page.clone());
             if self.pages_seen % parts == part {
                 let session = page.session;
-                let watcher = Watcher::new(self.servers.clone(), self.rng.any());
-                self.seats.insert(session, Seat { page, watcher, served: None });
+                let watcher = Watcher::new(self.servers.clone(), self.rng.any()).with_figures();
+                self.seats.insert(session, Seat { page, watcher, served: None, figures_at: None });
                 self.turns.push_back((now + FRAME, session));
             }
             self.pages_seen += 1;
@@ -146,9 +168,14 @@ impl<G: Game> Audience<G> {
         };
         let (Some((pass, _)), Some((_, confirmed_at))) = (pass, confirmed) else { return };
         let same_connection = seat.served.filter(|(key, _)| *key == pass.key);
+        seat.figures_at = same_connection.and(seat.figures_at);
         let (_, served_at) = *seat.served.insert(same_connection.unwrap_or((pass.key, now)));
         if now - confirmed_at < PLAYING_WITHIN && now >= self.judge.measure_from {
-            self.judge.tally.pause_max = self.judge.tally.pause_max.max(now - served_at);
+            let players = &mut self.judge.tally.players;
+            players.pause_max = players.pause_max.max(now - served_at);
+            if let Some((figures, at)) = self.judge.figures.as_mut().zip(seat.figures_at) {
+                figures.tally.pause_max = figures.tally.pause_max.max(now - at);
+            }
         }
         self.packet.clear();
         if now - confirmed_at < JUDGE_WITHIN

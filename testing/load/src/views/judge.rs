@@ -10,6 +10,7 @@ use surefoot_client::{Sighting, View};
 use surefoot_game::{Game, Presence, SessionId, Time};
 use surefoot_wire::view::Range;
 
+use super::figures::FigureJudge;
 use super::ledger::{Entry, Page};
 use crate::tally::Spread;
 
@@ -23,6 +24,7 @@ pub(super) struct Received {
     pub by: SessionId,
     pub at: Time,
     pub view: View,
+    pub is_of_figures: bool,
 }
 
 /// What an audience has counted.
@@ -31,12 +33,19 @@ pub struct ViewTally {
     pub(super) views: u64,
     pub(super) bytes: u64,
     pub(super) too_large: u64,
-    pub(super) pause_max: Duration,
+    pub(super) players: Sightings,
+    pub(super) figures: Option<Sightings>,
+}
+
+/// What has been counted of the players, or of the figures, that clients were sent.
+#[derive(Default)]
+pub(super) struct Sightings {
+    pub pause_max: Duration,
+    pub unchecked: u64,
+    pub staleness: Spread,
     checked: u64,
-    unchecked: u64,
     wrong: u64,
     first_wrong: Option<String>,
-    staleness: Spread,
     nearest: u64,
     nearest_received: u64,
 }
@@ -45,6 +54,20 @@ pub struct ViewTally {
 #[derive(Clone, Debug, Serialize)]
 #[expect(missing_docs, reason = "the guide explains each key")]
 pub struct ViewReport {
+    #[serde(flatten)]
+    pub players: SightingReport,
+    pub received: u64,
+    pub bytes_per_view: f64,
+    pub datagrams_too_large: u64,
+    pub cpu_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub figures: Option<SightingReport>,
+}
+
+/// The keys that players and figures have alike.
+#[derive(Clone, Debug, Serialize)]
+#[expect(missing_docs, reason = "the guide explains each key")]
+pub struct SightingReport {
     pub staleness_ms: Quantiles,
     pub nearest_share: f64,
     pub wrong: u64,
@@ -52,10 +75,6 @@ pub struct ViewReport {
     pub checked: u64,
     pub unchecked: u64,
     pub pause_max_ms: f64,
-    pub received: u64,
-    pub bytes_per_view: f64,
-    pub datagrams_too_large: u64,
-    pub cpu_s: f64,
 }
 
 /// Three figures of a spread.
@@ -80,13 +99,14 @@ pub(super) struct Judge<G> {
     pub measure_from: Time,
     pub ranked_at: Time,
     pub tally: ViewTally,
+    pub figures: Option<FigureJudge>,
 }
 
 impl<G: Game> Judge<G> {
     /// Returns false, and counts nothing, if it `may_wait` and a player in the view has yet to hear
     /// of its own state.
     pub fn judge(&mut self, received: &Received, may_wait: bool) -> bool {
-        let Received { by, at, view } = received;
+        let Received { by, at, view, is_of_figures } = received;
         let mut is_early = false;
         let mut saved = |session, tick| {
             let trail = self.pages.get(&session)?.trail.lock();
@@ -94,22 +114,29 @@ impl<G: Game> Judge<G> {
             trail.saved(tick).copied()
         };
         let viewer = saved(*by, view.tick);
-        let others: Vec<_> = view.neighbours.iter().map(|it| saved(it.session, it.tick)).collect();
+        let players = view.neighbours.iter().filter(|_| !is_of_figures);
+        let others: Vec<_> = players.map(|it| saved(it.session, it.tick)).collect();
         if is_early && may_wait {
             return false;
         }
+        if let Some(figures) = self.figures.as_mut().filter(|_| *is_of_figures) {
+            figures.judge(&*self.game, viewer.as_ref().map(|it| &it.presence), received);
+            return true;
+        }
         for (sighting, other) in view.neighbours.iter().zip(others) {
+            let figure = self.figures.as_ref().and_then(|it| it.herd.streamed(sighting));
+            if figure.is_some_and(|(it, _)| Sighting::from(&it) == *sighting) {
+                self.tally.players.count(*by, sighting, Some("a figure in a player's place"));
+                continue;
+            }
             let (Some(viewer), Some(other)) = (viewer, other) else {
-                self.tally.unchecked += 1;
+                self.tally.players.unchecked += 1;
                 continue;
             };
-            self.tally.checked += 1;
-            if let Some(why) = objection(&*self.game, &viewer.presence, sighting, &other.presence) {
-                self.tally.wrong += 1;
-                self.tally.first_wrong.get_or_insert(format!("{by} was sent {sighting:?}, {why}"));
-            }
+            let why = objection(sight(&*self.game), &viewer.presence, sighting, &other.presence);
+            self.tally.players.count(*by, sighting, why);
             if *at >= self.measure_from {
-                self.tally.staleness.record(*at - other.made_at);
+                self.tally.players.staleness.record(*at - other.made_at);
             }
         }
         let is_ranked = *at >= self.measure_from && *at - self.ranked_at >= RANK_EVERY;
@@ -122,48 +149,69 @@ impl<G: Game> Judge<G> {
 
     /// Finds the true nearest by brute force, at the moment of the viewer's own state in the view.
     fn rank(&mut self, Entry { presence: viewer, made_at, .. }: &Entry, view: &View) {
-        let range = Range::new(self.game.view_range_mm()).enter_mm();
         let everyone = self.pages.values().filter(|page| page.session != viewer.session);
-        let mut seen: Vec<_> = everyone
-            .filter_map(|page| page.trail.lock().around(*made_at).map(|it| it.presence))
-            .filter(|other| self.game.may_see(viewer, other))
-            .map(|other| (other.distance_squared(viewer.position_mm), other.session))
-            .filter(|(distance, _)| *distance <= range.pow(2))
-            .collect();
-        if seen.len() > NEAREST {
-            seen.select_nth_unstable(NEAREST);
-            seen.truncate(NEAREST);
-        }
-        let was_sent = |session| view.neighbours.iter().any(|it| it.session == session);
-        self.tally.nearest += seen.len() as u64;
-        self.tally.nearest_received += seen.iter().filter(|it| was_sent(it.1)).count() as u64;
+        let then =
+            everyone.filter_map(|page| page.trail.lock().around(*made_at).map(|it| it.presence));
+        self.tally.players.rank(&true_nearest(sight(&*self.game), viewer, then), view);
     }
 }
 
-fn objection<G: Game>(
-    game: &G,
+/// How far players see each other, and the game's rule for it.
+fn sight<G: Game>(game: &G) -> (Range, impl Fn(&Presence, &Presence) -> bool) {
+    (Range::new(game.view_range_mm()), |viewer, other| game.may_see(viewer, other))
+}
+
+/// Those of `all` that a view must have, by brute force.
+pub fn true_nearest(
+    (range, may_see): (Range, impl Fn(&Presence, &Presence) -> bool),
+    viewer: &Presence,
+    all: impl Iterator<Item = Presence>,
+) -> Vec<SessionId> {
+    let mut seen: Vec<_> = all
+        .filter(|other| may_see(viewer, other))
+        .map(|other| (other.distance_squared(viewer.position_mm), other.session))
+        .filter(|(distance, _)| *distance <= range.enter_mm().pow(2))
+        .collect();
+    if seen.len() > NEAREST {
+        seen.select_nth_unstable(NEAREST);
+        seen.truncate(NEAREST);
+    }
+    seen.into_iter().map(|(_, session)| session).collect()
+}
+
+pub(super) fn objection(
+    (range, may_see): (Range, impl Fn(&Presence, &Presence) -> bool),
     viewer: &Presence,
     sighting: &Sighting,
-    saved: &Presence,
+    truth: &Presence,
 ) -> Option<&'static str> {
-    let range = Range::new(game.view_range_mm()).leave_mm();
-    if *sighting != Sighting::from(saved) {
-        Some("which is not the state that was saved")
-    } else if !game.may_see(viewer, saved) {
+    if *sighting != Sighting::from(truth) {
+        Some("which is not what was saved or streamed")
+    } else if !may_see(viewer, truth) {
         Some("whom the game hides")
-    } else if saved.distance_squared(viewer.position_mm) > range.pow(2) {
+    } else if truth.distance_squared(viewer.position_mm) > range.leave_mm().pow(2) {
         Some("who is out of range")
     } else {
         None
     }
 }
 
-impl ViewTally {
-    /// Adds another audience's count.
-    pub fn merge(&mut self, other: ViewTally) {
-        self.views += other.views;
-        self.bytes += other.bytes;
-        self.too_large += other.too_large;
+impl Sightings {
+    pub fn count(&mut self, by: SessionId, sighting: &Sighting, objection: Option<&str>) {
+        self.checked += 1;
+        if let Some(why) = objection {
+            self.wrong += 1;
+            self.first_wrong.get_or_insert_with(|| format!("{by} was sent {sighting:?}, {why}"));
+        }
+    }
+
+    pub fn rank(&mut self, nearest: &[SessionId], view: &View) {
+        let was_sent = |id: &&SessionId| view.neighbours.iter().any(|it| it.session == **id);
+        self.nearest += nearest.len() as u64;
+        self.nearest_received += nearest.iter().filter(was_sent).count() as u64;
+    }
+
+    fn merge(&mut self, other: Sightings) {
         self.pause_max = self.pause_max.max(other.pause_max);
         self.checked += other.checked;
         self.unchecked += other.unchecked;
@@ -174,9 +222,8 @@ impl ViewTally {
         self.nearest_received += other.nearest_received;
     }
 
-    /// `cpu_s` is what the view servers used.
-    pub fn report(self, cpu_s: f64) -> ViewReport {
-        ViewReport {
+    fn report(self) -> SightingReport {
+        SightingReport {
             staleness_ms: Quantiles::of(&self.staleness),
             nearest_share: self.nearest_received as f64 / self.nearest.max(1) as f64,
             wrong: self.wrong,
@@ -184,10 +231,29 @@ impl ViewTally {
             checked: self.checked,
             unchecked: self.unchecked,
             pause_max_ms: self.pause_max.as_secs_f64() * 1e3,
+        }
+    }
+}
+
+impl ViewTally {
+    /// Adds another audience's count.
+    pub fn merge(&mut self, other: ViewTally) {
+        self.views += other.views;
+        self.bytes += other.bytes;
+        self.too_large += other.too_large;
+        self.players.merge(other.players);
+        other.figures.into_iter().for_each(|it| self.figures.get_or_insert_default().merge(it));
+    }
+
+    /// `cpu_s` is what the view servers used.
+    pub fn report(self, cpu_s: f64) -> ViewReport {
+        ViewReport {
+            players: self.players.report(),
             received: self.views,
             bytes_per_view: self.bytes as f64 / self.views.max(1) as f64,
             datagrams_too_large: self.too_large,
             cpu_s,
+            figures: self.figures.map(Sightings::report),
         }
     }
 }
@@ -195,21 +261,34 @@ impl ViewTally {
 impl ViewReport {
     /// Why the run fails, if it does.
     pub fn failure(&self) -> Option<String> {
-        let wrong = self.first_wrong.as_ref();
-        let wrong = wrong.map(|first| format!("{} wrong positions in views: {first}", self.wrong));
-        wrong.or_else(|| (self.received == 0).then(|| "no view was received".into()))
+        let wrong = |what, it: &SightingReport| {
+            Some(format!("{} wrong {what} in views: {}", it.wrong, it.first_wrong.as_ref()?))
+        };
+        let figures = self.figures.as_ref();
+        wrong("positions", &self.players)
+            .or_else(|| wrong("figures", figures?))
+            .or_else(|| (self.received == 0).then(|| "no view was received".into()))
+            .or_else(|| (figures?.checked == 0).then(|| "no figure was received".into()))
     }
 }
 
 impl fmt::Display for ViewReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let ViewReport { wrong, checked, unchecked, pause_max_ms, received, cpu_s, .. } = self;
-        let (Quantiles { p50, p99, max }, bytes) = (&self.staleness_ms, self.bytes_per_view);
+        let ViewReport { received, bytes_per_view: bytes, cpu_s, .. } = self;
         writeln!(f, "views: {received} of {bytes:.0} bytes, for {cpu_s:.1} s of CPU")?;
         if self.datagrams_too_large > 0 {
             writeln!(f, "  dropped as too large for the MTU: {}", self.datagrams_too_large)?;
         }
-        writeln!(f, "  positions: {checked} checked, {wrong} wrong, {unchecked} unchecked")?;
+        write!(f, "  positions: {}", self.players)?;
+        self.figures.iter().try_for_each(|figures| write!(f, "\nfigures: {figures}"))
+    }
+}
+
+impl fmt::Display for SightingReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let SightingReport { wrong, checked, unchecked, pause_max_ms, .. } = self;
+        let Quantiles { p50, p99, max } = self.staleness_ms;
+        writeln!(f, "{checked} checked, {wrong} wrong, {unchecked} unchecked")?;
         writeln!(f, "  staleness: p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms")?;
         let nearest = 100.0 * self.nearest_share;
         write!(
@@ -233,8 +312,9 @@ mod tests {
         let [x, y, z] = viewer.position_mm;
         let at =
             |east, visibility| Presence { position_mm: [x + east, y, z], visibility, ..viewer };
-        let is_wrong =
-            |sent, saved| objection(&game, &viewer, &Sighting::from(&sent), &saved).is_some();
+        let is_wrong = |sent, saved| {
+            objection(sight(&game), &viewer, &Sighting::from(&sent), &saved).is_some()
+        };
         assert!(!is_wrong(at(9_000, 0), at(9_000, 0)));
         assert!(is_wrong(at(9_001, 0), at(9_000, 0)));
         assert!(is_wrong(at(9_000, viewer.visibility), at(9_000, viewer.visibility)));

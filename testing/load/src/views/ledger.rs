@@ -8,15 +8,18 @@ use surefoot_check::ClientId;
 use surefoot_client::{Client, ViewPass};
 use surefoot_game::{Game, Presence, SessionId, TICK, Time};
 
+use super::Herd;
 use crate::scenario::Mtu;
 
 /// About five seconds. A power of two, so that the low bits of a tick find its place.
 const TICKS_KEPT: usize = 512;
 const RENEW_PASS_EVERY: Duration = Duration::from_millis(100);
 
-/// A page for each session of the run.
-#[derive(Default)]
-pub struct Ledger(Mutex<Vec<Arc<Page>>>);
+/// A page for each session of the run, and its figures if it has any.
+pub struct Ledger {
+    pages: Mutex<Vec<Arc<Page>>>,
+    pub(super) herd: Option<Arc<Herd>>,
+}
 
 pub(crate) struct Page {
     pub session: SessionId,
@@ -45,16 +48,21 @@ pub(crate) struct Entry {
 }
 
 impl Ledger {
+    /// It begins with no page.
+    pub fn new(herd: Option<Arc<Herd>>) -> Ledger {
+        Ledger { pages: Mutex::default(), herd }
+    }
+
     pub(crate) fn open_page(&self, session: SessionId, mtu: Mtu) -> Arc<Page> {
         let entries = vec![None; TICKS_KEPT];
         let trail = Trail { entries, confirmed: None, pass: None, client: 0, run: 0 }.into();
         let page = Arc::new(Page { session, mtu, trail });
-        self.0.lock().push(page.clone());
+        self.pages.lock().push(page.clone());
         page
     }
 
     pub(crate) fn pages_from(&self, first: usize) -> Vec<Arc<Page>> {
-        self.0.lock()[first..].to_vec()
+        self.pages.lock()[first..].to_vec()
     }
 }
 

@@ -4,12 +4,15 @@
 //! client's watcher for some of those players, on another thread, and checks its views against that.
 
 mod audience;
+mod figures;
+mod herd;
 mod judge;
 mod ledger;
 mod rewinds;
 
 pub use audience::Audience;
-pub use judge::{Quantiles, ViewReport, ViewTally};
+pub use herd::Herd;
+pub use judge::{Quantiles, SightingReport, ViewReport, ViewTally, true_nearest};
 pub use ledger::Ledger;
 pub(crate) use ledger::Page;
 pub use rewinds::{RewindJudge, RewindReport, Shooter};

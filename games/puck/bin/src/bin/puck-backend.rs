@@ -1,14 +1,19 @@
 //! The studio's side of the rink: whoever crosses the plate opens the door for everybody, and whoever
-//! is shot goes back to the centre spot.
+//! is shot goes back to the centre spot. It also moves an NPC, the sweeper.
 
 use std::error::Error;
-use std::time::Duration;
+use std::f64::consts::TAU;
+use std::time::{Duration, SystemTime};
 
 use puck::Event;
 use puck::level::OpenDoor;
 use puck::shot::PUCK_RADIUS;
-use surefoot::server::api::{self, BatchedCommand, EventsRequest, FactRequest, MAX_BULK, Rewind};
-use surefoot::server::{AdminClient, ViewClient};
+use surefoot::WorldTime;
+use surefoot::fixed::Rng;
+use surefoot::server::api::{
+    self, BatchedCommand, EventsRequest, FactRequest, Figure, MAX_BULK, Rewind,
+};
+use surefoot::server::{AdminClient, FigureSource, ViewClient};
 
 type Outcome = Result<(), Box<dyn Error>>;
 
@@ -19,6 +24,8 @@ const HIT_WITHIN: u64 = 300;
 
 fn main() -> Outcome {
     let (cluster, views) = (AdminClient::from_env()?, ViewClient::from_env()?);
+    let sweeper = cluster.figure_source("sweeper");
+    std::thread::spawn(move || sweep(&sweeper));
     let (mut asked, mut door) = (EventsRequest::default(), None);
     loop {
         if let Err(error) = answer_events((&cluster, &views), &mut asked, &mut door) {
@@ -85,5 +92,29 @@ fn judge(cluster: &AdminClient, views: &ViewClient, shots: &[(Event, api::Event)
     match cluster.commands(&hits)?.iter().all(|it| it.status != 503) {
         true => Ok(()),
         false => Err("a hit must be sent again".into()),
+    }
+}
+
+/// Drives the sweeper from one spot of the rink to another, at 4 m/s.
+fn sweep(source: &FigureSource) {
+    let (mut rng, mut at, mut goal) = (Rng::new(1), [0.0_f64; 2], [0.0; 2]);
+    loop {
+        if (goal[0] - at[0]).hypot(goal[1] - at[1]) < 400.0 {
+            goal = [rng.between(-18_000, 18_000), rng.between(-9_000, 12_000)].map(|mm| mm as f64);
+        }
+        let heading = (goal[1] - at[1]).atan2(goal[0] - at[0]);
+        at = [at[0] + 400.0 * heading.cos(), at[1] + 400.0 * heading.sin()];
+        let sweeper = Figure {
+            id: 1,
+            position_mm: [at[0] as i64, 0, at[1] as i64],
+            appearance: [(heading / TAU * 256.0) as i32 as u8, 0, 0, 0, 0, 0, 0, 0],
+            visibility: 0,
+        };
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        // A list that fails is not sent again, since the next one replaces it.
+        if let Err(why) = source.show(WorldTime::from_unix_ms(unix_ms), vec![sweeper]) {
+            eprintln!("{why}");
+        }
+        std::thread::sleep(Duration::from_millis(100));
     }
 }

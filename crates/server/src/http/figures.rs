@@ -1,0 +1,54 @@
+//! The route by which the studio's servers stream figures.
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::Response;
+use surefoot_game::{Presence, SessionId, Tick, WorldTime};
+use surefoot_view::{BadList, FigureList};
+
+use super::{Answer, Refusal, Shared, bearer};
+use crate::api::{Figure, FiguresRequest, Now};
+
+/// Show a source's figures in views, in place of its last ones.
+///
+/// Send the whole list about ten times a second. A `figures` secret is enough for this route.
+#[utoipa::path(post, path = "/v1/figures", tag = "world", request_body = FiguresRequest,
+    security(("figures" = []), ("admin" = [])),
+    responses((status = 200, body = Now),
+        (status = 409, description = "The source has sent this server another list, which is no earlier"),
+        (status = 507, description = "This server holds too many figures or sources: try another")))]
+pub async fn put_figures(
+    State(hub): Shared,
+    Json(FiguresRequest { source, world_time: time, figures }): Json<FiguresRequest>,
+) -> Answer<Json<Now>> {
+    let presence = |Figure { id, position_mm, appearance, visibility }| Presence {
+        session: SessionId(id),
+        tick: Tick(time.0),
+        position_mm,
+        appearance,
+        visibility,
+    };
+    let list = FigureList { source, time, figures: figures.into_iter().map(presence).collect() };
+    let world_time = WorldTime::from_unix_ms(hub.unix_ms().await);
+    hub.views.figures.lock().put(hub.views.now(), world_time, list).map_err(refusal)?;
+    Ok(Json(Now { world_time }))
+}
+
+fn refusal(why: BadList) -> Refusal {
+    let status = match why {
+        BadList::Superseded(_) => StatusCode::CONFLICT,
+        BadList::Full { .. } => StatusCode::INSUFFICIENT_STORAGE,
+        _ => StatusCode::BAD_REQUEST,
+    };
+    Refusal::new(status, why)
+}
+
+pub async fn authorize(State(hub): Shared, request: Request, next: Next) -> Answer<Response> {
+    if !bearer(request.headers()).is_some_and(|bearer| hub.secrets.read().admits_figures(bearer)) {
+        let why = "the figures secret or the admin token is missing or wrong";
+        return Err(Refusal::new(StatusCode::UNAUTHORIZED, why));
+    }
+    Ok(next.run(request).await)
+}
