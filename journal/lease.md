@@ -75,7 +75,7 @@ The last renewal from older gossip has run out when the wait ends.
 
 Seeds 265 and 337 now pass, and are tests. So did 3,000 seeds of each of their mixes, and 750 of the mix of seed 114.
 
-There are two prices. A server that is gone counts until an operator [retires it](bug-retired-members.md), which came later and extends this argument. And the loss of a majority needs the flag, even if the servers are truly dead.
+There are two prices. A server that is gone counts until an operator [retires it](bug-retired-members.md), which came later and extends this argument, or until [another replaces it](servers-in-service.md). And the loss of a majority needs the flag, even if the servers are truly dead.
 
 ## A worker that leads nothing
 

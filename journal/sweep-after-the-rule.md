@@ -31,8 +31,7 @@ That was **the checker's** fault. The cheat had sent two payloads for three of t
 Seed 4701511, on `2c512e43` with six neighbours, said that a nonce was used again. A debugger showed that the two packets had different keys. An old connection's last state had followed the next Welcome,
 because a login cancelled it by slot, and the player had been evicted meanwhile. It is now cancelled by the player's ID.
 
-Seed 285 of `--story within --faults zone-cut,zone-crash --servers 4` breaks S11 on `8ac5c2fe`, and **is not mended.** One zone fails twice, 1.9 s apart, and no command is refused for the second in between.
-So the judge adds two outages up, and we did not trace why that command was not taken meanwhile. Each outage lasts nearly a second because a leader with one follower tries the dead zone's four workers in turn.
+Seed 285 of `--story within --faults zone-cut,zone-crash --servers 4` broke S11 on `8ac5c2fe`, and [has been mended](zones-at-peak.md#a-dead-zones-workers-were-tried-in-turn).
 
 ## The third sweep
 

@@ -58,16 +58,13 @@ Nobody now gets in during the probation. [The rise after it remains](#the-reserv
 
 We did not lower the limit for isolation instead. A worker cannot tell its own isolation from a blip of the whole network, and half of a full fleet would step aside. The watch on loss needs accusers with clean links.
 
-## No safe default for `retire_on_stop`
+## A dead zone's workers were tried in turn
 
-| Option | Why not |
-| --- | --- |
-| On by default | SIGTERM does not say whether the machine will return. Each rolling restart, and each update of a StatefulSet, would bar every ID |
-| On if the data directory was empty at the start | So is every server's, the first time |
-| The others retire a member that stopped in order, after some time or once a newcomer has joined | A machine that is away for repairs would be barred, against the guide |
-| A drained server leaves the majority, and may rejoin | [An accepted loss would have to count it as unaware for ever](placement-by-domain.md#servers-that-come-and-go) |
+Seed 285 of `--story within --faults zone-cut,zone-crash --servers 4` broke S11. A leader's only follower died with its zone. Gossip takes 1.2 s to call a worker down, so the leader tried the zone's three other workers, for 235 ms each.
+That zone failed twice. In the second between the two outages, the simulated backend sent all three tries of one command to a wrong worker, so the judge counted both as one refusal of 2.5 s.
 
-Without the setting nothing is lost: play pauses only while etcd is away too, and `status` and an alert warn when a quarter of the members are down.
+A leader with no voter now first tries the failure domain that failed it longest ago, or never. We left the judge as it is.
+We did not hold a failure against its whole domain in every choice of followers: one server's crash would then move every replica out of its zone, and back 5 s later.
 
 ## The zone on Kubernetes
 

@@ -67,7 +67,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: A quarter of the members are down. At half, an outage of etcd would stop all play.
+          summary: A quarter of the members are down. Unless they were replaced, an outage of etcd may soon stop all play.
           runbook: docs/runbook.md#surefootmajorityatrisk
 
       - alert: SurefootStoreAway

@@ -5,7 +5,7 @@
 //! and commit in an era that has ended. So a worker that has been absent for long enough to count as
 //! down first makes sure of its map. It asks the coordinator. Play must go on without that, so if no
 //! answer comes, it is enough that none of the workers that were up knows of a later era. Some of
-//! those may have died since, so a majority of the members will do too, as it does for a lease.
+//! those may have died since, so as many members as renew a lease will do too.
 //!
 //! A hypervisor's pause stops every clock of its guest. All that shows afterwards is that the wall
 //! clock is set forward, so such a jump counts as an absence too.
@@ -17,7 +17,6 @@ use surefoot_game::Time;
 
 use crate::gossip::ClusterView;
 use crate::interval::Interval;
-use crate::lease;
 use crate::link::links::Links;
 use crate::link::message::Frame;
 use crate::map::{Member, WorkerId};
@@ -53,8 +52,7 @@ impl Doubt {
         let agreed = self.agreed.iter().copied().chain([view.me().worker]);
         let servers = BTreeSet::from_iter(agreed.map(|worker| worker.server));
         let members = view.members().filter(|it| servers.contains(&it.id)).count();
-        self.former_peers.is_subset(&self.agreed)
-            || members >= lease::quorum(view.members().count()).into()
+        self.former_peers.is_subset(&self.agreed) || members >= view.lease_quorum()
     }
 }
 

@@ -39,10 +39,10 @@ pub fn describe(servers: &[ServerStatus]) -> Vec<String> {
     let (all, down) = (servers.len(), zones.values().map(|it| it.servers - it.up).sum::<usize>());
     // The warning comes at a quarter, so that there is time to act before half are gone.
     if down > 0 && 4 * down >= all {
-        let when = if 2 * down >= all { "So" } else { "Once half are," };
         lines.push(format!(
-            "{down} of {all} members are down. {when} an outage of the coordinator would stop all play. \
-             Start them, or `surefoot retire` those that are gone for good."
+            "{down} of {all} members are down. In an outage of the coordinator, play needs over half \
+             as many servers as were ever up at once, and its restart waits for every member. Start \
+             them, or `surefoot retire` those that are gone for good."
         ));
     }
     lines

@@ -2,6 +2,7 @@
 //!
 //! It has no clock. It asks that once the takeover has begun its wait, no round of questions can
 //! renew the old leader's lease. An answer that waits for such a round is then never given.
+//! The leader may choose any quorum, so no way of counting the servers in service can break that.
 
 use stateright::{Model, Property};
 
@@ -18,6 +19,8 @@ pub enum Flaw {
     RetiredAreForgotten,
     /// The leader may hear of a retirement, and not of a loss that was accepted before it.
     RetirementOvertakesLoss,
+    /// The leader may go below the quorum that it has gossiped.
+    QuorumFalls,
 }
 
 /// The rules, perhaps with a flaw.
@@ -36,7 +39,9 @@ struct Map {
 pub struct State {
     coordinator: Map,
     leader: Map,
-    /// The last that the operator has heard of the leader's quorum.
+    /// The leader's quorum, with the retirements that it has counted.
+    promised: u32,
+    /// The last that the operator has heard of that.
     gossiped: u32,
     /// The map as it was when the loss was accepted, and how many servers may stay unaware of that.
     loss: Option<(Map, u32)>,
@@ -55,6 +60,8 @@ pub enum Step {
     HearOfStart(Servers),
     /// The leader counts a retirement.
     HearOfRetirement(Servers),
+    /// The leader finds so many servers in service.
+    Count(u32),
     /// The operator hears of the leader's quorum.
     Gossip,
     /// The operator accepts the leader's loss.
@@ -69,14 +76,6 @@ impl Map {
     fn members(self) -> Servers {
         self.registered & !self.retired
     }
-
-    fn majority(self) -> u32 {
-        self.members().count_ones() / 2 + 1
-    }
-
-    fn gossiped_quorum(self) -> u32 {
-        self.majority() + self.retired.count_ones()
-    }
 }
 
 impl Model for Leases {
@@ -85,11 +84,12 @@ impl Model for Leases {
 
     fn init_states(&self) -> Vec<State> {
         let map = Map { registered: 0b11, retired: 0 };
-        vec![State { coordinator: map, leader: map, gossiped: map.majority(), ..State::default() }]
+        vec![State { coordinator: map, leader: map, promised: 2, gossiped: 2, ..State::default() }]
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         steps.extend([Step::Register, Step::Gossip, Step::AcceptLoss, Step::Wait]);
+        steps.extend([2, 4, 6].map(Step::Count));
         for step in [Step::Retire, Step::HearOfStart, Step::HearOfRetirement, Step::HearOfLoss] {
             steps.extend((1..SERVERS).map(|server| step(1 << server)));
         }
@@ -110,7 +110,12 @@ impl Model for Leases {
                 let loss = state.loss.filter(|_| self.0 != Some(Flaw::RetirementOvertakesLoss));
                 next.leader.retired |= server & loss.map_or(map, |(then, _)| then).retired;
             }
-            Step::Gossip if state.loss.is_none() => next.gossiped = state.leader.gossiped_quorum(),
+            Step::Count(servers) => {
+                let servers = servers.min(state.leader.members().count_ones());
+                let least = if self.0 == Some(Flaw::QuorumFalls) { 0 } else { state.promised };
+                next.promised = least.max(servers / 2 + 1 + state.leader.retired.count_ones());
+            }
+            Step::Gossip if state.loss.is_none() => next.gossiped = state.promised,
             Step::Gossip => {}
             Step::AcceptLoss => _ = next.loss.get_or_insert((map, state.gossiped - 1)),
             Step::HearOfLoss(server) => {
@@ -133,7 +138,8 @@ impl Model for Leases {
         vec![
             Property::always("no renewal after the wait has begun", |_, state: &State| {
                 let agreeing = LEADER | (state.leader.members() & !state.aware);
-                !state.is_waiting || agreeing.count_ones() < state.leader.majority()
+                let quorum = state.promised.saturating_sub(state.leader.retired.count_ones());
+                !state.is_waiting || agreeing.count_ones() < quorum
             }),
             Property::sometimes("a takeover waits after half are retired", |_, state: &State| {
                 state.is_waiting && state.leader.retired.count_ones() >= 3
