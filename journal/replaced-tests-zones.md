@@ -19,3 +19,7 @@ Two decisions changed what is right: [one zone of three saves nothing](quorum.md
 | Simulator: a fifth of the seeds of `within` and `beyond` | Have faults of zones as well, on four to nine servers | So those seeds tell other runs than before |
 | Simulator: `a_lossy_zone_of_a_large_cluster_moves_no_shard_back_and_forth` | No longer expected to fail | [Mended](bug-lossy-zone-flaps.md). The seeds and limits are the same |
 | The six `zone-*` scenarios, and their suite | The shares are doubled and `--sessions` is halved. There are 12 generators in place of 4. A trial fails if nobody is refused | The same players are offered. The lab had demanded that all of them get in, which a trial of a full cluster cannot do. It now demands 80% of `--capacity`. The generators need over five cores |
+| Node: the seven tests that call `add_absent_members` | Those members now gossip for half a second before they fall silent | A member that was never up [no longer raises the quorum](servers-in-service.md). The quorums, assertions and limits are as before |
+| Model: `each_rule_for_retirements_is_needed` | Became `each_rule_for_the_quorum_is_needed`. The leader picks any quorum, and there is a third flaw | Stricter |
+| Promises: T3 while a server is cut from all players | The length of the cut is taken off the pause of the eight clients that never ask to be carried. The other 18 are judged as before | B6 and the guide exclude them. `single --world`, seed 28204, failed for two of them: 18 clients that can be carried, on 12 workers, are nowhere the five that make a worker step aside. Starved cores had nothing to do with it |
+| Promises: `attrition` | Looks from 9.5 to 9.9 s after each crash, and needs one look in which all servers agree. It looked once, at 10 s | In seed 28301, balance handed shard 26 over at that very moment, and a shard is `moving` meanwhile. The limit is no later, and the crashes are as far apart |
