@@ -33,6 +33,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [100,000 seeds after the rule of seals](sweep-after-the-rule.md) | Eleven failures: one of the node, and ten of the apparatus. [The tests that changed](replaced-tests-sweep.md) |
 | [Vouching for the coordinator](vouching.md) | Why etcd counts as away after every break, who can end that, and what an operator's word does. [The tests that it replaced](replaced-tests-vouching.md) |
 | [The lease](lease.md) | How servers that are cut off together stop before a new era begins |
+| [Servers in service](servers-in-service.md) | Why a server and its replacement count as one in the quorum that plays on without etcd |
 | [Long links](long-links.md) | Why a player 400 ms away lost its first inputs |
 | [The coordinator](coordinator.md) | etcd, and a file that needs no lock |
 | [The disk](disk-format.md) | A journal of our own, and a library for offline players |

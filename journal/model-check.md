@@ -79,7 +79,7 @@ and N − 1 new owners. The cuts are argued, not proved, so the tests also run s
 ## The lease
 
 `testing/model/src/lease.rs` is a second model, of an accepted loss among up to six servers that start and [are retired](bug-retired-members.md). News of each may reach the old leader late or never, and news of the leader may be old.
-It asks that once the takeover has begun its wait, no round of questions can renew the old leader's lease. That holds, and it breaks without either rule for retirements. It has no clock, so it says nothing of the wait's length.
+It asks that once the takeover has begun its wait, no round of questions can renew the old leader's lease. That holds whatever quorum the leader picks. It breaks if that may fall, and without either rule for retirements. It has no clock, so it says nothing of the wait's length.
 
 ## What it does not say
 
