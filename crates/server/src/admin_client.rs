@@ -134,6 +134,14 @@ impl AdminClient {
         (0..self.urls.len()).map(beginning_with).collect()
     }
 
+    /// The same client for other servers, such as all that a status names. Panics if there are none.
+    pub fn with_servers(&self, servers: &[SocketAddr]) -> AdminClient {
+        assert!(!servers.is_empty(), "a client needs a server");
+        let (scheme, _) = self.urls[0].split_once(':').expect("each URL has its scheme");
+        let urls = servers.iter().map(|at| format!("{scheme}://{at}")).collect();
+        AdminClient { urls, preferred: Arc::default(), ..self.clone() }
+    }
+
     /// Every server and shard.
     pub fn status(&self) -> Result<ClusterStatus, AdminError> {
         Ok(self.send(Method::GET, "/v1/status", |it| it.timeout(QUICK))?.json()?)

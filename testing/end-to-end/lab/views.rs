@@ -46,11 +46,12 @@ fn figures_are_right_and_go_on_through_the_kills_of_a_view_server_and_a_server()
     let faults = r#"fault = [
         { id = "view", at_s = 3, for_s = 2.2, action = "kill", target = "view" },
         { id = "server", at_s = 6.5, action = "kill" }]"#;
-    let report = trial("--views 2 --figures 3000", &format!("duration_s = 10\n{faults}"));
+    let report = trial("--views 2 --figures 3000", &format!("duration_s = 12\n{faults}"));
     for part in ["/views", "/views/figures"] {
         assert!(report.get(&format!("{part}/checked")) > 10_000.0);
         assert_eq!(report.get(&format!("{part}/wrong")), 0.0);
         assert!(report.get(&format!("{part}/pause_max_ms")) <= 2_000.0);
         assert!(report.get(&format!("{part}/staleness_ms/max")) <= 2_000.0);
     }
+    assert!(report.get("/views/figures/staleness_ms/max") > 300.0, "the kill must have been felt");
 }

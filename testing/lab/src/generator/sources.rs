@@ -32,9 +32,11 @@ pub fn start<G: Game>(plan: &Plan, game: &G) -> Result<(Option<Arc<Herd>>, Sourc
     let herd =
         Arc::new(Herd::new(count, sources, (0..PASTURES).map(SessionId).map(spawn).collect()));
     let cores = Vec::from_iter(plan.audiences.iter().flat_map(|(_, cores)| *cores).copied());
+    let servers = Vec::from_iter(plan.status.servers.iter().map(|it| it.member.admin));
+    let cluster = plan.admin.with_servers(&servers);
     let start = |number| {
         let (run, began) = bounded(1);
-        let source = plan.admin.figure_source(format!("lab-{number}"));
+        let source = cluster.figure_source(format!("lab-{number}"));
         let (herd, cores) = (herd.clone(), cores.clone());
         std::thread::Builder::new().name(format!("source-{number}")).spawn(move || {
             pin_to_cores(&cores).expect("these cores were allowed a moment ago");
