@@ -1,7 +1,7 @@
 //! What the tests of a studio's own programs share: a compiler, a cluster of any game's servers,
 //! and a kill. They run from the root of the repository, as the guides' commands do.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -64,6 +64,13 @@ impl Studio {
 
     /// Starts a cluster of `server`, and waits until it is protected.
     pub fn serve(&mut self, server: impl Fn() -> Command) -> AdminClient {
+        let admin = self.start(server);
+        wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+        admin
+    }
+
+    /// The same, without the wait.
+    pub fn start(&mut self, server: impl Fn() -> Command) -> AdminClient {
         let file = self.path("secrets.toml");
         if !file.exists() {
             Secrets::generate().write(&file).unwrap();
@@ -72,20 +79,19 @@ impl Studio {
         self.start_store(&server);
         self.servers = (0..SERVERS).map(|id| self.spawn_server(id, server())).collect();
         let addresses: Vec<_> = (0..SERVERS).map(|id| at(id, 27_600)).collect();
-        let admin = AdminClient::new(&addresses, &secrets.admin[0]).unwrap();
-        wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
-        admin
+        AdminClient::new(&addresses, &secrets.admin[0]).unwrap()
     }
 
     /// Starts the store, unless it is running.
     pub fn start_store(&mut self, server: impl Fn() -> Command) {
-        let store = at(SERVERS, 27_800);
-        self.store.get_or_insert_with(|| {
-            let mut command = server();
-            command.args(["store", "--stop-with-parent", "--data=store", "--secrets=secrets.toml"]);
-            command.arg(format!("--bind={store}")).current_dir(self.directory.path());
-            command.spawn().unwrap()
-        });
+        if self.store.is_none() {
+            self.store = Some(self.spawn_store(server(), "store", at(SERVERS, 27_800)));
+        }
+    }
+
+    fn spawn_store(&self, mut command: Command, data: &str, bind: SocketAddr) -> Child {
+        command.args(["store", "--stop-with-parent", "--data", data, "--secrets=secrets.toml"]);
+        command.arg(format!("--bind={bind}")).current_dir(self.directory.path()).spawn().unwrap()
     }
 
     /// Starts a view server, after it has killed any earlier one. Gives its address, for UDP and for HTTP.
@@ -143,6 +149,31 @@ impl Studio {
     pub fn kill_store(&mut self) {
         let mut store = self.store.take().unwrap();
         store.kill().and_then(|()| store.wait()).unwrap();
+    }
+
+    /// Kills every server and the store.
+    #[allow(dead_code, reason = "not every test program that includes this file kills everything")]
+    pub fn crash(&mut self) {
+        self.servers.iter_mut().for_each(|server| server.kill().unwrap());
+        self.servers.drain(..).for_each(|mut server| _ = server.wait().unwrap());
+        self.kill_store();
+    }
+
+    /// Serves the store in the directory `copy`, and merges it into the cluster's. Gives all that was printed.
+    #[allow(dead_code, reason = "not every test program that includes this file merges stores")]
+    pub fn merge(&mut self, server: impl Fn() -> Command, copy: &str) -> String {
+        let [ours, theirs] = [27_800, 27_801].map(|port| at(SERVERS, port));
+        self.servers.push(self.spawn_store(server(), copy, theirs));
+        wait_until("the copy is served", || TcpStream::connect(theirs).is_ok());
+        let mut command = server();
+        self.pointed(&mut command).args(["merge-store", "--yes"]).args([
+            format!("--from=surefoot://{theirs}"),
+            format!("--set=store.url=surefoot://{ours}"),
+            format!("--set=coordinator.dir={}", self.path("coordinator").display()),
+        ]);
+        let (printed, mut store) = (run(&mut command, 0), self.servers.pop().unwrap());
+        store.kill().and_then(|()| store.wait()).unwrap();
+        printed
     }
 
     /// Stops every server in good order, and then the store. [`Studio::serve`] starts them again from their disks.

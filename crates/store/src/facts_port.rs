@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use surefoot_node::store::Failure;
 
 use crate::connection::{Connection, within};
-use crate::facts::{Append, Page};
+use crate::facts::{Append, Mirror, Page};
 use crate::lane::{READ_LIMIT, WRITE_LIMIT};
 use crate::{Client, Error};
 
@@ -28,6 +28,17 @@ impl FactsPort {
     /// The records that follow a position, if the store is `cluster`'s.
     pub fn read(&mut self, cluster: u64, after: u64) -> Result<Page, Error> {
         self.call(READ_LIMIT, move |it| Box::pin(it.read_facts(cluster, after)))
+    }
+
+    /// Reads until the mirror is current. Returns the names of the facts that have changed.
+    pub fn catch_up(&mut self, cluster: u64, mirror: &mut Mirror) -> Result<Vec<String>, Error> {
+        let mut changed = Vec::new();
+        loop {
+            changed.extend(mirror.take(self.read(cluster, mirror.position())?));
+            if mirror.is_current() {
+                return Ok(changed);
+            }
+        }
     }
 
     /// Returns once the change is durable.

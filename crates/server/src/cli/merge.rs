@@ -5,13 +5,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
-use surefoot_node::store::Description;
-use surefoot_store::{Client, LaterShard, later_shards};
+use surefoot_node::store::{Description, Failure};
+use surefoot_store::facts::Mirror;
+use surefoot_store::{Client, FactsPort, LaterShard, later_shards};
 
 use super::say;
 use crate::config::StoreConfig;
-use crate::founding::forgotten_epoch;
-use crate::{Config, Secrets};
+use crate::founding::{forgotten_epoch, load_game};
+use crate::rules::Rules;
+use crate::{Config, Secrets, Served};
 
 const UNVOUCHED: &str = "nothing was done: the coordinator cannot vouch for the other copy. If no \
     clone of this cluster has written to that, add --same-history";
@@ -42,7 +44,7 @@ pub struct Merge {
 }
 
 impl Merge {
-    pub fn run(self) -> Result<()> {
+    pub fn run<G: Served>(self) -> Result<()> {
         let config = Config::load(self.config.as_deref(), &self.set)?;
         let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
         let is_own = ["sslmode=disable", "sslrootcert="].iter().any(|it| self.from.contains(it));
@@ -58,15 +60,23 @@ impl Merge {
         ensure!(ours.cluster == theirs.cluster, "the two copies belong to different clusters");
 
         let later = later_shards(&ours, &theirs);
-        if later.is_empty() {
+        let has_facts = load_game::<G>(&config, &ours.cluster)?.shared().facts().is_some();
+        let facts = has_facts.then(|| LaterFacts::find(&store, &other, ours.cluster.id));
+        let facts = facts.transpose()?.filter(|it| it.mirror.lost() > 0);
+        if later.is_empty() && facts.is_none() {
             return say("The other copy has no later write of any shard. Nothing was done.");
         } else if !self.same_history {
             let password = secrets.etcd_password.as_deref();
             let coordinator = Coordinator::connect(&config.coordinator, password);
             check_history(&coordinator.context(UNVOUCHED)?, &theirs)?;
         }
-        say(&format!("The other copy has later writes of shards {}.", list(later.iter())))?;
-        say("The player store takes those shards whole from there, and keeps its others.")?;
+        if let Some(facts) = &facts {
+            say(&format!("The other copy has later changes of {} facts.", facts.mirror.lost()))?;
+        }
+        if !later.is_empty() {
+            say(&format!("The other copy has later writes of shards {}.", list(later.iter())))?;
+            say("The player store takes those shards whole from there, and keeps its others.")?;
+        }
         let in_new_era = list(later.iter().filter(|it| it.theirs.era > it.ours.era));
         if !in_new_era.is_empty() {
             say(&format!(
@@ -76,7 +86,41 @@ impl Merge {
         }
         ensure!(self.yes, "nothing was done: add --yes to go on");
 
+        facts.map_or(Ok(()), LaterFacts::take).context("not all facts were taken: run this again")?;
         take(&store, &other, ours.cluster.id, &later)
+    }
+}
+
+/// The later revision of each fact in the two copies, as a server would hold them that had run on both.
+struct LaterFacts {
+    port: FactsPort,
+    cluster: u64,
+    mirror: Mirror,
+}
+
+impl LaterFacts {
+    fn find(store: &Client, other: &Client, cluster: u64) -> Result<LaterFacts> {
+        let (mut port, [mut ours, mut theirs]) = (FactsPort::new(store), <[Mirror; 2]>::default());
+        let read = FactsPort::new(other).catch_up(cluster, &mut theirs);
+        read.context("cannot read the other copy's facts")?;
+        port.catch_up(cluster, &mut ours)?;
+        let mut mirror = Mirror::borrowed(ours.without_accepted_loss(theirs.lend()));
+        port.catch_up(cluster, &mut mirror)?;
+        Ok(LaterFacts { port, cluster, mirror })
+    }
+
+    /// The last record takes the store as far as the other copy had got, and no further. So servers
+    /// still notice a merge that is half done, or a change that neither copy has.
+    fn take(mut self) -> Result<()> {
+        while self.mirror.lost() > 0 {
+            let first = (self.mirror.furthest() + 1).saturating_sub(self.mirror.lost() as u64);
+            match self.port.append(self.mirror.append(self.cluster, first, [])) {
+                Err(error) if error.failure == Failure::Superseded => {}
+                outcome => outcome?,
+            }
+            self.port.catch_up(self.cluster, &mut self.mirror)?;
+        }
+        say("The facts were taken.")
     }
 }
 

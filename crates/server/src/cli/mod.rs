@@ -272,7 +272,7 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::AcceptStoreLoss { yes, remote } => {
             remote::accept_store_loss(&remote.client()?, yes)
         }
-        Command::MergeStore(merge) => merge.run(),
+        Command::MergeStore(merge) => merge.run::<G>(),
         Command::AdoptStore(adopt) => adopt.run::<G>(),
         Command::SaveDisks(save) => save.run::<G>(),
         Command::Backup { file, skip_unreadable, remote } => {

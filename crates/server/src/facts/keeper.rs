@@ -13,7 +13,7 @@ use surefoot_node::facts::Fact;
 use surefoot_node::store::{Failure, Run};
 use surefoot_service::Failures;
 use surefoot_store::FactsPort;
-use surefoot_store::facts::{Mirror, Value};
+use surefoot_store::facts::{ACCEPTED_LOSS, Mirror, Value};
 use tokio::runtime::Handle;
 
 use super::{Atlas, Change, Edit, Job, seen, shown};
@@ -121,17 +121,17 @@ impl Keeper {
         }
     }
 
-    /// Once it has the facts, a server mends an old store. Until then it can only refuse to believe one.
+    /// A server mends an old store if it holds every change that it knows of. Otherwise it can only refuse to believe one.
     fn catch_up(&mut self) -> Result<()> {
         if !self.hub.facts.has_published() {
             self.ask_peers()?;
         }
+        let known = self.hub.facts.position.load(Relaxed);
         self.read_store()?;
-        let (facts, position) = (&self.hub.facts, self.mirror.position());
         ensure!(
-            position >= facts.position.fetch_max(position, Relaxed) || facts.has_published(),
-            "the store has lost confirmed changes of facts, and no running server has them: bring back \
-             its later copy, or give `\"accept_loss\": true` to POST /v1/facts"
+            self.mirror.furthest() >= known,
+            "the store has lost confirmed changes of facts, which this server lacks too: unless another \
+             puts them back, merge the store's later copy, or give `\"accept_loss\": true` to POST /v1/facts"
         );
         self.publish()
     }
@@ -160,6 +160,8 @@ impl Keeper {
     }
 
     fn publish(&mut self) -> Result<()> {
+        self.hub.facts.position.fetch_max(self.mirror.furthest(), Relaxed);
+        self.hub.facts.held.store(self.mirror.furthest(), Relaxed);
         if self.hub.facts.has_published() && self.unplaced.is_empty() {
             return Ok(());
         }
@@ -274,29 +276,25 @@ impl Keeper {
         let append = self.mirror.append(self.hub.cluster.id, least, values);
         let revisions = append.records.iter().map(|(_, it)| (it.name.clone(), it.revision));
         let revisions = BTreeMap::from_iter(revisions);
-        let position = append.head.position;
         match if revisions.is_empty() { Ok(()) } else { self.port.append(append) } {
             Err(error) if error.failure == Failure::Superseded => return Ok(None),
             outcome => outcome?,
         }
-        self.hub.facts.position.fetch_max(position, Relaxed);
         Ok(Some(revisions))
     }
 
     /// A server that starts may find the store away, or older than what the others hold.
     fn ask_peers(&mut self) -> Result<()> {
-        let Some((seen, peer)) = self.runtime.block_on(seen::best_peer(&self.hub)) else {
+        let Some((held, peer)) = self.runtime.block_on(seen::best_peer(&self.hub)) else {
             return Ok(());
         };
-        let ours = self.hub.facts.position.fetch_max(seen.position, Relaxed);
         let stored = self.port.read(self.hub.cluster.id, i64::MAX.cast_unsigned());
-        if seen.has_facts
-            && seen.position >= ours
-            && !stored.is_ok_and(|page| page.head.position >= seen.position)
-            && let Some(records) = self.runtime.block_on(seen::records_of(&self.hub, peer))
+        if held >= self.hub.facts.position.load(Relaxed)
+            && !stored.is_ok_and(|page| page.head.position >= held)
+            && let Some(loan) = self.runtime.block_on(seen::borrow_from(&self.hub, peer))
         {
-            self.unplaced = records.iter().map(|it| it.name.clone()).collect();
-            self.mirror = Mirror::borrowed(records);
+            self.mirror = Mirror::borrowed(loan);
+            self.unplaced.extend(self.mirror.after("").map(|it| it.name.clone()));
             self.publish()?;
         }
         Ok(())
@@ -306,7 +304,7 @@ impl Keeper {
     fn accept_loss(&mut self) -> Result<()> {
         loop {
             self.read_store()?;
-            if self.append([(String::new(), None)].into())?.is_some() {
+            if self.append([(ACCEPTED_LOSS.into(), None)].into())?.is_some() {
                 return Ok(());
             }
         }

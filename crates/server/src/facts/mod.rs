@@ -5,12 +5,12 @@ mod keeper;
 pub mod seen;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use surefoot_store::facts::{Mirror, Value};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 pub use self::atlas::{Atlas, shown};
 use self::keeper::Keeper;
@@ -51,15 +51,19 @@ pub struct Handle {
     /// How far the store's log is known to have got.
     position: AtomicU64,
     /// What this server's disk says of that.
-    saved: parking_lot::Mutex<u64>,
+    saved: watch::Sender<u64>,
+    /// The thread that writes it there.
+    saver: OnceLock<std::thread::Thread>,
+    /// What this server last told its peers of that.
+    announced: tokio::sync::Mutex<u64>,
+    /// The position up to which it holds the facts themselves.
+    held: AtomicU64,
 }
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
-    (
-        Handle { jobs: sender, has_published: false.into(), position: 0.into(), saved: 0.into() },
-        jobs,
-    )
+    let (has_published, position, saved, saver, announced, held) = Default::default();
+    (Handle { jobs: sender, has_published, position, saved, saver, announced, held }, jobs)
 }
 
 /// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
@@ -75,12 +79,14 @@ pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
     thread.spawn(move || keeper.run(&jobs)).map(drop).context("cannot start a thread")
 }
 
-impl Handle {
-    /// Returns once the store has the edits.
-    pub async fn change(&self, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
-        self.ask(|reply| Job::Change(Change(edits, reply))).await
-    }
+/// Returns once the store has the edits, and the servers' disks would show it if the store lost them.
+pub async fn change(hub: &Hub, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
+    let saved = hub.facts.ask(|reply| Job::Change(Change(edits, reply))).await?;
+    seen::announce(hub).await.map_err(|why| Refusal::unavailable(format!("{why:#}")))?;
+    Ok(saved)
+}
 
+impl Handle {
     /// Looks at the facts, with every change that has been confirmed so far.
     pub async fn read<T: Send + 'static>(
         &self,
@@ -115,8 +121,9 @@ impl Handle {
         self.ask(Job::AcceptLoss).await
     }
 
-    pub fn seen(&self) -> seen::Seen {
-        seen::Seen { position: self.position.load(Relaxed), has_facts: self.has_published() }
+    fn seen(&self) -> seen::Seen {
+        let held = self.has_published().then(|| self.held.load(Relaxed));
+        seen::Seen { position: self.position.load(Relaxed), held }
     }
 
     fn has_published(&self) -> bool {

@@ -6,45 +6,88 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::join_all;
+use anyhow::Context;
+use futures::future::{join, join_all};
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
+use surefoot_node::status::Condition;
 use surefoot_service::Failures;
 use surefoot_service::file::Draft;
-use surefoot_store::facts::Record;
+use surefoot_store::facts::Loan;
+use tokio::time::timeout;
 
 use crate::hub::Hub;
 
-/// Where a server tells another its [`Seen`]. It is not part of the public API.
+/// Where a server tells another its position, and gets that one's [`Seen`]. It is not part of the public API.
 pub const SEEN_PATH: &str = "/internal/v1/facts/seen";
-/// Where it gives another all its records, those of deletions too, as postcard. Nor is this.
+/// Where it gives another a [`Loan`], as postcard. Nor is this.
 pub const RECORDS_PATH: &str = "/internal/v1/facts/records";
 
 /// A peer that is starting too does not answer, and the whole cluster may be waiting.
 const SEEN_WITHIN: Duration = Duration::from_millis(300);
 const RECORDS_WITHIN: Duration = Duration::from_secs(20);
+const SAVED_WITHIN: Duration = Duration::from_millis(200);
+/// For a server that has just started, or that no announcement reaches.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Seen {
     pub position: u64,
-    /// Whether the server holds the facts up to there, or only knows of them.
-    pub has_facts: bool,
+    /// The position up to which the server holds the facts themselves, unless it has none.
+    pub held: Option<u64>,
 }
 
-/// The peer that has seen most, of those that answer.
-pub async fn best_peer(hub: &Hub) -> Option<(Seen, ServerId)> {
-    let ask = async |server| {
-        let answer = hub.call(Method::GET, server, SEEN_PATH)?.timeout(SEEN_WITHIN).send().await;
-        Some((answer.ok()?.json::<Seen>().await.ok()?, server))
-    };
+/// The peer that holds most, of those that answer, and how much.
+pub async fn best_peer(hub: &Hub) -> Option<(u64, ServerId)> {
     let members = hub.coordinator.read(|map| Vec::from_iter(map.members.keys().copied()));
-    let peers = members.into_iter().filter(|it| *it != hub.me.id);
-    join_all(peers.map(ask)).await.into_iter().flatten().max()
+    exchange(hub, members).await
 }
 
-pub async fn records_of(hub: &Hub, server: ServerId) -> Option<Vec<Record>> {
+/// Gets the position onto the disk of every server that is up. Any of them may be the first to start
+/// after a crash of all. Changes that wait together share one round.
+pub async fn announce(hub: &Hub) -> anyhow::Result<()> {
+    let needed = hub.facts.position.load(Relaxed);
+    let mut announced = hub.facts.announced.lock().await;
+    if *announced < needed {
+        let servers = hub.recent_servers().await.context("this server's worker is stuck")?;
+        let up = servers.iter().filter(|it| it.loads.iter().any(|it| it.condition != Condition::Down));
+        let up = up.map(|it| it.member.id).collect();
+        let position = hub.facts.position.load(Relaxed);
+        join(save_soon(hub), exchange(hub, up)).await;
+        *announced = position;
+    }
+    Ok(())
+}
+
+/// Swaps positions with those servers. Returns the one that holds most.
+async fn exchange(hub: &Hub, servers: Vec<ServerId>) -> Option<(u64, ServerId)> {
+    let swap = async |server| {
+        let call = hub.call(Method::POST, server, SEEN_PATH)?.timeout(SEEN_WITHIN);
+        let answer = call.json(&hub.facts.position.load(Relaxed)).send().await;
+        let Seen { position, held } = answer.ok()?.json().await.ok()?;
+        hub.facts.position.fetch_max(position, Relaxed);
+        Some((held?, server))
+    };
+    let peers = servers.into_iter().filter(|it| *it != hub.me.id);
+    join_all(peers.map(swap)).await.into_iter().flatten().max()
+}
+
+/// The other end of an exchange.
+pub async fn hear(hub: &Hub, position: u64) -> Seen {
+    hub.facts.position.fetch_max(position, Relaxed);
+    save_soon(hub).await;
+    hub.facts.seen()
+}
+
+/// A disk that is stalled or broken is one witness fewer, and must stop no door. [`keep_saved`] reports it.
+async fn save_soon(hub: &Hub) {
+    let position = hub.facts.position.load(Relaxed);
+    hub.facts.saver.get().inspect(|it| it.unpark());
+    timeout(SAVED_WITHIN, hub.facts.saved.subscribe().wait_for(|it| *it >= position)).await.ok();
+}
+
+pub async fn borrow_from(hub: &Hub, server: ServerId) -> Option<Loan> {
     let answer = hub.call(Method::GET, server, RECORDS_PATH)?.timeout(RECORDS_WITHIN).send().await;
     postcard::from_bytes(&answer.ok()?.error_for_status().ok()?.bytes().await.ok()?).ok()
 }
@@ -65,25 +108,25 @@ pub fn load(hub: &Hub) -> u64 {
         .unwrap_or(0)
 }
 
-/// Brings the disk up to date. A server does so as it stops, too.
-pub fn save(hub: &Hub) -> anyhow::Result<()> {
-    let (mut saved, position) = (hub.facts.saved.lock(), hub.facts.position.load(Relaxed));
-    if position > *saved {
+fn save(hub: &Hub) -> anyhow::Result<()> {
+    let position = hub.facts.position.load(Relaxed);
+    if position > *hub.facts.saved.borrow() {
         let mut draft = Draft::of(&file(hub))?;
         writeln!(draft, "{position}")?;
         draft.replace()?;
-        *saved = position;
+        hub.facts.saved.send_replace(position);
     }
     Ok(())
 }
 
-/// It has a thread of its own, so that a slow disk delays no fact.
+/// It has a thread of its own, so that a slow disk keeps no fact from the players.
 pub fn keep_saved(hub: &Hub) {
     let mut failures = Failures::default();
+    hub.facts.saver.get_or_init(std::thread::current);
     loop {
-        std::thread::sleep(SAVE_EVERY);
         if let Some(why) = save(hub).err().filter(|why| failures.is_new(why)) {
             tracing::warn!("cannot write {}: {why:#}", file(hub).display());
         }
+        std::thread::park_timeout(SAVE_EVERY);
     }
 }

@@ -11,7 +11,8 @@ use surefoot_store::facts::Value;
 use super::players::check_bulk;
 use super::{Answer, Refusal, Shared};
 use crate::api::{Fact, FactChanges, FactCondition, FactRequest, FactsAfter, MAX_BULK, Now};
-use crate::facts::{Edit, shown};
+use crate::facts::seen::{self, Seen};
+use crate::facts::{self, Edit, shown};
 use crate::hub::Hub;
 use crate::translator::Calls;
 
@@ -97,13 +98,17 @@ pub async fn delete_fact(
     Query(FactCondition { if_revision }): Query<FactCondition>,
 ) -> Answer<StatusCode> {
     check_game(&hub).and(check_name(&name).map_err(Refusal::bad_request))?;
-    hub.facts.change(vec![Edit { name, value: None, if_revision }]).await?;
+    facts::change(&hub, vec![Edit { name, value: None, if_revision }]).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn exchange_positions(State(hub): Shared, Json(theirs): Json<u64>) -> Json<Seen> {
+    Json(seen::hear(&hub, theirs).await)
 }
 
 pub async fn records(State(hub): Shared) -> Answer<Vec<u8>> {
     let bytes =
-        hub.facts.read_as_held(|mirror, _| postcard::to_stdvec(&Vec::from_iter(mirror.records())));
+        hub.facts.read_as_held(|mirror, _| postcard::to_stdvec(&mirror.lend()));
     bytes.await?.map_err(Refusal::unavailable)
 }
 
@@ -135,7 +140,7 @@ async fn change(hub: &Hub, asked: BTreeMap<String, Option<FactRequest>>) -> Answ
         asked.into_iter().map(edit).collect::<Result<Vec<_>, String>>()
     });
     let edits = edits.await.ok_or_else(Refusal::game_is_stuck)?;
-    hub.facts.change(edits.map_err(Refusal::bad_request)?).await
+    facts::change(hub, edits.map_err(Refusal::bad_request)?).await
 }
 
 fn parse(game: &Calls, version: u32, asked: FactRequest) -> Result<Value, String> {

@@ -110,7 +110,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(dashboard::FIGURES_PATH, get(dashboard::figures))
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
         .route(patch::PROGRESS_PATH, post(patch::progress))
-        .route(seen::SEEN_PATH, get(async |State(hub): Shared| Json(hub.facts.seen())))
+        .route(seen::SEEN_PATH, post(facts::exchange_positions))
         .route(seen::RECORDS_PATH, get(facts::records))
         .route(route::LEADERS_PATH, get(leaders))
         .route(crate::hub::DATE_PATH, get(async || Json(crate::unix_ms())))

@@ -3,10 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use serde::{Deserialize, Serialize};
+
 use super::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
 
 /// A mirror that has been cut off for longer may have missed deletions, and reads the whole log again.
 const DELETIONS_KEPT_US: u64 = 3_600_000_000;
+
+/// No fact has this name. Its deletion, which is never purged, records that a loss was accepted.
+pub const ACCEPTED_LOSS: &str = "";
 
 /// Give it each page that follows [`Mirror::position`].
 #[derive(Default)]
@@ -21,6 +26,22 @@ pub struct Mirror {
     deletions: BTreeMap<u64, String>,
     /// The names of which the store has lost the last change.
     lost: BTreeSet<String>,
+    extent: Extent,
+}
+
+/// All that one mirror holds, for another to begin with.
+#[derive(Serialize, Deserialize)]
+pub struct Loan {
+    records: Vec<Record>,
+    extent: Extent,
+}
+
+/// The highest figures of any head that a mirror has caught up with.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Extent {
+    position: u64,
+    /// A fact of an earlier revision that the mirror lacks was deleted, whatever an old store says.
+    purged: u64,
 }
 
 struct Held {
@@ -33,6 +54,11 @@ impl Mirror {
     /// It has read the log up to here.
     pub fn position(&self) -> u64 {
         self.position
+    }
+
+    /// The furthest position that it has caught up with, in any run of the store.
+    pub fn furthest(&self) -> u64 {
+        self.extent.position
     }
 
     /// The store's, as of the last page.
@@ -63,14 +89,25 @@ impl Mirror {
     }
 
     /// The last change of each fact, deletions included.
-    pub fn records(&self) -> impl Iterator<Item = &Record> {
-        self.by_name.values().map(|held| &held.record)
+    pub fn lend(&self) -> Loan {
+        let records = self.by_name.values().map(|held| held.record.clone()).collect();
+        Loan { records, extent: self.extent }
     }
 
-    /// One that begins with another server's [`Mirror::records`].
-    pub fn borrowed(records: Vec<Record>) -> Mirror {
+    /// One that begins with another's facts.
+    pub fn borrowed(Loan { records, extent }: Loan) -> Mirror {
         let hold = |record: Record| (record.name.clone(), Held { record, position: None });
-        Mirror { by_name: records.into_iter().map(hold).collect(), ..Mirror::default() }
+        Mirror { by_name: records.into_iter().map(hold).collect(), extent, ..Mirror::default() }
+    }
+
+    /// What this mirror's store may take from a copy of it: nothing that an operator has given up.
+    pub fn without_accepted_loss(&self, mut copy: Loan) -> Loan {
+        let accepted = self.by_name.get(ACCEPTED_LOSS).map(|held| &held.record);
+        if let Some(accepted) = accepted.filter(|it| !copy.records.contains(it)) {
+            copy.records.retain(|it| it.revision > accepted.revision);
+            copy.extent.purged = 0;
+        }
+        copy
     }
 
     /// Returns the names of the facts that have changed.
@@ -94,6 +131,10 @@ impl Mirror {
             let absent = self.by_name.iter().filter(|(_, held)| held.position.is_none());
             self.lost.extend(absent.map(|(name, _)| name.clone()));
         }
+        if self.is_current() {
+            self.extent.position = self.extent.position.max(head.position);
+            self.extent.purged = self.extent.purged.max(head.purged);
+        }
         // Whoever purges a deletion purges all before it.
         let kept = self.deletions.split_off(&(head.purged + 1));
         for name in std::mem::replace(&mut self.deletions, kept).values() {
@@ -105,7 +146,7 @@ impl Mirror {
     /// Returns its name, if it is news.
     fn take_record(&mut self, position: u64, record: Record) -> Option<String> {
         let name = record.name.clone();
-        let old = self.by_name.remove(&name);
+        let old = self.by_name.remove(&name).or_else(|| self.purged_deletion_of(&record));
         old.iter().flat_map(|it| it.position).for_each(|at| _ = self.deletions.remove(&at));
         let is_news = old.as_ref().is_none_or(|it| it.record.revision < record.revision);
         let record = match old.filter(|it| it.record.revision > record.revision) {
@@ -115,12 +156,22 @@ impl Mirror {
             }
             None => {
                 self.lost.remove(&name);
-                self.deletions.extend(record.value.is_none().then(|| (position, name.clone())));
+                let is_deletion = record.value.is_none() && name != ACCEPTED_LOSS;
+                self.deletions.extend(is_deletion.then(|| (position, name.clone())));
                 record
             }
         };
         self.by_name.insert(name.clone(), Held { record, position: Some(position) });
         is_news.then_some(name)
+    }
+
+    /// Stands in for the deletion of a fact that the mirror lacks, if that is too old to be news.
+    fn purged_deletion_of(&self, record: &Record) -> Option<Held> {
+        let revision = self.extent.purged;
+        (record.value.is_some() && record.revision < revision).then(|| Held {
+            record: Record { name: record.name.clone(), revision, value: None },
+            position: None,
+        })
     }
 
     /// The transaction that makes these changes, whose records come last in it. The mirror must be current.

@@ -7,4 +7,4 @@ mod log;
 mod mirror;
 
 pub use self::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
-pub use self::mirror::Mirror;
+pub use self::mirror::{ACCEPTED_LOSS, Loan, Mirror};

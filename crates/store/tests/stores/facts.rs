@@ -12,13 +12,7 @@ use crate::subject::{CLUSTER, Subject};
 const HOUR_US: u64 = 3_600_000_000;
 
 fn catch_up(mirror: &mut Mirror, port: &mut FactsPort) -> Vec<String> {
-    let mut changed = Vec::new();
-    loop {
-        changed.extend(mirror.take(port.read(CLUSTER, mirror.position()).unwrap()));
-        if mirror.is_current() {
-            return changed;
-        }
-    }
+    port.catch_up(CLUSTER, mirror).unwrap()
 }
 
 fn change(name: &str, byte: Option<u8>) -> (String, Option<Value>) {
@@ -80,6 +74,25 @@ fn a_mirror_mends_a_store_that_went_back(port: &mut FactsPort, old: &mut FactsPo
     for mirror in [ours, restarted, fresh_mirror(old)] {
         assert_eq!(contents(&mirror), [("kept", 3), ("new", 2), ("since", 4)]);
         assert_eq!(mirror.lost(), 0);
+    }
+}
+
+#[test]
+fn a_store_that_went_back_by_hours_brings_no_deleted_fact_back() {
+    let stores = [(); 2].map(|()| Embedded::start());
+    let clients = stores.each_ref().map(Embedded::client);
+    clients.iter().for_each(Subject::found);
+    let ([mut port, mut old], mut ours) = (clients.each_ref().map(FactsPort::new), Mirror::default());
+    for (mirror, port) in [(&mut ours, &mut port), (&mut Mirror::default(), &mut old)] {
+        write(mirror, port, HOUR_US, &[("kept", Some(1)), ("gone", Some(1))]);
+    }
+    write(&mut ours, &mut port, 2 * HOUR_US, &[("gone", None)]);
+    write(&mut ours, &mut port, 4 * HOUR_US, &[("new", Some(2))]);
+    let mut borrower = Mirror::borrowed(ours.lend());
+    catch_up(&mut borrower, &mut old);
+    write(&mut ours, &mut old, 5 * HOUR_US, &[]);
+    for mirror in [ours, borrower, fresh_mirror(&mut old)] {
+        assert_eq!(contents(&mirror), [("kept", 1), ("new", 2)]);
     }
 }
 

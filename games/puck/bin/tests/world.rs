@@ -226,3 +226,73 @@ fn no_server_that_starts_believes_a_store_that_has_lost_facts_until_that_is_acce
         studio.client_of(0).facts().is_ok_and(|it| it == first)
     });
 }
+
+/// Makes each list of changes just before everything crashes, and keeps the store that it leaves as
+/// `copy-N`. Then starts again on the first of those. Gives the facts that each list put.
+fn go_back_after_crashes<const N: usize>(
+    studio: &mut Studio,
+    lists: [Vec<(String, Option<FactRequest>)>; N],
+) -> [Vec<Fact>; N] {
+    let file = studio.path("store/players.redb");
+    studio.serve(server);
+    std::array::from_fn(|nth| {
+        let admin = studio.client_of(0);
+        wait_until("the store takes a change", || admin.change_facts([("-".into(), None)]).is_ok());
+        std::thread::sleep(Duration::from_secs(1));
+        let saved = admin.change_facts(lists[nth].clone()).unwrap();
+        studio.crash();
+        std::fs::create_dir(studio.path(&format!("copy-{nth}"))).unwrap();
+        std::fs::copy(&file, studio.path(&format!("copy-{nth}/players.redb"))).unwrap();
+        if nth + 1 == N {
+            std::fs::copy(studio.path("copy-0/players.redb"), &file).unwrap();
+        }
+        studio.start(server);
+        wait_until("all are up", || (0..4).all(|id| studio.client_of(id).world_time().is_ok()));
+        saved
+    })
+}
+
+#[test]
+fn every_disk_knows_of_a_change_of_facts_by_the_time_that_it_is_confirmed() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    let noted = |id| {
+        let files = std::fs::read_dir(studio.path(&format!("data-{id}"))).unwrap().flatten();
+        let is_note = |name: &str| name.starts_with("facts-") && name.ends_with(".json");
+        let note = files.filter(|it| is_note(&it.file_name().to_string_lossy())).last()?;
+        std::fs::read_to_string(note.path()).ok()?.trim().parse::<u64>().ok()
+    };
+    let prompt = (0..100).filter_map(|from| {
+        let began = Instant::now();
+        let saved = admin.change_facts([door("door", OpenDoor::region(), WorldTime(from))]);
+        // A server waits no longer than this for a disk.
+        (began.elapsed() < Duration::from_millis(200)).then_some(saved.unwrap()[0].revision)
+    });
+    let checked = prompt.inspect(|revision| assert_eq!([0, 1, 2, 3].map(noted), [Some(*revision); 4]));
+    assert_eq!(checked.take(5).count(), 5);
+}
+
+#[test]
+fn a_merge_brings_facts_back_and_ends_the_doubt_only_once_all_are_there() {
+    let (mut studio, at) = (Studio::new(), |name, from| door(name, OpenDoor::region(), WorldTime(from)));
+    let lists = [vec![at("a", 1), at("b", 1)], vec![at("a", 2)], vec![("b".into(), None), at("c", 3)]];
+    let [_, second, third] = go_back_after_crashes(&mut studio, lists);
+    assert!(studio.merge(server, "copy-1").contains("The facts were taken."));
+    std::thread::sleep(Duration::from_secs(1));
+    (0..4).for_each(|id| assert!(refusal(studio.client_of(id).facts()).contains("503")));
+    studio.merge(server, "copy-2");
+    let all = [second, third].concat();
+    let has_all = |id| studio.client_of(id).facts().is_ok_and(|it| it == all);
+    wait_until("every server has them", || (0..4).all(has_all));
+    assert!(!studio.merge(server, "copy-0").contains("facts"));
+}
+
+#[test]
+fn no_merge_undoes_an_accepted_loss_of_facts() {
+    let (mut studio, at) = (Studio::new(), |from| vec![door("a", OpenDoor::region(), WorldTime(from))]);
+    let [first, _] = go_back_after_crashes(&mut studio, [at(1), at(2)]);
+    let admin = studio.client_of(0);
+    wait_until("the loss is accepted", || admin.accept_loss_of_facts().is_ok());
+    assert!(!studio.merge(server, "copy-1").contains("facts"));
+    assert_eq!(admin.facts().unwrap(), first);
+}

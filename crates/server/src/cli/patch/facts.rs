@@ -14,9 +14,7 @@ pub fn try_all<G: Game>(game: &G, fleet: &Fleet) -> Result<()> {
     let Some(layout) = game.surroundings().filter(|it| it.slots > 0) else { return Ok(()) };
     let mut port = FactsPort::new(&Client::new(&fleet.config.store, fleet.secrets.for_store())?);
     let (cluster, mut mirror) = (fleet.record()?.cluster.id, Mirror::default());
-    while !mirror.is_current() {
-        mirror.take(port.read(cluster, mirror.position()).context("cannot read the facts")?);
-    }
+    port.catch_up(cluster, &mut mirror).context("cannot read the facts")?;
     let mut atlas = Atlas::new(layout);
     let mut place = |name: &str| {
         let Some((revision, Value { region, game_version, bytes })) = mirror.get(name) else {
