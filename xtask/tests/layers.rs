@@ -21,7 +21,7 @@ const LAYERS: &[&str] = &[
     "context",
     "replica",
     "dry_run rescue serve",
-    "carrier",
+    "carrier forecasts",
     "shard",
     "shards",
     "control status_report",

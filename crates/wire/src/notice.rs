@@ -3,6 +3,8 @@
 
 use std::net::SocketAddr;
 
+use surefoot_game::Tick;
+
 use crate::address::AddressTag;
 use crate::cipher::RANDOM_NONCE_BYTES;
 use crate::codec::{Reader, Rejected, Writer};
@@ -38,6 +40,17 @@ pub enum Notice {
     Quarantined,
     /// The world has closed for a patch, which has ended the connection.
     Patching,
+    /// The facts that a step will probably know. It is sent while the owner is silent or new.
+    Forecast(Forecast),
+}
+
+/// Something to predict with. It confirms nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Forecast {
+    /// The first step that the sender's log lacks.
+    pub tick: Tick,
+    /// Each has a `u64` revision, and then the game's bytes.
+    pub facts: Vec<u8>,
 }
 
 /// Says that a packet belongs to no connection that the worker knows. The worker has no key to
@@ -98,6 +111,11 @@ impl Notice {
                 out.put_u64(address.0);
                 [epoch.0, *number].into_iter().for_each(|it| out.put_u32(it));
             }
+            Notice::Forecast(Forecast { tick, facts }) => {
+                out.put_u8(6);
+                out.put_varint(tick.0);
+                out.put_blob(facts);
+            }
             Notice::Patching => out.put_u8(8),
             Notice::Quarantined => out.put_u8(16),
         });
@@ -112,6 +130,10 @@ impl Notice {
             3 => Ok(Notice::Kicked),
             4 => Ok(Notice::Burst),
             5 => Ok(Notice::Moved(AddressTag(body.u64()?), (Epoch(body.u32()?), body.u32()?))),
+            6 => Ok(Notice::Forecast(Forecast {
+                tick: Tick(body.varint()?),
+                facts: body.blob()?.into(),
+            })),
             8 => Ok(Notice::Patching),
             16 => Ok(Notice::Quarantined),
             _ => Err(Rejected::Malformed),

@@ -27,7 +27,7 @@ const TRADE_OFFS: [(&str, &str, &str); 8] = [
 const WORLD: [(&str, &str); 9] = [
     ("+door", "--servers 8 --sessions 5000 --backend doors"),
     // Its third opening is put just as the server dies.
-    ("+door-at-kill", "--servers 8 --sessions 5000 --backend doors --first-ms 7000 --ahead-ms 800"),
+    ("+door-at-kill", "--servers 8 --sessions 5000 --backend doors --first-ms 7000"),
     ("+facts", "--servers 8 --sessions 5000 --store postgres --backend doors --facts 100000"),
     ("+plate", "--sessions 1000 --backend plate --players 3000 --crossings 100000"),
     ("+commands", "--sessions 1000 --backend plate --players 2000 --commands-per-s 55000"),

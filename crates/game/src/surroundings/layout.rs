@@ -133,9 +133,7 @@ impl SurroundingsLayout {
         match *update {
             WorldUpdate::SetTime(now) => (clock.now, clock.set_at) = (now, stamp),
             WorldUpdate::Learn { slot, revision, ref bytes } => {
-                let head = SlotHead { revision, learned_at: stamp, forgotten_at: Stamp(0) };
-                put(state, self.slot_offset(slot), bytes_of(&head));
-                put(state, self.slot_offset(slot) + size_of_val(&head), &bytes[..self.fact_bytes]);
+                self.learn(state, slot, (revision, stamp), bytes);
             }
             WorldUpdate::Forget { slot } => {
                 let head = SlotHead { forgotten_at: stamp, ..self.slot(state, slot).0 };
@@ -144,6 +142,37 @@ impl SurroundingsLayout {
         }
         clock.updates = clock.updates.wrapping_add(1);
         put(state, self.offset, bytes_of(&clock));
+    }
+
+    /// The revision and the bytes of each fact that a state knows, one after another.
+    pub fn known_facts(&self, state: &[u8]) -> Vec<u8> {
+        let known = (0..self.slots).map(|it| self.slot(state, it)).filter(|it| it.0.is_known());
+        known.flat_map(|(head, bytes)| [&head.revision.to_le_bytes(), bytes].concat()).collect()
+    }
+
+    /// Has a prediction know just those [`known_facts`](Self::known_facts). It counts no update, so it
+    /// can never pass for a state in which a leader made one.
+    pub fn assume_facts(&self, state: &mut [u8], tick: Tick, facts: &[u8]) {
+        state[self.slot_offset(0)..self.bytes().end].fill(0);
+        for (slot, fact) in
+            (0..self.slots).zip(facts.chunks_exact(size_of::<u64>() + self.fact_bytes))
+        {
+            let (revision, bytes) = fact.split_at(size_of::<u64>());
+            let revision = u64::from_le(pod_read_unaligned(revision));
+            self.learn(state, slot, (revision, Stamp::of(tick)), bytes);
+        }
+    }
+
+    fn learn(
+        &self,
+        state: &mut [u8],
+        slot: usize,
+        (revision, learned_at): (u64, Stamp),
+        bytes: &[u8],
+    ) {
+        let head = SlotHead { revision, learned_at, forgotten_at: Stamp(0) };
+        put(state, self.slot_offset(slot), bytes_of(&head));
+        put(state, self.slot_offset(slot) + size_of_val(&head), &bytes[..self.fact_bytes]);
     }
 
     /// Whether the game's code, in so many `steps` and any commands, has only advanced the time.

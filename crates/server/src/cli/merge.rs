@@ -86,7 +86,9 @@ impl Merge {
         }
         ensure!(self.yes, "nothing was done: add --yes to go on");
 
-        facts.map_or(Ok(()), LaterFacts::take).context("not all facts were taken: run this again")?;
+        facts
+            .map_or(Ok(()), LaterFacts::take)
+            .context("not all facts were taken: run this again")?;
         take(&store, &other, ours.cluster.id, &later)
     }
 }

@@ -51,7 +51,8 @@ pub async fn announce(hub: &Hub) -> anyhow::Result<()> {
     let mut announced = hub.facts.announced.lock().await;
     if *announced < needed {
         let servers = hub.recent_servers().await.context("this server's worker is stuck")?;
-        let up = servers.iter().filter(|it| it.loads.iter().any(|it| it.condition != Condition::Down));
+        let up =
+            servers.iter().filter(|it| it.loads.iter().any(|it| it.condition != Condition::Down));
         let up = up.map(|it| it.member.id).collect();
         let position = hub.facts.position.load(Relaxed);
         join(save_soon(hub), exchange(hub, up)).await;

@@ -107,8 +107,7 @@ pub async fn exchange_positions(State(hub): Shared, Json(theirs): Json<u64>) -> 
 }
 
 pub async fn records(State(hub): Shared) -> Answer<Vec<u8>> {
-    let bytes =
-        hub.facts.read_as_held(|mirror, _| postcard::to_stdvec(&mirror.lend()));
+    let bytes = hub.facts.read_as_held(|mirror, _| postcard::to_stdvec(&mirror.lend()));
     bytes.await?.map_err(Refusal::unavailable)
 }
 

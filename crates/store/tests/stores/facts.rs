@@ -82,7 +82,8 @@ fn a_store_that_went_back_by_hours_brings_no_deleted_fact_back() {
     let stores = [(); 2].map(|()| Embedded::start());
     let clients = stores.each_ref().map(Embedded::client);
     clients.iter().for_each(Subject::found);
-    let ([mut port, mut old], mut ours) = (clients.each_ref().map(FactsPort::new), Mirror::default());
+    let ([mut port, mut old], mut ours) =
+        (clients.each_ref().map(FactsPort::new), Mirror::default());
     for (mirror, port) in [(&mut ours, &mut port), (&mut Mirror::default(), &mut old)] {
         write(mirror, port, HOUR_US, &[("kept", Some(1)), ("gone", Some(1))]);
     }

@@ -268,14 +268,17 @@ fn every_disk_knows_of_a_change_of_facts_by_the_time_that_it_is_confirmed() {
         // A server waits no longer than this for a disk.
         (began.elapsed() < Duration::from_millis(200)).then_some(saved.unwrap()[0].revision)
     });
-    let checked = prompt.inspect(|revision| assert_eq!([0, 1, 2, 3].map(noted), [Some(*revision); 4]));
+    let checked =
+        prompt.inspect(|revision| assert_eq!([0, 1, 2, 3].map(noted), [Some(*revision); 4]));
     assert_eq!(checked.take(5).count(), 5);
 }
 
 #[test]
 fn a_merge_brings_facts_back_and_ends_the_doubt_only_once_all_are_there() {
-    let (mut studio, at) = (Studio::new(), |name, from| door(name, OpenDoor::region(), WorldTime(from)));
-    let lists = [vec![at("a", 1), at("b", 1)], vec![at("a", 2)], vec![("b".into(), None), at("c", 3)]];
+    let (mut studio, at) =
+        (Studio::new(), |name, from| door(name, OpenDoor::region(), WorldTime(from)));
+    let lists =
+        [vec![at("a", 1), at("b", 1)], vec![at("a", 2)], vec![("b".into(), None), at("c", 3)]];
     let [_, second, third] = go_back_after_crashes(&mut studio, lists);
     assert!(studio.merge(server, "copy-1").contains("The facts were taken."));
     std::thread::sleep(Duration::from_secs(1));
@@ -289,7 +292,8 @@ fn a_merge_brings_facts_back_and_ends_the_doubt_only_once_all_are_there() {
 
 #[test]
 fn no_merge_undoes_an_accepted_loss_of_facts() {
-    let (mut studio, at) = (Studio::new(), |from| vec![door("a", OpenDoor::region(), WorldTime(from))]);
+    let (mut studio, at) =
+        (Studio::new(), |from| vec![door("a", OpenDoor::region(), WorldTime(from))]);
     let [first, _] = go_back_after_crashes(&mut studio, [at(1), at(2)]);
     let admin = studio.client_of(0);
     wait_until("the loss is accepted", || admin.accept_loss_of_facts().is_ok());

@@ -103,7 +103,7 @@ impl<G: Game> Stepper<'_, G> {
         }
         if has_commands
             || self.world_updates(&cx.env.game) != world_updates
-            || nth.is_multiple_of(snapshot_every::<G>() as u64)
+            || nth.is_multiple_of(state_every(&*cx.env.game))
             || guard.wants_state(nth)
         {
             self.log_result(used, is_filler);
@@ -150,6 +150,13 @@ impl<G: Game> Stepper<'_, G> {
             Entry::Stepped { slot: self.slot, is_filler, base: Some(base), state: &state };
         entry.write(&mut self.log.tail);
     }
+}
+
+/// A follower's forecast goes by the last state in the log, which must therefore be recent.
+#[inline(always)]
+fn state_every<G: Game>(game: &G) -> u64 {
+    let has_facts = game.surroundings().is_some_and(|it| it.slots > 0);
+    (snapshot_every::<G>() as u64).min(if has_facts { 200 } else { u64::MAX })
 }
 
 /// A player is as far behind the world's time as it has let its credit grow.

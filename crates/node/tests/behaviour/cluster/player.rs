@@ -1,5 +1,6 @@
 //! A real client with a checker at its side.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -35,6 +36,9 @@ pub struct Player {
     pub losses: u32,
     /// For how long its clock has stood still.
     pub clock_lag: Duration,
+    /// How long a datagram takes to reach it.
+    pub delay: Duration,
+    on_the_way: VecDeque<(Time, SocketAddr, Vec<u8>)>,
     checker: Checker<Toy>,
     id: ClientId,
 }
@@ -72,6 +76,8 @@ impl Player {
             corrections: 0,
             losses: 0,
             clock_lag: Duration::ZERO,
+            delay: Duration::ZERO,
+            on_the_way: VecDeque::new(),
             checker,
             id: 0,
         }
@@ -89,6 +95,9 @@ impl Player {
     }
 
     pub fn play(&mut self, now: Time, mut send: impl FnMut(SocketAddr, Vec<u8>)) {
+        while let Some((_, from, packet)) = self.on_the_way.pop_front_if(|it| it.0 <= now) {
+            self.receive(now, from, &packet);
+        }
         let now = self.clock(now);
         DRIFTS.set(self.drifts);
         while let Some(scheduled) = self.client.next_input_at(now).filter(|at| *at <= now)
@@ -107,6 +116,13 @@ impl Player {
     }
 
     pub fn hear(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
+        match self.delay {
+            Duration::ZERO => self.receive(now, from, packet),
+            delay => self.on_the_way.push_back((now + delay, from, packet.into())),
+        }
+    }
+
+    fn receive(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
         let now = self.clock(now);
         if self.deaf_to.contains(&from) {
             return;

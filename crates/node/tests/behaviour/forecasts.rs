@@ -1,0 +1,120 @@
+//! W1 across a change of leader: a fact that is dated 500 ms ahead moves no prediction.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use surefoot_game::Region;
+use surefoot_node::facts::{Fact, Facts};
+
+use crate::cluster::toy::{HAS_WORLD, ON_POSITION, TOY};
+use crate::cluster::{Cluster, Datagram};
+
+/// A cluster whose players have a round trip of 250 ms.
+struct Distant {
+    cluster: Cluster,
+    on_the_way: VecDeque<Vec<Datagram>>,
+}
+
+impl Distant {
+    fn new() -> Distant {
+        LazyLock::force(&TOY);
+        HAS_WORLD.set(true);
+        let mut it =
+            Distant { cluster: Cluster::playing(), on_the_way: vec![Vec::new(); 10].into() };
+        it.set_facts(Facts::default());
+        for player in &mut it.cluster.players {
+            player.delay = Duration::from_millis(120);
+            player.log_in_again(it.cluster.now);
+        }
+        it.run(1_000);
+        it.cluster.players.iter_mut().for_each(|player| player.corrections = 0);
+        it
+    }
+
+    fn run(&mut self, passes: u32) {
+        for _ in 0..passes {
+            self.on_the_way.push_back(std::mem::take(&mut self.cluster.from_players));
+            self.cluster.from_players = self.on_the_way.pop_front().unwrap();
+            self.cluster.run(1);
+        }
+    }
+
+    fn set_facts(&mut self, facts: Facts) {
+        let workers = self.cluster.servers.iter_mut().flat_map(|it| &mut it.worker);
+        workers.for_each(|it| it.set_facts(Arc::new(facts.clone())));
+    }
+
+    /// The servers hear of a fact that takes effect in so many ticks.
+    fn open_door(&mut self, ticks_ahead: u64) {
+        let (now, mut facts) = (self.cluster.now, Facts::default());
+        let worker = self.cluster.servers.iter().find_map(|it| it.worker.as_ref()).unwrap();
+        let mut fact = Fact { revision: 1, region: Region::EVERYWHERE, bytes: [0; _] };
+        fact.bytes[..8].copy_from_slice(&(worker.world_time(now) + ticks_ahead).0.to_le_bytes());
+        facts.insert(fact.into());
+        self.set_facts(facts);
+    }
+
+    fn corrections(mut self) -> u32 {
+        self.run(200);
+        for player in &self.cluster.players {
+            assert_eq!(player.audit.findings().violations, []);
+            assert_ne!(player.client.confirmed().unwrap().1[69], 0, "the door never opened");
+        }
+        self.cluster.players.iter().map(|it| it.corrections).sum()
+    }
+}
+
+fn kill_leader(cluster: &mut Cluster) {
+    cluster.servers[cluster.leader()].worker = None;
+}
+
+/// Of the fact's 500 ms, 40 are gone when the servers hear of it.
+fn moves_nobody(fault: fn(&mut Cluster)) {
+    for put_at in 0..70 {
+        let mut it = Distant::new();
+        for pass in 0..70 {
+            if pass == 10 {
+                fault(&mut it.cluster);
+            }
+            if pass == put_at {
+                it.open_door(46);
+            }
+            it.run(1);
+        }
+        assert_eq!(it.corrections(), 0, "it was put in pass {put_at}");
+    }
+}
+
+#[test]
+fn a_door_that_is_put_at_any_moment_of_a_failover_moves_nobody() {
+    moves_nobody(kill_leader);
+}
+
+#[test]
+fn a_door_that_is_put_at_any_moment_of_a_handover_moves_nobody() {
+    moves_nobody(|cluster| cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain());
+}
+
+#[test]
+fn a_forecast_that_comes_too_late_counts_as_a_correction() {
+    let mut it = Distant::new();
+    kill_leader(&mut it.cluster);
+    it.open_door(10);
+    assert_eq!(it.corrections(), 2);
+}
+
+/// Otherwise a state on which `position` crashes would end the leader, and then both followers.
+#[test]
+fn a_follower_asks_for_the_position_of_no_state_that_its_leader_has_not_survived() {
+    thread_local!(static ASKED: std::cell::RefCell<Vec<[u8; 70]>> = Default::default());
+    ON_POSITION.set(|state| ASKED.with_borrow_mut(|it| it.push(*state)));
+    let mut it = Distant::new();
+    it.cluster.players.clear();
+    it.cluster.coordinator_is_down = true;
+    kill_leader(&mut it.cluster);
+    let survived = ASKED.take();
+    it.run(100);
+    let asked = ASKED.take();
+    assert!(!asked.is_empty() && asked.iter().all(|it| survived.contains(it)));
+}
