@@ -8,9 +8,9 @@ use surefoot_game::{Game, SurroundingsLayout, Tick, WorldTime, WorldUpdate, ones
 
 use crate::facts::{Fact, Facts};
 
-/// A player's time is put forward once it has slipped by more ticks than this. Less is only the
-/// rounding of two clocks, or what a failover costs the shard's.
-const MOST_SLIP: u64 = 5;
+/// A player's time is set this many ticks later than it must be. The rounding of two clocks, and what
+/// a failover costs the shard's, then make it neither jump nor trail by more than the grace.
+const SLACK: u64 = 5;
 /// A time that is so many ticks ahead was set while most servers' clocks were wrong.
 const WRONGLY_AHEAD: u64 = 100;
 
@@ -19,7 +19,7 @@ pub(crate) struct Briefing<'a> {
     pub layout: SurroundingsLayout,
     /// The step's.
     pub tick: Tick,
-    /// What the player's time should be before it.
+    /// The least that the player's time may be before it.
     pub time: WorldTime,
     /// `None` until the server has read them.
     pub facts: Option<&'a Facts>,
@@ -31,8 +31,8 @@ impl Briefing<'_> {
     #[inline]
     pub fn give<G: Game>(&self, game: &G, state: &mut G::State) {
         let known = self.layout.time(bytes_of(state));
-        if known + MOST_SLIP < self.time || self.is_arriving && known > self.time + WRONGLY_AHEAD {
-            self.layout.apply(bytes_of_mut(state), self.tick, &WorldUpdate::SetTime(self.time));
+        if known < self.time || self.is_arriving && known > self.time + WRONGLY_AHEAD {
+            self.layout.apply(bytes_of_mut(state), self.tick, &WorldUpdate::SetTime(self.time + SLACK));
         }
         if let Some(facts) = self.facts.filter(|_| self.layout.slots > 0) {
             self.compare(facts, game.position(state), bytes_of_mut(state));

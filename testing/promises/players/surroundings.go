@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// In ticks: docs/world.md's 150 ms of lead, and the two graces of S11, each with W1's 50 ms.
-const mostLead, usualLag, mostLag = 15 + 5, 50 + 5, 240 + 5
+// In ticks: the bound of S7, and the two graces of S11.
+const mostLead, usualLag, mostLag = 25, 50, 240
 
 // Change is one try to put or delete a fact.
 type Change struct {
