@@ -32,7 +32,11 @@ impl Briefing<'_> {
     pub fn give<G: Game>(&self, game: &G, state: &mut G::State) {
         let known = self.layout.time(bytes_of(state));
         if known < self.time || self.is_arriving && known > self.time + WRONGLY_AHEAD {
-            self.layout.apply(bytes_of_mut(state), self.tick, &WorldUpdate::SetTime(self.time + SLACK));
+            self.layout.apply(
+                bytes_of_mut(state),
+                self.tick,
+                &WorldUpdate::SetTime(self.time + SLACK),
+            );
         }
         if let Some(facts) = self.facts.filter(|_| self.layout.slots > 0) {
             self.compare(facts, game.position(state), bytes_of_mut(state));

@@ -62,9 +62,7 @@ impl<G: Playtest> Chain<G> {
         let on_the_way = |it: &&Applied| start.0 < it.0.tick && it.0.tick <= account.tick;
         let commands = listed.filter(on_the_way).copied().collect();
         let goal = (account.tick, state);
-        let Ok(world_updates) = world_updates::between(game, (start.0, &start.1), goal) else {
-            return Continuity::Undecided(Undecided::WorldUntold);
-        };
+        let world_updates = world_updates::between(game, (start.0, &start.1), goal);
         let horizon = Tick(0);
         let mut search = Search {
             game,
@@ -79,9 +77,13 @@ impl<G: Playtest> Chain<G> {
         // On a jittery link, a few steps can change lane more often than a search of all lengths reaches.
         let is_found =
             |steps| search.run(start, start.0 + steps, budget / 2) == Continuity::Continues;
-        match SHORT_PATHS.into_iter().any(is_found) {
-            true => Continuity::Continues,
-            false => search.run(start, Tick(u64::MAX), budget),
+        if SHORT_PATHS.into_iter().any(is_found) {
+            return Continuity::Continues;
+        }
+        let is_untold = || world_updates::check_all_told(game, (start.0, &start.1), goal).is_err();
+        match search.run(start, Tick(u64::MAX), budget) {
+            Continuity::Broken if is_untold() => Continuity::Undecided(Undecided::WorldUntold),
+            found => found,
         }
     }
 

@@ -7,22 +7,47 @@ use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::{Game, SlotHead, Stamp, Tick, WorldTime, WorldUpdate};
 
 use crate::Undecided;
-use crate::violation::Objection;
+use crate::search::MAX_UNSEEN_STEPS;
+use crate::violation::{Objection, Verdict};
 
 /// An update, and the tick whose step it came just before.
 pub(crate) type Placed = (Tick, WorldUpdate);
 
-/// Every update between two states. If no leader can have made the one from the other, a replay with
-/// these will fail.
+/// Updates that account for the surroundings of the later state. Any whose stamp was covered is
+/// replaced by a repeat of another, which changes only the count. A replay with these succeeds only if
+/// the state is legal.
 pub(crate) fn between<G: Game>(
     game: &G,
     from: (Tick, &G::State),
     to: (Tick, &G::State),
-) -> Result<Vec<Placed>, Objection> {
-    match stamped(game, from, to) {
-        (updates, count) if count <= updates.len() as i32 => Ok(updates),
+) -> Vec<Placed> {
+    let (updates, covered) = (stamped(game, from, to).0, covered(game, from, to));
+    let repeats = updates.first().into_iter().flat_map(|it| std::iter::repeat_n(it, covered));
+    repeats.chain(&updates).copied().collect()
+}
+
+/// For a replay with those that has failed: a covered update may have mattered.
+pub(crate) fn check_all_told<G: Game>(
+    game: &G,
+    from: (Tick, &G::State),
+    to: (Tick, &G::State),
+) -> Verdict {
+    match covered(game, from, to) {
+        0 => Ok(()),
         _ => Err(Objection::Undecided(Undecided::WorldUntold)),
     }
+}
+
+/// How many updates have left no stamp. It is 0 if the count is more than a leader can have made.
+fn covered<G: Game>(game: &G, from: (Tick, &G::State), to: (Tick, &G::State)) -> usize {
+    let (updates, count) = stamped(game, from, to);
+    let steps = to.0.since(from.0).min(MAX_UNSEEN_STEPS) as usize;
+    // A step writes to each place once at most, and the last write to a place leaves a stamp.
+    let most = steps * (updates.len() + usize::from(from.0.era() != to.0.era()));
+    usize::try_from(count)
+        .ok()
+        .filter(|it| *it <= most)
+        .map_or(0, |it| it.saturating_sub(updates.len()))
 }
 
 /// The updates whose stamps are left, and how many there were in all. If the states are of two eras,
