@@ -21,6 +21,7 @@ use crate::hub::Hub;
 const QUEUED_JOBS: usize = 1_024;
 /// A write to the store has failed by then.
 const PATIENCE: Duration = Duration::from_secs(8);
+const INFORMED_WITHIN: Duration = Duration::from_secs(1);
 
 /// What is to become of one fact.
 pub struct Edit {
@@ -58,12 +59,26 @@ pub struct Handle {
     announced: tokio::sync::Mutex<u64>,
     /// The position up to which it holds the facts themselves.
     held: AtomicU64,
+    /// See [`seen::get_informed`].
+    is_informed: watch::Sender<bool>,
 }
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
-    let (has_published, position, saved, saver, announced, held) = Default::default();
-    (Handle { jobs: sender, has_published, position, saved, saver, announced, held }, jobs)
+    let (has_published, position, saved, saver, announced, held, is_informed) = Default::default();
+    (
+        Handle {
+            jobs: sender,
+            has_published,
+            position,
+            saved,
+            saver,
+            announced,
+            held,
+            is_informed,
+        },
+        jobs,
+    )
 }
 
 /// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
@@ -73,6 +88,7 @@ pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
     hub.facts.position.store(seen::load(hub), Relaxed);
     let mut keeper = Keeper::new(hub.clone(), layout);
     keeper.work(Vec::new());
+    tokio::spawn(seen::get_informed(hub.clone()));
     let (hub, saver) = (hub.clone(), std::thread::Builder::new().name("facts-seen".into()));
     saver.spawn(move || seen::keep_saved(&hub)).context("cannot start a thread")?;
     let thread = std::thread::Builder::new().name("facts".into());
@@ -81,6 +97,7 @@ pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
 
 /// Returns once the store has the edits, and the servers' disks would show it if the store lost them.
 pub async fn change(hub: &Hub, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
+    hub.facts.until_informed().await?;
     let saved = hub.facts.ask(|reply| Job::Change(Change(edits, reply))).await?;
     seen::announce(hub).await.map_err(|why| Refusal::unavailable(format!("{why:#}")))?;
     Ok(saved)
@@ -92,6 +109,7 @@ impl Handle {
         &self,
         look: impl FnOnce(&Mirror) -> T + Send + 'static,
     ) -> Answer<T> {
+        self.until_informed().await?;
         let seen = self.read_as_held(|mirror, is_current| is_current.then(|| look(mirror))).await?;
         seen.ok_or_else(|| {
             Refusal::unavailable(
@@ -118,12 +136,27 @@ impl Handle {
     }
 
     pub async fn accept_loss(&self) -> Answer<()> {
-        self.ask(Job::AcceptLoss).await
+        self.ask(Job::AcceptLoss).await.inspect(|()| _ = self.is_informed.send_replace(true))
+    }
+
+    async fn until_informed(&self) -> Answer<()> {
+        let mut news = self.is_informed.subscribe();
+        let waited = tokio::time::timeout(INFORMED_WITHIN, news.wait_for(|it| *it)).await;
+        waited.map(drop).map_err(|_| {
+            Refusal::unavailable(
+                "most servers have not answered since this one started, and they may know of later \
+                 facts: start or retire them, or give `\"accept_loss\": true` to POST /v1/facts",
+            )
+        })
     }
 
     fn seen(&self) -> seen::Seen {
         let held = self.has_published().then(|| self.held.load(Relaxed));
-        seen::Seen { position: self.position.load(Relaxed), held }
+        seen::Seen {
+            position: self.position.load(Relaxed),
+            held,
+            is_informed: *self.is_informed.borrow(),
+        }
     }
 
     fn has_published(&self) -> bool {

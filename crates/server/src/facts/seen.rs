@@ -3,6 +3,7 @@
 
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use surefoot_node::status::Condition;
 use surefoot_service::Failures;
 use surefoot_service::file::Draft;
 use surefoot_store::facts::Loan;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::hub::Hub;
 
@@ -26,6 +27,7 @@ pub const RECORDS_PATH: &str = "/internal/v1/facts/records";
 
 /// A peer that is starting too does not answer, and the whole cluster may be waiting.
 const SEEN_WITHIN: Duration = Duration::from_millis(300);
+const ASK_EVERY: Duration = Duration::from_millis(100);
 const RECORDS_WITHIN: Duration = Duration::from_secs(20);
 const SAVED_WITHIN: Duration = Duration::from_millis(200);
 /// For a server that has just started, or that no announcement reaches.
@@ -36,12 +38,22 @@ pub struct Seen {
     pub position: u64,
     /// The position up to which the server holds the facts themselves, unless it has none.
     pub held: Option<u64>,
+    /// Whether its position takes in those of most members.
+    pub is_informed: bool,
 }
 
 /// The peer that holds most, of those that answer, and how much.
 pub async fn best_peer(hub: &Hub) -> Option<(u64, ServerId)> {
     let members = hub.coordinator.read(|map| Vec::from_iter(map.members.keys().copied()));
     exchange(hub, members).await
+}
+
+/// The servers that know of a loss may be the last to start. A change that was made before they are
+/// heard would take the store beyond their position, and so hide the loss for good.
+pub async fn get_informed(hub: Arc<Hub>) {
+    while !*hub.facts.is_informed.borrow() {
+        join(best_peer(&hub), sleep(ASK_EVERY)).await;
+    }
 }
 
 /// Gets the position onto the disk of every server that is up. Any of them may be the first to start
@@ -66,12 +78,17 @@ async fn exchange(hub: &Hub, servers: Vec<ServerId>) -> Option<(u64, ServerId)> 
     let swap = async |server| {
         let call = hub.call(Method::POST, server, SEEN_PATH)?.timeout(SEEN_WITHIN);
         let answer = call.json(&hub.facts.position.load(Relaxed)).send().await;
-        let Seen { position, held } = answer.ok()?.json().await.ok()?;
-        hub.facts.position.fetch_max(position, Relaxed);
-        Some((held?, server))
+        let seen: Seen = answer.ok()?.json().await.ok()?;
+        hub.facts.position.fetch_max(seen.position, Relaxed);
+        Some((seen, server))
     };
     let peers = servers.into_iter().filter(|it| *it != hub.me.id);
-    join_all(peers.map(swap)).await.into_iter().flatten().max()
+    let answers = Vec::from_iter(join_all(peers.map(swap)).await.into_iter().flatten());
+    let members = hub.coordinator.read(|map| map.members.len());
+    if answers.len() >= members / 2 || answers.iter().any(|(seen, _)| seen.is_informed) {
+        hub.facts.is_informed.send_replace(true);
+    }
+    answers.iter().filter_map(|(seen, server)| Some((seen.held?, *server))).max()
 }
 
 /// The other end of an exchange.

@@ -238,7 +238,6 @@ fn go_back_after_crashes<const N: usize>(
     std::array::from_fn(|nth| {
         let admin = studio.client_of(0);
         wait_until("the store takes a change", || admin.change_facts([("-".into(), None)]).is_ok());
-        std::thread::sleep(Duration::from_secs(1));
         let saved = admin.change_facts(lists[nth].clone()).unwrap();
         studio.crash();
         std::fs::create_dir(studio.path(&format!("copy-{nth}"))).unwrap();
@@ -248,6 +247,10 @@ fn go_back_after_crashes<const N: usize>(
         }
         studio.start(server);
         wait_until("all are up", || (0..4).all(|id| studio.client_of(id).world_time().is_ok()));
+        wait_until("play resumes", || {
+            studio.pointed(&mut server()).args(["resume", "--yes"]).output().unwrap();
+            admin.status().is_ok_and(|it| it.shards.iter().all(|shard| shard.is_served()))
+        });
         saved
     })
 }
