@@ -247,9 +247,9 @@ fn go_back_after_crashes<const N: usize>(
         }
         studio.start(server);
         wait_until("all are up", || (0..4).all(|id| studio.client_of(id).world_time().is_ok()));
-        wait_until("play resumes", || {
-            studio.pointed(&mut server()).args(["resume", "--yes"]).output().unwrap();
-            admin.status().is_ok_and(|it| it.shards.iter().all(|shard| shard.is_served()))
+        wait_until("the coordinator is vouched for", || {
+            studio.pointed(&mut server()).args(["accept-loss", "--yes"]).output().unwrap();
+            admin.status().is_ok_and(|it| !it.coordinator_in_doubt)
         });
         saved
     })
