@@ -451,11 +451,20 @@ fn mild_noise_that_turns_heavy_is_not_taken_for_such_a_limit() {
 }
 
 #[test]
-#[should_panic(expected = "all-links-cut")]
 fn many_players_do_not_pause_for_long_while_every_link_loses_nine_packets_in_ten() {
+    play_while_every_link_loses(250, 88);
+}
+
+#[test]
+#[should_panic(expected = "all-links-cut")]
+fn players_do_not_pause_for_long_while_every_link_loses_nineteen_packets_in_twenty() {
+    play_while_every_link_loses(2, 95);
+}
+
+fn play_while_every_link_loses(players: u8, percent: i64) {
     for seed in 0..6 {
-        let mut cluster = four_servers_with(250);
-        let pause = longest_pause(&mut cluster, 15 * SECOND, lose(seed, 88, |_, _| true));
+        let mut cluster = four_servers_with(players);
+        let pause = longest_pause(&mut cluster, 15 * SECOND, lose(seed, percent, |_, _| true));
         assert!(longest_pause(&mut cluster, 3 * SECOND, |_| {}) < SECOND, "play does not resume");
         assert!(pause <= 2 * SECOND, "all-links-cut: a pause of {pause} passes with seed {seed}");
     }
