@@ -76,7 +76,6 @@ impl<G: Game> Client<G> {
                 let (confirmed, was_full) = (prediction.confirmed_tick, prediction.is_full());
                 let is_new_era = tick.era() != confirmed.era();
                 let contradicts = !is_new_era && prediction.is_contradicted_by(reply);
-                let was_moved = std::mem::take(&mut prediction.is_moved_by_forecast);
                 let reconciled = prediction.reconcile(&self.game, reply);
                 let (from, state) = (confirmed, bytes_of(prediction.confirmed.state()));
                 let changed = reconciled.as_ref().ok().and_then(|it| it.as_predicted);
@@ -96,8 +95,7 @@ impl<G: Game> Client<G> {
                 if (is_new_era && is_cut_off) || contradicts {
                     on_event(Event::ProgressLost { confirmed: Some(confirmed), resumed: tick });
                 }
-                let corrected = was_moved || reconciled.correction_mm.is_some();
-                on_event(Event::Confirmed { tick, corrected });
+                on_event(Event::Confirmed { tick, corrected: reconciled.correction_mm.is_some() });
             }
             Some(_) if !is_newest => return Ok(()),
             Some(prediction) if prediction.is_full() => {}

@@ -154,13 +154,19 @@ impl SurroundingsLayout {
     /// can never pass for a state in which a leader made one.
     pub fn assume_facts(&self, state: &mut [u8], tick: Tick, facts: &[u8]) {
         state[self.slot_offset(0)..self.bytes().end].fill(0);
-        for (slot, fact) in
-            (0..self.slots).zip(facts.chunks_exact(size_of::<u64>() + self.fact_bytes))
-        {
-            let (revision, bytes) = fact.split_at(size_of::<u64>());
-            let revision = u64::from_le(pod_read_unaligned(revision));
+        for (slot, (revision, bytes)) in (0..self.slots).zip(self.split_facts(facts)) {
             self.learn(state, slot, (revision, Stamp::of(tick)), bytes);
         }
+    }
+
+    /// The revision and the bytes of each of those.
+    pub fn split_facts<'a>(
+        &self,
+        facts: &'a [u8],
+    ) -> impl Iterator<Item = (u64, &'a [u8])> + use<'a> {
+        let each = facts.chunks_exact(size_of::<u64>() + self.fact_bytes);
+        each.filter_map(|it| it.split_first_chunk())
+            .map(|(it, bytes)| (u64::from_le_bytes(*it), bytes))
     }
 
     fn learn(

@@ -8,7 +8,7 @@ use surefoot_game::Region;
 use surefoot_node::facts::{Fact, Facts};
 
 use crate::cluster::toy::{HAS_WORLD, ON_POSITION, TOY};
-use crate::cluster::{Cluster, Datagram};
+use crate::cluster::{Cluster, Datagram, ports};
 
 /// A cluster whose players have a round trip of 250 ms.
 struct Distant {
@@ -97,11 +97,30 @@ fn a_door_that_is_put_at_any_moment_of_a_handover_moves_nobody() {
 }
 
 #[test]
-fn a_forecast_that_comes_too_late_counts_as_a_correction() {
+fn a_forecast_that_comes_too_late_leaves_one_ordinary_correction() {
     let mut it = Distant::new();
     kill_leader(&mut it.cluster);
     it.open_door(10);
     assert_eq!(it.corrections(), 2);
+}
+
+#[test]
+fn a_forecast_outlasts_the_states_that_a_slow_leader_made_before_it() {
+    let (mut it, mut held) = (Distant::new(), VecDeque::new());
+    let leader = ports(it.cluster.leader()).peers.ip();
+    for pass in 0..100 {
+        if pass == 12 {
+            it.open_door(32);
+        }
+        held.push_back(Vec::from_iter(
+            it.cluster.to_peers.extract_if(.., |it| it.from.ip() == leader),
+        ));
+        if pass >= 17 {
+            it.cluster.to_peers.extend(held.pop_front().unwrap());
+        }
+        it.run(1);
+    }
+    assert_eq!(it.corrections(), 0);
 }
 
 /// Otherwise a state on which `position` crashes would end the leader, and then both followers.

@@ -167,7 +167,8 @@ fn briefing<'a, G: Game>(
     (clock, is_arriving): (u64, bool),
 ) -> Option<Briefing<'a>> {
     let layout = env.game.surroundings()?;
-    let time = env.wall_clock.world_time(env.now) + HEAD_START;
+    // The present tick has begun, so it counts.
+    let time = env.wall_clock.world_time(env.now) + 1 + HEAD_START;
     Some(Briefing {
         layout,
         tick: session.tick + 1,
