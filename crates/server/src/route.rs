@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use surefoot_node::admin::{Failure, Request, Response};
 use surefoot_node::map::{Peer, ServerId, Version};
 use surefoot_wire::ShardId;
+use tokio::sync::oneshot::error::TryRecvError::Empty;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::hub::Hub;
@@ -26,6 +27,7 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 /// What a byte takes on a link of 1 Mbit/s. Nothing tells how far requests have got on their way.
 pub const SLOWEST_BYTE: Duration = Duration::from_micros(8);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
+const NOTE_PROGRESS_EVERY: Duration = Duration::from_millis(250);
 const ASK_FOR_LEADERS_EVERY: Duration = Duration::from_millis(500);
 
 /// Each shard's leader, with the version of the placement that names it.
@@ -129,18 +131,27 @@ impl Hub {
         forwarded_requests: Vec<ForwardedRequest>,
         on_progress: impl Fn(),
     ) -> Vec<Response> {
-        let on_progress = &on_progress;
-        let run = |(index, request): ForwardedRequest| async move {
-            let response = match self.workers.get(usize::from(index)) {
-                Some(worker) => worker.ask(request).await,
-                None => Response::Failed(Failure::NotLeader),
-            };
+        let mut responses = vec![Response::Failed(Failure::NotLeader); forwarded_requests.len()];
+        let submit = |(at, (index, request)): (usize, ForwardedRequest)| {
+            Some((at, self.workers.get(usize::from(index))?.submit(request)))
+        };
+        let mut waiting =
+            Vec::from_iter(forwarded_requests.into_iter().enumerate().filter_map(submit));
+        let mut take = |at: usize, response: Response| {
             if !needs_repeating(&response) {
                 on_progress();
             }
-            response
+            responses[at] = response;
         };
-        join_all(forwarded_requests.into_iter().map(run)).await
+        // Only the last answer wakes this thread. Each wake takes the core from a worker that shares it.
+        while let Some((at, last)) = waiting.last_mut() {
+            if let Ok(response) = timeout(NOTE_PROGRESS_EVERY, last).await {
+                response.into_iter().for_each(|it| take(*at, it));
+                waiting.pop();
+            }
+            waiting.retain_mut(|(at, it)| it.try_recv().map(|it| take(*at, it)) == Err(Empty));
+        }
+        responses
     }
 
     fn address(
