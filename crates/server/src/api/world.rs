@@ -180,7 +180,8 @@ pub struct Gap {
 /// One command of a batch. Give either `command` or `hex`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct BatchedCommand {
+#[schema(bound = "")]
+pub struct BatchedCommand<Json = Value> {
     /// Whom it is for.
     #[serde(with = "decimal")]
     #[schema(value_type = String)]
@@ -188,7 +189,8 @@ pub struct BatchedCommand {
     /// Any text. A command is not applied again if its key is pending or among the player's last 64.
     pub key: String,
     /// The game's own JSON form of the command.
-    pub command: Option<Value>,
+    #[schema(value_type = Option<Value>)]
+    pub command: Option<Json>,
     /// The command's bytes.
     pub hex: Option<String>,
     /// Take it only if the player is online, and the world's time is before this.

@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use serde_json::value::{RawValue, to_raw_value};
 use surefoot_game::{CommandBytes, MAX_COMMAND_BYTES, SessionId};
 use surefoot_node::admin::{Failure, Request, Response};
 
@@ -13,6 +14,9 @@ use crate::hub::Hub;
 use crate::parser::{Verdict, parse_apart};
 use crate::translator::Parsed;
 
+/// The game's JSON stays text until the translator reads it. Trees that one thread builds and another
+/// frees would be a third of a command's cost.
+type Unread = BatchedCommand<Box<RawValue>>;
 /// What to ask a leader, and why the game has refused the command's JSON, if it has.
 type Prepared = (Request, Option<String>);
 
@@ -28,6 +32,7 @@ pub async fn command(
     Path(session): Path<SessionId>,
     Json(CommandRequest { key, command, hex }): Json<CommandRequest>,
 ) -> Answer<Json<Commanded>> {
+    let command = command.as_ref().map(to_raw_value).transpose().map_err(Refusal::bad_request)?;
     let asked = BatchedCommand { session, key, command, hex, expires: None };
     send(&hub, vec![asked]).await?.remove(0).map(Json)
 }
@@ -39,7 +44,7 @@ pub async fn command(
     responses((status = 200, body = Vec<CommandAnswer>)))]
 pub async fn commands(
     State(hub): Shared,
-    Json(asked): Json<Vec<BatchedCommand>>,
+    Json(asked): Json<Vec<Unread>>,
 ) -> Answer<Json<Vec<CommandAnswer>>> {
     check_bulk(asked.len())?;
     let answer = |outcome| match outcome {
@@ -51,7 +56,7 @@ pub async fn commands(
     Ok(Json(send(&hub, asked).await?.into_iter().map(answer).collect()))
 }
 
-async fn send(hub: &Hub, asked: Vec<BatchedCommand>) -> Answer<Vec<Answer<Commanded>>> {
+async fn send(hub: &Hub, asked: Vec<Unread>) -> Answer<Vec<Answer<Commanded>>> {
     let mut prepared = Vec::with_capacity(asked.len());
     for (command, parsed) in parse(hub, asked).await? {
         let verdict = match parsed {
@@ -84,16 +89,17 @@ async fn send(hub: &Hub, asked: Vec<BatchedCommand>) -> Answer<Vec<Answer<Comman
 /// Has the game read the JSON of each command that has any.
 async fn parse(
     hub: &Hub,
-    asked: Vec<BatchedCommand>,
-) -> Answer<Vec<(BatchedCommand, Option<anyhow::Result<Parsed>>)>> {
+    asked: Vec<Unread>,
+) -> Answer<Vec<(Unread, Option<anyhow::Result<Parsed>>)>> {
     // Commands in hex must get through while the game's code is stuck.
     if asked.iter().all(|it| it.command.is_none()) {
         return Ok(asked.into_iter().map(|it| (it, None)).collect());
     }
     let parsed = hub.translator.run(move |game| {
-        let read = |mut it: BatchedCommand| {
+        let read = |mut it: Unread| {
             let json = it.command.take_if(|_| it.hex.is_none());
-            let parsed = json.map(|json| game.parse_command(it.session, json));
+            let parsed =
+                json.map(|json| game.parse_command(it.session, serde_json::from_str(json.get())?));
             (it, parsed)
         };
         asked.into_iter().map(read).collect()
@@ -101,7 +107,7 @@ async fn parse(
     parsed.await.ok_or_else(Refusal::game_is_stuck)
 }
 
-fn prepare(hub: &Hub, asked: BatchedCommand, parsed: Option<Verdict>) -> Answer<Prepared> {
+fn prepare(hub: &Hub, asked: Unread, parsed: Option<Verdict>) -> Answer<Prepared> {
     let (session, key) = (asked.session, hash_key(&asked.key));
     let given = match (parsed, asked.hex.filter(|_| asked.command.is_none())) {
         (Some(Ok(bytes)), _) => bytes,

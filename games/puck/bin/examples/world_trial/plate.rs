@@ -21,6 +21,8 @@ use crate::{every, spread};
 const PLAYER_THREADS: u64 = 4;
 const SENDERS: u64 = 16;
 const BATCH: u32 = 500;
+/// How many ticks a steady player's time is ahead of the cluster's.
+const USUAL_LEAD: u64 = 6;
 const JOINED_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -121,7 +123,9 @@ fn read_events(
             ensure!(event.is_some(), "an event has no JSON");
             let event = Event { session, tick, index, world_time, game_version, bytes: hex.into() };
             if ledger.receive(event).map_err(Error::msg)? {
-                delays.push(now.saturating_sub(Duration::from_millis(10 * world_time.0)));
+                delays.push(
+                    now.saturating_sub(Duration::from_millis(10 * (world_time.0 - USUAL_LEAD))),
+                );
             }
         }
         asked.acknowledge = Some(answer.cursor);
