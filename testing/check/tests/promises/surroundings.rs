@@ -24,7 +24,7 @@ fn judge(updates: &[(u64, WorldUpdate)], spoil: fn(&mut State)) -> Findings {
     for nth in 0..=STEPS {
         if nth > 0 {
             (now, account.tick) = (now + TICK, account.tick + 1);
-            let (tick, input) = (account.tick, Input { direction: 64, thrust: 255 });
+            let (tick, input) = (account.tick, Input::push(64, 255));
             checker.input_sent(
                 &mut audit,
                 Sent { tick, scheduled: now, sent: now, client: 0 },
