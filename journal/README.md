@@ -63,6 +63,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Shedding](shedding.md) | A worker that is behind drops every second packet, and stays on time |
 | [Patch day](patch-day.md) | A patch is a stop in order and a start from seals, and a state is migrated when somebody needs it. [A test that changed](replaced-tests-patches.md) |
 | [World time and facts](surroundings.md) | They are bytes of the state, which the leader writes before a step. So no format changed |
+| [Forecasts](forecasts.md) | Followers tell clients of facts during a failover, since no leader can in time. [The tests that changed](replaced-tests-world.md) |
 | [Rewind](rewind.md) | View servers keep three seconds of the feed, and index only what is asked about |
 | [Events](events.md) | They leave the state for a queue of the shard's. [A plan](world-plan.md) adds rewind and figures |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |

@@ -1,6 +1,6 @@
 # `all-links-cut`: loss of nine datagrams in ten on every link stops all play
 
-Partly mended. [With many players, or still heavier loss](#what-is-left), the pause is too long. It cost only service, and play resumed within a second of the fault's end.
+Partly mended. [With still heavier loss](#what-is-left), the pause is too long. It cost only service, and play resumed within a second of the fault's end.
 
 ## How it showed
 
@@ -46,18 +46,37 @@ A second attack ran in the node's test cluster, with 24 seeds for each kind of l
 
 With real servers, the schedule `all-links-lossy` held with seed 14300. Its longest pause was 0.43 s.
 
+## The window
+
+With `--world`, the schedule `all-links-lossy` once paused for 9.2 s at seed 28302, and for 1.0 s when that was repeated. The logs of the first run show that all three servers had fallen back to datagrams of 512 bytes, as they do when all of a shard's followers seem stuck.
+
+A loss cuts a stream's window to what 256 KiB/s carry in a round trip, which on a short link is one datagram. But one exchange in two fails even with eight copies, so a window really lasts for a timeout of 15 to 60 ms.
+A shard then moved about 15 kB/s, by calculation. That check's living game logs a whole state of 1.2 kB whenever a player crosses the edge of a fact, which is at one step in 16.
+
+The least window is now what that rate carries in a timeout, and a timeout repeats a window of up to twice that.
+
+| Variant | 250 players at 88% in the node's test cluster, twelve seeds | Seed 28302, with small datagrams forced, three runs |
+| --- | --- | --- |
+| Before | 1.9 to 4.0 s, and over 13 s with the earliest rules | 8.9, 5.2, 10.8 s |
+| The window by the timeout, alone | The same, since that cluster's round trip is as long | |
+| Repeat a small flight on a link that is lossy, alone | 0.5 to 2.2 s | |
+| **The window by the timeout, and repeat any small window** | 0.4 to 1.0 s | 0.4, 0.7, 1.0 s |
+
+The fallback itself is left as it was, because a path whose MTU has shrunk also shows as loss.
+
 ## What is left
+
+These figures are from before that change.
 
 | Loss | Longest pause |
 | --- | --- |
 | 80% on every link, 250 players | 0.5 s |
-| 88%, 250 players | 1.8 to 4.1 s in six seeds, and over 13 s with the earlier rules |
 | 92%, two players | 2.1 s, and 2.5 s with a crash |
 | 95%, two players | Up to all of the 10 s |
 | Two replicas of six servers lose 88% | 2.3 s, and 2.7 s with the earlier rules |
 | Those two lose 92% to 98% both ways | From 4.6 s to the end of the run, as before or better |
 
-Eight copies leave two datagrams in three lost at 95%. [A budget of bytes for each link](link-budget.md) made it worse. `many_players_do_not_pause_for_long_while_every_link_loses_nine_packets_in_ten` is expected to fail.
+Eight copies leave two datagrams in three lost at 95%. [A budget of bytes for each link](link-budget.md) made it worse. `players_do_not_pause_for_long_while_every_link_loses_nineteen_packets_in_twenty` is expected to fail.
 
 ## Cost
 

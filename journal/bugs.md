@@ -195,3 +195,6 @@ The worst come first. [The README](../docs/known-issues.md) says what the open o
 | [`old-facts-believed`](bug-old-facts-believed.md) | Mended |
 | [`salvaged-events`](bug-salvaged-events.md) | Mended |
 | [`footprint-before-briefing`](bug-footprint-before-briefing.md) | Mended |
+| [`facts-lost-unnoticed`](bug-facts-lost-unnoticed.md) | Mended |
+| [`lossy-and-short`](bug-lossy-and-short.md) | Open |
+| [`unreachable-and-short`](bug-unreachable-and-short.md) | Open |

@@ -21,7 +21,10 @@ A player at the door jumped 0.66 m at a round trip of 100 ms, and 1.56 m at 250 
 The first was the plan. It was dropped on paper, once it was clear that marks reach neither a read nor a client that stays silent. Only the second was built.
 
 Each update leaves its step's stamp in the state, and adds one to a count there. That is all that a checker needs to replay, unless one place was written twice between two states that it saw.
-It then knows that from the count, and says `world_untold`. Marks would have had the same limit when they overflowed.
+It then knows that from the count. Marks would have had the same limit when they overflowed.
+
+At first it took such a state on trust. Now it replays without the covered updates, which seldom change anything else, and a failure (`world_untold`) fails the run.
+That replay is a guess at the states between, so 20 seeds of 197 then broke S4 when one of those arrived late. A late state now supplies the updates that it still shows.
 
 `Game` has no associated type for a fact, because such a type can have no default, and every existing game would have stopped compiling. `SurroundingsLayout::of` takes the type from the field.
 
@@ -42,7 +45,7 @@ Views had no room for a second tick: forty neighbours fill exactly 1,200 bytes. 
   The change of the clock was taken back, and then made again for a true reason: the outside check saw `/v1/time` up to 310 ms behind on busy cores, and a fact's notice is counted from that.
   That was not the whole cause: on a starved machine it has since been 290 ms behind. A worker reports the time of its last pass, which is the next suspect.
 - **A server that started believed an old store.** The outside check put the store back while three servers were cut off from it, and restarted the fourth. That one listed some 20 confirmed changes too few, and stepped 2,300 states on superseded facts.
-  A server now starts from the furthest position that its disk or any peer has seen. If the store is behind that, it copies the peer, or else has no facts until an operator accepts the loss. If every server crashes, the last 200 ms are still unguarded.
+  A server now starts from the furthest position that its disk or any peer has seen. If the store is behind that, it copies the peer, or else has no facts until an operator accepts the loss. [Four more ways](bug-facts-lost-unnoticed.md) were closed later.
 - **A server that was cut off from the store listed its own copy,** 5 s and 18 changes old, and a backup through it would have lacked them. A read now needs a poll that began after it.
 - **The footprint was taken before the briefing.** A review showed that a footprint which depends on a fact let a step write outside it, and a state be confirmed that was never saved. A game with surroundings now has its whole state compared.
 - **The checker took a later command for proof that an earlier one was lost.** It asked whether a command would change an era's first state. With the filler, that state can already have a later teleport.
@@ -89,7 +92,7 @@ All came before the mends of the old store and of salvaged events.
 
 Six servers are rated for 4,500 players, so the trials of 5,000 moved to eight. The lower priority was not measured by itself. In the last two, one core has that server's worker, its HTTP threads and the reader of events.
 
-A failover takes 380 ms, so 500 ms of notice cannot cover it and a round trip of 250 ms as well. W1 therefore says *healthy*, and the guide advises 800 ms where that matters.
+A failover takes 380 ms, so 500 ms of notice cannot cover it and a round trip of 250 ms as well. [Forecasts](forecasts.md) have since closed that gap.
 
 Two browsers on the ferry, at round trips of 20 and 20, 20 and 250, and 250 and 250 ms, each drew the other within 3.2 cm in every frame, through a kill. The machine gave them only 22 to 35 frames in the five seconds.
 

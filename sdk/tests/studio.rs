@@ -64,20 +64,20 @@ impl Studio {
 
     /// Starts a cluster of `server`, and waits until it is protected.
     pub fn serve(&mut self, server: impl Fn() -> Command) -> AdminClient {
-        let admin = self.start(server);
+        let admin = self.start(server, SERVERS);
         wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
         admin
     }
 
-    /// The same, without the wait.
-    pub fn start(&mut self, server: impl Fn() -> Command) -> AdminClient {
+    /// Starts the store and the first `count` servers, and does not wait.
+    pub fn start(&mut self, server: impl Fn() -> Command, count: u8) -> AdminClient {
         let file = self.path("secrets.toml");
         if !file.exists() {
             Secrets::generate().write(&file).unwrap();
         }
         let secrets = Secrets::load(Some(&file)).unwrap();
         self.start_store(&server);
-        self.servers = (0..SERVERS).map(|id| self.spawn_server(id, server())).collect();
+        self.servers = (0..count).map(|id| self.spawn_server(id, server())).collect();
         let addresses: Vec<_> = (0..SERVERS).map(|id| at(id, 27_600)).collect();
         AdminClient::new(&addresses, &secrets.admin[0]).unwrap()
     }

@@ -7,10 +7,12 @@ use surefoot_game::{SessionId, Tick};
 use surefoot_node::admin::Request;
 use surefoot_node::commands::{CommandLog, MAX_PENDING_COMMANDS};
 
+use crate::cluster::player::Player;
 use crate::cluster::{Cluster, SERVERS, ports};
 use crate::damage::answer;
 use crate::detours::servers;
-use crate::lasting_faults::{SECOND, members};
+use crate::lasting_faults::{SECOND, longest_pause, members};
+use crate::lossy_links::lose;
 use crate::outrunning::PLAIN;
 use crate::store::begin_era;
 use crate::strangers::play;
@@ -36,6 +38,32 @@ fn a_player_who_can_reach_only_a_server_that_its_token_does_not_name_plays_on() 
     player.client.set_token(cluster.now, player.token.clone());
     let pause = play(&mut cluster, 4 * SECOND, (&cut, (true, true)), |_, _| {});
     assert!(pause <= 2 * SECOND, "unnamed-server: a pause of {pause} passes");
+}
+
+fn short_of_cpu() -> Cluster {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..20).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    cluster.servers.iter_mut().for_each(|it| it.pass.backlogged = true);
+    cluster.run(100);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "lossy-and-short")]
+fn players_do_not_pause_for_long_while_links_are_lossy_and_servers_are_short_of_cpu() {
+    let pause = longest_pause(&mut short_of_cpu(), 15 * SECOND, lose(0, 88, |_, _| true));
+    assert!(pause <= 2 * SECOND, "lossy-and-short: a pause of {pause} passes");
+}
+
+#[test]
+#[should_panic(expected = "unreachable-and-short")]
+fn a_server_that_no_player_can_reach_steps_aside_although_all_are_short_of_cpu() {
+    let mut cluster = short_of_cpu();
+    let leader = cluster.leader();
+    let cut = |it: &mut Cluster| it.from_players.retain(|it| it.to != ports(leader).players);
+    longest_pause(&mut cluster, 6 * SECOND, cut);
+    assert_ne!(cluster.leader(), leader, "unreachable-and-short: it still leads");
 }
 
 /// This is real time, of which the pass takes many times too much. A busy machine only adds to that.

@@ -245,7 +245,7 @@ fn go_back_after_crashes<const N: usize>(
         if nth + 1 == N {
             std::fs::copy(studio.path("copy-0/players.redb"), &file).unwrap();
         }
-        studio.start(server);
+        studio.start(server, 4);
         wait_until("all are up", || (0..4).all(|id| studio.client_of(id).world_time().is_ok()));
         wait_until("the coordinator is vouched for", || {
             studio.pointed(&mut server()).args(["accept-loss", "--yes"]).output().unwrap();
@@ -302,4 +302,18 @@ fn no_merge_undoes_an_accepted_loss_of_facts() {
     wait_until("the loss is accepted", || admin.accept_loss_of_facts().is_ok());
     assert!(!studio.merge(server, "copy-1").contains("facts"));
     assert_eq!(admin.facts().unwrap(), first);
+}
+
+/// The others may know that the store has lost changes.
+#[test]
+fn a_server_that_starts_alone_changes_no_fact() {
+    let mut studio = Studio::new();
+    studio.serve(server);
+    studio.stop();
+    studio.start(server, 1);
+    let admin = studio.client_of(0);
+    wait_until("it is up", || admin.world_time().is_ok());
+    for outcome in [admin.facts(), admin.change_facts([("door".into(), None)])] {
+        assert!(refusal(outcome).contains("most servers have not answered"));
+    }
 }
