@@ -166,11 +166,13 @@ impl Studio {
         self.servers.push(self.spawn_store(server(), copy, theirs));
         wait_until("the copy is served", || TcpStream::connect(theirs).is_ok());
         let mut command = server();
-        self.pointed(&mut command).args(["merge-store", "--yes"]).args([
-            format!("--from=surefoot://{theirs}"),
-            format!("--set=store.url=surefoot://{ours}"),
-            format!("--set=coordinator.dir={}", self.path("coordinator").display()),
-        ]);
+        self.pointed(&mut command)
+            .args(["merge-store", "--yes", "--set=id=0", "--set=data=unused"])
+            .args([
+                format!("--from=surefoot://{theirs}"),
+                format!("--set=store.url=surefoot://{ours}"),
+                format!("--set=coordinator.dir={}", self.path("coordinator").display()),
+            ]);
         let (printed, mut store) = (run(&mut command, 0), self.servers.pop().unwrap());
         store.kill().and_then(|()| store.wait()).unwrap();
         printed
