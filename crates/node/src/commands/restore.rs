@@ -55,7 +55,7 @@ impl CommandLog {
         log.earlier.extend(ours.earlier.iter().copied().chain(unlisted.map(in_this_history)));
         log.earlier
             .extend(ours.truer_receipts(tick, backup, &outcomes).into_iter().map(in_this_history));
-        log.lost.extend(ours.lost.iter().chain(&ours.applied));
+        log.lost.extend(ours.lost.iter().chain(&*ours.applied));
         // A command that was sent again after a loss may be one of the backup's that nobody can name.
         // Only the backend knows its first receipt, so it is listed as lost, and not applied twice.
         if ours.accounts_for_forgotten(backup, &numbers) {

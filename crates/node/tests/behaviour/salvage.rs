@@ -93,7 +93,7 @@ fn a_deposed_leaders_command_is_given_no_tick_that_was_shown_without_it() {
     let moved = Receipt { tick: Era(1).first_tick(), number: 1 };
     assert_eq!(send(&mut cluster, 1).1, moved);
     let first = read(&mut cluster, OFFLINE).unwrap();
-    assert_eq!(first.commands.as_ref().unwrap().applied, [(1, moved)]);
+    assert_eq!(*first.commands.as_ref().unwrap().applied, [(1, moved)]);
     let export = Request::Export { shard: record().shard_of(OFFLINE), after: None };
     let Response::Players(exported) = answer(&mut cluster, export) else { panic!() };
     assert!(exported.iter().any(|it| it.session == OFFLINE && it.commands == first.commands));

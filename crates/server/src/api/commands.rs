@@ -218,7 +218,7 @@ impl From<CommandLog> for Commands {
         };
         let hashes = |keys: &[u128]| keys.iter().map(|key| KeyHash(key.to_le_bytes())).collect();
         Commands {
-            applied: log.applied.into_iter().map(PastCommand::from).collect(),
+            applied: log.applied.iter().copied().map(PastCommand::from).collect(),
             pending: log.pending.into_iter().map(pending).collect(),
             lost: log.lost.into_iter().map(PastCommand::from).collect(),
             forgotten: log
@@ -254,7 +254,7 @@ impl From<&Commands> for CommandLog {
         };
         let keys = |hashes: &[KeyHash]| hashes.iter().map(|it| u128::from_le_bytes(it.0)).collect();
         CommandLog {
-            applied: commands.applied.iter().map(past).collect(),
+            applied: Vec::from_iter(commands.applied.iter().map(past)).into(),
             pending: commands.pending.iter().map(pending).collect(),
             lost: commands.lost.iter().map(past).collect(),
             forgotten: commands.forgotten.iter().map(|&receipt| receipt.into()).collect(),

@@ -14,8 +14,8 @@ use crate::hub::Hub;
 use crate::parser::{Verdict, parse_apart};
 use crate::translator::Parsed;
 
-/// The game's JSON stays text until the translator reads it. Trees that one thread builds and another
-/// frees would be a third of a command's cost.
+/// The game's JSON stays text until the translator reads it. A batch of trees that one thread
+/// builds and another frees would not stay in the cache.
 type Unread = BatchedCommand<Box<RawValue>>;
 /// What to ask a leader, and why the game has refused the command's JSON, if it has.
 type Prepared = (Request, Option<String>);

@@ -193,7 +193,7 @@ fn a_salvaged_copy_must_have_its_command_and_give_it_the_first_tick_of_the_new_e
 fn list_as_moved(rig: &mut Rig, place: Receipt) {
     let moved = Receipt { tick: Era(1).first_tick(), ..place };
     rig.checker.command_promised(&mut rig.audit, rig.now, 1, moved);
-    let (applied, earlier) = (vec![(1, moved)], vec![(1, (place, Lineage::default()))]);
+    let (applied, earlier) = (vec![(1, moved)].into(), vec![(1, (place, Lineage::default()))]);
     rig.read_back_with(Some(CommandLog { applied, earlier, ..CommandLog::default() }));
 }
 

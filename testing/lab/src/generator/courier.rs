@@ -108,7 +108,7 @@ fn read_in_bulk(queue: &Receiver<AdminCall>, admin: &Mutex<AdminClient>, keys: &
 fn saved(player: api::Player, keys: &Keys) -> Player {
     let mut commands = player.commands.as_ref().map(CommandLog::from);
     let keys = keys.lock().unwrap_or_else(PoisonError::into_inner);
-    for (hash, _) in commands.iter_mut().flat_map(|log| &mut log.applied) {
+    for (hash, _) in commands.iter_mut().flat_map(|log| &mut *log.applied) {
         *hash = keys.get(hash).copied().unwrap_or(*hash);
     }
     let api::Player { session, tick, fillers, online, quarantined, strikes, state, .. } = player;
