@@ -4,8 +4,9 @@
 //! in a row, while the state is in the cache, and the turns that send them need not touch it at all.
 
 use surefoot_client::Padded;
-use surefoot_game::bytemuck::{bytes_of, bytes_of_mut, pod_read_unaligned};
-use surefoot_game::{Playtest, prefetch};
+use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
+use surefoot_game::{Playtest, prefetch, prefetch_span};
+use surefoot_wire::codec::put_in_pieces;
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::state::Reply;
 use surefoot_wire::steps;
@@ -13,7 +14,8 @@ use surefoot_wire::steps;
 use crate::Audit;
 use crate::search::Step;
 
-const SHORT_CODE_BYTES: usize = size_of::<[u32; 4]>();
+/// Few codes are longer.
+const USUAL_CODE_BYTES: usize = 24;
 
 /// One step of a script.
 #[derive(Clone, Copy)]
@@ -23,12 +25,13 @@ pub(crate) struct Line<I> {
     digest: StateDigest,
     is_within_limits: bool,
     code_bytes: u16,
-    /// A short code itself. For a long one, how many bytes of long codes the script had before it.
-    code: [u32; 4],
 }
 
 pub(crate) struct Script<G: Playtest> {
     lines: Vec<Line<G::Input>>,
+    /// The lines' codes, end to end, and how many of those bytes have been seen in replies.
+    codes: Vec<u8>,
+    seen_bytes: usize,
     writer: Box<Writer<G>>,
 }
 
@@ -40,8 +43,6 @@ struct Writer<G: Playtest> {
     bot: G::Bot,
     /// The first line of the latest [`Script::play`], and the bot as it was then.
     bot_before: (usize, G::Bot),
-    /// The lines' long codes, end to end, and how many bytes have been dropped ahead of them.
-    long_codes: (Vec<u8>, u32),
     /// A count of lines, and the state after them.
     bookmark: (usize, G::State),
     /// After all the lines.
@@ -66,11 +67,10 @@ impl<G: Playtest> Script<G> {
             digest: StateDigest::of(bytes_of(state)),
             bot: bot.clone(),
             bot_before: (0, bot.clone()),
-            long_codes: (Vec::new(), 0),
             bookmark: (0, *state),
             state: Padded::new(state),
         });
-        Script { lines: Vec::new(), writer }
+        Script { lines: Vec::new(), codes: Vec::new(), seen_bytes: 0, writer }
     }
 
     #[inline]
@@ -78,10 +78,20 @@ impl<G: Playtest> Script<G> {
         &self.lines
     }
 
-    /// A reply has shown the state after this line.
+    /// A reply that the script [calls for](Script::calls_for) has shown the state after this line.
     #[inline]
-    pub fn note_seen(&mut self, line: usize) {
+    pub fn note_seen(&mut self, line: usize, reply: &Reply) {
         self.lines[line].step.seen = true;
+        self.seen_bytes += reply.payload.len();
+    }
+
+    /// Starts to load the first line that has not been seen, its code, and what follows them.
+    #[inline]
+    pub fn prefetch_from(&self, line: usize) {
+        if let (Some(line), Some(code)) = (self.lines.get(line), self.codes.get(self.seen_bytes)) {
+            prefetch_span(line, 2 * size_of_val(line));
+            prefetch_span(code, USUAL_CODE_BYTES);
+        }
     }
 
     #[inline]
@@ -89,6 +99,8 @@ impl<G: Playtest> Script<G> {
         prefetch(&self.writer.bot);
         prefetch(&self.writer.bookmark);
         prefetch(self.writer.state.used());
+        prefetch(&self.lines[..]);
+        prefetch(&self.codes[..]);
     }
 
     /// Adds the bot's next `count` inputs.
@@ -107,9 +119,9 @@ impl<G: Playtest> Script<G> {
         mut next: impl FnMut(&G, &mut G::Bot, &G::State) -> G::Input,
     ) {
         let (game, Scratch { before, code }) = (&*audit.game, &mut audit.scratch);
-        let Writer { digest, bot, state, long_codes: (long_codes, dropped), .. } =
-            &mut *self.writer;
+        let Writer { digest, bot, state, .. } = &mut *self.writer;
         self.lines.reserve_exact(count);
+        self.codes.drain(..std::mem::take(&mut self.seen_bytes));
         let mut is_copied = false;
         for _ in 0..count {
             if !is_copied {
@@ -128,35 +140,19 @@ impl<G: Playtest> Script<G> {
                 digest: *digest,
                 is_within_limits,
                 code_bytes: code.len() as u16,
-                code: short_code(code).unwrap_or_else(|| {
-                    long_codes.extend_from_slice(code);
-                    [dropped.wrapping_add((long_codes.len() - code.len()) as u32); 4]
-                }),
             });
+            put_in_pieces::<8>(&mut self.codes, code);
         }
     }
 
-    /// Whether `reply` has just the codes of `lines`, and the digest after them.
+    /// Whether `reply` has just the codes of `lines`, and the digest after them. They are the first
+    /// that have not been seen.
     #[inline(always)]
     pub fn calls_for(&self, lines: &[Line<G::Input>], reply: &Reply) -> bool {
-        let mut rest = reply.payload;
-        for line in lines {
-            let Some(code) = rest.split_off(..usize::from(line.code_bytes)) else { return false };
-            let is_same = match short_code(code) {
-                Some(code) => code == line.code,
-                None => code == self.long_code(line),
-            };
-            if !(is_same && line.is_within_limits) {
-                return false;
-            }
-        }
-        rest.is_empty() && lines.last().is_some_and(|last| reply.digest == Some(last.digest))
-    }
-
-    #[cold]
-    fn long_code(&self, line: &Line<G::Input>) -> &[u8] {
-        let (codes, dropped) = &self.writer.long_codes;
-        &codes[line.code[0].wrapping_sub(*dropped) as usize..][..line.code_bytes.into()]
+        let bytes: usize = lines.iter().map(|line| usize::from(line.code_bytes)).sum();
+        *reply.payload == self.codes[self.seen_bytes..][..bytes]
+            && lines.iter().all(|line| line.is_within_limits)
+            && lines.last().is_some_and(|last| reply.digest == Some(last.digest))
     }
 
     /// The lines before the bookmark, and the state after them.
@@ -167,10 +163,8 @@ impl<G: Playtest> Script<G> {
 
     /// Drops those lines, and puts the bookmark after the last line.
     pub fn move_bookmark(&mut self) {
-        let Writer { bookmark, long_codes: (codes, dropped), state, .. } = &mut *self.writer;
-        let lengths = self.lines.drain(..bookmark.0).map(|line| usize::from(line.code_bytes));
-        let long_bytes: usize = lengths.filter(|bytes| *bytes > SHORT_CODE_BYTES).sum();
-        *dropped = dropped.wrapping_add(codes.drain(..long_bytes).len() as u32);
+        let Writer { bookmark, state, .. } = &mut *self.writer;
+        self.lines.drain(..bookmark.0);
         bookmark.0 = self.lines.len();
         bookmark.1 = *state.state();
     }
@@ -198,21 +192,5 @@ impl<G: Playtest> Script<G> {
             }
         }
         (confirmed, bot)
-    }
-}
-
-/// A code as four pieces that may overlap, if it fits. Two codes of one length are equal if these are.
-#[inline(always)]
-fn short_code(code: &[u8]) -> Option<[u32; 4]> {
-    #[inline(always)]
-    fn piece(code: &[u8], at: usize) -> u32 {
-        pod_read_unaligned(&code[at.min(code.len() - 4)..][..4])
-    }
-    match code.len() {
-        4..=SHORT_CODE_BYTES => {
-            Some([piece(code, 0), piece(code, 4), piece(code, 8), piece(code, 12)])
-        }
-        0..4 => Some([code.iter().fold(0, |word, byte| word << u8::BITS | u32::from(*byte)); 4]),
-        _ => None,
     }
 }

@@ -3,12 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use surefoot_game::Time;
+use surefoot_game::{Time, prefetch};
 
 /// A slot is 32.8 µs. A virtual user wakes at most this late, and never early.
 const SLOT_BITS: u32 = 15;
+/// A bucket has so many slots. A generator that wakes once a millisecond then reads and writes a few
+/// long lists, where a list for each slot would cost it a hundred cache misses.
+const SLOTS_PER_BUCKET: u64 = 16;
 /// The ring spans 33 ms, so a playing virtual user never touches the heap.
-const SLOTS: usize = 1024;
+const BUCKETS: u64 = u64::BITS as u64;
 const UNARMED: u64 = u64::MAX;
 
 pub(crate) struct Wheel {
@@ -17,11 +20,17 @@ pub(crate) struct Wheel {
     /// Every slot up to this one has been moved to `ready`.
     cursor: u64,
     ready: VecDeque<u32>,
-    ring: Vec<Vec<u32>>,
-    /// Emptied slots' room. The last to be emptied is used first, while it is still in the cache.
-    spare: Vec<Vec<u32>>,
-    occupied: [u64; SLOTS / 64],
+    ring: Vec<Bucket>,
+    occupied: u64,
     distant: BinaryHeap<Reverse<(u64, u32)>>,
+}
+
+#[derive(Clone, Default)]
+struct Bucket {
+    /// Virtual users, each with its slot within the bucket.
+    entries: Vec<(u32, u8)>,
+    /// A bit for each of those slots.
+    slots: u32,
 }
 
 impl Wheel {
@@ -30,9 +39,8 @@ impl Wheel {
             armed: vec![UNARMED; users],
             cursor: 0,
             ready: VecDeque::new(),
-            ring: vec![Vec::new(); SLOTS],
-            spare: Vec::new(),
-            occupied: [0; SLOTS / 64],
+            ring: vec![Bucket::default(); BUCKETS as usize],
+            occupied: 0,
             distant: BinaryHeap::new(),
         }
     }
@@ -45,21 +53,20 @@ impl Wheel {
             return;
         }
         self.armed[user as usize] = slot;
+        let (number, within) = (slot / SLOTS_PER_BUCKET, slot % SLOTS_PER_BUCKET);
         if slot <= self.cursor {
             self.ready.push_back(user);
-        } else if slot - self.cursor < SLOTS as u64 {
-            let place = slot as usize % SLOTS;
-            if self.occupied[place / 64] >> (place % 64) & 1 == 0 {
-                self.ring[place] = self.spare.pop().unwrap_or_default();
-            }
-            self.ring[place].push(user);
-            self.occupied[place / 64] |= 1 << (place % 64);
+        } else if number - self.cursor / SLOTS_PER_BUCKET < BUCKETS {
+            let bucket = &mut self.ring[(number % BUCKETS) as usize];
+            bucket.entries.push((user, within as u8));
+            bucket.slots |= 1 << within;
+            self.occupied |= 1 << (number % BUCKETS);
         } else {
             self.distant.push(Reverse((slot, user)));
         }
     }
 
-    /// Takes a virtual user that is due, the longest overdue first.
+    /// Takes a virtual user that is due, from the earliest bucket first.
     #[inline]
     pub fn pop(&mut self, now: Time) -> Option<u32> {
         loop {
@@ -80,11 +87,7 @@ impl Wheel {
         let present = now.0 >> SLOT_BITS;
         while let Some(slot) = self.next_slot().filter(|slot| *slot <= present) {
             self.cursor = slot;
-            let place = slot as usize % SLOTS;
-            let mut users = std::mem::take(&mut self.ring[place]);
-            self.ready.extend(users.drain(..));
-            self.spare.extend(Some(users).filter(|it| it.capacity() > 0));
-            self.occupied[place / 64] &= !(1 << (place % 64));
+            self.empty_bucket(slot / SLOTS_PER_BUCKET, present);
             while let Some(&Reverse((_, user))) = self.distant.peek().filter(|it| it.0.0 <= slot) {
                 self.ready.push_back(user);
                 self.distant.pop();
@@ -94,6 +97,21 @@ impl Wheel {
         !self.ready.is_empty()
     }
 
+    /// Makes ready those in a bucket whose slots are no later than `present`.
+    fn empty_bucket(&mut self, number: u64, present: u64) {
+        let bucket = &mut self.ring[(number % BUCKETS) as usize];
+        let due = (present + 1 - number * SLOTS_PER_BUCKET).min(SLOTS_PER_BUCKET) as u8;
+        bucket.entries.retain(|&(user, within)| {
+            if within < due {
+                prefetch(&self.armed[user as usize]);
+                self.ready.push_back(user);
+            }
+            within >= due
+        });
+        bucket.slots &= u32::MAX << due;
+        self.occupied &= !(u64::from(bucket.slots == 0) << (number % BUCKETS));
+    }
+
     pub fn next_deadline(&self) -> Time {
         let slot = if self.ready.is_empty() { self.next_slot() } else { Some(self.cursor) };
         slot.map_or(crate::NEVER, |slot| Time(slot.saturating_mul(1 << SLOT_BITS)))
@@ -101,16 +119,14 @@ impl Wheel {
 
     fn next_slot(&self) -> Option<u64> {
         let distant = self.distant.peek().map(|entry| entry.0.0);
-        let mut slot = self.cursor + 1;
-        while slot < self.cursor + SLOTS as u64 {
-            let bits = self.occupied[slot as usize % SLOTS / 64] >> (slot % 64);
-            if bits != 0 {
-                let near = slot + u64::from(bits.trailing_zeros());
-                return Some(distant.map_or(near, |distant| distant.min(near)));
-            }
-            slot += 64 - slot % 64;
-        }
-        distant
+        let near = (self.occupied != 0).then(|| {
+            let first = self.cursor / SLOTS_PER_BUCKET;
+            let ahead = self.occupied.rotate_right((first % BUCKETS) as u32).trailing_zeros();
+            let number = first + u64::from(ahead);
+            let within = self.ring[(number % BUCKETS) as usize].slots.trailing_zeros();
+            number * SLOTS_PER_BUCKET + u64::from(within)
+        });
+        near.into_iter().chain(distant).min()
     }
 }
 

@@ -9,7 +9,7 @@
 
 use surefoot_client::Client;
 use surefoot_game::fixed::mix;
-use surefoot_game::{Playtest, SessionId, Tick, Time, prefetch_start};
+use surefoot_game::{Playtest, SessionId, Tick, Time};
 use surefoot_wire::Epoch;
 use surefoot_wire::state::{Form, Reply};
 
@@ -43,9 +43,7 @@ impl<G: Playtest> Lean<G> {
     /// Starts to load the lines that a reply and an input touch.
     #[inline]
     pub fn prefetch(&self) {
-        if let Some(line) = self.script.lines().get(self.settled) {
-            prefetch_start(line, 2 * size_of_val(line) + 64);
-        }
+        self.script.prefetch_from(self.settled);
     }
 
     /// Whose states it checks.
@@ -133,7 +131,7 @@ impl<G: Playtest> Lean<G> {
         audit.judge(self.session, account.tick, self.lag.check((asked, now), self.epoch, account));
         audit.count(&Ok(()), true);
         self.settled += count;
-        self.script.note_seen(self.settled - 1);
+        self.script.note_seen(self.settled - 1, reply);
         true
     }
 }
@@ -153,8 +151,6 @@ impl<G: Playtest> Checker<G> {
         let mut unconfirmed = chain.pending.unrivalled(confirmed, predicted.since(confirmed))?;
         let is_plain = self.profile.honest
             && !audit.is_recording()
-            && audit.game.surroundings().is_none()
-            && audit.game.events().is_none()
             && audit.game.surroundings().is_none()
             && audit.game.events().is_none()
             && !self.awaits_commands()
