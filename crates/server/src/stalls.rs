@@ -55,10 +55,18 @@ pub async fn log(hub: Arc<Hub>) {
     let mut checks_stalled = 0_u32;
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
-        let Some(status) = hub.status().await else { continue };
+        // A status has every shard of the cluster, and the first worker's players wait while it is made.
+        let mut shards = Vec::new();
+        if hub.coordinator.doubt().is_some()
+            || checks_stalled > 0
+            || hub.workers[0].may_see_stall().await
+        {
+            let Some(status) = hub.status().await else { continue };
+            shards = status.shards;
+        }
         let doubt =
             || Some(format!("No shard can move: {}. {REMEDY}", hub.coordinator.doubt()?.doubt));
-        let Some(headline) = headline(&status.shards).or_else(doubt) else {
+        let Some(headline) = headline(&shards).or_else(doubt) else {
             if std::mem::take(&mut checks_stalled) >= CHECKS_BEFORE_LOGGING {
                 tracing::info!("no shard is stalled any more");
             }

@@ -2,6 +2,7 @@
 
 mod rounds;
 mod rumour;
+mod rumours;
 mod view;
 
 pub(crate) use self::rounds::{DOWN_AFTER, Gossip};

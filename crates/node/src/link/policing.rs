@@ -66,10 +66,14 @@ impl Policing {
         self.evidence < SUSPICION && now < self.noisy_until
     }
 
+    pub fn remembers_a_loss(&self, now: Time) -> bool {
+        now - self.lost_at <= FORGOTTEN_AFTER
+    }
+
     pub fn review(&mut self, now: Time, is_losing: bool) {
         if is_losing {
             self.lost_at = now;
-        } else if now - self.lost_at > FORGOTTEN_AFTER {
+        } else if !self.remembers_a_loss(now) {
             *self = Policing::default();
         }
     }

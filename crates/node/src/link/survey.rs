@@ -44,7 +44,7 @@ impl LossSurvey {
         mut others: impl Iterator<Item = ServerId>,
     ) -> LossSurvey {
         let mut survey = LossSurvey::default();
-        let heard = links.filter(|it| it.heard_at().is_some_and(|at| now - at < LOSS_SHOWS_WITHIN));
+        let heard = links.filter(|it| is_heard(now, it));
         for link in heard.clone().filter(|link| link.detector.is_watched(now)) {
             if link.is_lossy() {
                 let blames_us =
@@ -74,20 +74,41 @@ impl LossSurvey {
     }
 }
 
-impl Shortage {
-    /// Goes by the traffic since the last call.
-    pub(super) fn of<'a>(now: Time, links: impl Iterator<Item = &'a mut PeerLink>) -> Shortage {
-        let (mut all, mut suspect, mut losing, mut is_detected) = (0, 0, 0, false);
-        for link in links {
-            link.repetition.policing.review(now, link.order.loss.doublings() > 0);
-            let traffic = std::mem::take(&mut link.traffic);
-            all += traffic;
-            is_detected |= link.is_policed();
-            // Copies stop once one link is found to be policed, so the others may never be.
-            suspect += traffic * usize::from(link.is_policed() || link.loses_any());
-            losing += traffic * usize::from(link.loses_any());
-        }
-        let is_policed = is_detected && 3 * suspect > 2 * all;
-        Shortage { is_detected, is_policed, is_overrun: is_policed && 3 * losing > all }
+/// The bytes that links have carried in one interval.
+#[derive(Default)]
+pub(super) struct Traffic {
+    all: usize,
+    suspect: usize,
+    losing: usize,
+    is_any_policed: bool,
+}
+
+impl Traffic {
+    /// Ends the link's interval.
+    pub fn add(&mut self, now: Time, link: &mut PeerLink) {
+        link.repetition.policing.review(now, link.order.loss.doublings() > 0);
+        let bytes = std::mem::take(&mut link.traffic);
+        self.all += bytes;
+        self.is_any_policed |= link.is_policed();
+        // Copies stop once one link is found to be policed, so the others may never be.
+        self.suspect += bytes * usize::from(link.is_policed() || link.loses_any());
+        self.losing += bytes * usize::from(link.loses_any());
     }
+
+    pub fn shortage(&self) -> Shortage {
+        let is_detected = self.is_any_policed;
+        let is_policed = is_detected && 3 * self.suspect > 2 * self.all;
+        Shortage { is_detected, is_policed, is_overrun: is_policed && 3 * self.losing > self.all }
+    }
+}
+
+/// Whether the link would count for nothing in either survey, until it is next used.
+pub(super) fn is_quiet(now: Time, link: &PeerLink) -> bool {
+    !(link.is_in_use || is_heard(now, link) || link.is_policed())
+        && link.order.loss.doublings() == 0
+        && !link.repetition.policing.remembers_a_loss(now)
+}
+
+fn is_heard(now: Time, link: &PeerLink) -> bool {
+    link.heard_at().is_some_and(|at| now - at < LOSS_SHOWS_WITHIN)
 }
