@@ -14,8 +14,8 @@ use surefoot_wire::steps;
 use crate::Audit;
 use crate::search::Step;
 
-/// Few codes are longer.
-const USUAL_CODE_BYTES: usize = 24;
+/// The codes of few replies are longer, and a comparison may read beyond their end.
+const USUAL_CODE_BYTES: usize = 64;
 
 /// One step of a script.
 #[derive(Clone, Copy)]
