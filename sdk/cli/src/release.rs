@@ -7,7 +7,7 @@ use serde_json::Value;
 use xshell::{Shell, cmd};
 
 /// What no trial runs is compiled for size, so each path has one.
-const PATHS: [&str; 3] = ["--bundled", "--relays 2 --bundle-wait-us 4000", ""];
+const PATHS: [&str; 3] = ["--bundled --lean 0.9", "--relays 2 --bundle-wait-us 4000", ""];
 const PATHS_FOR_ROOT: [&str; 2] = ["--io xdp --servers 3 --workers 2", "--relays 2 --relay-io xdp"];
 /// A mapped file has no room for a profile of values.
 const COUNTS_ONLY: &str = "-Cllvm-args=-disable-vp";
