@@ -21,7 +21,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     for (every, count) in [(1, 0), (60, 1), (1, 500)] {
         let [feeding, asking] = run(players, metres * 1_000, (every, count));
         let each = asking.checked_div(count * ROUNDS / every).unwrap_or_default();
-        println!("{count} rewinds every {every} rounds: {:.1?} a round, and {each:.1?} a rewind", feeding / ROUNDS);
+        println!(
+            "{count} rewinds every {every} rounds: {:.1?} a round, and {each:.1?} a rewind",
+            feeding / ROUNDS
+        );
     }
     Ok(())
 }

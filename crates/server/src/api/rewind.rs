@@ -66,7 +66,7 @@ pub struct SavedPresence {
     /// From the game's `position`.
     pub position_mm: [i64; 3],
     /// From the game's `appearance`, in hex.
-    #[serde(with = "hex")]
+    #[serde(with = "const_hex::serde::no_prefix")]
     #[schema(value_type = String)]
     pub appearance: Appearance,
     /// From the game's `visibility`.

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use surefoot_game::{LONGEST_LINE_TICKS, Presence, Region, Tick, WorldTime};
 use surefoot_wire::ShardId;
 
-use super::search::{Search, is_teleport};
+use super::search::{Motion, Search};
 use super::tree::{Tree, union};
 use crate::Part;
 
@@ -37,7 +37,8 @@ pub(super) struct Layer {
 struct Group {
     span: Span,
     lines: Vec<Line>,
-    tree: OnceLock<Tree<Line>>,
+    /// The motions are copies, so that a search reads only the states that it lists.
+    tree: OnceLock<Tree<(Motion, Line)>>,
 }
 
 /// Indexes of a read in the layer, and of one player in the previous read and in that one.
@@ -72,25 +73,29 @@ impl Layer {
 
     /// A player of a read that `is_latest` stays where it is for all later times, as it does in views.
     /// `None` says that there is no such read here.
-    pub fn search(&self, search: &mut Search, is_latest: Option<impl Fn(&Arc<Read>) -> bool>) {
+    pub fn search<'a>(
+        &'a self,
+        search: &mut Search<'a>,
+        is_latest: Option<impl Fn(&Arc<Read>) -> bool>,
+    ) {
         let time = search.question.time;
         let reaches = |Span(first, last)| first <= time && (time <= last || is_latest.is_some());
         if !reaches(self.span) {
             return;
         }
-        let consider = |search: &mut Search, line: Line| {
-            let [before, after] = self.ends(line);
-            let [from, to] = [before, after].map(|it| it.tick.0 as f64);
-            let read = &self.reads[line.read as usize].1;
-            if time == to || from < time && time < to {
-                search.consider(before, Some(after));
-            } else if to < time && is_latest.as_ref().is_some_and(|is_latest| is_latest(read)) {
-                search.consider(after, None);
+        let consider = |search: &mut Search<'a>, &(ref motion, line): &(Motion, Line)| {
+            let (to_go, read) = (motion.end - time, &self.reads[line.read as usize].1);
+            if to_go == 0.0 || (0.0..motion.ticks.into()).contains(&to_go) {
+                search.consider(motion.before_end(to_go), || {
+                    let [before, after] = self.ends(line);
+                    (before, Some(after))
+                });
+            } else if to_go < 0.0 && is_latest.as_ref().is_some_and(|is_latest| is_latest(read)) {
+                search.consider(motion.end_mm, || (self.ends(line)[1], None));
             }
         };
         for group in self.groups.get_or_init(|| self.group()).iter().filter(|it| reaches(it.span)) {
-            let boxed = group.lines.iter().map(|&line| (self.box_of(line), line));
-            group.tree.get_or_init(|| Tree::new(boxed.collect())).search(search, &consider);
+            group.tree.get_or_init(|| self.index(&group.lines)).search(search, &consider);
         }
     }
 
@@ -122,10 +127,15 @@ impl Layer {
         [before.map_or(after, |(read, index)| &read.players[index as usize]), after]
     }
 
-    fn box_of(&self, line: Line) -> Region {
-        let [before, after] = self.ends(line);
-        let point = |it: &Presence| Region { min_mm: it.position_mm, max_mm: it.position_mm };
-        union(point(if is_teleport(before, after) { after } else { before }), point(after))
+    fn index(&self, lines: &[Line]) -> Tree<(Motion, Line)> {
+        let boxed = |&line: &Line| {
+            let [before, after] = self.ends(line);
+            let motion = Motion::between(before, after);
+            let ends = [motion.before_end(motion.ticks.into()), motion.end_mm];
+            let [from, to] = ends.map(|point| Region { min_mm: point, max_mm: point });
+            (union(from, to), (motion, line))
+        };
+        Tree::new(&Vec::from_iter(lines.iter().map(boxed)))
     }
 }
 

@@ -27,12 +27,48 @@ pub struct Placed {
     pub after: Option<Presence>,
 }
 
+/// All that decides where a player was between two of its states.
+#[derive(Clone, Copy)]
+pub(super) struct Motion {
+    /// The later state's time and place.
+    pub end: f64,
+    pub end_mm: [i64; 3],
+    /// How long before that the earlier one was, and the way back to it. A teleport has no way.
+    pub ticks: u32,
+    pub back_mm: [i32; 3],
+}
+
+/// A player's states before and after a moment.
+pub(super) type Ends<'a> = (&'a Presence, Option<&'a Presence>);
+
 pub(super) struct Search<'a> {
     pub question: &'a Question,
     /// No greater squared distance is of use.
     pub bound: u64,
-    /// Each with its squared distance.
-    found: Vec<(u64, Placed)>,
+    /// Each with its squared distance and its position.
+    found: Vec<(u64, [i64; 3], Ends<'a>)>,
+}
+
+impl Motion {
+    /// The states are at most [`surefoot_game::LONGEST_LINE_TICKS`] apart. Clients draw their
+    /// neighbours by the same rule.
+    pub fn between(before: &Presence, after: &Presence) -> Motion {
+        let (ticks, end_mm) = (after.tick.since(before.tick) as u32, after.position_mm);
+        let back: [i64; 3] =
+            std::array::from_fn(|axis| before.position_mm[axis].saturating_sub(end_mm[axis]));
+        let is_teleport =
+            back.iter().any(|it| it.unsigned_abs() > u64::from(ticks * TELEPORT_MM_PER_TICK));
+        let back_mm = if is_teleport { [0; 3] } else { back.map(|along| along as i32) };
+        Motion { end: after.tick.0 as f64, end_mm, ticks, back_mm }
+    }
+
+    /// The position so many ticks before the end.
+    #[inline]
+    pub fn before_end(&self, ticks: f64) -> [i64; 3] {
+        let part = ticks / f64::from(self.ticks.max(1));
+        let along = |axis: usize| (f64::from(self.back_mm[axis]) * part) as i64;
+        std::array::from_fn(|axis| self.end_mm[axis] + along(axis))
+    }
 }
 
 impl<'a> Search<'a> {
@@ -41,55 +77,46 @@ impl<'a> Search<'a> {
         Search { question, bound, found: Vec::new() }
     }
 
-    /// Takes a player who was between these two states at the question's moment.
+    /// Takes a player who was at this position at the question's moment.
     #[inline]
-    pub fn consider(&mut self, before: &Presence, after: Option<&Presence>) {
-        let Question { at_mm, time, limit, .. } = *self.question;
-        let position_mm = after.map_or(before.position_mm, |after| between(before, after, time));
-        let distance = Presence { position_mm, ..*before }.distance_squared(at_mm);
+    pub fn consider(&mut self, position_mm: [i64; 3], ends: impl FnOnce() -> Ends<'a>) {
+        let distance = self.distance_squared(position_mm);
         if distance <= self.bound {
-            self.found
-                .push((distance, Placed { position_mm, before: *before, after: after.copied() }));
-            if self.found.len() / 2 > limit {
+            self.found.push((distance, position_mm, ends()));
+            if self.found.len() / 2 > self.question.limit {
                 self.keep_nearest();
             }
         }
     }
 
+    /// From the question's point. Anything beyond 2,000 km along an axis counts as that far.
+    #[inline]
+    pub fn distance_squared(&self, point_mm: [i64; 3]) -> u64 {
+        (0..3)
+            .map(|axis| point_mm[axis].abs_diff(self.question.at_mm[axis]).min(1 << 31).pow(2))
+            .sum()
+    }
+
     /// The players, and whether there were more.
     pub fn finish(mut self) -> (Vec<Placed>, bool) {
         self.keep_nearest();
-        let nearest = self.found.iter().take(self.question.limit).map(|(_, placed)| *placed);
-        (nearest.collect(), self.found.len() > self.question.limit)
+        let placed = |&(_, position_mm, (before, after)): &(_, _, Ends)| Placed {
+            position_mm,
+            before: *before,
+            after: after.copied(),
+        };
+        let limit = self.question.limit;
+        (self.found.iter().take(limit).map(placed).collect(), self.found.len() > limit)
     }
 
     fn keep_nearest(&mut self) {
         // After an accepted loss, a player can pass one world time twice. The newer is found first.
         let mut seen = HashSet::with_capacity(self.found.len());
-        self.found.retain(|(_, it)| seen.insert(it.before.session));
-        self.found.sort_by_cached_key(|(distance, it)| (*distance, it.before.session));
-        if let Some(&(distance, _)) = self.found.get(self.question.limit) {
+        self.found.retain(|(.., (state, _))| seen.insert(state.session));
+        self.found.sort_unstable_by_key(|(distance, _, (state, _))| (*distance, state.session));
+        if let Some(&(distance, ..)) = self.found.get(self.question.limit) {
             self.found.truncate(self.question.limit + 1);
             self.bound = distance;
         }
     }
-}
-
-/// Clients draw their neighbours by the same rule.
-#[inline]
-fn between(before: &Presence, after: &Presence, time: f64) -> [i64; 3] {
-    if before.tick == after.tick || is_teleport(before, after) {
-        return after.position_mm;
-    }
-    let part = (time - before.tick.0 as f64) / (after.tick.0 - before.tick.0) as f64;
-    std::array::from_fn(|axis| {
-        let (from, to) = (before.position_mm[axis], after.position_mm[axis]);
-        from.saturating_add((to.saturating_sub(from) as f64 * part) as i64)
-    })
-}
-
-#[inline]
-pub(super) fn is_teleport(before: &Presence, after: &Presence) -> bool {
-    let furthest = (after.tick.0 - before.tick.0).saturating_mul(TELEPORT_MM_PER_TICK.into());
-    (0..3).any(|axis| before.position_mm[axis].abs_diff(after.position_mm[axis]) > furthest)
 }

@@ -5,7 +5,7 @@ use surefoot_game::Region;
 use super::search::Search;
 
 /// A subtree of so few items is searched from end to end.
-const LEAF: usize = 8;
+const LEAF: usize = 16;
 
 pub(super) struct Tree<T> {
     /// Each node has half of its parent's.
@@ -16,27 +16,31 @@ pub(super) struct Tree<T> {
 
 impl<T: Copy> Tree<T> {
     /// Takes each item with a box that holds it. There must be at least one.
-    pub fn new(mut items: Vec<(Region, T)>) -> Tree<T> {
+    pub fn new(items: &[(Region, T)]) -> Tree<T> {
         let mut boxes = vec![Region::default(); 2 * items.len().div_ceil(LEAF).next_power_of_two()];
-        arrange(&mut items, 1, &mut boxes);
-        Tree { items: items.iter().map(|(_, item)| *item).collect(), boxes }
+        let middle = |(it, _): &(Region, T)| {
+            std::array::from_fn(|axis| it.min_mm[axis].midpoint(it.max_mm[axis]))
+        };
+        let mut order = Vec::from_iter(items.iter().map(middle).zip(0..));
+        arrange((1, &mut order), items, &mut boxes);
+        Tree { items: order.iter().map(|(_, it)| items[*it].1).collect(), boxes }
     }
 
     /// Gives `consider` every item that may be within the search's bound, the nearer boxes first.
-    pub fn search(&self, search: &mut Search, consider: &impl Fn(&mut Search, T)) {
+    pub fn search<'a>(&self, search: &mut Search<'a>, consider: &impl Fn(&mut Search<'a>, &T)) {
         if self.distance_squared(1, search) <= search.bound {
             self.visit((1, &self.items), search, consider);
         }
     }
 
-    fn visit(
+    fn visit<'a>(
         &self,
         (node, items): (usize, &[T]),
-        search: &mut Search,
-        consider: &impl Fn(&mut Search, T),
+        search: &mut Search<'a>,
+        consider: &impl Fn(&mut Search<'a>, &T),
     ) {
         if items.len() <= LEAF {
-            return items.iter().for_each(|item| consider(search, *item));
+            return items.iter().for_each(|item| consider(search, item));
         }
         let (low, high) = items.split_at(items.len() / 2);
         let children = [(2 * node, low), (2 * node + 1, high)];
@@ -50,8 +54,9 @@ impl<T: Copy> Tree<T> {
 
     fn distance_squared(&self, node: usize, search: &Search) -> u64 {
         let (Region { min_mm, max_mm }, at) = (&self.boxes[node], search.question.at_mm);
-        let along = |axis: usize| at[axis].abs_diff(at[axis].max(min_mm[axis]).min(max_mm[axis]));
-        (0..3).fold(0, |sum, axis| sum.saturating_add(along(axis).saturating_mul(along(axis))))
+        search.distance_squared(std::array::from_fn(|axis| {
+            at[axis].max(min_mm[axis]).min(max_mm[axis])
+        }))
     }
 }
 
@@ -63,17 +68,21 @@ pub(super) fn union(a: Region, b: Region) -> Region {
     }
 }
 
-fn arrange<T>(items: &mut [(Region, T)], node: usize, boxes: &mut [Region]) -> Region {
-    let sample = items.iter().step_by(items.len().div_ceil(LEAF)).map(|(it, _)| *it);
+/// Sorts the items' middles and indexes into subtrees, and returns the box of `node`.
+fn arrange<T>(
+    (node, order): (usize, &mut [([i64; 3], usize)]),
+    items: &[(Region, T)],
+    boxes: &mut [Region],
+) -> Region {
+    let sample = order.iter().step_by(order.len().div_ceil(LEAF)).map(|(_, it)| items[*it].0);
     let mut all = sample.reduce(union).unwrap_or_default();
-    if items.len() > LEAF {
+    if order.len() > LEAF {
         let width = |axis: &usize| all.max_mm[*axis].abs_diff(all.min_mm[*axis]);
-        let (axis, middle) = ((0..3).max_by_key(width).unwrap_or(0), items.len() / 2);
-        items.select_nth_unstable_by_key(middle, |(it, _)| {
-            it.min_mm[axis].midpoint(it.max_mm[axis])
-        });
-        let (low, high) = items.split_at_mut(middle);
-        all = union(arrange(low, 2 * node, boxes), arrange(high, 2 * node + 1, boxes));
+        let (axis, middle) = ((0..3).max_by_key(width).unwrap_or(0), order.len() / 2);
+        order.select_nth_unstable_by_key(middle, |(point, _)| point[axis]);
+        let (low, high) = order.split_at_mut(middle);
+        let low = arrange((2 * node, low), items, boxes);
+        all = union(low, arrange((2 * node + 1, high), items, boxes));
     }
     boxes[node] = all;
     all

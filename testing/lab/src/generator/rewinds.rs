@@ -19,7 +19,7 @@ use surefoot_wire::view::Range;
 use super::Plan;
 
 /// Each has one request under way at most.
-const ASKERS: u32 = 16;
+const ASKERS: u32 = 32;
 /// A question whose answer is not known yet is asked again after this, until it is too old.
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
