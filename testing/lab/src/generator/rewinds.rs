@@ -1,26 +1,27 @@
 //! The threads that ask view servers for rewinds, at a steady rate however slow the answers, and the one
 //! that judges those.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::thread::{Builder, JoinHandle, sleep};
+use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
-use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
+use crossbeam_channel::{Sender, TryRecvError, bounded, unbounded};
+use futures::{StreamExt, stream};
 use surefoot_game::{Game, WorldTime};
 use surefoot_load::views::{Ledger, RewindJudge, RewindReport, Shooter};
 use surefoot_net::thread::pin_to_cores;
-use surefoot_server::ViewClient;
 use surefoot_server::api::{Rewind, RewindAnswer};
 use surefoot_view::{Question, Rewound};
 use surefoot_wire::view::Range;
+use tokio::time::{sleep, sleep_until};
 
 use super::Plan;
 
-/// Each has one request under way at most.
-const ASKERS: u32 = 32;
-/// A question whose answer is not known yet is asked again after this, until it is too old.
+const THREADS: u32 = 2;
+/// The most requests that each has under way.
+const UNDER_WAY: usize = 256;
+/// A question whose answer is not known yet is asked again after this, of the next view server.
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// The sleep between the judge's turns, which spares it a wake-up for each answer.
@@ -29,55 +30,53 @@ const GATHER: Duration = Duration::from_millis(10);
 /// It is told when the run begins, and asks until the run ends or the sender is dropped.
 pub type Rewinders = (Sender<Instant>, JoinHandle<RewindReport>);
 
-#[derive(Clone, Copy)]
-struct Asked {
-    question: Question,
-    due: Instant,
-    repeated: u64,
+struct Asker {
+    http: reqwest::Client,
+    urls: Vec<String>,
+    secret: String,
+    /// As [`RewindJudge::take`] takes them.
+    outcomes: Sender<(Question, Outcome, (u64, Duration))>,
 }
 
-struct Asker {
-    client: ViewClient,
-    shooter: Shooter,
-    batch: u32,
-    outcomes: Sender<(Asked, Result<Rewound, String>, Duration)>,
-}
+type Outcome = Result<Rewound, String>;
 
 pub fn start(plan: &Plan, game: &impl Game, ledger: &Arc<Ledger>) -> Result<Rewinders> {
     ensure!(game.surroundings().is_some(), "--rewinds needs a game with a world time");
-    let servers = Vec::from_iter(plan.audiences.iter().map(|(server, _)| server.to_string()));
+    let urls =
+        Vec::from_iter(plan.audiences.iter().map(|(at, _)| format!("http://{at}/v1/rewind")));
     let cores = Vec::from_iter(plan.audiences.iter().flat_map(|(_, cores)| cores.iter().copied()));
-    let (range, batch) = (Range::new(game.view_range_mm()), plan.play.rewind_batch);
+    let (range_mm, batch) = (Range::new(game.view_range_mm()).enter_mm(), plan.play.rewind_batch);
     let ((outcomes, to_judge), (begin, run)) = (unbounded(), bounded::<Instant>(1));
-    let asker = |nth: u32| {
-        let in_turn = servers.iter().cycle().skip(nth as usize).take(servers.len()).cloned();
-        let shooter = Shooter::new(
-            ledger.clone(),
-            range.enter_mm(),
-            plan.scenario.seed ^ u64::from(nth) << 32,
-        );
-        let client = ViewClient::connect(in_turn, &plan.secrets.views[0])?;
-        Ok(Asker { client, shooter, batch, outcomes: outcomes.clone() })
+    let thread = |nth: u32| {
+        let http = reqwest::Client::builder().no_proxy().timeout(GIVE_UP_AFTER).build()?;
+        let (urls, secret) = (urls.clone(), plan.secrets.views[0].reveal());
+        let shooter =
+            Shooter::new(ledger.clone(), range_mm, plan.scenario.seed ^ u64::from(nth) << 32);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok((nth, Asker { http, urls, secret, outcomes: outcomes.clone() }, shooter, runtime))
     };
-    let askers = (0..ASKERS).map(asker).collect::<Result<Vec<_>>>()?;
+    let threads = (0..THREADS).map(thread).collect::<Result<Vec<_>>>()?;
     let (from, until) = (plan.scenario.measure_from(), plan.scenario.duration());
-    let (gap, mut judge) =
-        (Duration::from_secs(1) * batch / plan.play.rewinds, RewindJudge::new(ledger.clone()));
+    let gap = Duration::from_secs(1) * batch / plan.play.rewinds;
+    let mut judge = RewindJudge::new(ledger.clone());
     let work = move || {
         pin_to_cores(&cores).expect("these cores were allowed a moment ago");
-        let (Ok(start), run) = (run.recv(), &run) else { return judge.finish() };
+        let Ok(start) = run.recv() else { return judge.finish() };
+        let goes_on =
+            |at: &Duration| *at < until && run.try_recv() != Err(TryRecvError::Disconnected);
         std::thread::scope(|scope| {
-            for (asker, nth) in askers.into_iter().zip(0..) {
-                let offsets = (nth..).step_by(ASKERS as usize).map(move |turn| from + gap * turn);
-                let dues = offsets.take_while(move |it| *it < until).map(move |it| start + it);
-                scope.spawn(move || asker.run(dues, run));
+            for (nth, asker, mut shooter, runtime) in threads {
+                let offsets = (nth..).step_by(THREADS as usize).map(move |turn| from + gap * turn);
+                let dues = offsets.take_while(goes_on).map(move |offset| start + offset);
+                let aim = move || Vec::from_iter((0..batch).map(|_| shooter.aim(world_time())));
+                scope.spawn(move || runtime.block_on(asker.run(dues, aim)));
             }
             while let Ok(first) = to_judge.recv() {
-                for (asked, outcome, took) in [first].into_iter().chain(to_judge.try_iter()) {
-                    judge.take(asked.question, outcome, (asked.repeated, took));
+                for (question, outcome, effort) in [first].into_iter().chain(to_judge.try_iter()) {
+                    judge.take(question, outcome, effort);
                 }
                 judge.advance(world_time());
-                sleep(GATHER);
+                std::thread::sleep(GATHER);
             }
         });
         judge.finish()
@@ -91,48 +90,57 @@ fn world_time() -> WorldTime {
 }
 
 impl Asker {
-    fn run(mut self, mut dues: impl Iterator<Item = Instant>, run: &Receiver<Instant>) {
-        let mut repeats = VecDeque::<(Instant, Asked)>::new();
-        loop {
-            let due = dues.next();
-            let Some(wake_at) = due.or(repeats.front().map(|(at, _)| *at)) else { return };
-            if run.recv_deadline(wake_at).is_err_and(|why| why.is_disconnected()) {
-                return;
-            }
-            let aim = |due| Asked { question: self.shooter.aim(world_time()), due, repeated: 0 };
-            let fresh = (0..self.batch).filter_map(|_| due).map(aim);
-            let again = std::iter::from_fn(|| repeats.pop_front_if(|(at, _)| *at <= wake_at));
-            let batch = Vec::from_iter(fresh.chain(again.map(|(_, asked)| asked)));
-            for (answer, asked) in self.ask(&batch).into_iter().zip(batch) {
-                let took = asked.due.elapsed();
+    async fn run(
+        &self,
+        dues: impl Iterator<Item = Instant>,
+        mut aim: impl FnMut() -> Vec<Question>,
+    ) {
+        let wait = async |due: Instant| {
+            sleep_until(due.into()).await;
+            due
+        };
+        let dues = stream::iter(dues).then(wait).enumerate();
+        dues.for_each_concurrent(UNDER_WAY, |(turn, due)| self.settle(aim(), turn, due)).await;
+    }
+
+    async fn settle(&self, mut batch: Vec<Question>, turn: usize, due: Instant) {
+        for (url, repeated) in self.urls.iter().cycle().skip(turn % self.urls.len()).zip(0..) {
+            let answers = self.ask(url, &batch).await.unwrap_or_else(|why| {
+                vec![
+                    RewindAnswer { status: 503, rewound: None, error: Some(why.to_string()) };
+                    batch.len()
+                ]
+            });
+            let took = due.elapsed();
+            for (question, answer) in std::mem::take(&mut batch).into_iter().zip(answers) {
                 if answer.status == 503 && took < GIVE_UP_AFTER {
-                    let asked = Asked { repeated: asked.repeated + 1, ..asked };
-                    repeats.push_back((Instant::now() + REPEAT_AFTER, asked));
+                    batch.push(question);
                     continue;
                 }
-                let outcome = answer.rewound.map(|it| Rewound {
+                let rewound = answer.rewound.map(|it| Rewound {
                     players: it.players.into_iter().map(Into::into).collect(),
                     more: it.more,
                     trailing: it.trailing,
                 });
-                _ = self.outcomes.send((
-                    asked,
-                    outcome.ok_or(answer.error.unwrap_or_default()),
-                    took,
-                ));
+                let outcome = rewound.ok_or(answer.error.unwrap_or_default());
+                _ = self.outcomes.send((question, outcome, (repeated, took)));
             }
+            if batch.is_empty() {
+                return;
+            }
+            sleep(REPEAT_AFTER).await;
         }
     }
 
-    fn ask(&self, batch: &[Asked]) -> Vec<RewindAnswer> {
-        let request = |&Asked { question: Question { at_mm, time, radius_mm, limit }, .. }| {
-            Rewind { at_mm, world_time: time, radius_mm, limit: Some(limit), partial: false }
+    async fn ask(&self, url: &str, batch: &[Question]) -> reqwest::Result<Vec<RewindAnswer>> {
+        let rewind = |&Question { at_mm, time, radius_mm, limit }| Rewind {
+            at_mm,
+            world_time: time,
+            radius_mm,
+            limit: Some(limit),
+            partial: false,
         };
-        self.client.rewind(&Vec::from_iter(batch.iter().map(request))).unwrap_or_else(|why| {
-            vec![
-                RewindAnswer { status: 503, rewound: None, error: Some(why.to_string()) };
-                batch.len()
-            ]
-        })
+        let request = self.http.post(url).json(&Vec::from_iter(batch.iter().map(rewind)));
+        request.bearer_auth(&self.secret).send().await?.error_for_status()?.json().await
     }
 }
