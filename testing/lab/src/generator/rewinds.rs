@@ -14,13 +14,14 @@ use surefoot_net::thread::pin_to_cores;
 use surefoot_server::api::{Rewind, RewindAnswer};
 use surefoot_view::{Question, Rewound};
 use surefoot_wire::view::Range;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, sleep_until};
 
 use super::Plan;
 
 const THREADS: u32 = 2;
-/// The most requests that each has under way.
-const UNDER_WAY: usize = 256;
+/// Each has a pool of so many, as a backend would. The wait for one counts as latency.
+const CONNECTIONS: usize = 16;
 /// A question whose answer is not known yet is asked again after this, of the next view server.
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
@@ -32,6 +33,7 @@ pub type Rewinders = (Sender<Instant>, JoinHandle<RewindReport>);
 
 struct Asker {
     http: reqwest::Client,
+    connections: Semaphore,
     urls: Vec<String>,
     secret: String,
     /// As [`RewindJudge::take`] takes them.
@@ -53,7 +55,18 @@ pub fn start(plan: &Plan, game: &impl Game, ledger: &Arc<Ledger>) -> Result<Rewi
         let shooter =
             Shooter::new(ledger.clone(), range_mm, plan.scenario.seed ^ u64::from(nth) << 32);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok((nth, Asker { http, urls, secret, outcomes: outcomes.clone() }, shooter, runtime))
+        Ok((
+            nth,
+            Asker {
+                http,
+                connections: Semaphore::new(CONNECTIONS),
+                urls,
+                secret,
+                outcomes: outcomes.clone(),
+            },
+            shooter,
+            runtime,
+        ))
     };
     let threads = (0..THREADS).map(thread).collect::<Result<Vec<_>>>()?;
     let (from, until) = (plan.scenario.measure_from(), plan.scenario.duration());
@@ -100,7 +113,7 @@ impl Asker {
             due
         };
         let dues = stream::iter(dues).then(wait).enumerate();
-        dues.for_each_concurrent(UNDER_WAY, |(turn, due)| self.settle(aim(), turn, due)).await;
+        dues.for_each_concurrent(None, |(turn, due)| self.settle(aim(), turn, due)).await;
     }
 
     async fn settle(&self, mut batch: Vec<Question>, turn: usize, due: Instant) {
@@ -140,6 +153,7 @@ impl Asker {
             limit: Some(limit),
             partial: false,
         };
+        let _connection = self.connections.acquire().await;
         let request = self.http.post(url).json(&Vec::from_iter(batch.iter().map(rewind)));
         request.bearer_auth(&self.secret).send().await?.error_for_status()?.json().await
     }
