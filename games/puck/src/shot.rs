@@ -42,3 +42,17 @@ pub(crate) fn step(state: &mut State, shot: Shot) {
         state.reload = RELOAD_TICKS;
     }
 }
+
+#[test]
+fn a_cheater_fires_no_faster_no_further_and_no_further_back() {
+    let mut state = State::zeroed();
+    (0..100).for_each(|_| step(&mut state, Shot { at_cm: [2_501, 0], drawn: 0 }));
+    assert_eq!(state.events.count(), 0);
+
+    let mut expected = state.events;
+    (0..2).for_each(|_| {
+        expected.emit(Event { kind: Event::SHOT_FIRED, at: [10, 0], ticks_ago: 100 })
+    });
+    (0..100).for_each(|_| step(&mut state, Shot { at_cm: [1, 0], drawn: 60_000 }));
+    assert_eq!(bytemuck::bytes_of(&state.events), bytemuck::bytes_of(&expected));
+}

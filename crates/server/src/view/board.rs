@@ -64,3 +64,7 @@ impl Board {
         self.snapshot.lock().clone()
     }
 }
+
+pub fn no_frames() -> Refusal {
+    Refusal::unavailable("no server is sending frames")
+}

@@ -16,7 +16,7 @@ use surefoot_game::Presence;
 use surefoot_http::{Limits, Listener};
 use surefoot_wire::view::Range;
 
-use super::board::Board;
+use super::board::{Board, no_frames};
 use super::rewind::Rewinder;
 use crate::http::problem::{self, Answer, Refusal};
 use crate::http::{Scrape, point};
@@ -92,10 +92,6 @@ async fn near(
     };
     let found = world.nearest(at, radius_mm, limit, |_| true);
     Ok(Json(Vec::from_iter(found.into_iter().map(nearby))).into_response())
-}
-
-fn no_frames() -> Refusal {
-    Refusal::unavailable("no server is sending frames")
 }
 
 async fn healthz(State(board): Shared) -> Answer<&'static str> {

@@ -15,6 +15,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use reqwest::redirect::Policy;
 use serde::Deserialize;
 use surefoot_view::{Frame, History, Missing, Question};
 use surefoot_wire::view::Range;
@@ -23,7 +24,7 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::board::Board;
+use super::board::{Board, no_frames};
 use crate::api::{MAX_BULK, Rewind, RewindAnswer, Rewound};
 use crate::http::problem::{Answer, Refusal};
 use crate::http::{Scrape, decode_json, point};
@@ -134,7 +135,10 @@ impl Rewinder {
             range,
             shards,
             searchers: Semaphore::new(SEARCHERS).into(),
-            http: crate::http::client(None)?.timeout(FORWARD_WITHIN).build()?,
+            http: crate::http::client(None)?
+                .redirect(Policy::none())
+                .timeout(FORWARD_WITHIN)
+                .build()?,
             answered: BTreeMap::from([200, 400, 410, 503].map(|status| (status, 0))).into(),
         })
     }
@@ -171,6 +175,10 @@ impl Rewinder {
     /// Has each question answered where its tile is, and gives `finish` the answers in order.
     async fn route(self: Arc<Self>, batch: Vec<Rewind>, finish: Finish) -> Answer<Response> {
         let (world, mut shares) = (self.board.latest(), BTreeMap::<_, BTreeMap<_, _>>::new());
+        // The whole request fails, so that a client turns to another view server.
+        if !world.is_fresh(self.board.now()) {
+            return Err(no_frames());
+        }
         for (index, asked) in batch.iter().enumerate() {
             let home = world.home_of(self.range.tile_of(asked.at_mm));
             if let Some(other) = home.filter(|it| *it != self.board.me && self.check(asked).is_ok())
@@ -245,8 +253,7 @@ impl Rewinder {
             || Refusal::bad_request("this game has no surroundings, and so no world time");
         let history = self.history.as_ref().ok_or_else(timeless)?.lock().clone();
         let question = self.check(asked)?;
-        let unfed = || Refusal::unavailable("no server is sending frames");
-        let newest = history.newest().ok_or_else(unfed)?.0;
+        let newest = history.newest().ok_or_else(no_frames)?.0;
         if question.time > newest as f64 + FURTHEST_AHEAD {
             return Err(Refusal::bad_request(format!(
                 "that time is far in the future: the world's is about {newest}, in ticks of 10 ms"

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use studio::{Studio, run, token, wait_until};
 use surefoot::player::{Ticket, UdpPlayer};
 use surefoot::server::api::{Rewind, TokenRequest};
-use surefoot::server::{AdminClient, Secrets, ViewClient};
+use surefoot::server::{AdminClient, AdminError, Secrets, ViewClient};
 use surefoot::{Loaded, SessionId};
 
 const VICTIM: SessionId = SessionId(1);
@@ -130,7 +130,7 @@ fn a_client_in_c_hits_a_racing_puck() {
 
 #[test]
 fn a_rewind_that_cannot_be_answered_in_full_says_why() {
-    let (rink, http) = (Rink::new(), Client::builder().no_proxy().build().unwrap());
+    let (mut rink, http) = (Rink::new(), Client::builder().no_proxy().build().unwrap());
     let (url, secret) = (format!("http://{}/v1/rewind", rink.view), rink.secrets.views[0].reveal());
     let send = |request: RequestBuilder| {
         let response = request.bearer_auth(&secret).send().unwrap();
@@ -186,6 +186,11 @@ fn a_rewind_that_cannot_be_answered_in_full_says_why() {
             401
         );
     }
+    rink.studio.stop();
+    let is_refused = |why: AdminError| why.to_string().contains("no server is sending frames");
+    wait_until("it sends clients elsewhere", || {
+        rink.views().rewind(&[sound]).is_err_and(is_refused)
+    });
 }
 
 #[test]
