@@ -11,6 +11,8 @@ use surefoot_wire::codec::{Reader, Writer};
 
 /// A minute, and a little for the time that a session rests before it is evicted.
 const REMEMBERED_TICKS: u64 = 6_300;
+/// Every stay lasts a second, so all whose last steps are this near one moment were online at once.
+const TOGETHER_TICKS: u64 = 50;
 
 /// Each player with the reading of the shard's clock at its last step.
 #[derive(Default)]
@@ -28,8 +30,20 @@ impl Departures {
         }
     }
 
-    pub fn holds(&self, id: SessionId, clock: u64) -> bool {
-        self.0.get(&id).is_some_and(|stepped_at| is_recent(*stepped_at, clock))
+    pub fn stepped_at(&self, id: SessionId) -> Option<u64> {
+        self.0.get(&id).copied()
+    }
+
+    /// How many of these, and of the `resting` residents, made their last steps at about `moment`.
+    pub fn count_around(
+        &self,
+        moment: u64,
+        resting: impl Iterator<Item = (SessionId, u64)>,
+    ) -> usize {
+        let is_near = |stepped_at: &u64| stepped_at.abs_diff(moment) <= TOGETHER_TICKS;
+        let resting =
+            resting.filter(|(id, at)| is_near(at) && !self.0.get(id).is_some_and(is_near));
+        resting.count() + self.0.values().filter(|at| is_near(at)).count()
     }
 
     pub fn forget_old(&mut self, clock: u64) {

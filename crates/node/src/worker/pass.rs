@@ -117,11 +117,6 @@ impl<G: Game> Worker<G> {
             }
         });
         cx.vitals.expected = expected;
-        if cx.vitals.is_patching {
-            let mine = self.shards.iter().filter(|it| it.is_mine(cx.env.now));
-            let residents = mine.flat_map(|it| &it.core.replica).map(|it| it.sessions.len() as u32);
-            cx.vitals.admission.hold_over(cx.env.now, residents.sum());
-        }
         out.to_store.extend(cx.vitals.store.poll_probe(cx.env.now, cx.env.cluster.id));
         self.control.run(cx, &mut self.shards, census, led);
     }

@@ -233,3 +233,29 @@ fn a_backup_of_an_earlier_version_is_migrated_once_however_often_it_is_imported(
         cluster.run(250);
     }
 }
+
+/// Each worker seems full, as it does to a new process in a storm of logins.
+#[test]
+fn all_who_played_until_a_restart_are_taken_back_whatever_the_new_process_measures() {
+    for is_patch in [true, false] {
+        let mut cluster = Cluster::playing();
+        cluster.players.extend((2..30).map(|number| player::Player::new(cluster.now, number)));
+        cluster.run(100);
+        cluster.players[20..].iter_mut().for_each(|it| it.client.leave());
+        run_s(&mut cluster, 3);
+        if is_patch {
+            close_and_settle(&mut cluster);
+            switch(&mut cluster, 2);
+            set_patching(&mut cluster, false);
+        } else {
+            (0..SERVERS).for_each(|server| cluster.stop(server));
+            (0..SERVERS).for_each(|server| cluster.start(server));
+        }
+        press_others(&mut cluster, SERVERS, 99, false);
+        for returning in [0..20, 20..30] {
+            cluster.players[returning].iter_mut().for_each(|it| it.log_in_again(cluster.now));
+            run_s(&mut cluster, 5);
+            assert_eq!(load(&cluster, cluster.leader()).sessions, 20, "{is_patch}");
+        }
+    }
+}
