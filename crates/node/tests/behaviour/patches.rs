@@ -245,7 +245,7 @@ fn all_who_played_until_a_restart_are_taken_back_whatever_the_new_process_measur
         run_s(&mut cluster, 3);
         if is_patch {
             close_and_settle(&mut cluster);
-            switch(&mut cluster, 2);
+            switch(&mut cluster, 1);
             set_patching(&mut cluster, false);
         } else {
             (0..SERVERS).for_each(|server| cluster.stop(server));
