@@ -13,6 +13,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [One quorum](quorum.md) | Voters and learners, why a zone is one failure, and what four replicas would cost. [The tests that changed](replaced-tests-zones.md) |
 | [Placement by failure domain](placement-by-domain.md) | Servers and zones of any size, room for a zone's loss, relays with several addresses, and servers that retire themselves |
 | [Zones at peak](zones-at-peak.md) | What a zone's faults broke at the load that is admitted: handovers that waited for etcd, needless moves, and uneven shards |
+| [The reserve](the-reserve.md) | Why admission let too many in after a cut, on shared cores and with zones, and too few after a restart |
 | [A budget for each link](link-budget.md) | Why a measured rate of delivery cannot tell noise from a limit in time |
 | [Stepping aside](stepping-aside.md) | One policy in place of five, and why complaints no longer move shards |
 | [Accepting a loss](accepting-a-loss.md) | Each history of a shard has its own vault, so that old copies cannot leak into new ones. Until `34221ac` |

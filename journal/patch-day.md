@@ -54,7 +54,7 @@ So it told up to 5,400 players who had just been playing that the cluster was fu
 | Admit every returning player for some seconds | Those of the last minute may be several times those who were online: [we had that storm](storms.md). Not built |
 | Start the measured average from the residents | Newcomers would get that room too, and with it the reserve for a crash. Not built |
 | Write the measured capacity into the seal | A stored format, for a figure that the new rules may change. Not built |
-| **For 10 s, take back as many as were resident, with their reserve** | Chosen. Nobody was refused, and the break fell to 3.0 to 3.7 s |
+| **For 10 s, take back as many as were resident, with their reserve** | Chosen. Nobody was refused, and the break fell to 3.0 to 3.7 s. [A rule for any restart](the-reserve.md#after-a-restart) has since replaced it |
 
 ## With a fault at each stage
 
