@@ -185,7 +185,9 @@ fn a_follower_in_the_leaders_zone_saves_nothing() {
 #[test]
 fn a_leader_whose_only_follower_dies_with_its_zone_tries_no_other_server_there() {
     let mut cluster = Cluster::<9>::in_zones(3, Settings { followers: 1, ..Settings::default() });
-    cluster.run(200);
+    // So the server with the next ID is in the follower's zone.
+    cluster.servers[2].worker = None;
+    cluster.run(250);
     let follower = cluster.placement.1.active.as_ref().unwrap().followers[0];
     let zone = usize::from(follower.worker.server.0) % 3;
     cluster.servers.iter_mut().skip(zone).step_by(3).for_each(|it| it.worker = None);
