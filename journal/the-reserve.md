@@ -50,7 +50,7 @@ On a core of its own, shared only with its server's other threads, a worker wait
 In `zone-cut` the six survivors were 70 to 97% busy for as long as the zone was away, around the 85% that was meant. Their p99 was 13 to 20 ms, so any hiccup was late. In the second of the takeover, 94% were on time.
 A server's heirs are as full, but balance relieves them, and no reply of theirs waits 2 ms for another zone.
 
-A zone's heirs now get to 75%. They were then 72 to 76% busy, with a p99 of 14 to 16 ms, and the worst server had 99.67% on time. That costs about a sixth of the players.
+We first let a zone's heirs use 75% of their cores. That let in 3,697, not 5,014, and the worst server had 99.67% on time. But the survivors then took more players, up to 80% of their cores, and kept a p99 of 14 to 16 ms. So the figure is 80%.
 The room for the takeover had also been reckoned for a sixth more players, where a zone brings half more.
 
 **A fixed part would have made this worse.** With direct players, busy time fits 12% + 0.082% a session. That predicts 64% for survivors that go from 410 sessions to 644. They reached 74%, which is in plain proportion, since they inherit shards too.
