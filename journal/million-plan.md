@@ -62,3 +62,15 @@ The machine was shared, so their timeliness means nothing.
 We take that for the cause of the pauses, but have not proved it. So whether 240 workers fail over in time is open, and should be tried on an idle machine first.
 
 `million-on-twenty` waited in vain for 90 s for its shards to be spread evenly, while other trials took its four cores. etcd lost its leader again and again. `probe` differs from `fifth` only in size and scenario, and was not rehearsed.
+
+## On an idle machine
+
+`million` was rehearsed twice more on `50b77e36`, with nothing else running. One machine cannot hold it.
+
+| | Players | On time | Pause | What we saw |
+| --- | --- | --- | --- | --- |
+| As above | 600 | 18% | Over 3 s | A quarter of the cores idled while others had 70 threads waiting. Workers took 12 cores in all, etcd 3 and the coordinator's threads 2. Shards failed over all the time, before the kill too |
+| Workers pinned to 22 cores, all else to 10; five generators | 2,400 | 70% | 17.9 s | The machine was 92% busy, and 240 journals shared etcd's disk. etcd lost its quorum, and patroni demoted PostgreSQL. Generators sent 41% of their inputs late |
+
+A full table of ARP neighbours was a wrong guess. So the fleet must answer a fourth question: do 240 workers fail over in time when each has a core?
+`probe` comes first, on twelve machines. It asks only whether a machine carries its share of the million.
