@@ -74,3 +74,8 @@ We take that for the cause of the pauses, but have not proved it. So whether 240
 
 A full table of ARP neighbours was a wrong guess. So the fleet must answer a fourth question: do 240 workers fail over in time when each has a core?
 `probe` comes first, on twelve machines. It asks only whether a machine carries its share of the million.
+
+## The second fleet's question
+
+The probe showed that a machine's tunnel carries about 12,500 players on time, not 25,000. So the million needs 80 servers of three workers, and as many generators' machines.
+**Does a fifth of that fleet keep 99% on time through a machine's loss, once the generator keeps its memory?** That takes 38 machines of six cores. Only if it comes near do we add machines, for the relays and the million.

@@ -39,7 +39,7 @@ use transport::Lane;
 pub use way::Way;
 
 /// About what a simulated player comes to use, with room for a short outage.
-const BYTES_PER_USER: usize = 24 << 10;
+const BYTES_PER_USER: usize = 64 << 10;
 
 /// What to generate, and against which cluster.
 pub struct Plan<'a> {
@@ -309,6 +309,8 @@ impl Plan<'_> {
 /// each page at its first use, and that can stop a thread for 8 ms.
 fn touch_memory(bytes: usize, start_at: Option<Duration>) {
     const PIECE_BYTES: usize = 64 << 10;
+    // Otherwise the allocator gives the pages back within a second, and the kernel then to the host.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     let has_time =
         |_: &usize| start_at.is_none_or(|at| wait::unix_time() + Duration::from_millis(500) < at);
     let pieces = (0..bytes / PIECE_BYTES).take_while(has_time).map(|_| vec![1u8; PIECE_BYTES]);
