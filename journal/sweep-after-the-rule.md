@@ -36,7 +36,10 @@ Seed 285 of `--story within --faults zone-cut,zone-crash --servers 4` broke S11 
 ## The third sweep
 
 Seeds 11,000,000 to 11,049,999 ran on `8ac5c2fe`, and none failed. **The other half did not finish.** One of the next 10,000 had spent minutes in the game's step when we stopped it.
-We suspect the checker's replay of mixed payloads, which has no budget of steps. An earlier sweep, on `f2ee4eb5`, was ended by mistake before it had reported.
+An earlier sweep, on `f2ee4eb5`, was ended by mistake before it had reported.
+
+We suspected the checker's replay of mixed payloads, and were wrong. In seeds 11050057 and 11055051, a player's way into a resumed era had more than 64 unseen steps. The checker spent 40 million steps on shorter paths first,
+and did so again for each read of that player. It now tries plain paths of any length first. No search was taken away.
 
 ## The rule's size
 

@@ -74,10 +74,13 @@ impl<G: Playtest> Chain<G> {
             horizon,
             cut_short: true,
         };
-        // On a jittery link, a few steps can change lane more often than a search of all lengths reaches.
+        // Most paths are plain, however long. But on a jittery link, a few steps can change lane more often
+        // than a search of all lengths reaches.
+        let plain = (Tick(u64::MAX), budget / 32);
+        let short = SHORT_PATHS.map(|steps| (start.0 + steps, budget / 2));
         let is_found =
-            |steps| search.run(start, start.0 + steps, budget / 2) == Continuity::Continues;
-        if SHORT_PATHS.into_iter().any(is_found) {
+            |(horizon, steps)| search.run(start, horizon, steps) == Continuity::Continues;
+        if [plain].into_iter().chain(short).any(is_found) {
             return Continuity::Continues;
         }
         let is_untold = || world_updates::check_all_told(game, (start.0, &start.1), goal).is_err();
