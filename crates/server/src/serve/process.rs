@@ -36,6 +36,12 @@ thread_local! {
     static IS_CATCHING: Cell<bool> = const { Cell::new(false) };
 }
 
+/// Has the allocator keep freed pages for a minute. With its default of a second, a steady server faults in a huge
+/// page about once a second, and in a virtual machine each can stop a worker for 6 ms.
+pub fn keep_freed_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 60_000);
+}
+
 /// For a process that runs the game's code on what players send.
 #[derive(clap::Args)]
 pub struct Seccomp {
