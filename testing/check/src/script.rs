@@ -3,6 +3,8 @@
 //! A bot's input depends only on the predicted state, and not on the clock. So many steps can be made
 //! in a row, while the state is in the cache, and the turns that send them need not touch it at all.
 
+use std::ops::Range;
+
 use surefoot_client::Padded;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::{Playtest, prefetch, prefetch_span};
@@ -29,9 +31,9 @@ pub(crate) struct Line<I> {
 
 pub(crate) struct Script<G: Playtest> {
     lines: Vec<Line<G::Input>>,
-    /// The lines' codes, end to end, and how many of those bytes have been seen in replies.
+    /// The lines' codes, end to end, and how many of those bytes belong to confirmed lines.
     codes: Vec<u8>,
-    seen_bytes: usize,
+    confirmed_bytes: usize,
     writer: Box<Writer<G>>,
 }
 
@@ -70,7 +72,7 @@ impl<G: Playtest> Script<G> {
             bookmark: (0, *state),
             state: Padded::new(state),
         });
-        Script { lines: Vec::new(), codes: Vec::new(), seen_bytes: 0, writer }
+        Script { lines: Vec::new(), codes: Vec::new(), confirmed_bytes: 0, writer }
     }
 
     #[inline]
@@ -78,17 +80,19 @@ impl<G: Playtest> Script<G> {
         &self.lines
     }
 
-    /// A reply that the script [calls for](Script::calls_for) has shown the state after this line.
+    /// A reply has shown the state after these lines, which were the first unconfirmed ones.
     #[inline]
-    pub fn note_seen(&mut self, line: usize, reply: &Reply) {
-        self.lines[line].step.seen = true;
-        self.seen_bytes += reply.payload.len();
+    pub fn confirm(&mut self, lines: Range<usize>) {
+        self.lines[lines.end - 1].step.seen = true;
+        self.confirmed_bytes += code_bytes(&self.lines[lines]);
     }
 
-    /// Starts to load the first line that has not been seen, its code, and what follows them.
+    /// Starts to load the first unconfirmed line, its code, and what follows them.
     #[inline]
     pub fn prefetch_from(&self, line: usize) {
-        if let (Some(line), Some(code)) = (self.lines.get(line), self.codes.get(self.seen_bytes)) {
+        if let (Some(line), Some(code)) =
+            (self.lines.get(line), self.codes.get(self.confirmed_bytes))
+        {
             prefetch_span(line, 2 * size_of_val(line));
             prefetch_span(code, USUAL_CODE_BYTES);
         }
@@ -121,7 +125,6 @@ impl<G: Playtest> Script<G> {
         let (game, Scratch { before, code }) = (&*audit.game, &mut audit.scratch);
         let Writer { digest, bot, state, .. } = &mut *self.writer;
         self.lines.reserve_exact(count);
-        self.codes.drain(..std::mem::take(&mut self.seen_bytes));
         let mut is_copied = false;
         for _ in 0..count {
             if !is_copied {
@@ -146,13 +149,20 @@ impl<G: Playtest> Script<G> {
     }
 
     /// Whether `reply` has just the codes of `lines`, and the digest after them. They are the first
-    /// that have not been seen.
+    /// unconfirmed ones.
     #[inline(always)]
     pub fn calls_for(&self, lines: &[Line<G::Input>], reply: &Reply) -> bool {
-        let bytes: usize = lines.iter().map(|line| usize::from(line.code_bytes)).sum();
-        *reply.payload == self.codes[self.seen_bytes..][..bytes]
+        *reply.payload == self.codes[self.confirmed_bytes..][..code_bytes(lines)]
             && lines.iter().all(|line| line.is_within_limits)
             && lines.last().is_some_and(|last| reply.digest == Some(last.digest))
+    }
+
+    /// The same for any `lines`, or none, which must be within the limits with all before them.
+    pub fn allows(&self, lines: Range<usize>, reply: &Reply) -> bool {
+        let [before, all] = [lines.start, lines.end].map(|end| &self.lines[..end]);
+        self.codes.get(code_bytes(before)..code_bytes(all)) == Some(reply.payload)
+            && all.iter().all(|line| line.is_within_limits)
+            && all.last().is_some_and(|last| reply.digest == Some(last.digest))
     }
 
     /// The lines before the bookmark, and the state after them.
@@ -164,6 +174,7 @@ impl<G: Playtest> Script<G> {
     /// Drops those lines, and puts the bookmark after the last line.
     pub fn move_bookmark(&mut self) {
         let Writer { bookmark, state, .. } = &mut *self.writer;
+        self.confirmed_bytes -= self.codes.drain(..code_bytes(&self.lines[..bookmark.0])).len();
         self.lines.drain(..bookmark.0);
         bookmark.0 = self.lines.len();
         bookmark.1 = *state.state();
@@ -193,4 +204,9 @@ impl<G: Playtest> Script<G> {
         }
         (confirmed, bot)
     }
+}
+
+#[inline(always)]
+fn code_bytes<I>(lines: &[Line<I>]) -> usize {
+    lines.iter().map(|line| usize::from(line.code_bytes)).sum()
 }

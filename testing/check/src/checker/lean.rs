@@ -11,7 +11,7 @@ use surefoot_client::Client;
 use surefoot_game::fixed::mix;
 use surefoot_game::{Playtest, SessionId, Tick, Time};
 use surefoot_wire::Epoch;
-use surefoot_wire::state::{Form, Reply};
+use surefoot_wire::state::{Account, Form, Reply};
 
 use crate::allowance::Allowance;
 use crate::lag::Lag;
@@ -103,7 +103,7 @@ impl<G: Playtest> Lean<G> {
         self.script.play(audit, STEPS_AHEAD);
     }
 
-    /// Checks a reply from the same address as the last, given when each unconfirmed input was sent.
+    /// Checks the usual reply, from the same address as the last, given when each unconfirmed input was sent.
     /// If that returns false, nothing has changed.
     #[inline(always)]
     pub fn accepts(
@@ -119,20 +119,58 @@ impl<G: Playtest> Lean<G> {
             && (reply.epoch, account.fillers) == (self.epoch, self.fillers)
             && reply.marks.is_empty()
             && self.waiting().get(..count).is_some_and(|lines| self.script.calls_for(lines, reply));
-        if !is_expected {
-            return false;
+        if is_expected {
+            self.confirm(audit, now, account, sent_at);
         }
+        is_expected
+    }
+
+    /// The same for the replies that a delay or a loss brings: a digest alone, a state that has been
+    /// seen, or codes that begin at another tick. Where codes are missing, a real client too goes by
+    /// its prediction and the digest.
+    pub fn accepts_any(
+        &mut self,
+        audit: &mut Audit<G>,
+        now: Time,
+        reply: &Reply,
+        sent_at: impl Fn(Tick) -> Time,
+    ) -> bool {
+        let (account, head) = (&reply.account, self.confirmed.0 - self.settled as u64);
+        let lines_until = |tick: Tick| {
+            tick.0.checked_sub(head).filter(|it| *it <= self.sent as u64).map(|it| it as usize)
+        };
+        let lines = reply.since.and_then(lines_until).zip(lines_until(account.tick));
+        let is_expected = matches!(reply.form, Form::Steps | Form::Digest)
+            && (reply.epoch, account.fillers) == (self.epoch, self.fillers)
+            && reply.marks.is_empty()
+            && lines.is_some_and(|(first, end)| self.script.allows(first..end, reply));
+        if is_expected {
+            self.confirm(audit, now, account, sent_at);
+        }
+        is_expected
+    }
+
+    #[inline(always)]
+    fn confirm(
+        &mut self,
+        audit: &mut Audit<G>,
+        now: Time,
+        account: &Account,
+        sent_at: impl Fn(Tick) -> Time,
+    ) {
         audit.judge(self.session, account.tick, self.allowance.check(now, account));
+        audit.count(&Ok(()), true);
+        if account.tick <= self.confirmed {
+            return;
+        }
+        let settled = self.settled + account.tick.since(self.confirmed) as usize;
+        self.script.confirm(std::mem::replace(&mut self.settled, settled)..settled);
         let mut asked = Time(0);
         while self.confirmed < account.tick {
             (self.confirmed, asked) = (self.confirmed + 1, sent_at(self.confirmed + 1));
             self.allowance.not_past(self.confirmed, asked);
         }
         audit.judge(self.session, account.tick, self.lag.check((asked, now), self.epoch, account));
-        audit.count(&Ok(()), true);
-        self.settled += count;
-        self.script.note_seen(self.settled - 1, reply);
-        true
     }
 }
 

@@ -11,6 +11,7 @@ use surefoot_check::Lean;
 use surefoot_game::{Playtest, Tick, Time};
 use surefoot_wire::Kind;
 use surefoot_wire::notice::Notice;
+use surefoot_wire::state::Form;
 
 use super::VirtualUser;
 use super::device::{Device, Session};
@@ -77,36 +78,51 @@ impl<G: Playtest> VirtualUser<G> {
 
 impl<G: Playtest> Device<G> {
     /// Takes a datagram if the player is lean and it is the expected reply. Otherwise the player is
-    /// left a real one, unless the datagram only tells of a route.
+    /// left a real one, unless the client needs no state for the datagram.
     #[inline]
     pub(super) fn deliver_to_lean(
         &mut self,
         now: Time,
         from: SocketAddr,
-        packet: &[u8],
+        packet: &mut [u8],
         session: &mut Session<G>,
         stage: &mut Stage<G>,
     ) -> bool {
         let (Some(lean), Some(client)) = (&mut self.lean, &mut self.client) else { return false };
         // A packet is opened in place, and the client may have to open it again.
         packet.clone_into(&mut stage.packet);
+        let (local, confirmed) = (self.rhythm.local(now), lean.confirmed());
         if let Some((_, second)) = self.heard.filter(|(last, _)| *last == from)
             && Kind::of(packet) == Ok(Kind::State)
-            && let Ok(reply) = &client.open_reply(&mut stage.packet)
-            && lean.accepts(&mut stage.audit, now, reply, sent_at(&self.meter))
+            && let Ok(reply) = &mut client.open_reply(&mut stage.packet)
+            && lean.accepts_any(&mut stage.audit, now, reply, sent_at(&self.meter))
         {
-            client.confirm_without_states(self.rhythm.local(now), reply);
+            if reply.account.tick > confirmed {
+                client.confirm_without_states(local, reply);
+            } else {
+                // A client looks at no state for a reply that it cannot adopt.
+                _ = client.handle_datagram(local, from, packet, |_| {});
+            }
+            if reply.needs_prediction_from(confirmed) {
+                reply.form = Form::Digest;
+            }
             self.meter.heard(now, reply, &mut stage.books);
             stage.books.tally.populations[self.meter.population()].states_checked += 1;
             stage.books.tally.lean_states += 1;
-            if second != second_of(now) {
+            if reply.account.tick > confirmed && second != second_of(now) {
                 self.locate(now, from, session, stage);
             }
             return true;
         }
-        // All of a dead server's players are told of routes at once, and the client needs no state for that.
-        let is_route = |key| matches!(Notice::open(&mut stage.packet, &key), Ok(Notice::Route(_)));
-        if !(Kind::of(packet) == Ok(Kind::Notice) && self.key().is_some_and(is_route)) {
+        // A crash or a stall brings one of these to a whole crowd at once.
+        let needs_no_state = match Kind::of(packet) {
+            Ok(Kind::Notice) => matches!(
+                self.key().map(|key| Notice::open(&mut stage.packet, &key)),
+                Some(Ok(Notice::Route(_) | Notice::Burst | Notice::Moved(..)))
+            ),
+            kind => kind == Ok(Kind::PathChallenge),
+        };
+        if !needs_no_state {
             self.end_lean(session, stage);
         }
         false

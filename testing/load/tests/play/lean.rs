@@ -94,6 +94,21 @@ fn lean_players_meet_loss_reordering_and_silence_as_real_ones_do() {
 }
 
 #[test]
+fn players_stay_lean_through_stalls_lost_replies_and_an_overload() {
+    // The network stands still for 200 ms of every second.
+    let stall: Meddler = |it, rng| {
+        (!rng.one_in(50)).then_some(2 + 200u64.saturating_sub((it.at_s * 1e3) as u64 % 1_000))
+    };
+    let (report, [lean, _]) = play_both_with("", stall, |rig| rig.overload_s = (5.0, 5.6));
+    assert!(report.digest_share > 0.01 && report.violations == 0);
+    assert!(lean > 0.885, "{lean}");
+    for planted in [Planted::WrongInput, Planted::SkippedStep] {
+        let change = |rig: &mut Rig| (rig.overload_s, rig.planted) = ((5.0, 5.6), planted);
+        assert!(play_both_with("", stall, change).0.violations >= u64::from(SESSIONS) * 10);
+    }
+}
+
+#[test]
 fn lean_players_come_go_and_take_commands_as_real_ones_do() {
     let keys = "stay_s = [3, 6]\nleave_silently_share = 0.3\nreplacement_is_returning_share = 0.5\n\
                 reconnect_every_s = 4\nchange_source_port_every_s = 3\n\

@@ -17,7 +17,7 @@ use surefoot_node::map::*;
 use surefoot_node::outbox::Outbox;
 use surefoot_node::settings::{Keys, Settings};
 use surefoot_node::status::Status;
-use surefoot_node::{MemoryDisk, MemoryStore, Setup as WorkerSetup, Worker};
+use surefoot_node::{MemoryDisk, MemoryStore, Pass, Setup as WorkerSetup, Worker};
 use surefoot_wire::{Keyring, Secret, ShardId};
 
 use crate::replay::{Planted, Rules};
@@ -50,6 +50,8 @@ pub struct Rig {
     pub generator_freezes_s: (f64, f64),
     /// Whether it also does nothing for the first 0 to 69 ms of every 200.
     pub generator_stutters: bool,
+    /// From and until which second the workers say that they are behind, and so slow players down.
+    pub overload_s: (f64, f64),
     pub records: bool,
     pub reuses_predictions: bool,
     pub lean: f64,
@@ -125,6 +127,7 @@ impl Rig {
             meddle: Box::new(|_| Some(0)),
             generator_freezes_s: (0.0, 0.0),
             generator_stutters: false,
+            overload_s: (0.0, 0.0),
             records: false,
             reuses_predictions: false,
             lean: 0.0,
@@ -151,7 +154,7 @@ impl Rig {
         let game = Loaded::<Skyreach>::new(1);
         let mut world = World::<CODES>::new(&game, self.planted, self.max_sessions_per_worker);
         while world.now < WARM_UP.into() {
-            world.pass();
+            world.pass(Pass::default());
         }
         let sink = Sink::default();
         let mut crowds: Vec<_> =
@@ -182,7 +185,8 @@ impl Rig {
             if !stutters && !(from_s..until_s).contains(&(now.0 as f64 / 1e9)) {
                 self.exchange(now, &mut world, &mut crowds);
             }
-            world.pass();
+            let backlogged = (self.overload_s.0..self.overload_s.1).contains(&(now.0 as f64 / 1e9));
+            world.pass(Pass { backlogged, ..Pass::default() });
             self.collect(now, &mut world, &mut crowds[0]);
         }
         let mut tally = Tally::default();
@@ -328,10 +332,10 @@ impl<const CODES: bool> World<CODES> {
         self.servers[&(SERVERS - 1)].worker.status()
     }
 
-    fn pass(&mut self) {
+    fn pass(&mut self, pass: Pass) {
         let (now, mut datagrams, mut proposals) = (self.now, Vec::new(), Vec::new());
         for server in self.servers.values_mut() {
-            server.worker.end_pass(now, Default::default(), &mut server.out);
+            server.worker.end_pass(now, pass, &mut server.out);
             if let Some(batch) = server.worker.poll_disk(Batch::default) {
                 server.worker.handle_disk(now, server.disk.submit(&batch));
             }
