@@ -19,6 +19,8 @@ pub const NETWORK: &str = "198.18.0.0/16";
 pub const OUTSIDE: Ipv4Addr = Ipv4Addr::new(198, 19, 0, 1);
 /// To wake for each packet would cost more. This adds about 0.3 ms to a round trip.
 const LOOK_EVERY: Duration = Duration::from_micros(100);
+/// One thread carries far less than a real link, so a copy of a database would otherwise fill its queue.
+const TCP_WINDOW_BYTES: usize = 64 << 10;
 /// Where an IPv4 header has the third byte of its destination.
 const DESTINATION_ZONE: usize = 18;
 
@@ -64,7 +66,7 @@ impl Zones {
                 "link set lo up\nlink set players up\nlink set others txqueuelen 10000 up\n\
                  address add 198.18.{zone}.254/24 dev lo\n\
                  address add 198.19.{zone}.2/24 dev players\n\
-                 route add {NETWORK} dev others src 198.18.{zone}.254\n\
+                 route add {NETWORK} dev others src 198.18.{zone}.254 window {TCP_WINDOW_BYTES}\n\
                  route add default via 198.19.{zone}.1\n"
             ))?;
             hosts.push(host);
