@@ -70,3 +70,10 @@ We did not hold a failure against its whole domain in every choice of followers:
 
 A pod gets its node's zone as a label from Kubernetes 1.35 on. On earlier ones the variable was empty, and the cluster silently had no zones.
 An init container could ask the API on any version, but needs a second image, a token and the right to read nodes. We kept the label, and `--zone` refuses an empty name.
+
+## The lab's network shared its cores with PostgreSQL
+
+`zone-cut` had also been late for three seconds, long after the takeover. With only 200 players, p99 rose from about 12 ms to between 21 and 36 in just the seconds in which patroni promoted a standby, or rewound the old primary. With 3,300, under half were on time during the rewind.
+The threads that delay packets between zones were confined to the cores of etcd and PostgreSQL, and twelve generators on seven cores left those none of their own. The rewind also went through those threads, as fast as TCP could send.
+
+They may now use the generators' cores too, TCP between zones has a window of 64 KB, and the suite has six generators. We made the three changes together, and our one comparison was spoilt by other work.
