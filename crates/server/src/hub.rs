@@ -49,6 +49,8 @@ pub struct Hub {
     pub recent_date: Mutex<Option<(BootInstant, u64)>>,
     /// For calls to the other servers.
     pub http: reqwest::Client,
+    /// Where batches of commands are read, passed on and answered.
+    pub for_batches: tokio::runtime::Handle,
 }
 
 impl Hub {

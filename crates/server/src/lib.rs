@@ -60,3 +60,9 @@ fn random<const N: usize>() -> [u8; N] {
 fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
+
+/// Leaves the calling thread a tenth of a core that a worker wants too.
+fn yield_to_workers() {
+    // On Linux, each thread has a niceness of its own.
+    rustix::process::nice(10).ok();
+}

@@ -10,6 +10,9 @@ use super::{AdminClient, AdminError, QUICK};
 use crate::api::{BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Events, EventsRequest};
 use crate::api::{Fact, FactChanges, FactRequest, FactsAfter, Now};
 
+/// A live server answers within this after the wait. While a reader waits for a dead one, shards drop events.
+const EVENTS_WITHIN: Duration = Duration::from_secs(4);
+
 impl AdminClient {
     /// The cluster's clock.
     pub fn world_time(&self) -> Result<WorldTime, AdminError> {
@@ -53,7 +56,9 @@ impl AdminClient {
     /// Acknowledges the last events, and waits for the next.
     pub fn events(&self, asked: &EventsRequest) -> Result<Events, AdminError> {
         let wait = Duration::from_millis(asked.wait_ms.unwrap_or(DEFAULT_WAIT_MS).into());
-        let finish = |it: RequestBuilder| it.json(asked).timeout(wait + self.command_patience);
+        let finish = |it: RequestBuilder| {
+            it.json(asked).timeout(wait + self.command_patience.min(EVENTS_WITHIN))
+        };
         Ok(self.send(Method::POST, "/v1/events", finish)?.json()?)
     }
 

@@ -25,8 +25,6 @@ use crate::worker::Control;
 /// A change that is dated 500 ms ahead has about 180 ms to reach every server.
 const POLL_EVERY: Duration = Duration::from_millis(25);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// On a core that it shares with a worker, a hundred thousand new facts must not hold up the inputs.
-const NICENESS: i32 = 10;
 
 pub struct Keeper {
     hub: Arc<Hub>,
@@ -61,8 +59,8 @@ impl Keeper {
     }
 
     pub fn run(&mut self, queue: &mpsc::Receiver<Job>) {
-        // On Linux this concerns only the calling thread.
-        rustix::process::nice(NICENESS).ok();
+        // A hundred thousand new facts must not hold up the inputs.
+        crate::yield_to_workers();
         let mut wait = POLL_EVERY;
         loop {
             let (mut jobs, mut edits) = (Vec::new(), 0);

@@ -172,6 +172,17 @@ pub fn keep_off_cores(workers: &[usize]) -> io::Result<()> {
     if is_enough { pin_to_cores(&others) } else { Ok(()) }
 }
 
+/// A stream of commands can take a third of a core. If it shares that with a worker, players come first.
+pub fn runtime_for_batches() -> io::Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(1)
+        .thread_name("batches")
+        .on_thread_start(crate::yield_to_workers)
+        .enable_all()
+        .build()
+}
+
 /// Two threads, so that one large export or frame does not hold up the health checks.
 pub fn runtime() -> io::Result<Runtime> {
     Builder::new_multi_thread().worker_threads(2).thread_name("http").enable_all().build()

@@ -134,6 +134,8 @@ fn read_events(
 
 /// A tenth of the players get half of the commands. Each puts its player down beside the plate.
 fn send(cluster: &AdminClient, options: &Options, sender: u64, end: Instant) -> Result<Sent> {
+    // The lab may kill this very server, which then closes no connection.
+    let cluster = &cluster.clone().with_command_patience(Duration::from_secs(1));
     let (mut rng, mut sent) = (Rng::new(sender), Sent::default());
     let period = Duration::from_secs(SENDERS) * BATCH / options.commands_per_s;
     std::thread::sleep(period * sender as u32 / SENDERS as u32);
