@@ -26,6 +26,9 @@ impl<G: Playtest> Checker<G> {
                 Some(_) => last = middle,
             }
         }
+        // If the replay jumps over that time, the steps before may have had an update that it lacks.
+        let found = self.chain.history.replay_to(game, Tick(tick));
+        tick = tick.saturating_sub(found.is_some_and(|it| presence(&it).tick > shown.tick).into());
         let verdict = match self.chain.history.find(game, Tick(tick), &|it| presence(it) == *shown)
         {
             Ok(_) => Ok(()),
