@@ -55,8 +55,8 @@ pub struct Handle {
     saved: watch::Sender<u64>,
     /// The thread that writes it there.
     saver: OnceLock<std::thread::Thread>,
-    /// What this server last told its peers of that.
-    announced: tokio::sync::Mutex<u64>,
+    /// What this server last told its peers of that, and when it may next tell them.
+    announced: tokio::sync::Mutex<(u64, Option<tokio::time::Instant>)>,
     /// The position up to which it holds the facts themselves.
     held: AtomicU64,
     /// See [`seen::get_informed`].

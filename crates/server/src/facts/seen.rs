@@ -1,6 +1,7 @@
 //! How far the log of facts is known to have got, by this server's disk and by its peers. A store that
 //! has not got so far has lost confirmed changes.
 
+use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use surefoot_node::status::Condition;
 use surefoot_service::Failures;
 use surefoot_service::file::Draft;
 use surefoot_store::facts::Loan;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::hub::Hub;
 
@@ -27,6 +28,8 @@ pub const RECORDS_PATH: &str = "/internal/v1/facts/records";
 
 /// A peer that is starting too does not answer, and the whole cluster may be waiting.
 const SEEN_WITHIN: Duration = Duration::from_millis(300);
+/// Each round costs every server a request and a sync.
+const ANNOUNCE_EVERY: Duration = Duration::from_millis(25);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const RECORDS_WITHIN: Duration = Duration::from_secs(20);
 const SAVED_WITHIN: Duration = Duration::from_millis(200);
@@ -60,8 +63,10 @@ pub async fn get_informed(hub: Arc<Hub>) {
 /// after a crash of all. Changes that wait together share one round.
 pub async fn announce(hub: &Hub) -> anyhow::Result<()> {
     let needed = hub.facts.position.load(Relaxed);
-    let mut announced = hub.facts.announced.lock().await;
+    let (announced, next_at) = &mut *hub.facts.announced.lock().await;
     if *announced < needed {
+        sleep_until(next_at.unwrap_or_else(Instant::now)).await;
+        *next_at = Some(Instant::now() + ANNOUNCE_EVERY);
         let servers = hub.recent_servers().await.context("this server's worker is stuck")?;
         let up =
             servers.iter().filter(|it| it.loads.iter().any(|it| it.condition != Condition::Down));
@@ -129,9 +134,18 @@ pub fn load(hub: &Hub) -> u64 {
 fn save(hub: &Hub) -> anyhow::Result<()> {
     let position = hub.facts.position.load(Relaxed);
     if position > *hub.facts.saved.borrow() {
-        let mut draft = Draft::of(&file(hub))?;
-        writeln!(draft, "{position}")?;
-        draft.replace()?;
+        let line = format!("{position:20}\n");
+        if *hub.facts.saved.borrow() == 0 {
+            let mut draft = Draft::of(&file(hub))?;
+            draft.write_all(line.as_bytes())?;
+            draft.replace()?;
+        } else {
+            // One sector is written whole. A new file would wait for the file system's journal, twice.
+            let mut file =
+                File::options().write(true).create(true).truncate(false).open(file(hub))?;
+            file.write_all(line.as_bytes())?;
+            file.sync_data()?;
+        }
         hub.facts.saved.send_replace(position);
     }
     Ok(())
