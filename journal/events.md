@@ -34,3 +34,23 @@ The simulator's judge had been written to excuse just that after a loss, which w
 
 The plan was to log the expiry with the command, and make `expired` an outcome. But a receipt promises a tick, and restores and outcomes rest on that. So the expiry is judged once, as the leader takes the command:
 it must be in time, and its player online. S11 then applies it within the grace. No stored format changed.
+
+## 50,000 commands a second
+
+At that rate the server that took the batches made its own players late. In the trial, one core has its worker (55%), its API (35%) and its translator (5%).
+Each row is one run on a crowded machine, so only the last step is beyond the noise. [The report](../reports/world.md) has the runs that count.
+
+| Change, each on top of the last | On time at the worst server | A batch, p50 and p99 |
+| --- | --- | --- |
+| Replicas count a player's recent commands by bisection (development build) | 98.4% | 105 and 2,200 ms, at only 50,226 a second |
+| A batch wakes the API once, and a pass takes 128 requests, not 32 (development build) | 84.4% | 14 and 104 ms |
+| A command's JSON stays text until the translator reads it | 88.3% | 12 and 127 ms |
+| The same, with the API's threads at niceness 5 | 98.5% | Its server was killed |
+| A key is sought in a list of one byte for each command. The search had been 9% of a worker | 95.5% | Its server was killed |
+| The same, at niceness 5 | 99.2% | 14 and 134 ms |
+| Batches alone run on one thread at niceness 10 | 99.9% | 18 and 173 ms |
+
+A wrong guess was that wake-ups and JSON trees were most of the API's 6 µs for a command: it hardly fell. What mattered was who gets the core.
+The rest of the API keeps its priority, since tokens and views have limits of their own.
+
+When the lab killed the server of the API, the reader of events waited 16 s for it, and shards dropped events, which they reported. `AdminClient::events` now waits 5.

@@ -17,3 +17,4 @@
 | The checker, on a rewind of a state that no client saw | It is not judged if it differs from a replay that lacks covered updates | It had no replay at all there before |
 | `many_players_do_not_pause_for_long_while_every_link_loses_nine_packets_in_ten` | It must pass. A new test, at 95%, is expected to fail | [Mended at 88%](bug-all-links-cut.md#the-window) |
 | The node's toy game | A fact takes effect at its date | The old tests' facts have the date 0 |
+| The trial `world+commands` | A sender gives a server up after 1 s, and not 15 | The lab sometimes kills that very server, which then closes no connection. The trial of doors already did so |

@@ -55,8 +55,8 @@ pub struct Handle {
     saved: watch::Sender<u64>,
     /// The thread that writes it there.
     saver: OnceLock<std::thread::Thread>,
-    /// What this server last told its peers of that, and when it may next tell them.
-    announced: tokio::sync::Mutex<(u64, Option<tokio::time::Instant>)>,
+    /// What this server last told its peers of that.
+    announced: tokio::sync::Mutex<u64>,
     /// The position up to which it holds the facts themselves.
     held: AtomicU64,
     /// See [`seen::get_informed`].
@@ -144,7 +144,7 @@ impl Handle {
         let waited = tokio::time::timeout(INFORMED_WITHIN, news.wait_for(|it| *it)).await;
         waited.map(drop).map_err(|_| {
             Refusal::unavailable(
-                "most servers have not answered since this one started, and they may know of later \
+                "too many servers have not answered since this one started, and they may know of later \
                  facts: start or retire them, or give `\"accept_loss\": true` to POST /v1/facts",
             )
         })

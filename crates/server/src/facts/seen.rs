@@ -17,7 +17,7 @@ use surefoot_node::status::Condition;
 use surefoot_service::Failures;
 use surefoot_service::file::Draft;
 use surefoot_store::facts::Loan;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::hub::Hub;
 
@@ -28,12 +28,12 @@ pub const RECORDS_PATH: &str = "/internal/v1/facts/records";
 
 /// A peer that is starting too does not answer, and the whole cluster may be waiting.
 const SEEN_WITHIN: Duration = Duration::from_millis(300);
-/// Each round costs every server a request and a sync.
-const ANNOUNCE_EVERY: Duration = Duration::from_millis(25);
+/// So many peers note a change before it is confirmed, beside the server that has made it.
+const WITNESSES: usize = 2;
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const RECORDS_WITHIN: Duration = Duration::from_secs(20);
 const SAVED_WITHIN: Duration = Duration::from_millis(200);
-/// For a server that has just started, or that no announcement reaches.
+/// For the changes of which a server is no witness.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub struct Seen {
     pub position: u64,
     /// The position up to which the server holds the facts themselves, unless it has none.
     pub held: Option<u64>,
-    /// Whether its position takes in those of most members.
+    /// Whether its position takes in those of most members, and of all but two.
     pub is_informed: bool,
 }
 
@@ -59,20 +59,19 @@ pub async fn get_informed(hub: Arc<Hub>) {
     }
 }
 
-/// Gets the position onto the disk of every server that is up. Any of them may be the first to start
-/// after a crash of all. Changes that wait together share one round.
+/// Gets the position onto this server's disk and its witnesses'. Changes that wait together share one round.
 pub async fn announce(hub: &Hub) -> anyhow::Result<()> {
     let needed = hub.facts.position.load(Relaxed);
-    let (announced, next_at) = &mut *hub.facts.announced.lock().await;
+    let mut announced = hub.facts.announced.lock().await;
     if *announced < needed {
-        sleep_until(next_at.unwrap_or_else(Instant::now)).await;
-        *next_at = Some(Instant::now() + ANNOUNCE_EVERY);
         let servers = hub.recent_servers().await.context("this server's worker is stuck")?;
         let up =
             servers.iter().filter(|it| it.loads.iter().any(|it| it.condition != Condition::Down));
-        let up = up.map(|it| it.member.id).collect();
+        let mut peers = Vec::from_iter(up.map(|it| &it.member).filter(|it| it.id != hub.me.id));
+        peers.sort_by_key(|it| (it.zone == hub.me.zone, it.id < hub.me.id));
+        let witnesses = peers.iter().take(WITNESSES).map(|it| it.id).collect();
         let position = hub.facts.position.load(Relaxed);
-        join(save_soon(hub), exchange(hub, up)).await;
+        join(save_soon(hub), exchange(hub, witnesses)).await;
         *announced = position;
     }
     Ok(())
@@ -90,7 +89,8 @@ async fn exchange(hub: &Hub, servers: Vec<ServerId>) -> Option<(u64, ServerId)> 
     let peers = servers.into_iter().filter(|it| *it != hub.me.id);
     let answers = Vec::from_iter(join_all(peers.map(swap)).await.into_iter().flatten());
     let members = hub.coordinator.read(|map| map.members.len());
-    if answers.len() >= members / 2 || answers.iter().any(|(seen, _)| seen.is_informed) {
+    let enough = (members / 2).max(members.saturating_sub(1 + WITNESSES));
+    if answers.len() >= enough || answers.iter().any(|(seen, _)| seen.is_informed) {
         hub.facts.is_informed.send_replace(true);
     }
     answers.iter().filter_map(|(seen, server)| Some((seen.held?, *server))).max()

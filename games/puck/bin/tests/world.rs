@@ -256,7 +256,7 @@ fn go_back_after_crashes<const N: usize>(
 }
 
 #[test]
-fn every_disk_knows_of_a_change_of_facts_by_the_time_that_it_is_confirmed() {
+fn three_disks_know_of_a_change_of_facts_by_the_time_that_it_is_confirmed() {
     let mut studio = Studio::new();
     let admin = studio.serve(server);
     let noted = |id| {
@@ -271,8 +271,7 @@ fn every_disk_knows_of_a_change_of_facts_by_the_time_that_it_is_confirmed() {
         // A server waits no longer than this for a disk.
         (began.elapsed() < Duration::from_millis(200)).then_some(saved.unwrap()[0].revision)
     });
-    let checked =
-        prompt.inspect(|revision| assert_eq!([0, 1, 2, 3].map(noted), [Some(*revision); 4]));
+    let checked = prompt.inspect(|revision| assert_eq!([0, 1, 2].map(noted), [Some(*revision); 3]));
     assert_eq!(checked.take(5).count(), 5);
 }
 
@@ -314,6 +313,6 @@ fn a_server_that_starts_alone_changes_no_fact() {
     let admin = studio.client_of(0);
     wait_until("it is up", || admin.world_time().is_ok());
     for outcome in [admin.facts(), admin.change_facts([("door".into(), None)])] {
-        assert!(refusal(outcome).contains("most servers have not answered"));
+        assert!(refusal(outcome).contains("too many servers have not answered"));
     }
 }
