@@ -65,7 +65,7 @@ async fn answer_batch(hub: &Hub, asked: Vec<Unread>) -> Answer<Json<Vec<CommandA
             CommandAnswer { status: status.into(), receipt: None, error: Some(why) }
         }
     };
-    Ok(Json(send(&hub, asked).await?.into_iter().map(answer).collect()))
+    Ok(Json(send(hub, asked).await?.into_iter().map(answer).collect()))
 }
 
 async fn send(hub: &Hub, asked: Vec<Unread>) -> Answer<Vec<Answer<Commanded>>> {
