@@ -258,7 +258,9 @@ fn go_back_after_crashes<const N: usize>(
 #[test]
 fn three_disks_know_of_a_change_of_facts_by_the_time_that_it_is_confirmed() {
     let mut studio = Studio::new();
-    let admin = studio.serve(server);
+    studio.serve(server);
+    // Its witnesses are the next two servers.
+    let admin = studio.client_of(0);
     let noted = |id| {
         let files = std::fs::read_dir(studio.path(&format!("data-{id}"))).unwrap().flatten();
         let is_note = |name: &str| name.starts_with("facts-") && name.ends_with(".json");
