@@ -42,8 +42,6 @@ const FURTHEST_AHEAD: f64 = 1_000.0;
 /// A larger batch is answered on a thread of its own, so that no health check waits for it. For a
 /// small one, waking that thread would cost more than the search.
 const SMALL_BATCH: usize = 16;
-/// How many such threads there are at most.
-const SEARCHERS: usize = 2;
 
 type Shared = State<Arc<Rewinder>>;
 /// Answers, by their questions' places in a batch.
@@ -78,6 +76,11 @@ struct RewindQuery {
     limit: Option<usize>,
     /// Answer even if some shards' players are not known, and name those in `missing_shards`.
     partial: Option<bool>,
+}
+
+/// How many threads take requests, and how many more answer large batches. One core is the views'.
+pub fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| (cores.get() - 1).max(1))
 }
 
 pub fn public_routes() -> OpenApiRouter<Arc<Rewinder>> {
@@ -134,7 +137,7 @@ impl Rewinder {
             board,
             range,
             shards,
-            searchers: Semaphore::new(SEARCHERS).into(),
+            searchers: Semaphore::new(threads()).into(),
             http: crate::http::client(None)?
                 .redirect(Policy::none())
                 .timeout(FORWARD_WITHIN)

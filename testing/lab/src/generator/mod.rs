@@ -40,6 +40,8 @@ pub use way::Way;
 
 /// About what a simulated player comes to use, with room for a short outage.
 const BYTES_PER_USER: usize = 64 << 10;
+/// One thread can check the views of about so many.
+const WATCHERS_PER_THREAD: usize = 4_000;
 
 /// What to generate, and against which cluster.
 pub struct Plan<'a> {
@@ -55,7 +57,7 @@ pub struct Plan<'a> {
     pub offline: OfflinePlayers,
     /// The cores of each thread.
     pub cores: &'a [Vec<usize>],
-    /// Each view server, with the cores of the thread of watchers that is started for it.
+    /// Each view server, with the cores of the threads of watchers that are started for it.
     pub audiences: Vec<(SocketAddr, &'a Vec<usize>)>,
     pub way: Way,
     pub admin: &'a AdminClient,
@@ -258,8 +260,12 @@ impl Plan<'_> {
     ) -> Result<Vec<(Sender<Instant>, JoinHandle<ViewTally>)>> {
         let servers: Vec<_> = self.audiences.iter().map(|(server, _)| *server).collect();
         let mut threads = Vec::new();
-        for (index, (_, cores)) in self.audiences.iter().enumerate() {
-            let part = (index, servers.len());
+        let wanted =
+            (self.play.sessions as usize).div_ceil(WATCHERS_PER_THREAD * servers.len()).max(1);
+        let seats =
+            self.audiences.iter().flat_map(|(_, cores)| vec![cores; wanted.min(cores.len())]);
+        for (index, cores) in seats.clone().enumerate() {
+            let part = (index, seats.clone().count());
             let audience =
                 Audience::new(game.shared(), self.scenario, ledger.clone(), servers.clone(), part);
             let (socket, cores, (run, start)) =
