@@ -40,8 +40,9 @@ At 57% it thought that it had a third to spare. It saw a wait in the middle of a
 | The idle time of its cores, from `/proc/stat` | Exact here. But work of the lowest priority, which costs a worker nothing, would close the cluster. Not built |
 | Count by how much each sleep is too long | A VM is slow to wake an idle core, and that delay is gone under load. Not built |
 | Count the kernel's figure for the wait, from `schedstat` | 49% where the core was 76% full. Not enough alone |
-| **And let its idle time count only at the share of the core that it gets when it asks** | 53, 62, 69 and 84% for the first four rows. Chosen |
-| The same, with the rival's time taken as twice the wait | Right in theory, for two equals. It gives 73 to 98%, and doubles what a server's own threads seem to cost. Not built |
+| And let its idle time count only at the share of the core that it gets when it asks | 53, 62, 69 and 84% for the first four rows. Built first (`8dfaba44`). But beside other work, three servers that used 14% of a core each let in 492 of 2,000 |
+| **The same, but a rival takes no more than half of the core** | 48, 58, 60 and 74%. Chosen |
+| Take the rival's time as twice the wait | Right in theory, for two equals. It gives 73 to 98%, and doubles what a server's own threads seem to cost. Not built |
 
 On a core of its own, shared only with its server's other threads, a worker waits for 3 to 5% of the time. So the heirs of a crash may now use 90% by this measure, which is about the 85% of before.
 
@@ -54,7 +55,7 @@ We first let a zone's heirs use 75% of their cores. That let in 3,697, not 5,014
 The room for the takeover had also been reckoned for a sixth more players, where a zone brings half more.
 
 **A fixed part would have made this worse.** With direct players, busy time fits 12% + 0.082% a session. That predicts 64% for survivors that go from 410 sessions to 644. They reached 74%, which is in plain proportion, since they inherit shards too.
-With two bundled servers on a core, proportion errs the other way: they let in 7,166, and the survivors later held 14,507. We keep the error that is safe.
+With two bundled servers on a core, proportion errs the other way: the first build let in 7,166, and the survivors later held 14,507. We keep the error that is safe.
 
 ## Slack where inputs are cheap
 
@@ -72,3 +73,7 @@ A new process takes the work of a storm of logins for the lasting cost of its fe
 | **A shard takes a returning player back while it has fewer players than left together with that one** | Chosen. Those were online at once, so they once had room. The shard knows when each left, so this needs no timer and nothing of patches |
 
 [Crowds that played in turn](storms.md#returning-players) get only one crowd's seats. If fewer servers come back, or a patch makes steps dearer, those who were playing still get in, and are slowed down.
+
+## Without zones
+
+In the replay bench, `30df9939` took 0.996, 0.990 and 0.992 times as long for an input as the same commit without this page's changes, [the lease's](servers-in-service.md) and the choice of a voter by domain. The bytes were the same.
