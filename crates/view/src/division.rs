@@ -45,11 +45,12 @@ pub(crate) struct Division<'a> {
     range: Range,
     servers: &'a [ViewServer],
     homes: HashMap<Tile, Option<usize>>,
+    onlookers: HashMap<Tile, [Option<usize>; 4]>,
 }
 
 impl<'a> Division<'a> {
     pub fn new(range: Range, servers: &'a [ViewServer]) -> Self {
-        Division { range, servers, homes: HashMap::default() }
+        Division { range, servers, homes: HashMap::default(), onlookers: HashMap::default() }
     }
 
     /// The index of the server whose tile holds a point.
@@ -60,11 +61,17 @@ impl<'a> Division<'a> {
 
     /// Each server from whose tiles a point can be seen, once.
     pub fn onlookers(&mut self, [x, y, z]: [i64; 3]) -> impl Iterator<Item = usize> + use<> {
-        // The corners of its range fall in every tile that can see it, its own included.
+        // Its range is as wide as a tile, so it touches the tile of its least corner and the next three.
         let reach = self.range.leave_mm() as i64;
-        let corners = [[-reach, -reach], [-reach, reach], [reach, -reach], [reach, reach]];
-        let homes = corners.map(|[a, b]| self.home([x.saturating_add(a), y, z.saturating_add(b)]));
-        (0..homes.len())
-            .filter_map(move |nth| homes[nth].filter(|_| !homes[..nth].contains(&homes[nth])))
+        let least @ Tile([x, z]) =
+            self.range.tile_of([x.saturating_sub(reach), y, z.saturating_sub(reach)]);
+        let homes = self.onlookers.entry(least).or_insert_with(|| {
+            let home = |[a, b]: [i32; 2]| {
+                home_of(Tile([x.wrapping_add(a), z.wrapping_add(b)]), self.servers)
+            };
+            let homes = [[0, 0], [0, 1], [1, 0], [1, 1]].map(home);
+            std::array::from_fn(|nth| homes[nth].filter(|_| !homes[..nth].contains(&homes[nth])))
+        });
+        (*homes).into_iter().flatten()
     }
 }

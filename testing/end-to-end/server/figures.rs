@@ -150,6 +150,7 @@ fn a_source_needs_its_secret_and_is_told_what_is_wrong_with_a_list() {
             422,
             "figures[1].appearance: expected 16 hexadecimal digits",
         ),
+        (with("appearance", json!("+102030405060708")), 422, "16 hexadecimal digits"),
         (with("position_mm", json!([1.5, 0, 0])), 422, "figures[1].position_mm[0]"),
         (with("colour", json!(1)), 422, "unknown field `colour`"),
         (json!({ "world_time": now().0 * 10 }), 400, "in ticks of 10 ms"),

@@ -1,7 +1,6 @@
 //! The figures that the studio's own servers stream into views.
 
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use surefoot_game::{Appearance, WorldTime};
 use utoipa::ToSchema;
 
@@ -32,7 +31,7 @@ pub struct Figure {
     /// Where it is, with `y` up.
     pub position_mm: [i64; 3],
     /// The 8 bytes that clients are shown besides, as 16 hexadecimal digits. They are zeros by default.
-    #[serde(default, serialize_with = "hex::serialize", deserialize_with = "appearance")]
+    #[serde(default, with = "appearance")]
     #[schema(value_type = String)]
     pub appearance: Appearance,
     /// 64 bits for the game's `may_see_figure`, such as an instance. No client is sent them. 0 by default.
@@ -41,6 +40,40 @@ pub struct Figure {
     pub visibility: u64,
 }
 
-fn appearance<'a, D: Deserializer<'a>>(from: D) -> Result<Appearance, D::Error> {
-    hex::deserialize(from).map_err(|_| D::Error::custom("expected 16 hexadecimal digits"))
+/// Reads and writes the digits as one number, which is far quicker than byte by byte through a `String`.
+mod appearance {
+    use std::fmt;
+
+    use serde::de::{Deserializer, Error, Visitor};
+    use serde::ser::Serializer;
+    use surefoot_game::Appearance;
+
+    const EXPECTED: &str = "16 hexadecimal digits";
+
+    struct Digits;
+
+    pub fn serialize<S: Serializer>(bytes: &Appearance, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(&format_args!("{:016x}", u64::from_be_bytes(*bytes)))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Appearance, D::Error> {
+        from.deserialize_str(Digits)
+    }
+
+    impl Visitor<'_> for Digits {
+        type Value = Appearance;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str(EXPECTED)
+        }
+
+        fn visit_str<E: Error>(self, text: &str) -> Result<Appearance, E> {
+            match u64::from_str_radix(text, 16) {
+                Ok(number) if text.len() == 16 && !text.starts_with('+') => {
+                    Ok(number.to_be_bytes())
+                }
+                _ => Err(E::custom(format_args!("expected {EXPECTED}"))),
+            }
+        }
+    }
 }

@@ -1,11 +1,13 @@
 //! The route by which the studio's servers stream figures.
 
 use axum::Json;
+use axum::body::Bytes;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
 use surefoot_game::{Presence, SessionId, Tick, WorldTime};
+use surefoot_service::file::decode_text;
 use surefoot_view::{BadList, FigureList};
 
 use super::{Answer, Refusal, Shared, bearer};
@@ -19,10 +21,8 @@ use crate::api::{Figure, FiguresRequest, Now};
     responses((status = 200, body = Now),
         (status = 409, description = "The source has sent this server another list, which is no earlier"),
         (status = 507, description = "This server holds too many figures or sources: try another")))]
-pub async fn put_figures(
-    State(hub): Shared,
-    Json(FiguresRequest { source, world_time: time, figures }): Json<FiguresRequest>,
-) -> Answer<Json<Now>> {
+pub async fn put_figures(State(hub): Shared, body: Bytes) -> Answer<Json<Now>> {
+    let FiguresRequest { source, world_time: time, figures } = parse(&body)?;
     let presence = |Figure { id, position_mm, appearance, visibility }| Presence {
         session: SessionId(id),
         tick: Tick(time.0),
@@ -34,6 +34,15 @@ pub async fn put_figures(
     let world_time = WorldTime::from_unix_ms(hub.unix_ms().await);
     hub.views.figures.lock().put(hub.views.now(), world_time, list).map_err(refusal)?;
     Ok(Json(Now { world_time }))
+}
+
+fn parse(body: &[u8]) -> Answer<FiguresRequest> {
+    let text = decode_text(body).map_err(|why| Refusal::bad_request(format!("the body: {why}")))?;
+    // The usual reader keeps the path to each value for its message. Only a bad list is worth that time.
+    serde_json::from_str(&text).or_else(|_| match Json::from_bytes(text.as_bytes()) {
+        Ok(Json(list)) => Ok(list),
+        Err(why) => Err(Refusal::new(why.status(), why.body_text())),
+    })
 }
 
 fn refusal(why: BadList) -> Refusal {

@@ -207,9 +207,8 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
     let guarded = guarded_routes()
         .route_layer(map_request(decode_json))
         .route_layer(from_fn_with_state(hub.clone(), authorize));
-    let for_sources = figure_routes()
-        .route_layer(map_request(decode_json))
-        .route_layer(from_fn_with_state(hub.clone(), figures::authorize));
+    let for_sources =
+        figure_routes().route_layer(from_fn_with_state(hub.clone(), figures::authorize));
     let for_views = axum::Router::new()
         .route(view_feed::FRAME_PATH, get(view_feed::frame))
         .route(view_feed::FIGURES_PATH, get(view_feed::figures))

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::{HashSet, HashSetExt};
 use surefoot_game::{TICK, Time, WorldTime};
 use surefoot_wire::codec::Writer;
 use surefoot_wire::view::Range;
@@ -165,9 +164,10 @@ fn check(
     } else if time.0.abs_diff(date.0) > MAX_SKEW_TICKS {
         return Err(BadList::Untimely { given: time.0, ours: date.0 });
     }
-    let mut ids = HashSet::with_capacity(figures.len());
-    let repeated = figures.iter().find(|it| !ids.insert(it.session));
-    repeated.map_or(Ok(()), |it| Err(BadList::Repeated(it.session.0)))
+    let mut ids = Vec::from_iter(figures.iter().map(|it| it.session.0));
+    ids.sort_unstable();
+    let repeated = ids.windows(2).find(|pair| pair[0] == pair[1]);
+    repeated.map_or(Ok(()), |pair| Err(BadList::Repeated(pair[0])))
 }
 
 fn deal(division: &mut Division, views: usize, list: &FigureList) -> Vec<Vec<u16>> {
