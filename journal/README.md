@@ -66,7 +66,8 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [World time and facts](surroundings.md) | They are bytes of the state, which the leader writes before a step. So no format changed |
 | [Forecasts](forecasts.md) | Followers tell clients of facts during a failover, since no leader can in time. [The tests that changed](replaced-tests-world.md) |
 | [Rewind](rewind.md) | View servers keep three seconds of the feed, and index only what is asked about |
-| [Events](events.md) | They leave the state for a queue of the shard's. [A plan](world-plan.md) adds rewind and figures |
+| [Figures](figures.md) | A source repeats its whole list, so nothing needs recovering. Also fewer views |
+| [Events](events.md) | They leave the state for a queue of the shard's. [A plan](world-plan.md) for rewind and figures followed |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
 | [Around an input](passes.md) | The order of a pass, an heir's spare time, and what shards, followers and datagrams cost each pass |
 | [What a kill costs its heirs](heirs.md) | The pace of a takeover's replay, and how many heirs a server has |
