@@ -32,13 +32,52 @@ A player is in one of three forms, and each gives way to the one above at anythi
 | Steady | the script, and the few numbers of the client and the meter that change while replies come within 40 ms | a copy of those numbers |
 
 **A script.** A bot's input depends on the predicted state, and not on the clock. So 64 steps are made in a row, while the state is in the nearest cache. Each is held to the game's limits, compared in all its blocks, and coded as a server would.
-A turn then touches 32 bytes of the script in place of the state's 1,200. A reply is right if it has those very codes and that digest. The price is that a bot must be `Clone`, so that it can be wound back.
+A turn then touches 16 bytes of the script and one code, in place of the state's 1,200. A reply is right if it has those very codes and that digest. The price is that a bot must be `Clone`, so that it can be wound back.
 
 **Why three forms.** A steady player repeats one rule of the client: while at most four inputs wait, and for under 40 ms, each leaves at once with all the others. Without the middle form, a stall of 50 ms would make every player real,
 and the generator would then be too dear to catch up. Without the steady form, we had design 2: its turn took 1,650 instructions spread thinly over the connection's and the meter's questions, and about 25 cache lines.
 
 `testing/load/tests/play/lean.rs` plays kills, loss, commands, swelling delay, a stuttering generator and planted wrong steps, with and without lean players. It demands the same datagrams at the same times, and the same report.
 Players take their turns from the same wheel at the same random phases, so the order is as shuffled as before.
+
+## What a stall costs
+
+On many machines, hosts stood still for 20 to 100 ms now and then, and players' pauses reached 230 ms. We suspected that a stall of 40 ms made players real.
+So we stopped the generator, or one of three servers, eight times with SIGSTOP. One thread played 6,000 bundled players, and was 55% busy. The figures are the milliseconds' worth of inputs that one stall made late, among the players whom it hit.
+No design can do better than the stall less 17 ms. These are single runs, side by side, on a busy machine of family 26.
+
+| Stopped | For | Before | After `7c51bb81` |
+| --- | --- | --- | --- |
+| The generator | 30 ms | 45 | 34 |
+| | 100 ms | 172 | 151 |
+| | 150 ms | 397 | 239 |
+| A server | 100 ms | 107 | 112 |
+| | 150 ms | 203 | 162 |
+| | 200 ms | 239 | 225 |
+
+With 4,000 players, stalls of 30, 60 and 100 ms then cost 24, 57 and 123 in the generator, and 20, 59 and 106 in a server.
+
+The suspicion was wrong up to 100 ms: nobody became real, and the rest is the time that the missed steps take. The cliff came at 120 ms, where clients probe.
+A challenge of the path, a repeated state, a notice of a burst and a reply with only a digest each made a player real. Digests then kept it real for as long as its server slowed it down, which is just when the generator has no time.
+
+- A lean player now takes all of those, and a reply that follows a lost one. It compares whatever codes the reply has, and always the digest.
+- A generator that had hung sent each player's last three frames singly, each packet with every earlier input. It now sends one packet.
+
+The two were not timed apart. We did not build a reserve of steps, which a punctual generator would refill and a late one spend. By the table it could save a quarter of a stall's cost at most.
+
+## Less memory for a turn
+
+These are shares of a profile of one thread with 3,000 players, against the game's own share, which did not change. Together they took 3 to 5% off.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The wheel has a list for each 16 slots, where it had one for each | 3.1% | 2.2% |
+| A script's codes lie end to end, and are fetched ahead. Those of over 16 bytes had been behind two pointers | 2.3% | under 1% |
+| A real client copies its state without the padding, and the lab fetches all of it ahead (all copying) | 4.0% | 2.2% |
+| The bundler's first search for a lane is inlined (all sending to the relay) | 3.1% | 3.1% |
+
+Fetching 24 bytes of the codes gained nothing, since `memcmp` reads 32. Giving all real clients of a batch their turns together, to keep their code warm, cost 1.5% more, and was dropped: their misses then have no other work to hide behind.
+A profile-guided build had been trained without lean players, so their code was compiled for size. It now has some. That was not timed.
 
 ## What each change gave
 
@@ -57,7 +96,7 @@ Only the rows above were timed on an idle machine. These are instructions for an
 
 - **That the three states and the decoder were most of the cost.** Design 1 took only a fifth off.
 - **That the rest was the state's cache misses.** Scripts took those out of the turn, and at first gained almost nothing. A step is as slow in the cache as out of it, and a turn that has no step has nothing to hide its own misses behind.
-- **That most codes fit in eight bytes.** So many did not that fetching them took 4% of the time. A line of a script now has room for 16.
+- **That most codes fit in eight bytes.** So many did not that fetching them took 4% of the time. Nor did room for 16 end that.
 - **That a sleep is free.** One thread took 2,700 ns an input with 1,000 players and 1,560 with 5,000, which comes to over 50 µs for each waking. Every function was slower alike, so we think that the host leaves a halted core's caches cold.
   A bundle leaves only once a millisecond, so a bundled generator now sleeps for that long, and then sends its bundles without waiting again. By itself, in design 1, that sleep gave 2,559, 2,502 and 2,655 against 3,107, 3,077 and 2,988, for 0.1 to 0.7 ms of median latency.
 
@@ -87,4 +126,4 @@ One profile of design 3 with 32 steps at a time, on a busy machine of family 26:
 | The cipher | 5% |
 | The kernel, and all else | about 12% |
 
-Codes of over 16 bytes still take 1.5%, the bundler's two searches for a lane 2%, and a real client copies 2,048 bytes where its state has 1,200. A build guided by a profile was not timed.
+Each waking costs about 50 µs in the kernel, so a thread with more players is cheaper for each.

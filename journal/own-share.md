@@ -62,6 +62,17 @@ We had expected the same saving in both. It seems that the passes which are gone
 
 A request to such a worker waits 2 ms longer on average, since its mailbox is polled. It cannot sleep until the next tick, because the controller takes a gap of over a tick for a stall.
 
+## What still grew with the fleet
+
+The next run took 2.5% among 644. A profile showed that about a quarter of that was no timer of the worker's: to log stalls, the server asked its first worker for the status of every shard once a second, and that worker's players waited meanwhile.
+The rest was a dozen walks in each round over all 644 rumours or links, none of which stood out. Three changes followed, and were not timed apart.
+
+- The server asks for a status only if gossip leaves a shard without a leader, or if it has just seen a stall.
+- Workers that are down lie in a map of their own. A round tells of 32 of them, in turn. A server that has just started therefore takes seconds to hear of hundreds, and until then errs on the safe side.
+- The surveys of loss skip a link that is unused and unheard, and remembers no loss.
+
+[The runs](../reports/logins-backups-idle.md#idle-workers) say what that gained.
+
 ## The default number of shards
 
 We had hoped that dormancy would make 4,096 free. It does so only while they are empty.

@@ -28,6 +28,17 @@ The first trial of a lossy zone made 899 moves for balance in 76 s. Its workers 
 
 A rolling restart of an idle cluster left the last servers with shards but no players, since donors gave their fullest shards. To prefer the others changed nothing. Now no move may take an idle donor further from its share of the players. Only the figure for growth below is from after that.
 
+That figure was luck. An idle cluster evened out only its shards, and the next growth from 4 servers to 32 ended with 1.39 times the mean of 47 players on one. We tried the cures in a model of 60 such growths:
+
+| Rule | The busiest over the mean: median, worst | Over 1.25 | Moves | Shards on a worker |
+| --- | --- | --- | --- | --- |
+| As it was | 1.22, 1.41 | 20 | 335 | 4 to 11 |
+| Each player beyond a worker's share, and an eighth or six more, counts as a shard | 1.11, 1.17 | 0 | 389 | 4 to 12 |
+| A donor may keep only two thirds of its share of the players | 1.22, 1.47 | 20 | 336 | 7 to 9 |
+| **Both** | 1.11, 1.22 | 0 | 393 | 5 to 9 |
+
+Without the second, a worker with many small shards could give none, and yet was the lightest worker's opposite. With the real code, one with only large shards was stuck too, since no taker might end above its donor. It may now end halfway between their two burdens.
+
 ## Admission
 
 A worker keeps free the share of the largest domain. When that is lost, each shard needs a replica in each of two others, so the smallest bounds the load too. There we assume that following costs at most a quarter of leading with its two follows.

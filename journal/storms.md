@@ -44,7 +44,5 @@ Rehearsals on four cores of a busy machine, with three workers and three nodes o
 | 1,570 | 230 ms | 0 | 59%, while compilers shared the cores |
 
 [At full size](../reports/logins-backups-idle.md), twelve workers took 10,500 a second in all three runs, with no change. One run failed around the storm.
-In its read-back, which logs in as fast as it can, 544 logins got no answer for 15 s. That is not traced. The moves of that time were spread evenly over workers and shards, and no server logged a warning.
-The run ended 17 s after the read-back began, so those logins were among its first. `login_backlog` is the first suspect, since a request that it drops gets no refusal.
+In its read-back, which logs in as fast as it can, 544 logins got no answer for 15 s. That was [`starved-reads`](bug-starved-reads.md).
 A fourth run, of the same seed on a dev build and a busy disk, logged every login that went unanswered, and had none. It failed T5 with 92%, and refused 14,555 logins.
-By reading, a login that finds its shard's reads full is dropped too, and a client asks less often after 3 s. So in a storm that outruns the store, the oldest logins have the least chance.
