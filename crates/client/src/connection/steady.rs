@@ -82,7 +82,7 @@ impl Steady {
     /// The most inputs that may be unconfirmed.
     pub const MOST_WAITING: usize = COPIES;
 
-    /// When the client would resend or probe. The caller must end this by then.
+    /// When the client would resend or probe. The caller must end this by then, or send new inputs.
     #[inline]
     pub fn deadline(&self) -> Time {
         (self.sent_at + RESEND).min(self.heard_at + PROBE_AFTER)
@@ -91,7 +91,7 @@ impl Steady {
     /// Whether a packet would be an ordinary one, given when its oldest and newest inputs are made.
     #[inline]
     pub fn can_send(&self, now: Time, (oldest, newest): (Time, Time)) -> bool {
-        now < self.deadline()
+        now < self.heard_at + PROBE_AFTER
             && self.sent_at <= newest + TICK / 2
             && now.nanos_since(oldest) <= ALLOWANCE_NS
             && self.uplink.sent < self.answered_number + SHORT_HEADERS
@@ -152,7 +152,8 @@ impl Steady {
         (reply.account.skipped_ticks == 0 && reply.as_newest() > self.newest_reply).then_some(reply)
     }
 
-    /// Whether a reply would be a prompt one, if the oldest unconfirmed input was made at `oldest`.
+    /// Whether a reply would be a prompt one, if the oldest input that it leaves unconfirmed was made
+    /// at `oldest`.
     #[inline]
     pub fn can_hear(&self, now: Time, oldest: Time) -> bool {
         now.nanos_since(oldest) <= ALLOWANCE_NS

@@ -12,7 +12,6 @@ use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Playtest, Time};
 use surefoot_wire::lanes::{Opened, Opener};
 
-use super::device::HITCH;
 use super::meter::SteadyMeter;
 use super::rhythm::Rhythm;
 use super::{Phase, VirtualUser};
@@ -103,10 +102,11 @@ impl<G: Playtest> SteadyPlayer<G> {
         let (now, local, confirmed) =
             (letter.arrived, rhythm.local(letter.arrived), lean.confirmed());
         let made_at = |tick| rhythm.local(meter.waiting(tick).scheduled);
-        let is_prompt = client.can_hear(local, made_at(confirmed + 1)) && meter.can_hear(now);
-        (is_prompt && letter.to == self.device_address && letter.from == self.endpoint)
+        (meter.can_hear(now) && letter.to == self.device_address && letter.from == self.endpoint)
             .then_some(())?;
         let reply = &client.open_usual(&letter.packet, (opened, &mut stage.packet), confirmed)?;
+        let next = reply.account.tick + 1;
+        (next > lean.predicted() || client.can_hear(local, made_at(next))).then_some(())?;
         lean.accepts(&mut stage.audit, now, reply, |tick| meter.waiting(tick).sent())
             .then_some(())?;
 
@@ -135,29 +135,27 @@ impl<G: Playtest> SteadyPlayer<G> {
         stage: &mut Stage<G>,
         out: &mut Batch,
     ) -> Option<Time> {
-        let SteadyPlayer { lean, client, meter, rhythm, .. } = self;
-        let local_now = rhythm.local(now);
-        (now < self.next_act && local_now < client.deadline()).then_some(())?;
-        while rhythm.next_frame <= now {
-            let (frame, local) = (rhythm.next_frame, rhythm.local(rhythm.next_frame));
-            let (confirmed, waiting) = (lean.confirmed(), lean.unconfirmed().len());
-            let oldest = if waiting == 0 { frame } else { meter.waiting(confirmed + 1).scheduled };
-            let is_ordinary = !now.is_past(frame, HITCH)
-                && client.can_send(local_now, (rhythm.local(oldest), local))
-                && !rhythm.is_overtaken(local, client.next_input_at(local));
-            is_ordinary.then_some(())?;
-            let count = client.make_inputs(local, Steady::MOST_WAITING - waiting)?;
-            rhythm.take_frame(now);
+        let (local_now, has_hung) = (self.rhythm.local(now), self.rhythm.has_hung(now));
+        let is_ordinary = match has_hung {
+            true => self.can_send_together(now),
+            false => local_now < self.client.deadline(),
+        };
+        (is_ordinary && now < self.next_act).then_some(())?;
+        while self.rhythm.next_frame <= now {
+            let (frame, waiting) = (self.rhythm.next_frame, self.waiting());
+            let SteadyPlayer { lean, client, meter, rhythm, .. } = self;
+            let count = take_frame(now, (rhythm, client), waiting)?;
             for later in (0..count).rev() {
                 let tick =
                     lean.make_input(&mut stage.audit, || &mut user.sessions[user.current].checker);
                 meter.made(tick, frame, now, later == 0 || !rhythm.clumps);
             }
-            if count > 0 {
+            let has_packet = if has_hung { rhythm.next_frame > now } else { count > 0 };
+            if has_packet {
                 let (inputs, start) = (lean.unconfirmed().map(bytes_of), out.bytes.len());
                 client.transmit(
                     local_now,
-                    (confirmed, inputs),
+                    (lean.confirmed(), inputs),
                     &mut out.bytes,
                     &mut out.unencrypted,
                 );
@@ -166,6 +164,48 @@ impl<G: Playtest> SteadyPlayer<G> {
                 out.datagrams.push((self.device_address, self.endpoint, start..out.bytes.len()));
             }
         }
-        Some(rhythm.real(client.deadline()).min(rhythm.next_frame).min(self.next_act))
+        Some(
+            self.rhythm.real(self.client.deadline()).min(self.rhythm.next_frame).min(self.next_act),
+        )
     }
+
+    /// How many inputs are unconfirmed, and the frame of the oldest.
+    #[inline(always)]
+    fn waiting(&self) -> (usize, Option<Time>) {
+        let count = self.lean.unconfirmed().len();
+        (count, (count > 0).then(|| self.meter.waiting(self.lean.confirmed() + 1).scheduled))
+    }
+
+    /// Whether all the frames that are due would make one ordinary packet. A generator catches up only
+    /// if being late makes its players cheaper.
+    #[inline(never)]
+    fn can_send_together(&self, now: Time) -> bool {
+        let (mut rhythm, mut client) = (self.rhythm.clone(), self.client.clone());
+        let (mut waiting, mut oldest) = self.waiting();
+        while rhythm.next_frame <= now {
+            let frame = rhythm.next_frame;
+            let Some(count) = take_frame(now, (&mut rhythm, &mut client), (waiting, oldest)) else {
+                return false;
+            };
+            (waiting, oldest) = (waiting + count, oldest.or((count > 0).then_some(frame)));
+        }
+        waiting > self.waiting().0
+    }
+}
+
+/// Takes the next frame, and says how many inputs it makes, unless their packet would not be ordinary.
+#[inline(always)]
+fn take_frame(
+    now: Time,
+    (rhythm, client): (&mut Rhythm, &mut Steady),
+    (waiting, oldest): (usize, Option<Time>),
+) -> Option<usize> {
+    let local = rhythm.local(rhythm.next_frame);
+    let oldest = oldest.map_or(local, |it| rhythm.local(it));
+    let is_ordinary = client.can_send(rhythm.local(now), (oldest, local))
+        && !rhythm.is_overtaken(local, client.next_input_at(local));
+    is_ordinary.then_some(())?;
+    let count = client.make_inputs(local, Steady::MOST_WAITING - waiting)?;
+    rhythm.take_frame(now);
+    Some(count)
 }

@@ -1,4 +1,4 @@
-//! The meter of a steady player: one who is honest, on a clean link, and far from any fault or excuse
+//! The meter of a steady player: one who is honest, on a clean link, and far from any excuse
 //! of its own. Nearly all of a [`Meter`]'s questions about its inputs have known answers.
 
 use surefoot_client::Steady;
@@ -17,6 +17,8 @@ pub(crate) struct SteadyMeter {
     progress_at: Time,
     /// The last fault that hit the player, and until when its inputs count towards the recovery from that.
     recovery: (usize, Time),
+    /// Its inputs are timed from then on.
+    healthy_from: Time,
     pub served: Served,
     /// By the lowest bits of their ticks.
     waiting: [Waiting; Steady::MOST_WAITING],
@@ -50,11 +52,13 @@ impl Meter {
             self.progress_at.filter(|_| self.pending.len() <= Steady::MOST_WAITING)?;
         let from = self.pending.front().map_or(progress_at, |it| it.scheduled.min(progress_at));
         let lately = Time(from.nanos_since(RECOVERY_JUDGED_FOR.into()));
-        let is_open = |wound: Wound| wound.stalled || from < wound.until;
+        let is_open = |wound: Wound| wound.stalled || from < wound.at;
+        let healed_at = self.wound.map_or(Time(0), |wound| wound.until);
         if self.is_excused(from, NEVER)
             || self.wound.is_some_and(is_open)
             || books.throttles(lately, NEVER).next().is_some()
-            || overlapping(&books.strikes, from, NEVER).any(|it| self.is_victim_of(it))
+            || overlapping(&books.strikes, from.max(healed_at), NEVER)
+                .any(|it| self.is_victim_of(it))
         {
             return None;
         }
@@ -64,6 +68,7 @@ impl Meter {
             progress_at,
             recovery: (self.wound.filter(|wound| wound.is_victim))
                 .map_or((0, Time(0)), |wound| (wound.fault, wound.recovery().end)),
+            healthy_from: healed_at.max(books.measure_from),
             served: self.served.clone(),
             waiting: Default::default(),
         };
@@ -117,7 +122,7 @@ impl SteadyMeter {
             players.inputs_applied += 1;
             second.inputs_scheduled += 1;
             second.inputs_applied += 1;
-            timed = input.scheduled >= books.measure_from;
+            timed = input.scheduled >= self.healthy_from;
             if timed {
                 players.clean.replies_due += u64::from(input.wants_reply);
                 input.count(input.latency_ns(), players, second, &mut self.served);
@@ -133,7 +138,7 @@ impl SteadyMeter {
         }
         let from = Time(self.progress_at.0 + u64::from(self.idle_between_frames_ns));
         let (gap, healthy_gap) =
-            (now.nanos_since(from), now.nanos_since(from.max(books.measure_from)));
+            (now.nanos_since(from), now.nanos_since(from.max(self.healthy_from)));
         grown_to(seconds, second_of(now)).pause_max.note(gap);
         if from < horizon {
             overlapping(&books.strikes, from, now)
