@@ -10,6 +10,7 @@ use surefoot_wire::state::Payload;
 
 use super::unconfirmed::Unconfirmed;
 use crate::interval::Interval;
+use crate::replay_window::ReplayWindow;
 use crate::settings::Replies;
 
 /// A client that is further behind than this many ticks is sent long headers, in case the reason
@@ -29,8 +30,7 @@ pub(super) struct HotSession {
     /// The tick of the last reply. Only a reply for a later one may take its tick for its nonce.
     replied_tick: Tick,
     packets_sent: u32,
-    /// The replay window. Bit `n` is set while the packet that is `n` below the highest number seen has not arrived.
-    overtaken: u32,
+    replay_window: ReplayWindow,
     /// Whether the client has sent us anything but probes, which it sends to every replica.
     knows_leader: bool,
     /// The route that its last long header named. See [`Report`].
@@ -53,7 +53,7 @@ impl HotSession {
             first_tick: tick,
             replied_tick: tick,
             packets_sent: 0,
-            overtaken: 0,
+            replay_window: ReplayWindow::default(),
             knows_leader: false,
             route: None,
             wants_state: false,
@@ -96,7 +96,7 @@ impl HotSession {
     /// Takes the header of an authentic packet that is not a replay.
     #[inline]
     pub fn note_header(&mut self, header: Header, report: &Report, missed: u32) {
-        self.overtaken = !(!self.overtaken).unbounded_shl(missed) << 1;
+        self.replay_window.advance(missed);
         if header.short.is_none() {
             self.route = Some(report.route);
         }
@@ -107,11 +107,11 @@ impl HotSession {
 
     /// Whether the packet that is so far `behind` the highest number has yet to arrive.
     pub fn awaits_overtaken(&self, behind: u32) -> bool {
-        self.overtaken.unbounded_shr(behind) & 1 == 1
+        self.replay_window.awaits(behind)
     }
 
     pub fn note_overtaken_opened(&mut self, behind: u32) {
-        self.overtaken &= !1_u32.unbounded_shl(behind);
+        self.replay_window.note_overtaken(behind);
         // It was counted as missing, and shuffled trains must not pass for a silence.
         self.unanswered = self.unanswered.saturating_sub(1);
     }
