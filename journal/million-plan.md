@@ -79,3 +79,12 @@ A full table of ARP neighbours was a wrong guess. So the fleet must answer a fou
 
 The probe showed that a machine's tunnel carries about 12,500 players on time, not 25,000. So the million needs 80 servers of three workers, and as many generators' machines.
 **Does a fifth of that fleet keep 99% on time through a machine's loss, once the generator keeps its memory?** That takes 38 machines of six cores. Only if it comes near do we add machines, for the relays and the million.
+
+## The third fleet's questions
+
+A fifth of the million had 98.2% on time beside a floor of 99.25%, and a pause of 472 ms. That is near, and it leaves two questions that no smaller fleet answers.
+
+1. **Do 200,000 stay on time through real relays?** A machine carries 4,000 real clients and their relays, so this takes 73 machines, and a ninth more for the probe.
+2. **Do 240 workers, etcd and PostgreSQL carry a million logins, a machine's loss and the read-back?** That takes 163, and again a ninth more. They are added only once the first run has played through.
+
+`million-on-twenty` then runs on 103 of them, after the others have been given back.
