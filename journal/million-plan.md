@@ -88,3 +88,5 @@ A fifth of the million had 98.2% on time beside a floor of 99.25%, and a pause o
 2. **Do 240 workers, etcd and PostgreSQL carry a million logins, a machine's loss and the read-back?** That takes 163, and again a ninth more. They are added only once the first run has played through.
 
 `million-on-twenty` then runs on 103 of them, after the others have been given back.
+
+`relayed` failed, on a slower family of processors, and those machines were given back. **Was it the machines, or the new build?** A short `fifth` on 38 machines says so, before any are added for the million.
