@@ -59,7 +59,7 @@ impl Players {
             sweep: Sweep::new(now),
             is_deserted: false,
             has_shared_states: false,
-            census: Census { playing, heard: playing, carried: 0 },
+            census: Census { playing, heard: playing, carried: 0, leaving: 0 },
         }
     }
 

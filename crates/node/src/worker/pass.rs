@@ -101,6 +101,7 @@ impl<G: Game> Worker<G> {
             shard.run_timers(cx, out);
             if let Some(its) = shard.census() {
                 census.playing += its.playing;
+                census.leaving += its.leaving;
                 census.carried += its.carried;
                 census.heard += its.heard;
                 led += 1;
