@@ -316,6 +316,20 @@ fn a_resume_goes_on_from_no_disks_that_may_have_gaps() {
     cluster.run_until(|it| it.players.iter().all(|player| player.losses == 1));
 }
 
+/// Otherwise whichever server is first to outlast the old leases would take every shard that it has.
+#[test]
+fn a_resumed_shard_goes_to_its_preferred_successor() {
+    let mut cluster = saving_to_disk();
+    for _ in 0..6 {
+        let successor = cluster.placement.1.active.as_ref().unwrap().followers[0].worker;
+        crash_onto_older_disks(&mut cluster, 0, |_| {});
+        assert_stalled(&mut cluster);
+        resume(&mut cluster);
+        play_in_next_era(&mut cluster);
+        assert_eq!(cluster.placement.1.active.as_ref().unwrap().leader.worker, successor);
+    }
+}
+
 #[test]
 fn a_resume_needs_the_leaders_disk_or_those_of_all_its_followers() {
     for (emptied, resumes) in [(&[0][..], true), (&[1, 2], true), (&[0, 1], false)] {
