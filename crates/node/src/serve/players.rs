@@ -32,7 +32,6 @@ pub(crate) struct Players {
     pub(super) reads: Reads,
     pub(super) store: StoreSync,
     pub(super) sweep: Sweep,
-    pub(super) led_since: Time,
     /// Whether its last follower is about to stop, or has.
     pub is_deserted: bool,
     /// Whether it has logged every state since the world closed for a patch.
@@ -58,7 +57,6 @@ impl Players {
             reads: Reads::default(),
             store: StoreSync::new(now),
             sweep: Sweep::new(now),
-            led_since: now,
             is_deserted: false,
             has_shared_states: false,
             census: Census { playing, heard: playing, carried: 0, leaving: 0 },

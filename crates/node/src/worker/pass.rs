@@ -46,10 +46,7 @@ impl<G: Game> Worker<G> {
             self.hurry_renewal();
         }
         let cx = &mut self.cx;
-        let steps = DEFERRED_STEPS_PER_US * gap.min(MOST_CATCH_UP).as_micros().min((*crate::trial::MOST_US).into()) as usize;
-        let controller = &cx.vitals.controller;
-        let yields = controller.level() == 0 && controller.queue_age().as_micros() as u64 > *crate::trial::YIELD_US;
-        let steps = if yields { steps / *crate::trial::FLOOR as usize } else { steps };
+        let steps = DEFERRED_STEPS_PER_US * gap.min(MOST_CATCH_UP).as_micros() as usize;
         cx.budget.deferred_steps.renew(steps, pass.previous_took);
         self.shards.end_pass(cx, out);
         cx.replies.end_pass();

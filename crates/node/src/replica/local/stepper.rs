@@ -104,7 +104,7 @@ impl<G: Game> Stepper<'_, G> {
         if has_commands
             || self.world_updates(&cx.env.game) != world_updates
             || nth.is_multiple_of(state_every(&*cx.env.game))
-            || (guard.wants_state(nth) || nth.is_multiple_of(250) && *crate::trial::TWICE > 0)
+            || guard.wants_state(nth)
         {
             self.log_result(used, is_filler);
         } else if is_filler {
