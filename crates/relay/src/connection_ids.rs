@@ -75,11 +75,6 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
         self.holders.prefetch(connection_id);
     }
 
-    #[inline]
-    pub fn find(&self, address: &P) -> Option<ConnectionId> {
-        self.by_address.get(address).copied()
-    }
-
     /// Charges `from` for a packet. Returns its connection ID, which `guess` may be, and whether it is
     /// a player.
     #[inline]
@@ -92,7 +87,7 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> ConnectionTable<P, S> {
     ) -> Result<(ConnectionId, bool), Dropped> {
         let guess =
             guess.filter(|it| self.holders.get_mut(*it).is_some_and(|it| it.address == from));
-        let Some(connection_id) = guess.or_else(|| self.find(&from)) else {
+        let Some(connection_id) = guess.or_else(|| self.by_address.get(&from).copied()) else {
             self.charge_strangers(now)?;
             counters.counts[Count::ConnectionIdsIssued] += 1;
             return Ok((self.issue(now, from, len), false));

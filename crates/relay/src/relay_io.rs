@@ -51,11 +51,6 @@ impl<P: Copy + Eq + Hash, S: BuildHasher + Default> RelayIo<P, S> {
         self.relay.handle_player(now, from, packet, |to, bundle| self.servers.send(to, bundle));
     }
 
-    /// Takes a batch of players' packets.
-    pub fn handle_players<'a>(&mut self, now: Time, packets: impl Iterator<Item = (P, &'a [u8])>) {
-        self.relay.handle_players(now, packets, |to, bundle| self.servers.send(to, bundle));
-    }
-
     /// Reads a batch of bundles, and hands each packet in them to `to_player`.
     /// Returns how many bundles, or runs of them, there were: after [`surefoot_net::BATCH`], more may be waiting.
     #[inline]

@@ -25,13 +25,6 @@ struct Lane {
     collected: Tray,
 }
 
-/// A datagram that waits for the rest of its batch.
-struct Unrouted {
-    from: Option<Ipv4Addr>,
-    to: SocketAddrV4,
-    hop: Option<Hop>,
-}
-
 /// An [`Endpoint`] that bypasses the kernel's IP stack where it can. See [`XdpInterface`](super::XdpInterface).
 pub struct XdpEndpoint {
     port: u16,
@@ -43,10 +36,6 @@ pub struct XdpEndpoint {
     /// Which lane to read next; one past the last is the kernel socket. Going round starves none.
     turn: usize,
     hops: Hops,
-    /// Each look-up in `hops` misses the cache, so those of a batch are made together, and overlap.
-    heard: Vec<(SocketAddrV4, Hop)>,
-    unrouted: Vec<Unrouted>,
-    unrouted_payloads: Tray,
     kernel: UdpEndpoint,
     /// The lanes' share. The kernel socket keeps its own.
     counters: Counters,
@@ -76,9 +65,6 @@ impl XdpEndpoint {
             interfaces: interfaces.iter().cloned().map(interface).collect(),
             turn: 0,
             hops,
-            heard: Vec::with_capacity(BATCH),
-            unrouted: Vec::with_capacity(BATCH),
-            unrouted_payloads: Tray::default(),
             kernel,
             counters: Counters::default(),
         })
@@ -90,7 +76,7 @@ impl XdpEndpoint {
     }
 
     fn receive_lane(&mut self, lane: usize, inbox: &mut Inbox) -> usize {
-        let Self { lanes, heard, counters, report_destination, .. } = self;
+        let Self { lanes, hops, counters, report_destination, .. } = self;
         let &mut Lane { interface, queue, ref mut collected } = &mut lanes[lane];
         if collected.len() == 0 {
             collected.clear();
@@ -108,8 +94,10 @@ impl XdpEndpoint {
             };
             slot.copy_from_slice(payload);
             let our_ip = *to.address.ip();
-            let hop = Hop { interface, our_mac: to.mac, next_mac: from.mac, our_ip };
-            heard.push((from.address, hop));
+            hops.learn(
+                from.address,
+                Hop { interface, our_mac: to.mac, next_mac: from.mac, our_ip },
+            );
             let to = report_destination.then_some(our_ip.into());
             let (from, len) = (from.address.into(), payload.len());
             inbox.push(Some(Envelope { from, to, len, segment_bytes: len }));
@@ -120,45 +108,25 @@ impl XdpEndpoint {
     }
 
     /// Returns `false` if this datagram is one for the kernel.
-    fn queue(&mut self, from: Option<Ipv4Addr>, to: SocketAddr, payload: &[u8]) -> bool {
+    fn send_directly(&mut self, from: Option<Ipv4Addr>, to: SocketAddr, payload: &[u8]) -> bool {
         let (SocketAddr::V4(to), ..=DEFAULT_DATAGRAM_BYTES) = (to, payload.len()) else {
             return false;
         };
-        self.unrouted.push(Unrouted { from, to, hop: None });
-        self.unrouted_payloads.push([payload]);
-        if self.unrouted.len() == BATCH {
-            self.route();
+        let Some(hop) = self.hops.get(to) else { return false };
+        let from = Station {
+            mac: hop.our_mac,
+            address: SocketAddrV4::new(from.unwrap_or(hop.our_ip), self.port),
+        };
+        let headers =
+            Frame { from, to: Station { mac: hop.next_mac, address: to }, payload }.headers();
+        let interface = &mut self.interfaces[usize::from(hop.interface)];
+        interface.outgoing.push([bytemuck::bytes_of(&headers), payload]);
+        self.counters.sent += 1;
+        self.counters.sent_bytes += payload.len() as u64;
+        if interface.outgoing.len() == BATCH {
+            interface.flush(self.reader, &mut self.counters);
         }
         true
-    }
-
-    /// Gives each waiting datagram to its interface, or to the kernel if its peer is a stranger.
-    fn route(&mut self) {
-        self.unrouted.iter_mut().for_each(|it| it.hop = self.hops.get(it.to));
-        let payloads = self.unrouted_payloads.take(usize::MAX);
-        for (Unrouted { from, to, hop }, payload) in self.unrouted.drain(..).zip(payloads) {
-            let Some(hop) = hop else {
-                match from {
-                    Some(from) => self.kernel.send_from(from.into(), to.into(), payload),
-                    None => self.kernel.send(to.into(), payload),
-                }
-                continue;
-            };
-            let from = Station {
-                mac: hop.our_mac,
-                address: SocketAddrV4::new(from.unwrap_or(hop.our_ip), self.port),
-            };
-            let headers =
-                Frame { from, to: Station { mac: hop.next_mac, address: to }, payload }.headers();
-            let interface = &mut self.interfaces[usize::from(hop.interface)];
-            interface.outgoing.push([bytemuck::bytes_of(&headers), payload]);
-            self.counters.sent += 1;
-            self.counters.sent_bytes += payload.len() as u64;
-            if interface.outgoing.len() == BATCH {
-                interface.flush(self.reader, &mut self.counters);
-            }
-        }
-        self.unrouted_payloads.clear();
     }
 }
 
@@ -198,7 +166,6 @@ impl Endpoint for XdpEndpoint {
                 break;
             }
         }
-        self.heard.drain(..).for_each(|(peer, hop)| self.hops.learn(peer, hop));
         if inbox.is_full() || self.lanes.iter().any(|lane| lane.collected.len() > 0) {
             self.interfaces.iter().for_each(|it| it.queues.remind(self.reader));
         }
@@ -206,19 +173,18 @@ impl Endpoint for XdpEndpoint {
     }
 
     fn send(&mut self, to: SocketAddr, bytes: &[u8]) {
-        if !self.queue(None, to, bytes) {
+        if !self.send_directly(None, to, bytes) {
             self.kernel.send(to, bytes);
         }
     }
 
     fn send_from(&mut self, from: IpAddr, to: SocketAddr, bytes: &[u8]) {
-        if !matches!(from, IpAddr::V4(from) if self.queue(Some(from), to, bytes)) {
+        if !matches!(from, IpAddr::V4(from) if self.send_directly(Some(from), to, bytes)) {
             self.kernel.send_from(from, to, bytes);
         }
     }
 
     fn flush(&mut self) {
-        self.route();
         self.interfaces.iter_mut().for_each(|it| it.flush(self.reader, &mut self.counters));
         self.kernel.flush();
     }
