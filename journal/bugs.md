@@ -198,3 +198,4 @@ The worst come first. [The README](../docs/known-issues.md) says what the open o
 | [`facts-lost-unnoticed`](bug-facts-lost-unnoticed.md) | Mended |
 | [`lossy-and-short`](bug-lossy-and-short.md) | Open |
 | [`unreachable-and-short`](bug-unreachable-and-short.md) | Open |
+| [`resume-piles-up`](bug-resume-piles-up.md) | Mended |
