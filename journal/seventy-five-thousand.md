@@ -1,6 +1,6 @@
 # 75,000 on one machine
 
-Before a million is tried on 240 workers, one machine should carry nearly a worker's share on each of many: 75,000 bundled players for two minutes, through a kill, under T1 to T4. **It did, in the one run of that length.**
+Before a million is tried on 240 workers, one machine should carry nearly a worker's share on each of many: 75,000 bundled players for two minutes, through a kill, under T1 to T4. **It did in the first run, and [not in every repeat](#repeats).**
 
 ## The run
 
@@ -18,6 +18,20 @@ surefoot-lab trial scenarios/fleet-destroy.toml --sessions 75000 --servers 20 --
 | The kill | 3,859 victims paused for 431 ms at most. Protected again after 880 ms. The others were 99.993% on time |
 | Refused, dropped, unread, violations | None, in 993 million states |
 | An input's cost | 1,205 ns in the servers, and 938 in the generators |
+
+## Repeats
+
+| Build | Machine | On time; at the worst server | Pause | Victims from 3 s on; bystanders | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| `7c51bb81` | The same, with 18% for other work | 99.608%; 97.862% | 423 ms | 83.9%; 98.4% | **Failed** T1, T3 and T4 |
+| `7c51bb81` | By mistake only 24 of its cores, so the eleven generators shared about four | None | | | Void |
+
+In the failed run, 3 to 14% of inputs were late in each of five seconds after the kill, most of them by 30 to 50 ms, and the worst server's generator sent 3.6% of its inputs late. The machine also stood still for about 80 ms four times.
+We have no profile of it. By reading, a thread that is 30 ms behind stays there: each player left its steady form at each turn and each reply, without having been fetched ahead, so being late made the thread dearer.
+The kill's victims, who were not steady for 3 s, were enough to put it there. `c6d03dd5` sends the same datagrams at the same times, but more cheaply:
+
+- A steady player sends a hung generator's packet itself, and takes a late reply that leaves nothing late unconfirmed.
+- A victim is steady as soon as it plays again.
 
 ## Every probe before it
 

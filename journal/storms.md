@@ -27,7 +27,11 @@ Storms at 600 to 900 players a core had 1 to 8% of their logins refused, and the
 With one datagram for each input, a search finds some 750 to 850 a core through a kill, and admission aims at 85% of that. So refusals in the upper part of that range are right.
 At 600, two storms have since [had no refusal](../reports/logins-backups-idle.md#storms-at-600-players-a-core).
 
-Such refusals still fail a trial, or a cluster could pass by admitting nobody. The verdict now says "within the load that should fit". Admission is unchanged.
+Such refusals still fail a trial, or a cluster could pass by admitting nobody. The verdict now says "within the load that should fit".
+
+Admission was wrong in one way, which shows where players leave as fast as they come. It measured its capacity by the players whose inputs it applied, and held that against all sessions, with those in their last second after a goodbye.
+At 10,000 logins a second those are 11,000 of 26,000, and one run refused 14,328 logins on workers that were about half busy. They now take no room, and their cost counts as the others'.
+To count them as players in the measurement too would have made a worker overrate itself whenever a crowd leaves.
 
 ## Ten thousand logins a second
 
