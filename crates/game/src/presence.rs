@@ -17,7 +17,7 @@ pub const MAX_VIEW_RANGE_MM: u32 = 900_000;
 /// nor rewound to anywhere on the way.
 pub const TELEPORT_MM_PER_TICK: u32 = 2_000;
 
-/// Nor is a player drawn or rewound between two states that are more ticks apart than this.
+/// No player is drawn between two states that are more ticks apart than this.
 pub const LONGEST_LINE_TICKS: u32 = 300;
 
 /// One saved state, reduced to what decides who sees it and what they are shown.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use surefoot_check::rewind::{check_answer, is_owed, on_the_line};
-use surefoot_game::{LONGEST_LINE_TICKS, Playtest, Presence, SessionId, Time};
+use surefoot_game::{Playtest, Presence, SessionId, Time};
 use surefoot_node::admin::Request;
 use surefoot_view::{Frame, History, Question, Rewound, ShardRead, ViewServer, divide};
 use surefoot_wire::ShardId;
@@ -127,7 +127,6 @@ fn check_complete(
             players.iter().map(|it| it.0).filter(is_in_range).partition(is_earlier);
         for before in std::mem::replace(&mut waiting, earlier) {
             let after = later.iter().find(|it| it.session == before.session);
-            let after = after.filter(|it| it.tick <= before.tick + LONGEST_LINE_TICKS.into());
             placed.extend(after.map(|after| on_the_line(&before, after, question.time)));
         }
     }

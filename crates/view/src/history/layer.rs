@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use surefoot_game::{LONGEST_LINE_TICKS, Presence, Region, Tick, WorldTime};
+use surefoot_game::{Presence, Region, WorldTime};
 use surefoot_wire::ShardId;
 
 use super::search::{Motion, Search};
@@ -85,7 +85,7 @@ impl Layer {
         }
         let consider = |search: &mut Search<'a>, &(ref motion, line): &(Motion, Line)| {
             let (to_go, read) = (motion.end - time, &self.reads[line.read as usize].1);
-            if to_go == 0.0 || (0.0..motion.ticks.into()).contains(&to_go) {
+            if to_go == 0.0 || (0.0..motion.ticks).contains(&to_go) {
                 search.consider(motion.before_end(to_go), || {
                     let [before, after] = self.ends(line);
                     (before, Some(after))
@@ -106,9 +106,7 @@ impl Layer {
             let players = previous.iter().flat_map(|it| &it.players);
             earlier.extend(players.zip(0..).map(|(it, index)| (it.session, (it.tick, index))));
             for (player, after) in latest.players.iter().zip(0..) {
-                let leads_here =
-                    |from: Tick| (from..=from + LONGEST_LINE_TICKS.into()).contains(&player.tick);
-                let before = earlier.get(&player.session).filter(|(tick, _)| leads_here(*tick));
+                let before = earlier.get(&player.session).filter(|(tick, _)| *tick <= player.tick);
                 let line = Line { read, before: before.map(|(_, index)| *index), after };
                 let group = groups.entry(player.tick.0 / GROUP_TICKS).or_default();
                 group.span = self.ends(line).into_iter().fold(group.span, Span::with);
@@ -131,7 +129,7 @@ impl Layer {
         let boxed = |&line: &Line| {
             let [before, after] = self.ends(line);
             let motion = Motion::between(before, after);
-            let ends = [motion.before_end(motion.ticks.into()), motion.end_mm];
+            let ends = [motion.before_end(motion.ticks), motion.end_mm];
             let [from, to] = ends.map(|point| Region { min_mm: point, max_mm: point });
             (union(from, to), (motion, line))
         };

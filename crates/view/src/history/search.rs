@@ -34,7 +34,7 @@ pub(super) struct Motion {
     pub end: f64,
     pub end_mm: [i64; 3],
     /// How long before that the earlier one was, and the way back to it. A teleport has no way.
-    pub ticks: u32,
+    pub ticks: f64,
     pub back_mm: [i32; 3],
 }
 
@@ -50,14 +50,13 @@ pub(super) struct Search<'a> {
 }
 
 impl Motion {
-    /// The states are at most [`surefoot_game::LONGEST_LINE_TICKS`] apart. Clients draw their
-    /// neighbours by the same rule.
+    /// Clients draw their neighbours by the same rule.
     pub fn between(before: &Presence, after: &Presence) -> Motion {
-        let (ticks, end_mm) = (after.tick.since(before.tick) as u32, after.position_mm);
+        let (ticks, end_mm) = (after.tick.since(before.tick) as f64, after.position_mm);
         let back: [i64; 3] =
             std::array::from_fn(|axis| before.position_mm[axis].saturating_sub(end_mm[axis]));
-        let is_teleport =
-            back.iter().any(|it| it.unsigned_abs() > u64::from(ticks * TELEPORT_MM_PER_TICK));
+        let furthest = (ticks * f64::from(TELEPORT_MM_PER_TICK)).min(i32::MAX.into()) as u64;
+        let is_teleport = back.iter().any(|it| it.unsigned_abs() > furthest);
         let back_mm = if is_teleport { [0; 3] } else { back.map(|along| along as i32) };
         Motion { end: after.tick.0 as f64, end_mm, ticks, back_mm }
     }
@@ -65,7 +64,7 @@ impl Motion {
     /// The position so many ticks before the end.
     #[inline]
     pub fn before_end(&self, ticks: f64) -> [i64; 3] {
-        let part = ticks / f64::from(self.ticks.max(1));
+        let part = ticks / self.ticks.max(1.0);
         let along = |axis: usize| (f64::from(self.back_mm[axis]) * part) as i64;
         std::array::from_fn(|axis| self.end_mm[axis] + along(axis))
     }

@@ -83,11 +83,11 @@ fn a_player_is_on_the_line_between_its_states_from_its_first_to_its_last() {
 }
 
 #[test]
-fn nobody_is_found_on_the_way_of_a_teleport_or_of_a_leap_in_time() {
+fn nobody_is_found_on_the_way_of_a_teleport_or_lost_in_a_leap_of_its_time() {
     let mut rig = Rig::new(1);
     rig.read(0, 400, &[player(1, 400, 0), player(2, 0, 7)]);
     rig.read(0, 405, &[player(1, 405, 10_001), player(2, 405, 7)]);
-    assert_eq!([400.0, 401.0, 405.0].map(|it| rig.xs(it)), [&[0][..], &[10_001], &[7, 10_001]]);
+    assert_eq!([400.0, 401.0, 405.0].map(|it| rig.xs(it)), [[0, 7], [7, 10_001], [7, 10_001]]);
 }
 
 #[test]
