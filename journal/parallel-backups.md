@@ -17,3 +17,12 @@ A file is compressed only if its name ends in `.zst`, since the guide has always
 
 [A million different players](../reports/logins-backups-idle.md#a-million-players-backup) went about as fast, with two standbys too. They compress to 40%, which is little better than undoing the hex.
 A restore over the same players was a third slower than into an empty store.
+
+## At the store's pace
+
+An import is confirmed once the replicas have it, and a shard let 2,048 players wait for the store. So a restore ran half a million ahead, which flattered its rate, and left logins no room.
+In a repeat, the store needed 13 s more after a restore of 27 s. The next restore got a 503 after 87 s, in which PostgreSQL was nearly idle. Its logs were not kept, and two restores of 600,000 on five cores did not fail.
+We think that the checkpoints of that backlog swamped the one disk, but have not shown it.
+
+A shard now reads no player for an import while 320 wait. Three restores in a row then succeeded, and had everybody in the store after 30 to 35 s, where the earlier one had taken 40.
+That is 30,000 to 35,000 a second, and a miss. This PostgreSQL has `max_wal_size` at 256 MB, where `deploy/postgres` has 8 GB, and shares a disk with its standbys and all the servers. Try those first.
