@@ -24,4 +24,4 @@ Two decisions changed what is right: [one zone of three saves nothing](quorum.md
 | Promises: T3 while a server is cut from all players | The length of the cut is taken off the pause of the eight clients that never ask to be carried. The other 18 are judged as before | B6 and the guide exclude them. `single --world`, seed 28204, failed for two of them: 18 clients that can be carried, on 12 workers, are nowhere the five that make a worker step aside. Starved cores had nothing to do with it |
 | Promises: `attrition` | Looks from 9.5 to 9.9 s after each crash, and needs one look in which all servers agree. It looked once, at 10 s | In seed 28301, balance handed shard 26 over at that very moment, and a shard is `moving` meanwhile. The limit is no later, and the crashes are as far apart |
 | Node: `a_takeover_needs_more_room_than_its_players_only_if_their_inputs_are_cheap` | Asks the whole limit, and its direct worker carries 1,300, not 2,000 | The function that it called is gone. With [more room for a takeover](the-reserve.md#slack-where-inputs-are-cheap), the two reserves meet at about 1,900. A worker on sockets carries 1,300 |
-| The suite `zones` | Six generators, not twelve, and [the links between zones](zones-at-peak.md#the-labs-network-shared-its-cores-with-postgresql) have more cores and a bound on TCP's window | The apparatus made inputs late. The players, faults and limits are the same |
+| The suite `zones` | [The links between zones](zones-at-peak.md#the-labs-network-shared-its-cores-with-postgresql) have more cores and a bound on TCP's window | The apparatus seemed to make inputs late. The players, faults and limits are the same |

@@ -60,6 +60,7 @@ With two bundled servers on a core, proportion errs the other way: the first bui
 ## Slack where inputs are cheap
 
 There the takeover binds. Its 3 µs a tick had been fitted to the very limit, and is now 3.5. By arithmetic that lets in 4 to 6% fewer, and the wait for the core 2% fewer again.
+**That did not show.** In three runs it let in 20,416, 24,475 and 22,486, against about 23,000, and the largest broke T1 and T4. So the count varies by more than the slack, and by more than it did. That is not traced.
 A worker with six heirs takes 4,167 players if they keep it at most 61% busy.
 
 ## After a restart

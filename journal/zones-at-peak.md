@@ -76,4 +76,7 @@ An init container could ask the API on any version, but needs a second image, a 
 `zone-cut` had also been late for three seconds, long after the takeover. With only 200 players, p99 rose from about 12 ms to between 21 and 36 in just the seconds in which patroni promoted a standby, or rewound the old primary. With 3,300, under half were on time during the rewind.
 The threads that delay packets between zones were confined to the cores of etcd and PostgreSQL, and twelve generators on seven cores left those none of their own. The rewind also went through those threads, as fast as TCP could send.
 
-They may now use the generators' cores too, TCP between zones has a window of 64 KB, and the suite has six generators. We made the three changes together, and our one comparison was spoilt by other work.
+They may now use the generators' cores too, and TCP between zones has a window of 64 KB. Neither is shown to help: in our one comparison, beside other work, both sides failed with late generators.
+
+**We also gave the suite six generators, and took that back.** On 16 cores it left one core for three members of etcd, three of PostgreSQL and the lab. [Two of 18 trials passed](../reports/zones.md#ca49ee5b-against-50b77e36), and several wrote no report.
+We suppose that this core was the cause, and have not shown it. Six generators were also late, so a trial should have over 16 cores.

@@ -12,7 +12,7 @@ const ON_POSTGRES: &str = "--sessions 1500 --offline-players 20000 --store postg
 const ABUSE: &str = "home-networks churn cheaters lossy storm-reconnect storm-random \
     storm-sequential storm-strided storm-clustered";
 const ZONE_FAULTS: &str = "zone-dies zone-cut zone-deaf zone-mute zone-lossy zone-flaps";
-const IN_ZONES: &str = "--servers 9 --zones 3 --zone-rtt-ms 2 --store postgres --generators 6";
+const IN_ZONES: &str = "--servers 9 --zones 3 --zone-rtt-ms 2 --store postgres --generators 12";
 const TRADE_OFFS: [(&str, &str, &str); 8] = [
     ("kill", "default", ""),
     ("kill", "whole-states", "--full-states"),
