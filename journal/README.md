@@ -70,6 +70,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Events](events.md) | They leave the state for a queue of the shard's. [A plan](world-plan.md) for rewind and figures followed |
 | [Work that can wait](pacing.md) | A busy heir spreads a failover's work out, so that its own players stay on time |
 | [Around an input](passes.md) | The order of a pass, an heir's spare time, and what shards, followers and datagrams cost each pass |
+| [Twice the players on a core](twice-the-players.md) | Each idea with its number, and each path's time by stage against its roofline |
 | [What a kill costs its heirs](heirs.md) | The pace of a takeover's replay, and how many heirs a server has |
 | [A search to trust](capacity-search.md) | A staircase in place of a bisection, so that no one probe decides the capacity |
 | [Copying in the background](background-copy.md) | A failover does not wait for offline players, and how none is lost or taken for new. Until `34221ac` |
