@@ -16,7 +16,7 @@ use surefoot_store::FactsPort;
 use surefoot_store::facts::{ACCEPTED_LOSS, Mirror, Value};
 use tokio::runtime::Handle;
 
-use super::{Atlas, Change, Edit, Job, seen, shown};
+use super::{Atlas, Change, Edit, Job, Outcome, seen, shown};
 use crate::api::MAX_BULK;
 use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
@@ -65,7 +65,7 @@ impl Keeper {
         loop {
             let (mut jobs, mut edits) = (Vec::new(), 0);
             for job in queue.recv_timeout(wait).into_iter().chain(queue.try_iter()) {
-                edits += if let Job::Change(Change(all, _)) = &job { all.len() } else { 1 };
+                edits += if let Job::Change(change) = &job { change.edits.len() } else { 1 };
                 jobs.push(job);
                 if edits >= MAX_BULK {
                     break;
@@ -96,7 +96,7 @@ impl Keeper {
                     tracing::warn!("the world's facts cannot change here: {why:#}");
                 }
                 let refusal = || Err(Refusal::unavailable(format!("{why:#}")));
-                changes.into_iter().for_each(|Change(_, reply)| _ = reply.send(refusal()));
+                changes.into_iter().for_each(|it| _ = it.reply.send(refusal()));
             }
         }
         reads.into_iter().for_each(|read| read(&self.mirror, outcome.is_ok()));
@@ -107,7 +107,7 @@ impl Keeper {
     fn synchronize(&mut self, changes: &mut Vec<Change>) -> Result<()> {
         loop {
             self.catch_up()?;
-            changes.retain(|Change(_, reply)| !reply.is_closed());
+            changes.retain(|it| !it.reply.is_closed());
             match self.mirror.lost() {
                 0 if changes.is_empty() => return Ok(()),
                 0 => self.try_changes(changes)?,
@@ -198,7 +198,7 @@ impl Keeper {
         Ok(values.iter().map(|value| value.map(&mut know).transpose()).collect())
     }
 
-    /// Answers each change that is refused or made. The others have lost a race, and must be tried again.
+    /// Answers each change that is refused, made or to be passed on. The others must be tried again.
     fn try_changes(&mut self, changes: &mut Vec<Change>) -> Result<()> {
         let stage =
             self.hub.coordinator.cluster_record().filter(|it| it.patches() == self.hub.patches);
@@ -208,7 +208,7 @@ impl Keeper {
         );
         let (mut draft, mut drafted) = (Draft::default(), 0);
         // A change of a fact that the draft has already must wait, so that it gets a revision of its own.
-        while let Some(Change(edits, _)) = changes.get(drafted)
+        while let Some(Change { edits, .. }) = changes.get(drafted)
             && edits.iter().all(|it| !draft.values.contains_key(&it.name))
         {
             let tried = draft.undo.len();
@@ -216,20 +216,28 @@ impl Keeper {
                 Ok(()) => drafted += 1,
                 Err(refusal) => {
                     self.undo(draft.undo.split_off(tried));
-                    changes.remove(drafted).1.send(Err(refusal)).ok();
+                    changes.remove(drafted).reply.send(Err(refusal)).ok();
                 }
             }
         }
         self.undo(draft.undo);
-        let Some(revisions) = self.append(draft.values)? else { return Ok(()) };
+        let Some(revisions) = self.append(draft.values)? else {
+            for Change { edits, writer, reply } in std::mem::take(changes) {
+                match writer {
+                    Some(writer) => _ = reply.send(Ok(Outcome::PassOn(writer, edits))),
+                    None => changes.push(Change { edits, writer, reply }),
+                }
+            }
+            return Ok(());
+        };
         // What is confirmed must be in a mirror too, in case the store goes back at once.
         let run = self.mirror.head().run;
         self.catch_up()?;
         ensure!(self.mirror.head().run == run, "the store has restarted meanwhile");
-        for Change(edits, reply) in changes.drain(..drafted) {
+        for Change { edits, reply, .. } in changes.drain(..drafted) {
             let saved =
                 |it: &Edit| Some(shown(&it.name, (revisions[&it.name], it.value.as_ref()?)));
-            reply.send(Ok(edits.iter().filter_map(saved).collect())).ok();
+            reply.send(Ok(Outcome::Made(edits.iter().filter_map(saved).collect()))).ok();
         }
         Ok(())
     }

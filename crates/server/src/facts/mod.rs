@@ -3,12 +3,15 @@
 mod atlas;
 mod keeper;
 pub mod seen;
+pub mod writer;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use surefoot_node::map::ServerId;
 use surefoot_store::facts::{Mirror, Value};
 use tokio::sync::{oneshot, watch};
 
@@ -24,6 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(8);
 const INFORMED_WITHIN: Duration = Duration::from_secs(1);
 
 /// What is to become of one fact.
+#[derive(Serialize, Deserialize)]
 pub struct Edit {
     pub name: String,
     /// `None` deletes it.
@@ -32,7 +36,17 @@ pub struct Edit {
 }
 
 /// Edits that are made together or not at all, and who waits for the facts that they put.
-pub struct Change(Vec<Edit>, oneshot::Sender<Answer<Vec<Fact>>>);
+pub struct Change {
+    edits: Vec<Edit>,
+    /// Who is to make them if they lose a race here.
+    writer: Option<ServerId>,
+    reply: oneshot::Sender<Answer<Outcome>>,
+}
+
+enum Outcome {
+    Made(Vec<Fact>),
+    PassOn(ServerId, Vec<Edit>),
+}
 
 /// It is given the mirror, and whether that has caught up with the store since the job was queued.
 type Read = Box<dyn FnOnce(&Mirror, bool) + Send>;
@@ -97,8 +111,20 @@ pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
 
 /// Returns once the store has the edits, and the servers' disks would show it if the store lost them.
 pub async fn change(hub: &Hub, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
+    change_or_pass_on(hub, edits, writer::find(hub).await).await
+}
+
+/// With no `writer`, it tries here until it wins.
+pub async fn change_or_pass_on(
+    hub: &Hub,
+    edits: Vec<Edit>,
+    writer: Option<ServerId>,
+) -> Answer<Vec<Fact>> {
     hub.facts.until_informed().await?;
-    let saved = hub.facts.ask(|reply| Job::Change(Change(edits, reply))).await?;
+    let saved = match hub.facts.ask(|reply| Job::Change(Change { edits, writer, reply })).await? {
+        Outcome::Made(saved) => saved,
+        Outcome::PassOn(writer, edits) => return writer::pass_on(hub, writer, &edits).await,
+    };
     seen::announce(hub).await.map_err(|why| Refusal::unavailable(format!("{why:#}")))?;
     Ok(saved)
 }

@@ -106,6 +106,14 @@ pub async fn exchange_positions(State(hub): Shared, Json(theirs): Json<u64>) -> 
     Json(seen::hear(&hub, theirs).await)
 }
 
+pub async fn passed_on(
+    State(hub): Shared,
+    Json(edits): Json<Vec<Edit>>,
+) -> Answer<Json<Vec<Fact>>> {
+    check_game(&hub)?;
+    facts::change_or_pass_on(&hub, edits, None).await.map(Json)
+}
+
 pub async fn records(State(hub): Shared) -> Answer<Vec<u8>> {
     let bytes = hub.facts.read_as_held(|mirror, _| postcard::to_stdvec(&mirror.lend()));
     bytes.await?.map_err(Refusal::unavailable)

@@ -46,7 +46,7 @@ use utoipa_axum::routes;
 pub use self::feed::point;
 pub use self::metrics::Scrape;
 use self::problem::{Answer, Refusal};
-use crate::facts::seen;
+use crate::facts::{seen, writer};
 use crate::hub::Hub;
 use crate::{Config, api, route};
 
@@ -111,6 +111,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
         .route(patch::PROGRESS_PATH, post(patch::progress))
         .route(seen::SEEN_PATH, post(facts::exchange_positions))
+        .route(writer::EDITS_PATH, post(facts::passed_on))
         .route(seen::RECORDS_PATH, get(facts::records))
         .route(route::LEADERS_PATH, get(leaders))
         .route(crate::hub::DATE_PATH, get(async || Json(crate::unix_ms())))

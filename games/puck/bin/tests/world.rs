@@ -318,3 +318,31 @@ fn a_server_that_starts_alone_changes_no_fact() {
         assert!(refusal(outcome).contains("too many servers have not answered"));
     }
 }
+
+#[test]
+fn changes_that_race_through_every_server_are_each_made_once_or_refused() {
+    let mut studio = Studio::new();
+    let clients = studio.serve(server).one_for_each_server();
+    let count = |from, if_revision| {
+        let (name, request) = door("count", OpenDoor::region(), WorldTime(from));
+        [(name, request.map(|it| FactRequest { if_revision: Some(if_revision), ..it }))]
+    };
+    let read = |client: &AdminClient| {
+        let fact = client.facts().unwrap().remove(0);
+        (surefoot::decode::<OpenDoor>(&fact.hex).unwrap().from.0, fact.revision)
+    };
+    let add_one = |client: &AdminClient| loop {
+        let (old, revision) = read(client);
+        match client.change_facts(count(old + 1, revision)) {
+            Ok(_) => break,
+            refused => assert!(refusal(refused).contains("its revision is")),
+        }
+    };
+    clients[0].change_facts(count(0, 0)).unwrap();
+    std::thread::scope(|scope| {
+        for client in &clients {
+            scope.spawn(|| (0..25).for_each(|_| add_one(client)));
+        }
+    });
+    assert_eq!(read(&clients[3]).0, 100);
+}

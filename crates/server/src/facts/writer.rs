@@ -1,0 +1,43 @@
+//! Passing changes that race to one server, which commits all that wait there together.
+//!
+//! The log has one head, so the store takes one commit at a time. If each loser of a race for it tried
+//! again by itself, a cluster could make only one change a commit, and would never work off a backlog.
+//! A change that meets no other is made where it arrives, and so depends on no other server.
+
+use std::time::Duration;
+
+use reqwest::Method;
+use surefoot_node::map::ServerId;
+use surefoot_node::status::Condition;
+
+use super::Edit;
+use crate::api::{Fact, Problem};
+use crate::http::problem::{Answer, Refusal};
+use crate::hub::Hub;
+
+/// Where the writer takes those changes, and passes on none. It is not part of the public API.
+pub const EDITS_PATH: &str = "/internal/v1/facts/edits";
+/// A writer that has just died closes no connection.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The first server that is fit, unless that is this one. Servers that disagree only race more.
+pub async fn find(hub: &Hub) -> Option<ServerId> {
+    let servers = hub.recent_servers().await?;
+    let fit = servers.iter().filter(|it| it.loads.iter().any(|it| it.condition == Condition::Fit));
+    fit.map(|it| it.member.id).min().filter(|it| *it != hub.me.id)
+}
+
+pub async fn pass_on(hub: &Hub, writer: ServerId, edits: &[Edit]) -> Answer<Vec<Fact>> {
+    let failed = |why: &dyn std::fmt::Display| {
+        Refusal::unavailable(format!("the change was passed to server {}: {why}", writer.0))
+    };
+    let call = hub.call(Method::POST, writer, EDITS_PATH).ok_or_else(|| failed(&"it has left"))?;
+    let answer = async {
+        let response = call.timeout(PATIENCE).json(edits).send().await?;
+        Ok(match response.status() {
+            status if status.is_success() => Ok(response.json().await?),
+            status => Err(Refusal(status, response.json::<Problem>().await?.error)),
+        })
+    };
+    answer.await.map_err(|why: reqwest::Error| failed(&why))?
+}
