@@ -65,6 +65,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [Patch day](patch-day.md) | A patch is a stop in order and a start from seals, and a state is migrated when somebody needs it. [A test that changed](replaced-tests-patches.md) |
 | [World time and facts](surroundings.md) | They are bytes of the state, which the leader writes before a step. So no format changed |
 | [Forecasts](forecasts.md) | Followers tell clients of facts during a failover, since no leader can in time. [The tests that changed](replaced-tests-world.md) |
+| [Changes of facts that race](facts-writer.md) | The losers go to one server, which commits them together |
 | [Rewind](rewind.md) | View servers keep three seconds of the feed, and index only what is asked about |
 | [Figures](figures.md) | A source repeats its whole list, so nothing needs recovering. Also fewer views |
 | [Events](events.md) | They leave the state for a queue of the shard's. [A plan](world-plan.md) for rewind and figures followed |

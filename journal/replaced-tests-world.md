@@ -18,3 +18,4 @@
 | `many_players_do_not_pause_for_long_while_every_link_loses_nine_packets_in_ten` | It must pass. A new test, at 95%, is expected to fail | [Mended at 88%](bug-all-links-cut.md#the-window) |
 | The node's toy game | A fact takes effect at its date | The old tests' facts have the date 0 |
 | The trial `world+commands` | A sender gives a server up after 1 s, and not 15 | The lab sometimes kills that very server, which then closes no connection. The trial of doors already did so |
+| `nobody_is_found_on_the_way_of_a_teleport_or_of_a_leap_in_time` | It requires the player whose time leaps to be listed, and so does the simulator | [Its absence was a wrong answer](rewind.md#found-on-the-way) |

@@ -40,3 +40,24 @@ The first idea was to wait for a shard that is not read yet. One slow question w
 - A neighbour who had just come into view, or had teleported, was drawn at one moment and named another, up to 220 ms earlier. A shot at it would have missed. `Neighbour::tick` is now the moment of the position.
 - The description of the query's parameters first said that they were in the path. A test now checks that for every route.
 - Every request was first handed to a thread that may block. With 10,000 single requests a second, waking threads took more of the profile than searching did (22% against 13%). Small batches are now answered where they arrive, on threads that the feed does not share.
+- **A wrong answer,** which the check of the promises found. A line of over 300 ticks was cut, as clients cut it. A player whose time leapt after an outage was then absent from an answer that claimed to be whole. The simulator's judge and a unit test had copied the same rule. The line now spans the leap, and both require that.
+
+## Speed
+
+[The report](../reports/world.md#rewinds) has the trials. `history_cost 10000 60` times the history alone, here on a shared core.
+
+| Change | Gain by itself |
+| --- | --- |
+| Only copying a round of 10,000 players | It takes 0.11 ms, or 0.2% of a core. A lone rewind then takes 5 to 6 ms |
+| Each line's motion is in the tree, with leaves of 16, and not behind two pointers | A rewind from 25 to 34 µs down to 18; in a square of 10 m, from 97 to 123 down to 40 to 56 |
+| `from_fn` for `array::map`, which the profile showed | None that could be seen |
+| The lab asks from two threads, and not 32 blocking clients, which took 2.6 cores | p99 from 404 to 9 ms |
+| The lab has a pool of 32 connections | The first questions index a whole second. Meanwhile it opened up to 512 connections, and each doubling of a table of file descriptors stalled for 20 to 40 ms. Late answers at the start fell from 1,757 to 542. The wait for a connection counts as latency |
+| Three threads answer, and not two | Not separated from a quieter machine |
+
+A single request costs about 100 µs, of which the search is a fifth. The rest is the kernel, HTTP and JSON, and its profile is flat.
+The tail is probably the indexing of each new read by the first question that reaches it. Indexing ahead while questions keep coming has not been tried.
+
+Views seemed to pause for up to 5.9 s. With three threads of watchers in the lab, and not one, the longest pause was 314 ms.
+
+The simulator catches three planted bugs within seven seeds: unsaved states, a time that is a tick late, and answers for forgotten times.
