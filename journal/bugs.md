@@ -14,6 +14,7 @@ The worst come first. [The README](../docs/known-issues.md) says what the open o
 | [`old-etcd-fork`](bug-old-etcd-fork.md) | Mended |
 | [`store-knows-better`](bug-store-knows-better.md) | Mended |
 | [`zone-goes-deaf`](bug-zone-goes-deaf.md) | Mended |
+| [`false-forecast`](bug-false-forecast.md) | Open |
 | [`two-old-disks`](bug-two-old-disks.md) | Mended |
 | [`whole-site`](bug-whole-site.md) | Mended |
 | [`store-late`](bug-store-late.md) | Mended |
@@ -197,5 +198,6 @@ The worst come first. [The README](../docs/known-issues.md) says what the open o
 | [`footprint-before-briefing`](bug-footprint-before-briefing.md) | Mended |
 | [`facts-lost-unnoticed`](bug-facts-lost-unnoticed.md) | Mended |
 | [`lossy-and-short`](bug-lossy-and-short.md) | Open |
+| [`covered-updates`](bug-covered-updates.md) | Open |
 | [`unreachable-and-short`](bug-unreachable-and-short.md) | Open |
 | [`resume-piles-up`](bug-resume-piles-up.md) | Mended |

@@ -104,13 +104,13 @@ fn a_forecast_that_comes_too_late_leaves_one_ordinary_correction() {
     assert_eq!(it.corrections(), 2);
 }
 
-#[test]
-fn a_forecast_outlasts_the_states_that_a_slow_leader_made_before_it() {
+/// The leader's packets to its followers become late. `meanwhile` is called while they hear nothing.
+fn slow_down_leader(meanwhile: fn(&mut Distant)) -> Distant {
     let (mut it, mut held) = (Distant::new(), VecDeque::new());
     let leader = ports(it.cluster.leader()).peers.ip();
     for pass in 0..100 {
         if pass == 12 {
-            it.open_door(32);
+            meanwhile(&mut it);
         }
         held.push_back(Vec::from_iter(
             it.cluster.to_peers.extract_if(.., |it| it.from.ip() == leader),
@@ -120,7 +120,26 @@ fn a_forecast_outlasts_the_states_that_a_slow_leader_made_before_it() {
         }
         it.run(1);
     }
-    assert_eq!(it.corrections(), 0);
+    it
+}
+
+#[test]
+fn a_forecast_outlasts_the_states_that_a_slow_leader_made_before_it() {
+    assert_eq!(slow_down_leader(|it| it.open_door(32)).corrections(), 0);
+}
+
+#[test]
+#[should_panic(expected = "false-forecast")]
+fn a_forecast_of_a_fact_that_the_leader_lacks_corrects_nobody() {
+    let mut it = slow_down_leader(|it| {
+        it.open_door(32);
+        let leader = it.cluster.leader();
+        it.cluster.servers[leader].worker.as_mut().unwrap().set_facts(Arc::default());
+    });
+    it.run(200);
+    for player in &it.cluster.players {
+        assert_eq!(player.audit.findings().violations, [], "false-forecast");
+    }
 }
 
 /// Otherwise a state on which `position` crashes would end the leader, and then both followers.

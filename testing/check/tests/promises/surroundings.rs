@@ -76,3 +76,11 @@ fn a_count_of_updates_lets_no_illegal_state_pass() {
 fn more_updates_than_there_were_steps_are_illegal() {
     assert_eq!(broken(judge(&[(5, door(1)); 200], |_| {})), [Promise::S5]);
 }
+
+/// The puck goes through a door, whose slot then takes another fact.
+#[test]
+#[should_panic(expected = "covered-updates")]
+fn a_covered_update_that_moved_the_player_is_replayed() {
+    let findings = judge(&[(5, door(255)), (STEPS, door(2))], |_| {});
+    assert_eq!(findings.honest_states_undecided, 0, "covered-updates");
+}
