@@ -2,7 +2,7 @@
 
 import time
 
-from cluster import ETCD, RELAYS, STORE, VIEW, Cluster, within
+from cluster import ETCD, RELAYS, STORE, VIEWS, Cluster, within
 from schedules import crash, excusing, one, one_at_a_time, pause, schedule
 from words import accept_loss, is_in_doubt, recovers, recovers_or_stalls, resume, stalls
 
@@ -64,7 +64,7 @@ def whole_site(c: Cluster) -> None:
     with excusing(c, "beyond", tail=5):
         for disk in "kept", "old":
             c.stop(*c.ids)
-            revive = c.kill(*everything, *RELAYS, VIEW)
+            revive = c.kill(*everything, *RELAYS, *VIEWS)
             for host in everything:
                 if disk == "kept":
                     c.copy_disk(host)

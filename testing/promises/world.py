@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from cluster import ETCD, STORE, Cluster, within
 from patches import patch_to, patching
 from schedules import backup, crash, excusing, one, pause, put_back_old_store, schedule
-from words import recovers, recovers_or_stalls, resumes, stalls, store_health
+from words import recovers, recovers_or_stalls, resume, resumes, stalls, store_health
 
 
 @contextmanager
@@ -112,3 +112,24 @@ def world_old_store(c: Cluster) -> None:
             pause(c, 4)
             accept_old_store(c)
         pause(c, 5)
+
+
+@schedule(world=True, saved="disk", servers=6, followers=2, store_online_every_ms=0)
+def world_merge(c: Cluster) -> None:
+    """Everything crashes, and the store loses its last moment. Servers start one by one, and the later copy is merged. No fact may be lost."""
+    with excusing(c, "beyond", tail=5):
+        c.copy_disk(STORE)
+        time.sleep([0.1, 0.2, 2][c.seed % 3])
+        c.kill(*c.ids)
+        put_back_old_store(c)
+        for server in c.rng.sample(c.ids, len(c.ids)):
+            c.restart(server, "kept")
+            pause(c, 2)
+        resume(c)
+        pause(c, 3)
+        url, copy = c.serve_copy("later")
+        time.sleep(2)
+        c.hold("O15", within(10, lambda: c.configured("merge-store", "--from", url, "--yes") == 0), "merge-store failed")
+        copy.terminate()
+        c.hold("W1", within(10, lambda: all(map(c.has_facts, c.ids))), "the later copy is merged, and some server gives no facts")
+        resumes(c, "O15")

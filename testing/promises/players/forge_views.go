@@ -1,0 +1,125 @@
+package main
+
+// Forgeries of what view servers have shown: rewinds, neighbours and figures.
+
+import (
+	"maps"
+	"slices"
+)
+
+// changeRewind alters a late answer about everybody, and names a steady player's place in it.
+func changeRewind(change func(it *Rewind, i int)) func(*Record) {
+	return func(r *Record) {
+		session, i := steadyState(r, anyState).Session, 0
+		e := late(r, func(e *Event) bool {
+			if e.Kind != "rewind" || e.Rewind.Radius != viewRange || e.Rewind.Time/100 > e.Began-1 {
+				return false
+			}
+			i = slices.IndexFunc(e.Rewind.Players, func(it Placed) bool {
+				return it.Session == session && it.After != nil && it.Position == it.After.Position
+			})
+			return i > 0
+		})
+		change(e.Rewind, i)
+	}
+}
+
+func sortPlayers(it *Rewind) {
+	slices.SortFunc(it.Players, func(a, b Placed) int { return int(distance(a.Position, it.At) - distance(b.Position, it.At)) })
+}
+
+// changeScene alters a late view of figures that has room for more, and the herd in it.
+func changeScene(change func(r *Record, e *Event, time uint64)) func(*Record) {
+	return func(r *Record) {
+		isOfHerd := func(it Sight) bool { return sourceOf(it.ID) == herd }
+		e := late(r, func(e *Event) bool {
+			return e.Kind == "figures" && len(e.Scene.Figures) < quota && e.Number>>16 > 20 && slices.ContainsFunc(e.Scene.Figures, isOfHerd)
+		})
+		e.Scene.Figures = slices.DeleteFunc(e.Scene.Figures, func(it Sight) bool { return !isOfHerd(it) })
+		change(r, e, e.Scene.Figures[0].Time)
+	}
+}
+
+// showUnshown adds each figure that fits, of the lists that views of figures have.
+func showUnshown(fits func(isVisible, isInReach bool) bool) func(*Record) {
+	return func(r *Record) {
+		eachOf(r, "figures", func(e *Event) {
+			first := e.Scene.Figures[0]
+			for i := range uint64(listSizes[sourceOf(first.ID)]) {
+				it, visibility := figure(first.ID&^63+i, first.Time)
+				if len(e.Scene.Figures) < quota-1 && fits(!isHidden(e.Session, visibility), distance(it.Position, e.Scene.From) <= viewReach) {
+					e.Scene.Figures = append(e.Scene.Figures, it)
+				}
+			}
+		})
+	}
+}
+
+// showHerd replaces a view's figures by those of the herd's list of that time.
+func showHerd(e *Event, time uint64) {
+	e.Scene = &Scene{From: e.Scene.From}
+	for id := range uint64(listSizes[herd]) {
+		if it, visibility := figure(id, time); !isHidden(e.Session, visibility) && distance(it.Position, e.Scene.From) <= viewRange {
+			e.Scene.Figures = append(e.Scene.Figures, it)
+		}
+	}
+}
+
+func init() {
+	maps.Copy(forgeries, map[string]func(*Record){
+		"unsaved-rewind":  changeRewind(func(it *Rewind, i int) { it.Players[i].Before.Position[1]++ }),
+		"mistimed-rewind": changeRewind(func(it *Rewind, i int) { it.Players[i].Before.Time--; it.Players[i].Before.Visibility-- }),
+		"off-the-line":    changeRewind(func(it *Rewind, i int) { it.Players[i].Position[1] += 3 }),
+		"left-out":        changeRewind(func(it *Rewind, i int) { it.Players = slices.Delete(it.Players, i, i+1) }),
+		"out-of-order":    changeRewind(func(it *Rewind, _ int) { slices.Reverse(it.Players) }),
+		"false-more":      changeRewind(func(it *Rewind, _ int) { it.More = true }),
+		"other-moment": changeRewind(func(it *Rewind, i int) {
+			it.Players, it.Limit, it.More, it.Time = it.Players[i:i+1], 1, true, it.Time-100
+		}),
+		"false-trailing": changeRewind(func(it *Rewind, i int) {
+			it.Players[i].After, it.Players[i].Position, it.Trailing = nil, it.Players[i].Before.Position, it.Trailing+1
+			sortPlayers(it)
+		}),
+		"uncounted-trailing": func(r *Record) { eachOf(r, "rewind", func(e *Event) { e.Rewind.Trailing = 0 }) },
+		"missed-in-sphere": func(r *Record) {
+			eachOf(r, "rewind", func(e *Event) {
+				if it := e.Rewind; it.Whole != nil && !it.More && len(it.Players) > 0 {
+					it.Players = it.Players[1:]
+				}
+			})
+		},
+		"early-rewind":    func(r *Record) { eachOf(r, "rewind", func(e *Event) { e.Began, e.At = e.Began-0.6, e.At-0.6 }) },
+		"refused-rewinds": func(r *Record) { eachOf(r, "rewind", func(e *Event) { e.Number = 410 }) },
+		"wrong-neighbour": func(r *Record) {
+			session := steadyState(r, anyState).Session
+			late(r, func(e *Event) bool { return e.Kind == "sighted" && e.Session == session }).Sight.Position[0]++
+		},
+		"moved-figure":   changeScene(func(_ *Record, e *Event, _ uint64) { e.Scene.Figures[0].Position[1]++ }),
+		"unasked-figure": changeScene(func(_ *Record, e *Event, _ uint64) { e.Text = "unasked" }),
+		"refused-figure": changeScene(func(r *Record, _ *Event, time uint64) {
+			late(r, func(e *Event) bool { return e.Kind == "list" && e.Client == herd && e.Tick == time }).Text = "refused"
+		}),
+		"hidden-figure":  showUnshown(func(isVisible, isInReach bool) bool { return !isVisible && isInReach }),
+		"distant-figure": showUnshown(func(isVisible, isInReach bool) bool { return isVisible && !isInReach }),
+		"crowded-out":    func(r *Record) { eachOf(r, "view", func(e *Event) { e.Number = quota - 1 }) },
+		"earlier-list": changeScene(func(r *Record, e *Event, time uint64) {
+			again := *e
+			again.Number++
+			showHerd(&again, late(r, func(e *Event) bool { return e.Kind == "list" && e.Client == herd && time-25 < e.Tick && e.Tick < time }).Tick)
+			r.Events = append(r.Events, again)
+		}),
+		"lingering-figure": changeScene(func(r *Record, e *Event, time uint64) {
+			again := *e
+			again.Host, again.At = 0, float64(time)/100+3
+			r.Events = append(r.Events, again)
+		}),
+		"missing-figure": changeScene(func(_ *Record, e *Event, _ uint64) {
+			i := slices.IndexFunc(e.Scene.Figures, func(it Sight) bool { return it.ID%8 != 7 })
+			e.Scene.Figures = slices.Delete(e.Scene.Figures, i, i+1)
+		}),
+		"figures-stay-away": changeScene(func(r *Record, e *Event, _ uint64) {
+			from := e.At
+			r.Events = slices.DeleteFunc(r.Events, func(it Event) bool { return it.Kind == "figures" && from-3.5 < it.At && it.At < from })
+		}),
+	})
+}
