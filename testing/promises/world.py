@@ -133,3 +133,15 @@ def world_merge(c: Cluster) -> None:
         copy.terminate()
         c.hold("W1", within(10, lambda: all(map(c.has_facts, c.ids))), "the later copy is merged, and some server gives no facts")
         resumes(c, "O15")
+
+
+@schedule(world=True, followers=2)
+def world_forecasts(c: Cluster) -> None:
+    """Leaders die while the wind changes. A fact that is dated 500 ms ahead must correct nobody even then."""
+    for _ in range(10):
+        with excusing(c, "single"), excusing(c, "crash"):
+            revive = c.kill(one(c), silently=True)
+            pause(c, 2)
+            revive()
+            recovers(c, "T3", 10)
+        pause(c, 3)

@@ -46,7 +46,7 @@ func changeReport(change func(*Event)) func(*Record) {
 func init() {
 	maps.Copy(forgeries, map[string]func(*Record){
 		"time-on-time": shiftTime(0), // This one is sound.
-		"time-ahead":   shiftTime(25),
+		"time-ahead":   shiftTime(24),
 		"time-behind":  shiftTime(-250),
 		"time-falls":   changeWorlds(func(w, _ *World) { w.Now-- }),
 		"time-jumps":   changeWorlds(func(w, _ *World) { w.Now++ }),

@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// In ticks: the bound of S7, and the two graces of S11.
-const mostLead, usualLag, mostLag = 25, 50, 240
+// In ticks: docs/world.md's 220 ms of lead, and the two graces of S11.
+const mostLead, usualLag, mostLag = 22, 50, 240
 
 // Change is one try to put or delete a fact.
 type Change struct {
@@ -169,7 +169,8 @@ func (s *Story) judgeSurroundings() {
 	for _, e := range s.of["corrected"] {
 		// The wind is dated from when it was sent, so a slow answer leaves less than the notice that W1 asks for.
 		isPrompt := slices.ContainsFunc(changes[wind], func(it *Change) bool { return it.ID == e.ID && it.Text == "confirmed" && it.At-it.Began < 0.1 })
-		if isPrompt && e.Number == 0 && !during(e.At-1, e.At, "single", "store", "beyond") && elapsed(e.At-1, e.At) > 0.999 {
+		isExcused := during(e.At-1, e.At, "single", "store", "beyond") && !during(e.At-1, e.At, "crash")
+		if checked["corrected"]++; isPrompt && e.Number == 0 && !isExcused && elapsed(e.At-1, e.At) > 0.999 {
 			s.hold("W1", false, e, "wind %d was dated 500 ms ahead, and moved its prediction", e.ID)
 		}
 	}
