@@ -184,7 +184,8 @@ func (s *Story) judgeListed(e *Event, listed *Placed) {
 	}
 }
 
-func judgeRewinds(stories map[uint64]*Story) {
+// judgeRewinds prints what each answer about everybody has of a session that `flags` name.
+func judgeRewinds(stories map[uint64]*Story, flags []string) {
 	statuses, due, answered := map[uint64]int{}, 0, 0
 	for _, e := range global["rewind"] {
 		it := e.Rewind
@@ -201,7 +202,10 @@ func judgeRewinds(stories map[uint64]*Story) {
 		listed := judgeAnswer(e)
 		for id, s := range stories {
 			if it.Radius == viewRange && !it.More {
-				s.judgeListed(e, listed[id])
+				if s.judgeListed(e, listed[id]); slices.Contains(flags, fmt.Sprint(id)) {
+					text, _ := json.Marshal(listed[id])
+					fmt.Printf("%8.3f %8.3f rewind to %.3f s (%.2f) at %d, trailing %d, missing %v: %s\n", e.Began-epoch0, e.At-epoch0, it.Time/100-epoch0, it.Time, e.Host>>16, it.Trailing, it.Missing, text)
+				}
 			}
 			if p := listed[id]; p != nil {
 				for _, read := range []*Read{&p.Before, cmp.Or(p.After, &p.Before)} {
