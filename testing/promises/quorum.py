@@ -16,6 +16,11 @@ def rename(c: Cluster, host: int) -> None:
     recovers(c, "O9")
 
 
+def retire_the_dead(c: Cluster) -> None:
+    for name in {it["id"] for it in within(10, c.status)["servers"]} - {c.names[it] for it in c.ids}:
+        c.cli("retire", name)
+
+
 @schedule(servers=3, followers=2)
 def renamed(c: Cluster) -> None:
     """Most members are dead and replaced. Play must go on without etcd all the same."""
@@ -38,7 +43,10 @@ def renamed(c: Cluster) -> None:
 
 @schedule(servers=5, followers=1, shards=48)
 def islands(c: Cluster) -> None:
-    """A server is replaced under a new ID while it still runs. It then sides with two that are cut off, and the other three accept a loss."""
+    """A server is replaced under a new ID while it still runs. It then sides with two that are cut off, and the other three accept a loss.
+
+    They do so again once the dead are retired, which lowers the quorum.
+    """
     with excusing(c, "beyond"):
         for host in c.rng.sample(c.ids, c.seed % 3):
             rename(c, host)
@@ -62,4 +70,5 @@ def islands(c: Cluster) -> None:
             c.kill(old)
             undo()
             recovers_or_stalls(c)
+            retire_the_dead(c)
             pause(c, 3)

@@ -170,7 +170,7 @@ func (s *Story) judgeSurroundings() {
 		// The wind is dated from when it was sent, so a slow answer leaves less than the notice that W1 asks for.
 		isPrompt := slices.ContainsFunc(changes[wind], func(it *Change) bool { return it.ID == e.ID && it.Text == "confirmed" && it.At-it.Began < 0.1 })
 		isExcused := during(e.At-1, e.At, "single", "store", "beyond") && !during(e.At-1, e.At, "crash")
-		if checked["corrected"]++; isPrompt && e.Number == 0 && !isExcused && elapsed(e.At-1, e.At) > 0.999 {
+		if isPrompt && e.Number == 0 && !isExcused && elapsed(e.At-1, e.At) > 0.999 {
 			s.hold("W1", false, e, "wind %d was dated 500 ms ahead, and moved its prediction", e.ID)
 		}
 	}
