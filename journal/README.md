@@ -146,6 +146,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twenty-sixth check](replaced-tests-twenty-sixth-check.md) | All that changed with the one rule and protocol 6: five judges and nine groups of tests that had become laxer. Also the hunt for all planted bugs |
 | [A twenty-seventh check](replaced-tests-twenty-seventh-check.md) | What changed with the sweep, zones, patches and AF_XDP. One gap in the witness is left open |
 | [A twenty-eighth check](replaced-tests-twenty-eighth-check.md) | What changed with the world, lean players and heirs, and the new `unsafe`. One gap in the checker is left open |
+| [A twenty-ninth check](replaced-tests-twenty-ninth-check.md) | What changed with forecasts, figures and the quorum. Three tests were made strict again |
 | [Tests that changed with figures](replaced-tests-figures.md) | A ride that was too short where the ferry turns |
 | [A review of batches and recovery](review-of-batches-and-recovery.md) | Shared buffers, takeovers, stored formats and the recovery page, and a footprint that was taken too early |
 | [A review of lanes and rings](review-of-lanes-and-rings.md) | The cipher in four lanes, the replay window and the new `unsafe`, read by somebody who wrote none of it |
