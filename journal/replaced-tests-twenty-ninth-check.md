@@ -23,6 +23,7 @@ the changes to `testing/check` and `testing/promises`, and every assertion that 
 | The toy game's dated facts; `add_absent_members` | Only the set-up changed. A new test covers members that were never up together |
 | The suite `zones` | Players, faults and limits are the same. With TCP's window bounded, it no longer shows a database's copy filling a link |
 | `rideTheFerry`; `clients.test.js`; `objection` | The ride is only longer, and the rest are additions or the same cases |
+| `nobody_is_found_on_the_way_of_a_teleport…` | It now expects the player whose time leaps, as the guide says. It had asserted the bug |
 | `Lean::accepts_any`, which is in no list | Such a reply still needs the script's codes, digest, epoch and count of fillers. Any other goes to the full checker |
 
 ## The reader's own changes
