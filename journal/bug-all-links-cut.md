@@ -78,6 +78,8 @@ These figures are from before that change.
 
 Eight copies leave two datagrams in three lost at 95%. [A budget of bytes for each link](link-budget.md) made it worse. `players_do_not_pause_for_long_while_every_link_loses_nineteen_packets_in_twenty` is expected to fail.
 
+The living game [still fails at 88%](../reports/promises-rewind.md), which no test of the node shows: `cargo xtask promises --world --schedule all-links-lossy --seed 28302`.
+
 ## Cost
 
 One more flag between servers, in peer protocol 15. A dead or frozen worker is sent eight times as many heartbeats, for as long as it is watched.

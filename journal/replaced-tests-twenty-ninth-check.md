@@ -1,6 +1,6 @@
 # A twenty-ninth check of the replaced tests
 
-A reader who wrote none of it read each change of a test or a judge from `50b77e36` to `2aae1751`: those that the pages on [the world](replaced-tests-world.md#with-forecasts), [zones](replaced-tests-zones.md) and [figures](replaced-tests-figures.md) list,
+A reader who wrote none of it read each change of a test or a judge from `50b77e36` to `001e6135`: those that the pages on [the world](replaced-tests-world.md#with-forecasts), [zones](replaced-tests-zones.md) and [figures](replaced-tests-figures.md) list,
 the changes to `testing/check` and `testing/promises`, and every assertion that was taken out.
 
 ## Laxer
@@ -24,6 +24,7 @@ the changes to `testing/check` and `testing/promises`, and every assertion that 
 | The suite `zones` | Players, faults and limits are the same. With TCP's window bounded, it no longer shows a database's copy filling a link |
 | `rideTheFerry`; `clients.test.js`; `objection` | The ride is only longer, and the rest are additions or the same cases |
 | `nobody_is_found_on_the_way_of_a_teleport…` | It now expects the player whose time leaps, as the guide says. It had asserted the bug |
+| `a_forecast_outlasts_the_states…` | Its body moved to a function. The assertion is the same |
 | `Lean::accepts_any`, which is in no list | Such a reply still needs the script's codes, digest, epoch and count of fillers. Any other goes to the full checker |
 
 ## The reader's own changes
