@@ -469,3 +469,31 @@ fn play_while_every_link_loses(players: u8, percent: i64) {
         assert!(pause <= 2 * SECOND, "all-links-cut: a pause of {pause} passes with seed {seed}");
     }
 }
+
+/// A command has the whole state logged, as news of the world does.
+#[test]
+#[should_panic(expected = "all-links-cut")]
+fn players_whose_states_are_often_logged_do_not_pause_for_long_on_such_links() {
+    for seed in 0..6 {
+        let mut cluster = four_servers_with(250);
+        // Real servers have fallen back to small datagrams within a second of such a loss.
+        longest_pause(&mut cluster, 2 * SECOND, |it| it.to_peers.retain(|it| it.bytes.len() < 600));
+        let (key, lose) = (std::cell::Cell::new(0), lose(seed, 88, |_, _| true));
+        let command = |cluster: &mut Cluster<4>| {
+            for _ in 0..16 {
+                key.set(key.get() + 1);
+                let (session, key) = (SessionId(key.get() % 250), key.get().into());
+                cluster.ask(Request::Command { session, key, bytes: [0; _] });
+            }
+        };
+        assert!(
+            longest_pause(&mut cluster, 2 * SECOND, command) < SECOND,
+            "they pause with no loss"
+        );
+        let pause = longest_pause(&mut cluster, 15 * SECOND, |cluster| {
+            command(cluster);
+            lose(cluster);
+        });
+        assert!(pause <= 2 * SECOND, "all-links-cut: a pause of {pause} passes with seed {seed}");
+    }
+}
