@@ -88,7 +88,8 @@ impl Patroni {
                     "synchronous_mode": true,
                     "synchronous_mode_strict": true,
                     "synchronous_node_count": 2,
-                    "postgresql": { "use_pg_rewind": true },
+                    // Patroni ignores this limit among a member's own parameters.
+                    "postgresql": { "use_pg_rewind": true, "parameters": { "max_connections": 400 } },
                 },
                 "initdb": ["data-checksums", "no-sync", { "locale": "C" }, { "encoding": "UTF8" }],
                 "post_bootstrap": script,
@@ -106,7 +107,6 @@ impl Patroni {
                 "parameters": {
                     "unix_socket_directories": "",
                     "dynamic_shared_memory_type": "sysv",
-                    "max_connections": 400,
                     "shared_buffers": "512MB",
                     "wal_sender_timeout": "5s",
                     "wal_receiver_timeout": "5s",
