@@ -1,6 +1,6 @@
 # Planning the million
 
-`plans/million.toml` has been rehearsed on one machine, and not yet played on many.
+`plans/million.toml` was first sized as below. [The fleets](#what-the-fleets-showed) then showed that it needs twice the machines.
 
 ## The question that only a fleet can answer
 
@@ -90,3 +90,26 @@ A fifth of the million had 98.2% on time beside a floor of 99.25%, and a pause o
 `million-on-twenty` then runs on 103 of them, after the others have been given back.
 
 `relayed` failed, on a slower family of processors, and those machines were given back. **Was it the machines, or the new build?** A short `fifth` on 38 machines says so, before any are added for the million.
+
+## What the fleets showed
+
+[The report](../reports/million.md) has every run. They took 367 core-hours.
+
+**The tunnel sets the limit, before the workers do.** At 25,000 players a machine, workers were 35% busy, and even the floor was 48% on time. So the arithmetic above was too hopeful, and the plan now has twice the machines.
+Cores had to go offline after all: with all eight polling, hosts took up to 0.7 of a core. With six, and four workers, 60,000 went from 85% on time to 98%.
+
+**Fresh memory stalls a thread.** These hosts supply a gigabyte in 3 s, so a huge page takes 6 ms. The generator touched its memory beforehand, but mimalloc gave that back within a second, and a late generator grew by 50 KB a player.
+It now keeps 64 KB for each. A steady server faulted in about 140 huge pages in two minutes, and 5 to 27 once it kept freed pages for a minute. What either gains in time is lost in the hosts' noise.
+
+**`relayed` got slower machines.** All were of AMD's family 25, where the other fleets that we asked had 26. An input cost a server 1.6 µs, against 1.0, and its tunnel took over a core. Admission stopped near 3,300 a worker.
+The same build on family 26, bundled, had the usual median of 7.6 ms, against 15.5. So we blame five online cores that were too few for those machines, but have not shown it.
+
+**`million` ran out of PostgreSQL's connections.** The lab asked for 400 among a member's own parameters, where patroni ignores that one. So the limit was 100, and 31 of 79 servers had no store.
+The rehearsals had 40 servers, which just fit; we doubled them and did not rehearse again. Both the lab and the shipped configuration now set it where patroni reads it.
+
+Balance made that worse. So many servers lacked the store that they did not stay aside, and they were the lightest, so they were given shards: one worker led 17 where six is even. 61% of logins waited, for 39% of servers.
+Balance now gives no shard from a worker that has the store to one that lacks it.
+
+It did answer the fourth question: 240 workers failed over in 433 ms, dropped nothing, and were protected again in 1.6 s.
+
+**For the next fleet.** Starting 143 machines and copying 115 MB to each took a third of all the core-hours, so compress the programs. One or two slow machines in 16 made most of each run's lateness, and the probe does not find them.
