@@ -27,3 +27,5 @@ Or servers could list their updates, as they list commands, which covers facts t
 ## Test
 
 `a_covered_update_that_moved_the_player_is_replayed` is expected to fail. It covers a door, and not a jump of the time.
+
+Seed 199, one of the thousand that CI runs, fails in this way too, since `WorldUntold` began to fail a run. It has moved from that sweep to `a_seed_with_covered_updates_is_judged_whole`, which is expected to fail with that verdict. **So 25 of its states are unjudged.**

@@ -36,3 +36,9 @@ In [the model](model-check.md#the-lease) the leader now picks any quorum that it
 - Replaced servers that nobody has retired are still absent ones to `accept-loss`. With 12 in service and 3 replaced, it asks for `--absent-are-stopped` once 4 more are absent, where that took 5.
 - A fleet that *shrinks* by half, or is first doubled and then halved, must still retire those that left. To its leaders that looks exactly like a cut through the middle, beyond which their loss is being accepted.
 - A restart of all of etcd still waits for every member's word, or for an operator's.
+
+## A suspected hole
+
+This was found by reading, is older than the change above, and is neither reproduced nor mended. `accept-loss` takes a leader's quorum from the latest process with its ID.
+Suppose that a leader and a follower are cut off, the cluster grows, and the leader's ID is started on another machine. The new process gossips a larger quorum than the old one needs, so the takeover may not wait for the old one's lease.
+A cure would be to count the quorum as unknown once the ID has moved.

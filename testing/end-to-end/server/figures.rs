@@ -30,6 +30,8 @@ struct Scene {
 
 fn start_view(rig: &Rig) -> Option<Running> {
     let mut command = view_of(rig.program, rig, 30, &rig.secrets.views[0]);
+    // The first server may be the one that a test has killed.
+    command.arg(format!("--cluster={}", rig.configs[1].admin.bind));
     Some(Running(command.stderr(File::create(rig.file("view.log")).unwrap()).spawn().unwrap()))
 }
 
