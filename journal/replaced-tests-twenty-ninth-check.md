@@ -1,6 +1,6 @@
 # A twenty-ninth check of the replaced tests
 
-A reader who wrote none of it read each change of a test or a judge from `50b77e36` to `001e6135`: those that the pages on [the world](replaced-tests-world.md#with-forecasts), [zones](replaced-tests-zones.md) and [figures](replaced-tests-figures.md) list,
+A reader who wrote none of it read each change of a test or a judge from `50b77e36` to `ae9fd898`: those that the pages on [the world](replaced-tests-world.md#with-forecasts), [zones](replaced-tests-zones.md) and [figures](replaced-tests-figures.md) list,
 the changes to `testing/check` and `testing/promises`, and every assertion that was taken out.
 
 ## Laxer
@@ -13,6 +13,8 @@ the changes to `testing/check` and `testing/promises`, and every assertion that 
 | The checker leaves a rewind unjudged if it differs inside covered updates | A wrong state there, which is counted as unchecked. Nor does it judge any rewind after a new era | Accepted. The check of the promises now judges both, since its game's positions do not depend on facts |
 | The trial `world+commands` gives a server up after 1 s, not 15 | Nothing that the cluster does: repeats have the same keys, and every number is still checked | Accepted. But its rate is that of a backend with so short a time-out. With `AdminClient`'s default, a silent death holds a batch for 15 s |
 | Promises: `attrition` needs one good look in 400 ms | A cluster whose shards flap | Accepted. T3 asks for protection by 10 s, and the looks end sooner than the old one began |
+| Puck's seed 199 left the sweep, for a test that is expected to fail | Any other violation in that seed, while its message also names `WorldUntold` | Accepted as an open bug. The stricter judge exposed it, and the other 999 are judged in full |
+| A generator that is 30 ms late sends all due inputs in one packet, which is in no list | Up to two packets fewer for each player after a hitch, so a little less load. Only the sending changed | Accepted. Compare builds only under one generator |
 
 ## As strict, or stricter
 
@@ -25,6 +27,7 @@ the changes to `testing/check` and `testing/promises`, and every assertion that 
 | `rideTheFerry`; `clients.test.js`; `objection` | The ride is only longer, and the rest are additions or the same cases |
 | `nobody_is_found_on_the_way_of_a_teleport…` | It now expects the player whose time leaps, as the guide says. It had asserted the bug |
 | `a_forecast_outlasts_the_states…` | Its body moved to a function. The assertion is the same |
+| `figures_outlast_a_server_and_a_view_server…` | Its view server was told only of a server that might be dead. The assertions are the same |
 | `Lean::accepts_any`, which is in no list | Such a reply still needs the script's codes, digest, epoch and count of fillers. Any other goes to the full checker |
 
 ## The reader's own changes
