@@ -41,6 +41,16 @@ An earlier sweep, on `f2ee4eb5`, was ended by mistake before it had reported.
 We suspected the checker's replay of mixed payloads, and were wrong. In seeds 11050057 and 11055051, a player's way into a resumed era had more than 64 unseen steps. The checker spent 40 million steps on shorter paths first,
 and did so again for each read of that player. It now tries plain paths of any length first. No search was taken away.
 
+## The fourth sweep
+
+Seeds 12,000,000 to 12,099,999 ran on `ae9fd898`. **Four failed, and none is traced.** All 72 planted bugs had been caught on `853b1be4`.
+
+| Seed | Said |
+| --- | --- |
+| 12083138 | S1: a server of shard 0 spoke as an operator |
+| 12083575, 12095560 | S5: one state had too many paths to be replayed |
+| 12098470 | T3: a shard whose three servers had all restarted stayed stalled |
+
 ## The rule's size
 
 The commits of the rule and its mends took about 170 lines out of `crates/node/src` and `crates/server/src`. The largest were the disks (-780), the eras (+360), vouching (+217) and the store (-151).
