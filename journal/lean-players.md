@@ -1,7 +1,7 @@
 # Lean players
 
 The generator cost more than the servers, and limited every large run. We wanted an input to cost it at most 40% of what it did at `f130a716`, with every state still checked.
-With nine players in ten lean, it costs **41% in a run of 24 s, and 44% in one of 12 s. That is a miss, though a near one.** [The run of 75,000](seventy-five-thousand.md) has a page of its own.
+With nine players in ten lean, it costs **41% in a run of 24 s, and 44% in runs of 12 and 16 s. That is a miss, though a near one.** [The run of 75,000](seventy-five-thousand.md) has a page of its own.
 
 ## The designs
 
@@ -15,6 +15,10 @@ Figures are the generator's nanoseconds for an input, with the kernel, the login
 | 2. Steps made 32 at a time, a turn of its own on the client's real connection, and one waking for each bundle | 12 | 3,973, 3,763, 3,815 | 1,957, 2,039, 1,835 | 0.51 |
 | **3. Steps made 64 at a time, and steady players** (`fe67a756`) | 12 | 3,860, 3,499, 3,598 | 1,602, 1,465, 1,583 | 0.44 |
 | The same | 24 | 3,802, 3,641, 3,527 | 1,507, 1,401, 1,567 | 0.41 |
+| The same, with [less memory for a turn](#less-memory-for-a-turn) and cheaper stalls (`03246ee4`) | 16 | 3,974, 3,598, 3,481 | 1,708, 1,568, 1,424 | 0.44 |
+
+The last row's pairs are 0.43, 0.44 and 0.41, so the 3 to 5% that profiles showed cannot be seen in it. Its servers took 2,934, 2,413 and 2,383 ns against 1,946, 1,767 and 1,676.
+The old build was 97.648% (which fails T1), 99.973% and 99.906% on time, and the new one 99.995%, 100.000% and 100.000%. No state was wrong or lost.
 
 Design 3 had cheaper servers beside it than the others, and virtual cores share real ones, so a little of its gain may be theirs. It was not timed against `--replay predicted`, which made the old generator 9% cheaper.
 Design 2 ends at the commit "Hand a crowd its datagrams in batches".

@@ -1,6 +1,6 @@
 # 75,000 on one machine
 
-Before a million is tried on 240 workers, one machine should carry nearly a worker's share on each of many: 75,000 bundled players for two minutes, through a kill, under T1 to T4. **It did in the first run, and [not in every repeat](#repeats).**
+Before a million is tried on 240 workers, one machine should carry nearly a worker's share on each of many: 75,000 bundled players for two minutes, through a kill, under T1 to T4. **It did in the first run, and [in no repeat](#repeats).**
 
 ## The run
 
@@ -25,13 +25,21 @@ surefoot-lab trial scenarios/fleet-destroy.toml --sessions 75000 --servers 20 --
 | --- | --- | --- | --- | --- | --- |
 | `7c51bb81` | The same, with 18% for other work | 99.608%; 97.862% | 423 ms | 83.9%; 98.4% | **Failed** T1, T3 and T4 |
 | `7c51bb81` | By mistake only 24 of its cores, so the eleven generators shared about four | None | | | Void |
+| `03246ee4`, seed 10 | 32 idle cores of family 25 | 75.521%; 67.213% | 650 ms | 81.3%; 72.7% | **Failed** T1 to T4 |
+| `03246ee4`, seed 20 | The same | 78.271%; 61.916% | 826 ms | 63.1%; 82.1% | **Failed** T1 to T4 |
 
-In the failed run, 3 to 14% of inputs were late in each of five seconds after the kill, most of them by 30 to 50 ms, and the worst server's generator sent 3.6% of its inputs late. The machine also stood still for about 80 ms four times.
+In the failed run of `7c51bb81`, 3 to 14% of inputs were late in each of five seconds after the kill, most of them by 30 to 50 ms, and the worst server's generator sent 3.6% of its inputs late. The machine also stood still for about 80 ms four times.
 We have no profile of it. By reading, a thread that is 30 ms behind stays there: each player left its steady form at each turn and each reply, without having been fetched ahead, so being late made the thread dearer.
 The kill's victims, who were not steady for 3 s, were enough to put it there. `c6d03dd5` sends the same datagrams at the same times, but more cheaply:
 
 - A steady player sends a hung generator's packet itself, and takes a late reply that leaves nothing late unconfirmed.
 - A victim is steady as soon as it plays again.
+
+`03246ee4` has that change, but its runs cannot say whether it helps at a kill: they were late from the first timed second, a minute before it. They had `--coordinator embedded`. A third was planned, and left out for lack of time.
+An input cost the generators 1,417 and 1,403 ns, which at 7.5 million a second is 10.6 and 10.5 of their 11 cores. They sent 57 and 53% of inputs late, and p99 was 56 ms in both. The servers took 1,577 and 1,559 ns, or 12 of their 20 cores.
+All 75,000 got in, after 228 and 48 refusals, and nothing was wrong or lost.
+
+We had kept the split of 20 and 11 from family 26, though it had already failed on family 25, below. With 17 and 14, the generators would be about 75% busy, and the servers 70%. That has not been tried through a kill.
 
 ## Every probe before it
 

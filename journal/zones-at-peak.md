@@ -80,3 +80,10 @@ They may now use the generators' cores too, and TCP between zones has a window o
 
 **We also gave the suite six generators, and took that back.** On 16 cores it left one core for three members of etcd, three of PostgreSQL and the lab. [Two of 18 trials passed](../reports/zones.md#ca49ee5b-against-50b77e36), and several wrote no report.
 We suppose that this core was the cause, and have not shown it. Six generators were also late, so a trial should have over 16 cores.
+
+## With 32 cores for each trial
+
+[Alone on the machine](../reports/zones.md#each-trial-alone-at-03246ee4), all six faults kept 99.7% on time at the worst server, and were even within 8 s. The late seconds long after the takeover were gone, and every trial wrote its report.
+That fits the lab's shortage of cores, but does not prove it, since the build differed too. One deaf run that evened out does not explain the one that never did.
+
+**Two trials failed T5:** 111 and 80 of 6,000 joins were not answered within 2 s, where 60 are allowed. Players begin to join in the first 12 s, and the fault comes at 20 s. So we suspect admission as the cluster fills, and not the kind of fault. We kept no times of single joins, and have not traced it.
