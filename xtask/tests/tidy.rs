@@ -93,14 +93,16 @@ fn known_issues(readme: &str) -> &str {
 #[test]
 fn every_bug_is_in_the_index_and_each_open_one_has_a_test_and_a_line_in_the_known_issues() {
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
-    let (known, index) = (read("docs/known-issues.md"), read("journal/bugs.md"));
+    let (known, index) = (read("docs/known-issues.md"), read("journal/bugs/README.md"));
     let sources = String::from_iter(files("rs").into_iter().map(|(_, text)| text));
     for (path, text) in files("md") {
-        let stem = path.file_stem().unwrap().to_str().unwrap();
-        let Some(bug) = stem.strip_prefix("bug-") else { continue };
+        let bug = path.file_stem().unwrap().to_str().unwrap();
+        if !path.starts_with(root().join("journal/bugs")) || bug == "README" {
+            continue;
+        }
         let is_open = !text.split("\n\n").nth(1).unwrap().starts_with("Mended");
-        let link = format!("bug-{bug}.md)");
-        assert!(index.contains(&link), "{bug} in journal/bugs.md");
+        assert!(index.contains(&format!("({bug}.md)")), "{bug} in journal/bugs/README.md");
+        let link = format!("bugs/{bug}.md)");
         assert_eq!(known.contains(&link), is_open, "{bug} in the known issues");
         let marks = ["should_panic(expected = \"", "most_runs(\"", "known issue "]
             .map(|it| format!("{it}{bug}"));

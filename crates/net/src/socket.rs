@@ -32,7 +32,7 @@ pub struct SocketOptions {
     pub receive_runs: bool,
     /// AF_XDP only: frames of 2 KiB to receive in, for each port of the interface. At 3,000
     /// sessions the default lasts 13 ms. More slow every packet a little: the rings go through them
-    /// all in turn, and they fall out of the cache (`journal/xdp.md`).
+    /// all in turn, and they fall out of the cache (`journal/decisions/xdp.md`).
     pub xdp_frames: usize,
 }
 

@@ -16,7 +16,7 @@ pub struct Config {
     pub ca: Option<PathBuf>,
     /// Use a PostgreSQL that has `fsync` off or no synchronous standby. It needs one machine and
     /// commits sooner, but one failure can then lose saved players, so turn this on only for
-    /// development, or if the database's storage is replicated beneath it. See journal/store-runs.md.
+    /// development, or if the database's storage is replicated beneath it. See journal/decisions/store-runs.md.
     pub allow_unsafe_commits: bool,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! It shares no code with `surefoot-node`: it checks the protocol, and the simulator checks the
 //! program. `state` has the nouns, `rules` the protocol, `steps` all that can happen, and
-//! `properties` what must hold. `journal/model-check.md` has the results. `lease` is a second,
+//! `properties` what must hold. `journal/decisions/model-check.md` has the results. `lease` is a second,
 //! smaller model, of an accepted loss.
 
 pub mod lease;

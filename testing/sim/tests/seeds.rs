@@ -257,7 +257,7 @@ fn a_game_with_a_world_time_facts_and_events_keeps_every_promise() {
     assert!(rewound_states > 100_000);
 }
 
-/// The one of Puck's first thousand seeds that meets journal/bug-covered-updates.md.
+/// The one of Puck's first thousand seeds that meets journal/bugs/covered-updates.md.
 const COVERED_UPDATES_SEED: u64 = 199;
 
 #[test]

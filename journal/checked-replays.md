@@ -1,77 +1,0 @@
-# Checked replays
-
-## The problem, and how we knew
-
-Followers keep a player's inputs and step them only at a takeover. We relied on the fingerprint of the rules to keep other builds out, but that is a sample
-of a few thousand steps. Two trials from outside, against `34221ac`, showed what follows:
-
-- A build that differed only above a height of 319.9 m took over, replayed its deferred steps, and changed saved history for good, in 7 runs of 7. Nothing noticed.
-- Followers ran the game unguarded for each filler and command. While the fix for a game's bug was rolled out, the mended leader saved a step on which
-  its followers failed. Both ended, and one restarted 200 times in 5 s, since it met the same step on its disk.
-
-No sample can show that two builds are equal, and a studio must be able to roll out a fix. So the replay itself has to be checked.
-
-## Options
-
-We built only the last. The others were argued.
-
-| Option | Cost | Why not |
-| --- | --- | --- |
-| Log what each step changed, and never replay | About 10 bytes a step with a game's extrapolation, and about 35 without | The extrapolation is the game's code too, and could differ in the same way |
-| One digest for each batch of inputs | 1 to 3 bytes a step | It cannot say whose state is wrong, so one player would stall a shard |
-| 16 bits for each step, with the last four steps checked | 2 bytes | A difference in the very last step would pass once in 65,536 |
-| **32 bits for each step, with the last checked** | 4 bytes, to each follower | Chosen |
-
-Every step needs its digest, because any step may be the last that a successor finds. Replication grows by 8 bytes an input. The digest is a sum over the state's
-words, so a step updates it from the words that changed, and it fits in padding that the session already had.
-
-## A follower no longer runs the game
-
-This removed the second bug, in place of guarding it. A filler is logged with the input that the game made up. A step with commands, and one in every few hundred, is logged
-by its result. That result is one entry with the step, and not an entry after it: otherwise the log could end between the two, and the room for deferred inputs would need a second rule.
-Applying the log is now the engine's code alone, so recovery from a disk cannot fail on a game's bug either. A player who is not heard also costs one step a tick, and not three.
-
-## When a replay fails
-
-| Option | Why not |
-| --- | --- |
-| The candidate stands down, and the other follower tries | The whole shard waits 1.2 s more for one player. A drain could never end |
-| Quarantine the player at once | A planned handover to a mended build would quarantine everybody whom the fix touches, though the old leader has their states |
-| **Ask the followers for the state, and quarantine only if none has it** | Chosen. The digest shows whether an answer is right, so it does not matter who gives it |
-
-A player whom nobody can replay stays in memory with its last whole state and its inputs. It is neither shown nor stored. `release` tries the replay again, on whatever build the owner then has,
-and `release --accept-loss` gives the steps up, for [that player alone](bug-release-takes-others.md).
-
-A server whose replay differs logs an error and counts `failed_replays`. That alone does not tell it which build is the right one.
-
-## What it showed
-
-The simulator gives one server other rules in three of ten harsh runs: its replay drifts, panics or never returns. 600 seeds had 148 failed replays and no violation.
-
-**A risk that we took.** The leader updates the digest only within the step's footprint. A game whose footprint is too small now fails its replays, where before it only had wrong replies. The determinism test checks the footprint.
-
-## The odd server then led all the same
-
-At first a successor whose replay had missed its digest took the true states from its follower, and then led, with its own rules. In a trial with real processes no saved state
-changed, but each of six runs had one or two wrong steps. We made the odd build print each step that differed. It printed 77 before it took over, which were its replays, and one
-after. The checker found exactly one wrong step in that run: a player had passed again through the height where the rules differ.
-
-A follower that repeats the steps makes it two builds against one. So a candidate that hears of this is **outvoted**, and gives way.
-
-| Question | Options | Chosen |
-| --- | --- | --- |
-| What is proof? | Any state that fits the digest. But the old leader always has one, and so has a follower that was sent a snapshot. An odd leader that handed its shards over would then turn each successor odd | The follower says how many steps it replayed, and they must include all that failed here |
-| How does a candidate give up its claim? | Wait 1.2 s to be displaced. Or lead and hand over, but the clients' resent inputs are stepped in the first pass | It sends the offer that a leader sends for a planned move. Followers needed no change. After 600 ms it leads, so that the shard cannot stall |
-| What of its other shards, and of later moves? | Refuse only the shard whose replay failed. But the next player to reach the spot may be in any shard | The whole server is unfit, as `other_rules`. Its other workers learn that by gossip |
-| What if the odd build is the mended one? | Stay unfit until restarted. Then the last old server would carry everybody, and could not be drained | The verdict lasts only while the follower that gave the proof is fit. Only the outvoted server with the lowest ID stands aside, since a cluster has room for the loss of one. `/readyz` still passes, or a rolling update would halt |
-
-In the same trial the followers led 50 to 60 ms after the verdict. We also replaced five servers of two workers with the odd build, one by one, while 100 players crossed that height every second.
-In that one run, at most one server stood aside whenever we looked, nobody was quarantined, the longest pause was 110 ms, and all five were fit at the end.
-
-## What is still open
-
-**A build's own steps are not checked when it makes them.** An odd server leads by its own rules until one of its replays fails and a follower's succeeds. That includes the moments
-in which it takes over a shard whose steps it replays alike, just before the verdict on another. A second odd server leads on, though `status` shows it as outvoted.
-Only a follower that ran every step could prevent these, and that is the cost that deferring them saves.
-
-Such a build must now [be admitted](bug-odd-leader.md) by an operator. And [a verdict can no longer be lost](bug-verdict-told-once.md) on its way.

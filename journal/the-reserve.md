@@ -1,80 +1,0 @@
-# How much room admission keeps
-
-## The problem
-
-Admission divides a worker's sessions by the share of its time that they take. Four things were wrong with the result.
-
-| Case | At `50b77e36` |
-| --- | --- |
-| A zone that was cut off or deaf returned | The players rose by a third, which is too many for the next loss |
-| Two servers shared each core | They let in 24,990, and after a zone's loss 27% of inputs were on time |
-| `zone-cut`, with a core each | 98.2% were on time at the worst server |
-| Bundled, without zones | It let in 98 to 104% of what a search finds |
-
-We looked for one cause, and guessed at the estimate's shape: a cost has a fixed part, and a busier worker batches better. **That was wrong.** Each had a cause of its own, which showed once we printed every worker's figures by the second.
-[The report](../reports/zones.md) has the final runs. Those on this page are single ones, on a 32-core EPYC that had other work at a low priority.
-
-## A worker that was cut off counted players whom it did not serve
-
-During a cut of 15 s, the zone's limits rose from 560 to 3,531, 3,620 and 3,941. A stalled shard is not swept, so its count of the players whom it hears stood still, while its worker was 3% busy.
-An earlier mend had replaced sessions by that count, and its test cut only the players off.
-
-Sessions now count by the inputs that were applied. With 9 servers, the players had gone from 5,014 to 6,645 at the zone's return. They now stayed at 3,866.
-
-## A worker did not see that its core was taken
-
-Six bundled servers on three cores, in percent of a core for one of them, while players kept joining:
-
-| Sessions each | Busy, as it measured | Running | Waiting for the core | The core, both servers | On time |
-| --- | --- | --- | --- | --- | --- |
-| 1,173 | 26 | 24 | 10 | 60 | 100 |
-| 1,796 | 33 | 29 | 14 | 74 | 100 |
-| 2,367 | 39 | 30 | 19 | 76 | 100 |
-| 2,939 | 57 | 37 | 33 | 90 | 98 |
-| 3,815 | 90 | 42 | 48 | 100 | 62 |
-
-At 57% it thought that it had a third to spare. It saw a wait in the middle of a pass, but not one after a sleep, and its rival gains players at the same moment as it does.
-
-| Option | |
-| --- | --- |
-| The idle time of its cores, from `/proc/stat` | Exact here. But work of the lowest priority, which costs a worker nothing, would close the cluster. Not built |
-| Count by how much each sleep is too long | A VM is slow to wake an idle core, and that delay is gone under load. Not built |
-| Count the kernel's figure for the wait, from `schedstat` | 49% where the core was 76% full. Not enough alone |
-| And let its idle time count only at the share of the core that it gets when it asks | 53, 62, 69 and 84% for the first four rows. Built first (`8dfaba44`). But beside other work, three servers that used 14% of a core each let in 492 of 2,000 |
-| **The same, but a rival takes no more than half of the core** | 48, 58, 60 and 74%. Chosen |
-| Take the rival's time as twice the wait | Right in theory, for two equals. It gives 73 to 98%, and doubles what a server's own threads seem to cost. Not built |
-
-On a core of its own, shared only with its server's other threads, a worker waits for 3 to 5% of the time. So the heirs of a crash may now use 90% by this measure, which is about the 85% of before.
-
-## A zone's heirs stay full
-
-In `zone-cut` the six survivors were 70 to 97% busy for as long as the zone was away, around the 85% that was meant. Their p99 was 13 to 20 ms, so any hiccup was late. In the second of the takeover, 94% were on time.
-A server's heirs are as full, but balance relieves them, and no reply of theirs waits 2 ms for another zone.
-
-We first let a zone's heirs use 75% of their cores. That let in 3,697, not 5,014, and the worst server had 99.67% on time. But the survivors then took more players, up to 80% of their cores, and kept a p99 of 14 to 16 ms. So the figure is 80%.
-The room for the takeover had also been reckoned for a sixth more players, where a zone brings half more.
-
-**A fixed part would have made this worse.** With direct players, busy time fits 12% + 0.082% a session. That predicts 64% for survivors that go from 410 sessions to 644. They reached 74%, which is in plain proportion, since they inherit shards too.
-With two bundled servers on a core, proportion errs the other way: the first build let in 7,166, and the survivors later held 14,507. We keep the error that is safe.
-
-## Slack where inputs are cheap
-
-There the takeover binds. Its 3 µs a tick had been fitted to the very limit, and is now 3.5. By arithmetic that lets in 4 to 6% fewer, and the wait for the core 2% fewer again.
-**That did not show.** In three runs it let in 20,416, 24,475 and 22,486, against about 23,000, and the largest broke T1 and T4. So the count varies by more than the slack, and by more than it did. That is not traced.
-A worker with six heirs takes 4,167 players if they keep it at most 61% busy.
-
-## After a restart
-
-A new process takes the work of a storm of logins for the lasting cost of its few sessions. For [a patch](patch-day.md), a worker therefore took back as many as it had held, for 10 s. But `stop-all` refused 97 of 2,520 in the same way.
-
-| Option | |
-| --- | --- |
-| The same 10 s after every start | Still a timer, and the count is the worker's, though shards move. Not built |
-| Take a login's cost off the busy time | One more constant, and an overloaded worker would still refuse. Not built |
-| **A shard takes a returning player back while it has fewer players than left together with that one** | Chosen. Those were online at once, so they once had room. The shard knows when each left, so this needs no timer and nothing of patches |
-
-[Crowds that played in turn](storms.md#returning-players) get only one crowd's seats. If fewer servers come back, or a patch makes steps dearer, those who were playing still get in, and are slowed down.
-
-## Without zones
-
-In the replay bench, `30df9939` took 0.996, 0.990 and 0.992 times as long for an input as the same commit without this page's changes, [the lease's](servers-in-service.md) and the choice of a voter by domain. The bytes were the same.
