@@ -2,7 +2,8 @@
 
 **The problem.** A core should carry twice the bundled players of `f130a716`, 1.6 times as many on AF_XDP, and 1.4 times on sockets.
 **All three are missed:** [the searches](../../reports/twice-the-players.md) found 1.41, 1.38 and 1.16, and profile-guided 1.70, 1.43 and 1.17. So is a worker at 1.6 times its floor, which takes 1.9.
-Nothing that was tried after those searches gained enough to repeat them.
+Shorter searches of `97e7df25`, which has the world's features and no further change for speed, found 1.54, 1.27 and 1.12, and profile-guided 1.61, 1.40 and 1.17. So a ratio is good to about a tenth, and the profile is worth 1.04 to 1.21 bundled.
+That build also [misses](#what-is-left) the goals for p99, admission and the heavy game's bytes.
 
 ## The ideas
 
@@ -79,6 +80,18 @@ One build had the switches (the commit "Try ways to let a takeover yield to an h
 **This is weak evidence.** We ran it on a VM of its own too, but that one's host kept the cores waiting for up to 28% as long as they ran. Of 36 trials, only three had punctual generators, all with 26,500 sessions:
 the last row had 98.6% of bystanders on time, states logged twice as often 98.8%, and those states with both kinds of yielding 99.96% and a pause of 665 ms. So a gain of a tenth may be there, for a longer pause and more bytes.
 
+We repeated it on an idle VM, on top of `97e7df25`, at 1.12 times each round's capacity: 25,886, 23,080 and 26,921 sessions, with `--lean 0.9`, in shuffled order. The generators were punctual.
+
+| | Bystanders on time, % | At the worst server, % | Pause, ms | Held |
+| --- | --- | --- | --- | --- |
+| As it is | 98.48, 99.24, 85.41 | 98.64, 99.46, 87.29 | 336, 312, 393 | 1 |
+| Both kinds of yielding | 99.98, 99.91, 99.16 | 99.97, 99.87, 98.43 | 442, 483, 569 | 2 |
+| Those, and states logged twice as often | 98.91, 99.68, 97.20 | 97.84, 99.55, 94.61 | 520, 397, 534 | 1 |
+| As if a takeover were free: five servers and no kill, at 1.25 times the capacity | | 99.80, 93.64, 99.92 | | 2 |
+
+**So we were wrong to dismiss it: yielding was better in all three rounds.** It kept T4 each time, for a pause 106 to 176 ms longer. No search has measured what that is in sessions, and it has met no fault but this kill, so it is still not in the product.
+More states did not help. A takeover that cost nothing would give about a quarter, or perhaps more, since we tried no higher load.
+
 States twice as often took about 4 bytes more an input, and no input was to take more. To log only a state's changes would not pay for that: two thirds of Skyreach's state is a trail of the last second.
 
 ## Relays
@@ -108,3 +121,18 @@ Each was profile-guided from another tape, and replayed in lockstep on a Zen 3, 
 | Those two, for `x86-64-v3` | 0.949, 0.974, 0.974 |
 
 That is 1 to 3% of a server, which no search resolves. Fat LTO compiles each program on one core, and a release is built twice. Not kept.
+
+## What is left
+
+[The report](../../reports/twice-the-players.md) has the runs of `97e7df25`.
+
+| Goal | Where it stands | What to try next |
+| --- | --- | --- |
+| Twice the bundled players | 1.41 to 1.54; profile-guided, 1.61 to 1.70 | The takeover that yields. The takeover's room is the only large part left |
+| 1.6 times on AF_XDP | 1.27 to 1.38; 1.40 to 1.43 | A real NIC, and generators on other machines |
+| 1.4 times on sockets | 1.12 to 1.16; 1.17 | Nothing. An echo that lost one server of six would reach only 1.22 on the last VM |
+| A worker at 1.6 floors | 1.9, not measured again | [No stage has that to give](straight-path.md) |
+| p99 under 8 ms at 80% | 8.0, 9.1 and 12.1 ms, where `a8818434` had 6.7 | Run the two in turn by one method, to tell a regression from the costlier generators and the shorter trial |
+| Admission lets in 90% | 68 to 105% in trials of 10 s, and over 90% in six of 13 s on another VM | See whether it is only slow to fill. Trace the three failures of T2 |
+| No more bytes | The heavy game sends its followers 0.9 to 1.9% more | One append for each peer, since that game has about one input to a header |
+| p99 with `saved = "disk"` | No worse, alone on a VM | Nothing |
