@@ -1,4 +1,4 @@
-//! `cargo xtask plots`: draws the README's plot, and those of reports/many-machines.md.
+//! `cargo xtask plots`: draws the plots of the README, docs/performance.md and reports/many-machines.md.
 
 use std::fmt::Write;
 use std::path::Path;
@@ -11,6 +11,7 @@ use xshell::Shell;
 const REPORTS: &str = "reports/fleet";
 const IMAGES: &str = "reports/images";
 const PER_CORE: &str = "reports/sessions-per-core.csv";
+const PROBES: &str = "reports/on-time-by-load.csv";
 /// The runs that get a plot of their own, second by second.
 const TIMELINES: [&str; 4] = ["hardware", "blackout", "steady-24-200k", "faults-24-200k"];
 /// Told apart by most colour-blind readers too.
@@ -42,6 +43,8 @@ pub fn run(shell: &Shell) -> Result<()> {
     for (name, figure) in figures {
         shell.write_file(format!("{IMAGES}/fleet-{name}.svg"), figure.draw()?)?;
     }
+    let probes = beside_the_floor(&shell.read_file(PROBES)?).context(PROBES)?;
+    shell.write_file("docs/images/on-time-by-load.svg", probes.draw()?)?;
     let bars = per_core(&shell.read_file(PER_CORE)?).context(PER_CORE)?;
     Ok(shell.write_file("docs/images/sessions-per-core.svg", bars)?)
 }
@@ -74,6 +77,36 @@ font-family="sans-serif" fill="#333"><rect width="860" height="{height}" rx="8" 
         )?;
     }
     Ok(svg + "</svg>\n")
+}
+
+/// A dot for each trial of the plain build, and of the echo.
+fn beside_the_floor(table: &str) -> Result<Figure> {
+    let mut series =
+        ["kernel sockets", "AF_XDP", "bundled", "bare echo, sockets"].map(|it| (it, vec![]));
+    for row in table.lines().skip(1) {
+        let [_, path, build, cores, sessions, _, on_time, ..] =
+            row.split(',').collect::<Vec<_>>()[..]
+        else {
+            anyhow::bail!("this row has too few columns: {row}");
+        };
+        let nth = match (build, path) {
+            ("plain", "sockets") => 0,
+            ("plain", "xdp") => 1,
+            ("plain", "bundled") => 2,
+            ("echo", "sockets") => 3,
+            _ => continue,
+        };
+        let per_core = sessions.parse::<f64>()? / cores.parse::<f64>()?;
+        series[nth].1.push((per_core, 100.0 - on_time.parse::<f64>()?));
+    }
+    Ok(Figure {
+        title: "Inputs that missed 20 ms, through a kill".into(),
+        across: "sessions for each server core",
+        up: "% of inputs late",
+        limit: 1.0,
+        is_joined: false,
+        series: series.into(),
+    })
 }
 
 fn rows(value: &Value) -> &[Value] {
