@@ -78,7 +78,7 @@ These figures are from before that change.
 
 Eight copies leave two datagrams in three lost at 95%. [A budget of bytes for each link](../decisions/link-budget.md) made it worse. `players_do_not_pause_for_long_while_every_link_loses_nineteen_packets_in_twenty` is expected to fail.
 
-The living game [still fails at 88%](../../reports/promises-rewind.md): `cargo xtask promises --world --schedule all-links-lossy --seed 28302`.
+The living game [still fails at 88%](../../reports/promises/11-d8c65949.md): `cargo xtask promises --world --schedule all-links-lossy --seed 28302`.
 Three more runs, side by side on five cores, paused for 5.0, 6.4 and 7.0 s. All nine servers fell back to small datagrams.
 
 - We guessed that overload had stopped the copies. But the level, read about once a second, was 0 in all readings but one, which was 1.

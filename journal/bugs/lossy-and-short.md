@@ -4,7 +4,7 @@ Open. It costs only service.
 
 ## How it showed
 
-On cores that other work overloaded, [the check of the promises](../../reports/promises-world.md) paused for up to 22 s in `all-links-lossy`, `two-lossy-servers` and `policer`. With cores to spare, the same seeds paused for under a second.
+On cores that other work overloaded, [the check of the promises](../../reports/promises/10-445ac79d.md) paused for up to 22 s in `all-links-lossy`, `two-lossy-servers` and `policer`. With cores to spare, the same seeds paused for under a second.
 
 ## Cause
 

@@ -49,7 +49,7 @@ Replays of all that the player had heard, but for states, and forged Resets cost
 
 ## One lost packet
 
-If the first Join to the server within reach was lost, or its answer, the login went round the replicas again: 2.3 s in the node's test cluster, and 2.4 s in the schedule `no-replica-in-reach` of [the check of the promises](../../reports/promises-fourth.md).
+If the first Join to the server within reach was lost, or its answer, the login went round the replicas again: 2.3 s in the node's test cluster, and 2.4 s in the schedule `no-replica-in-reach` of [the check of the promises](../../reports/promises/05-a1cacbb.md).
 A login cannot begin much sooner, since it replaces the connection, and every slow failover would end in a storm of them.
 
 But a Join with the connection's own attempt replaces nothing, and its Welcome already gives the carrier the key. So after 500 ms the client [sends those](../../docs/protocol.md#by-way-of-another-server), only to the servers that it is not probing. No server has changed, and no byte of the protocol.
@@ -91,7 +91,7 @@ After a new era, such replays logged nobody in. With real processes, the players
 
 ## A Welcome that comes too late
 
-In seed 14107 of that schedule, [the project's client paused for 2.075 s](../../reports/promises-fifth.md). The record has no packets, but its times fit this: the repeated Joins had found no carrier after a second, on busy cores, and the login that then began took 1.1 s.
+In seed 14107 of that schedule, [the project's client paused for 2.075 s](../../reports/promises/06-eaa9f39.md). The record has no packets, but its times fit this: the repeated Joins had found no carrier after a second, on busy cores, and the login that then began took 1.1 s.
 With two workers on a server it may have seven endpoints, and it forgot which of them had just brought a Challenge. It now begins with that one, which costs nothing. Clients must be rebuilt to get it.
 
 The node's `detours::a_login_begins_with_the_server_that_was_about_to_carry_its_connection` failed before, with 2.02 s, and now pauses for 1.25 s at most.

@@ -4,7 +4,7 @@ Mended. Each time that most players heard nothing for 0.3 s, one more healthy se
 
 ## How it showed
 
-[The check of the promises](../../reports/promises.md) ran `lossy-server` on cores that were fully busy, so that its clients were often kept from running for 50 to 140 ms.
+[The check of the promises](../../reports/promises/03-2687332.md) ran `lossy-server` on cores that were fully busy, so that its clients were often kept from running for 50 to 140 ms.
 The lossy server of five stepped aside, as it should. Within 12 s, three of the other four called themselves `cut_off_from_players`, though nothing was cut, and the last led all 48 shards.
 From 3 s into the fault, 3% of the inputs took over 100 ms, which breaks T3. With cores to spare, the schedule held.
 

@@ -4,7 +4,7 @@ Mended. It cost only service, and was what [`minority-cut`](minority-cut.md) lef
 
 ## How it showed
 
-[The check of the promises](../../reports/promises-fourth.md) broke T3 in the schedule `single`, with seed 12602 and 800 more players. One server's packets to the check's players were dropped, but not those to the others.
+[The check of the promises](../../reports/promises/05-a1cacbb.md) broke T3 in the schedule `single`, with seed 12602 and 800 more players. One server's packets to the check's players were dropped, but not those to the others.
 Three clients that cannot be carried waited for all 6.4 s. Those that can be paused for under 2 s. A client that was built from `9de5545` waited too, and servers still admit it.
 
 ## Cause

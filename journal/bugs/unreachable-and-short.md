@@ -4,7 +4,7 @@ Open. It costs only service, and only to clients that do not let followers carry
 
 ## How it showed
 
-In one run of `single` on starved cores, [the check of the promises](../../reports/promises-world.md) cut every player off from one server for 6.4 s. It did not step aside, and was given another shard.
+In one run of `single` on starved cores, [the check of the promises](../../reports/promises/10-445ac79d.md) cut every player off from one server for 6.4 s. It did not step aside, and was given another shard.
 
 ## Cause
 

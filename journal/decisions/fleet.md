@@ -97,7 +97,7 @@ itself. Clients that are behind repeat their inputs, so an input cost 222 bytes 
 ## 200,000 on 42 VMs
 
 The plan needed about 60 VMs of 8 cores. Seven requests, for 16 to 81, were refused, and we could get no more than 42, beside etcd's three. The choice was a smaller load that might keep the 20 ms, or the full load
-that would not. Ten seconds at 140,000 had only 89% on time, so we spent the long runs on 200,000: they show safety and the 2 s at the brief's size. [The figures](../../reports/many-machines.md#earlier-on-42-vms) are of `236428b`.
+that would not. Ten seconds at 140,000 had only 89% on time, so we spent the long runs on 200,000: they show safety and the 2 s at the size that we aim for. [The figures](../../reports/many-machines.md#earlier-on-42-vms) are of `236428b`.
 
 - **We misread the servers' CPU.** 1.02 cores each for 8,000 sessions looked like room to spare, so we blamed the 86 MB/s that each VM sent. [The profile](fleet-profile.md#the-late-input) showed that
   two workers at that load make passes too long on the slower VMs, and that the tunnel has no fixed limit there.

@@ -127,7 +127,7 @@ An idle 32-core EPYC VM, one trial at a time, in shuffled order, at a load just 
 | Runs, and twice the packets in a pass | 94, 92, 89 | 99.8, 99.7, 99.5 | 17, 17, 18 | 4.20, 4.26, 4.36 | 0 |
 | Profile-guided | 98, 98, 92 | 100, 100, 99.6 | 14, 14, 17 | 4.07, 4.05, 4.27 | 2 |
 
-- **Longer passes are kept.** An earlier study had found them worse, when a reply took three passes. On sockets a full one now takes 4 ms, and in the noisy round that cost time. So this is as long as they should get.
+- **Longer passes are kept.** An earlier experiment had found them worse, when a reply took three passes. On sockets a full one now takes 4 ms, and in the noisy round that cost time. So this is as long as they should get.
 - **`node.neighbours` stays at 4.** Seven heirs should carry 9% more than four, by arithmetic. They shortened the pause (579, 535 and 524 ms against 845, 580 and 657), but three more peers took 3% more CPU in the quiet rounds, and no more runs held.
   More peers also make it likelier that two crashes at once hit one shard.
 - **The profile is from other traffic** than this: home networks, other frame rates, players who leave, 800 sessions. It used to be from `capacity.toml` itself.

@@ -56,7 +56,7 @@ a copy counts if the session still has the key and the nonce that opened it. A r
 
 ## Wrong guesses
 
-- An earlier study had found no gain in a flat array. Most of the waiting was at the first prefetch of each session, which we read as a walk of the page tables. Fewer pages and walks side by side gave 9% together.
+- An earlier experiment had found no gain in a flat array. Most of the waiting was at the first prefetch of each session, which we read as a walk of the page tables. Fewer pages and walks side by side gave 9% together.
 - One instruction had 4% of all samples. It read back a length that had just been stored, and so waited for every store before it. Two more such reads were cured, and one is left in `Frame::read`.
 - Comparing a state by whole windows added 0.06 bytes to each reply. The last window reaches into a block that was not copied. The bench's count of bytes showed it.
 - Games without an extrapolation had gained only 2 to 8% when Skyreach had gained 25%. A quarter of Puck's time was one pointer that was followed too early.

@@ -28,7 +28,7 @@ A third looked for false alarms in it. One would need a kick of such a player af
 
 ## The check of the promises
 
-Whoever made [its latest runs](../../reports/promises.md) also changed it, partly after runs had failed. A reader who wrote none of those changes read them, and started no cluster. Two were laxer, and are as strict as before again.
+Whoever made [its latest runs](../../reports/promises/03-2687332.md) also changed it, partly after runs had failed. A reader who wrote none of those changes read them, and started no cluster. Two were laxer, and are as strict as before again.
 
 | Change | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |
@@ -44,7 +44,7 @@ Whoever made [its latest runs](../../reports/promises.md) also changed it, partl
 The exemption from O1 is wider than it need be. It lasts as long as the client, so it also covers a carrier that has since become the leader.
 It was left so, since a packet does not say whether it was carried. Those states are still judged for forks and rollbacks, and O1 rests on the earlier clients, as it did.
 
-The record of `restore-wrong` 9304 was judged again. It holds, and S6 still catches an invented input in it. The two mends have [since been run](../../reports/promises-third.md).
+The record of `restore-wrong` 9304 was judged again. It holds, and S6 still catches an invented input in it. The two mends have [since been run](../../reports/promises/04-022f471.md).
 
 ## Two late fixes
 

@@ -1,6 +1,6 @@
 # The check of the promises, after protocol 6 and eras that are no loss
 
-What changed in [testing/promises](../../testing/promises/README.md), and why each change is as strict. It was made from the protocol's page and the guides alone. [The report](../../reports/promises-eras.md) has the runs.
+What changed in [testing/promises](../../testing/promises/README.md), and why each change is as strict. It was made from the protocol's page and the guides alone. [The report](../../reports/promises/09-6891ce4c.md) has the runs.
 
 ## Schedules
 

@@ -20,7 +20,7 @@ the changes to `testing/check` and `testing/promises`, and every assertion that 
 
 | Change | Why |
 | --- | --- |
-| Promises: lags of 500 ms and 2.4 s; `world+door-at-kill` at 500 ms; `world_untold`; the model's quorum; the test at 88% loss | Each demands more. The last is not enough: [the living game still pauses for 11 s](../../reports/promises-rewind.md) at that loss |
+| Promises: lags of 500 ms and 2.4 s; `world+door-at-kill` at 500 ms; `world_untold`; the model's quorum; the test at 88% loss | Each demands more. The last is not enough: [the living game still pauses for 11 s](../../reports/promises/11-d8c65949.md) at that loss |
 | Promises: its client ignores Notice 6 | The protocol allows it. The project's client takes them, and is judged |
 | The toy game's dated facts; `add_absent_members` | Only the set-up changed. A new test covers members that were never up together |
 | The suite `zones` | Players, faults and limits are the same. With TCP's window bounded, it no longer shows a database's copy filling a link |

@@ -1,6 +1,6 @@
 # A twenty-third check of the replaced tests
 
-A reader who wrote none of them read two changes to the judge of [the check of the promises](../../reports/promises-fifth.md), and the tests that changed with the attacks on salvaged rows and on recorded writes.
+A reader who wrote none of them read two changes to the judge of [the check of the promises](../../reports/promises/06-eaa9f39.md), and the tests that changed with the attacks on salvaged rows and on recorded writes.
 One excused more than it had to, and has been narrowed.
 
 | Change | Was the old one wrong? | Is it as strict as before? |
