@@ -19,7 +19,7 @@ The README alone gave the first answer and most of the third. The second needed 
 | Kind | What | Mend |
 | --- | --- | --- |
 | Missing | The README and "How it works" said "saved", and never that it means memory by default | Said in both, and in the promises |
-| Missing | That a new rule or level strands every saved player had to be pieced together from three places | A limit in the README, and [a section](../../docs/operations.md#changing-the-game) |
+| Missing | That a new rule or level strands every saved player had to be pieced together from three places | A limit in the README, and [a section](../../docs/operations.md#builds-with-other-rules) |
 | Missing | Nothing said that the program `surefoot` is Skyreach's server, and that a studio runs its own | Said in "How it works", operations and the tutorial |
 | Missing | The README did not say what running it costs | A paragraph |
 | Contradiction | The page on engines let one player crash server after server; S12 allows one | The page was stale: `sdk/host/tests/rover.rs` tests S12 for C |
