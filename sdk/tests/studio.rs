@@ -146,6 +146,13 @@ impl Studio {
         command.env("SUREFOOT_CLUSTER", at(0, 27_600).to_string())
     }
 
+    /// Sends a server a signal, such as `STOP` or `CONT`.
+    #[allow(dead_code, reason = "not every test program that includes this file freezes a server")]
+    pub fn signal(&self, id: u8, signal: &str) {
+        let process = self.servers[usize::from(id)].id();
+        run(Command::new("sh").args(["-c", &format!("kill -{signal} {process}")]), 0);
+    }
+
     pub fn kill_store(&mut self) {
         let mut store = self.store.take().unwrap();
         store.kill().and_then(|()| store.wait()).unwrap();

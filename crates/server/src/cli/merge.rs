@@ -111,12 +111,9 @@ impl LaterFacts {
         Ok(LaterFacts { port, cluster, mirror })
     }
 
-    /// The last record takes the store as far as the other copy had got, and no further. So servers
-    /// still notice a merge that is half done, or a change that neither copy has.
     fn take(mut self) -> Result<()> {
         while self.mirror.lost() > 0 {
-            let first = (self.mirror.furthest() + 1).saturating_sub(self.mirror.lost() as u64);
-            match self.port.append(self.mirror.append(self.cluster, first, [])) {
+            match self.port.append(self.mirror.repair(self.cluster)) {
                 Err(error) if error.failure == Failure::Superseded => {}
                 outcome => outcome?,
             }

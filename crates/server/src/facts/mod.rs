@@ -1,21 +1,26 @@
 //! The thread that keeps this server's copy of the world's facts, changes them, and tells the workers.
 
 mod atlas;
+mod holding;
 mod keeper;
+pub mod loans;
 pub mod seen;
 pub mod writer;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
+use surefoot_node::store::Run;
 use surefoot_store::facts::{Mirror, Value};
 use tokio::sync::{oneshot, watch};
 
 pub use self::atlas::{Atlas, shown};
+use self::holding::Holding;
 use self::keeper::Keeper;
 use crate::api::Fact;
 use crate::http::problem::{Answer, Refusal};
@@ -24,7 +29,6 @@ use crate::hub::Hub;
 const QUEUED_JOBS: usize = 1_024;
 /// A write to the store has failed by then.
 const PATIENCE: Duration = Duration::from_secs(8);
-const INFORMED_WITHIN: Duration = Duration::from_secs(1);
 
 /// What is to become of one fact.
 #[derive(Serialize, Deserialize)]
@@ -44,12 +48,13 @@ pub struct Change {
 }
 
 enum Outcome {
-    Made(Vec<Fact>),
+    /// In that run of the store.
+    Made(Vec<Fact>, Run),
     PassOn(ServerId, Vec<Edit>),
 }
 
-/// It is given the mirror, and whether that has caught up with the store since the job was queued.
-type Read = Box<dyn FnOnce(&Mirror, bool) + Send>;
+/// It is given the mirror once that has caught up with the store, or else why it cannot.
+type Read = Box<dyn FnOnce(Result<&Mirror, &anyhow::Error>) + Send>;
 
 pub enum Job {
     Change(Change),
@@ -61,6 +66,8 @@ pub enum Job {
 /// The other threads' end of the keeper's queue.
 pub struct Handle {
     jobs: mpsc::SyncSender<Job>,
+    /// It is set if the game has facts.
+    holding: OnceLock<Mutex<Holding>>,
     /// Whether the workers have been given the facts at least once.
     has_published: AtomicBool,
     /// How far the store's log is known to have got.
@@ -74,25 +81,30 @@ pub struct Handle {
     /// The position up to which it holds the facts themselves.
     held: AtomicU64,
     /// See [`seen::get_informed`].
-    is_informed: watch::Sender<bool>,
+    informed_in: Mutex<Option<Run>>,
+    /// Since when the keeper has waited for the store, or been unable to use it.
+    without_store_since: Mutex<Option<Instant>>,
+    borrowing: tokio::sync::Mutex<()>,
 }
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
-    let (has_published, position, saved, saver, announced, held, is_informed) = Default::default();
-    (
-        Handle {
-            jobs: sender,
-            has_published,
-            position,
-            saved,
-            saver,
-            announced,
-            held,
-            is_informed,
-        },
-        jobs,
-    )
+    let (holding, has_published, position, saved, saver, announced, held) = Default::default();
+    let (informed_in, without_store_since, borrowing) = Default::default();
+    let handle = Handle {
+        jobs: sender,
+        holding,
+        has_published,
+        position,
+        saved,
+        saver,
+        announced,
+        held,
+        informed_in,
+        without_store_since,
+        borrowing,
+    };
+    (handle, jobs)
 }
 
 /// Does nothing if the game has no facts. Otherwise it returns once the workers' queues have the
@@ -100,9 +112,14 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
 pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
     let Some(layout) = hub.rules.facts() else { return Ok(()) };
     hub.facts.position.store(seen::load(hub), Relaxed);
-    let mut keeper = Keeper::new(hub.clone(), layout);
+    hub.facts.holding.get_or_init(|| Holding::new(layout).into());
+    let mut keeper = Keeper::new(hub.clone());
     keeper.work(Vec::new());
-    tokio::spawn(seen::get_informed(hub.clone()));
+    if !hub.facts.has_published() {
+        let loan = loans::borrow_from_best(hub.clone(), seen::peers(hub));
+        tokio::runtime::Handle::current().block_on(loan);
+    }
+    tokio::spawn(loans::keep_borrowing(hub.clone()));
     let (hub, saver) = (hub.clone(), std::thread::Builder::new().name("facts-seen".into()));
     saver.spawn(move || seen::keep_saved(&hub)).context("cannot start a thread")?;
     let thread = std::thread::Builder::new().name("facts".into());
@@ -120,13 +137,17 @@ pub async fn change_or_pass_on(
     edits: Vec<Edit>,
     writer: Option<ServerId>,
 ) -> Answer<Vec<Fact>> {
-    hub.facts.until_informed().await?;
-    let saved = match hub.facts.ask(|reply| Job::Change(Change { edits, writer, reply })).await? {
-        Outcome::Made(saved) => saved,
-        Outcome::PassOn(writer, edits) => return writer::pass_on(hub, writer, &edits).await,
-    };
+    let (saved, run) =
+        match hub.facts.ask(|reply| Job::Change(Change { edits, writer, reply })).await? {
+            Outcome::Made(saved, run) => (saved, run),
+            Outcome::PassOn(writer, edits) => return writer::pass_on(hub, writer, &edits).await,
+        };
     seen::announce(hub).await.map_err(|why| Refusal::unavailable(format!("{why:#}")))?;
-    Ok(saved)
+    // A server that met a later run of the store may have asked the witnesses before they knew.
+    match hub.facts.read(|mirror| mirror.head().run).await? == run {
+        true => Ok(saved),
+        false => Err(Refusal::unavailable("the store has restarted meanwhile")),
+    }
 }
 
 impl Handle {
@@ -135,54 +156,35 @@ impl Handle {
         &self,
         look: impl FnOnce(&Mirror) -> T + Send + 'static,
     ) -> Answer<T> {
-        self.until_informed().await?;
-        let seen = self.read_as_held(|mirror, is_current| is_current.then(|| look(mirror))).await?;
-        seen.ok_or_else(|| {
-            Refusal::unavailable(
-                "this server cannot use the store, so its facts may be out of date",
-            )
-        })
-    }
-
-    /// Looks at the last facts that this server has read, and is told whether they are current.
-    pub async fn read_as_held<T: Send + 'static>(
-        &self,
-        look: impl FnOnce(&Mirror, bool) -> T + Send + 'static,
-    ) -> Answer<T> {
-        // The keeper may be asking a peer for them, and that peer's keeper may be who is asking here.
-        if !self.has_published() {
-            return Err(Refusal::unavailable(
-                "this server has no facts yet: the store is away, or has lost changes of them. Its log says which",
-            ));
-        }
+        let lack = match self.has_published() {
+            true => "cannot use the store, so its facts may be out of date",
+            false => "has no facts yet",
+        };
+        let refusal =
+            move |why: &anyhow::Error| Refusal::unavailable(format!("this server {lack}: {why:#}"));
         self.ask(|reply| {
-            Job::Read(Box::new(|mirror, is_current| _ = reply.send(Ok(look(mirror, is_current)))))
+            Job::Read(Box::new(move |mirror| _ = reply.send(mirror.map(look).map_err(refusal))))
         })
         .await
     }
 
     pub async fn accept_loss(&self) -> Answer<()> {
-        self.ask(Job::AcceptLoss).await.inspect(|()| _ = self.is_informed.send_replace(true))
+        self.ask(Job::AcceptLoss).await
     }
 
-    async fn until_informed(&self) -> Answer<()> {
-        let mut news = self.is_informed.subscribe();
-        let waited = tokio::time::timeout(INFORMED_WITHIN, news.wait_for(|it| *it)).await;
-        waited.map(drop).map_err(|_| {
-            Refusal::unavailable(
-                "too many servers have not answered since this one started, and they may know of later \
-                 facts: start or retire them, or give `\"accept_loss\": true` to POST /v1/facts",
-            )
-        })
+    fn holding(&self) -> MutexGuard<'_, Holding> {
+        self.holding.get().expect("the game has facts").lock()
+    }
+
+    fn is_informed_in(&self, run: Run) -> bool {
+        *self.informed_in.lock() == Some(run)
     }
 
     fn seen(&self) -> seen::Seen {
+        // The position is read last, so that it takes in all that the other two say.
+        let informed_in = *self.informed_in.lock();
         let held = self.has_published().then(|| self.held.load(Relaxed));
-        seen::Seen {
-            position: self.position.load(Relaxed),
-            held,
-            is_informed: *self.is_informed.borrow(),
-        }
+        seen::Seen { position: self.position.load(Relaxed), held, informed_in }
     }
 
     fn has_published(&self) -> bool {

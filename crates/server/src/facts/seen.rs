@@ -1,10 +1,10 @@
 //! How far the log of facts is known to have got, by this server's disk and by its peers. A store that
 //! has not got so far has lost confirmed changes.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -14,24 +14,20 @@ use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
 use surefoot_node::status::Condition;
+use surefoot_node::store::Run;
 use surefoot_service::Failures;
 use surefoot_service::file::Draft;
-use surefoot_store::facts::Loan;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::hub::Hub;
 
 /// Where a server tells another its position, and gets that one's [`Seen`]. It is not part of the public API.
 pub const SEEN_PATH: &str = "/internal/v1/facts/seen";
-/// Where it gives another a [`Loan`], as postcard. Nor is this.
-pub const RECORDS_PATH: &str = "/internal/v1/facts/records";
 
 /// A peer that is starting too does not answer, and the whole cluster may be waiting.
 const SEEN_WITHIN: Duration = Duration::from_millis(300);
 /// So many peers note a change before it is confirmed, beside the server that has made it.
 const WITNESSES: usize = 2;
-const ASK_EVERY: Duration = Duration::from_millis(100);
-const RECORDS_WITHIN: Duration = Duration::from_secs(20);
 const SAVED_WITHIN: Duration = Duration::from_millis(200);
 /// For the changes of which a server is no witness.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
@@ -41,21 +37,37 @@ pub struct Seen {
     pub position: u64,
     /// The position up to which the server holds the facts themselves, unless it has none.
     pub held: Option<u64>,
-    /// Whether its position takes in those of most members, and of all but two.
-    pub is_informed: bool,
+    /// Its position takes in every change that was confirmed before this run of the store.
+    pub informed_in: Option<Run>,
 }
 
-/// The peer that holds most, of those that answer, and how much.
-pub async fn best_peer(hub: &Hub) -> Option<(u64, ServerId)> {
-    let members = hub.coordinator.read(|map| Vec::from_iter(map.members.keys().copied()));
-    exchange(hub, members).await
+pub fn peers(hub: &Hub) -> Vec<ServerId> {
+    hub.coordinator.read(|map| map.members.keys().copied().filter(|it| *it != hub.me.id).collect())
 }
 
-/// The servers that know of a loss may be the last to start. A change that was made before they are
-/// heard would take the store beyond their position, and so hide the loss for good.
-pub async fn get_informed(hub: Arc<Hub>) {
-    while !*hub.facts.is_informed.borrow() {
-        join(best_peer(&hub), sleep(ASK_EVERY)).await;
+/// Those in other zones come first, and then those that follow this server. `None` if its worker is stuck.
+pub async fn peers_that_are_up(hub: &Hub) -> Option<Vec<ServerId>> {
+    let servers = hub.recent_servers().await?;
+    let up = servers.iter().filter(|it| it.loads.iter().any(|it| it.condition != Condition::Down));
+    let mut peers = Vec::from_iter(up.map(|it| &it.member).filter(|it| it.id != hub.me.id));
+    peers.sort_by_key(|it| (it.zone == hub.me.zone, it.id < hub.me.id));
+    Some(peers.iter().map(|it| it.id).collect())
+}
+
+/// Asks every peer for its position, as a server must before it believes a `run` of the store that is new to it.
+/// Only three servers may know of the last change before that run. A change that was made before one of
+/// them is heard would take the store beyond their position, and so hide the loss for good.
+pub async fn get_informed(hub: &Hub, run: Run) {
+    let peers = peers(hub);
+    let answers = exchange(hub, peers.clone()).await;
+    // A server that has run all along has followed the store, so a dead zone need not stop every door.
+    let has_run_on = hub.facts.informed_in.lock().is_some();
+    let has_heard = |up: Vec<ServerId>| up.iter().all(|it| answers.contains_key(it));
+    let is_enough = answers.len() >= peers.len().div_ceil(2)
+        && (answers.len() + WITNESSES >= peers.len()
+            || has_run_on && peers_that_are_up(hub).await.is_some_and(has_heard));
+    if is_enough || answers.values().any(|it| it.informed_in == Some(run)) {
+        *hub.facts.informed_in.lock() = Some(run);
     }
 }
 
@@ -64,12 +76,9 @@ pub async fn announce(hub: &Hub) -> anyhow::Result<()> {
     let needed = hub.facts.position.load(Relaxed);
     let mut announced = hub.facts.announced.lock().await;
     if *announced < needed {
-        let servers = hub.recent_servers().await.context("this server's worker is stuck")?;
-        let up =
-            servers.iter().filter(|it| it.loads.iter().any(|it| it.condition != Condition::Down));
-        let mut peers = Vec::from_iter(up.map(|it| &it.member).filter(|it| it.id != hub.me.id));
-        peers.sort_by_key(|it| (it.zone == hub.me.zone, it.id < hub.me.id));
-        let witnesses = peers.iter().take(WITNESSES).map(|it| it.id).collect();
+        let mut witnesses =
+            peers_that_are_up(hub).await.context("this server's worker is stuck")?;
+        witnesses.truncate(WITNESSES);
         let position = hub.facts.position.load(Relaxed);
         join(save_soon(hub), exchange(hub, witnesses)).await;
         *announced = position;
@@ -77,23 +86,16 @@ pub async fn announce(hub: &Hub) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Swaps positions with those servers. Returns the one that holds most.
-async fn exchange(hub: &Hub, servers: Vec<ServerId>) -> Option<(u64, ServerId)> {
+/// Swaps positions with those peers.
+pub async fn exchange(hub: &Hub, peers: Vec<ServerId>) -> BTreeMap<ServerId, Seen> {
     let swap = async |server| {
         let call = hub.call(Method::POST, server, SEEN_PATH)?.timeout(SEEN_WITHIN);
         let answer = call.json(&hub.facts.position.load(Relaxed)).send().await;
         let seen: Seen = answer.ok()?.json().await.ok()?;
         hub.facts.position.fetch_max(seen.position, Relaxed);
-        Some((seen, server))
+        Some((server, seen))
     };
-    let peers = servers.into_iter().filter(|it| *it != hub.me.id);
-    let answers = Vec::from_iter(join_all(peers.map(swap)).await.into_iter().flatten());
-    let members = hub.coordinator.read(|map| map.members.len());
-    let enough = (members / 2).max(members.saturating_sub(1 + WITNESSES));
-    if answers.len() >= enough || answers.iter().any(|(seen, _)| seen.is_informed) {
-        hub.facts.is_informed.send_replace(true);
-    }
-    answers.iter().filter_map(|(seen, server)| Some((seen.held?, *server))).max()
+    join_all(peers.into_iter().map(swap)).await.into_iter().flatten().collect()
 }
 
 /// The other end of an exchange.
@@ -108,11 +110,6 @@ async fn save_soon(hub: &Hub) {
     let position = hub.facts.position.load(Relaxed);
     hub.facts.saver.get().inspect(|it| it.unpark());
     timeout(SAVED_WITHIN, hub.facts.saved.subscribe().wait_for(|it| *it >= position)).await.ok();
-}
-
-pub async fn borrow_from(hub: &Hub, server: ServerId) -> Option<Loan> {
-    let answer = hub.call(Method::GET, server, RECORDS_PATH)?.timeout(RECORDS_WITHIN).send().await;
-    postcard::from_bytes(&answer.ok()?.error_for_status().ok()?.bytes().await.ok()?).ok()
 }
 
 fn file(hub: &Hub) -> PathBuf {

@@ -46,7 +46,7 @@ use utoipa_axum::routes;
 pub use self::feed::point;
 pub use self::metrics::Scrape;
 use self::problem::{Answer, Refusal};
-use crate::facts::{seen, writer};
+use crate::facts::{loans, seen, writer};
 use crate::hub::Hub;
 use crate::{Config, api, route};
 
@@ -112,7 +112,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(patch::PROGRESS_PATH, post(patch::progress))
         .route(seen::SEEN_PATH, post(facts::exchange_positions))
         .route(writer::EDITS_PATH, post(facts::passed_on))
-        .route(seen::RECORDS_PATH, get(facts::records))
+        .route(loans::LOAN_PATH, post(facts::lend))
         .route(route::LEADERS_PATH, get(leaders))
         .route(crate::hub::DATE_PATH, get(async || Json(crate::unix_ms())))
 }

@@ -97,6 +97,35 @@ fn a_store_that_went_back_by_hours_brings_no_deleted_fact_back() {
     }
 }
 
+#[test]
+fn a_repair_hides_no_later_change_and_a_loan_brings_that() {
+    let stores = [(); 2].map(|()| Embedded::start());
+    let clients = stores.each_ref().map(Embedded::client);
+    clients.iter().for_each(Subject::found);
+    let [mut port, mut old] = clients.each_ref().map(FactsPort::new);
+    let mut writer = Mirror::default();
+    write(&mut writer, &mut port, HOUR_US, &[("purged", Some(1))]);
+    let mut long_away = fresh_mirror(&mut port);
+    write(&mut writer, &mut port, 2 * HOUR_US, &[("purged", None)]);
+    write(&mut writer, &mut port, 4 * HOUR_US, &[("kept", Some(1)), ("gone", Some(1))]);
+    let mut behind = fresh_mirror(&mut port);
+    write(&mut writer, &mut port, 4 * HOUR_US + 9, &[("gone", None)]);
+
+    catch_up(&mut behind, &mut old);
+    old.append(behind.repair(CLUSTER)).unwrap();
+    catch_up(&mut behind, &mut old);
+    assert!(behind.lost() == 0 && behind.furthest() < writer.furthest());
+
+    assert_eq!(behind.take_loan(writer.lend_after(behind.furthest())), ["gone"]);
+    old.append(behind.repair(CLUSTER)).unwrap();
+    assert!(
+        long_away.take_loan(writer.lend_after(long_away.furthest())).contains(&"purged".into())
+    );
+    for mirror in [behind, long_away, fresh_mirror(&mut old)] {
+        assert_eq!((contents(&mirror), mirror.furthest()), (vec![("kept", 1)], writer.furthest()));
+    }
+}
+
 fn keeps_facts(stores: [Client; 2]) {
     let [mut port, mut old] = stores.each_ref().map(FactsPort::new);
     assert_eq!(port.read(CLUSTER, 0).unwrap_err().failure, Failure::Empty);

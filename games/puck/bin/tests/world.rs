@@ -346,3 +346,52 @@ fn changes_that_race_through_every_server_are_each_made_once_or_refused() {
     });
     assert_eq!(read(&clients[3]).0, 100);
 }
+
+#[test]
+fn a_change_that_was_confirmed_just_before_the_store_died_reaches_every_servers_players() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    let mut players = Vec::from_iter((1..=12).map(|session| join(&admin, session)));
+    players.iter_mut().for_each(|player| _ = play(player, |_| None, |_| true));
+    // In one round, every server might happen to poll the store before it dies.
+    for from in [1, 2, 3].map(WorldTime) {
+        studio.start_store(server);
+        wait_until("all use the store", || (0..4).all(|id| studio.client_of(id).facts().is_ok()));
+        admin.change_facts([door("door", OpenDoor::region(), from)]).unwrap();
+        studio.kill_store();
+        for player in &mut players {
+            play(player, |_| None, |it| it.world.facts().any(|door| door.from == from));
+        }
+    }
+}
+
+#[test]
+fn a_server_that_lacks_the_last_change_does_not_hide_its_loss_by_putting_earlier_ones_back() {
+    let mut studio = Studio::new();
+    let (admin, [file, old]) =
+        (studio.serve(server), ["store/players.redb", "old"].map(|it| studio.path(it)));
+    admin.change_facts([door("gone", OpenDoor::region(), WorldTime(1))]).unwrap();
+    studio.kill_store();
+    std::fs::copy(&file, &old).unwrap();
+    studio.start_store(server);
+    let earlier = [door("earlier", OpenDoor::region(), WorldTime(2))];
+    wait_until("the store takes a change", || admin.change_facts(earlier.clone()).is_ok());
+    let clients = [0, 1, 2, 3].map(|id| studio.client_of(id));
+    let count = |client: &AdminClient| client.facts().ok().map(|it| it.len());
+    wait_until("every server has read it", || clients.iter().all(|it| count(it) == Some(2)));
+
+    // Server 3 is no witness of server 0's changes, and is the first to meet the old store.
+    studio.signal(3, "STOP");
+    clients[0].change_facts([("gone".into(), None)]).unwrap();
+    studio.kill_store();
+    (0..3).for_each(|id| studio.signal(id, "STOP"));
+    studio.signal(3, "CONT");
+    std::fs::copy(&old, &file).unwrap();
+    studio.start_store(server);
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(3) {
+        assert_ne!(count(&clients[3]), Some(2), "a deleted fact is listed");
+    }
+    (0..3).for_each(|id| studio.signal(id, "CONT"));
+    wait_until("the store is mended", || clients.iter().all(|it| count(it) == Some(1)));
+}

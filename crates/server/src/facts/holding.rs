@@ -1,0 +1,155 @@
+//! The facts that this server holds, by name and by place, and how a change is judged by them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Context, Result};
+use axum::http::StatusCode;
+use surefoot_game::SurroundingsLayout;
+use surefoot_node::facts::Fact;
+use surefoot_store::facts::{Loan, Mirror, Page, Value};
+use tokio::runtime::Handle;
+
+use super::{Atlas, Change, Edit};
+use crate::api::MAX_BULK;
+use crate::http::problem::{Answer, Refusal};
+use crate::hub::Hub;
+use crate::worker::Control;
+
+/// Nobody waits for the store or a peer while it has this locked.
+pub struct Holding {
+    runtime: Handle,
+    mirror: Mirror,
+    atlas: Atlas,
+    /// The names whose facts the mirror has changed, and the atlas has yet to.
+    unplaced: Vec<String>,
+}
+
+/// The edits that one transaction is to make.
+#[derive(Default)]
+struct Draft {
+    values: BTreeMap<String, Option<Value>>,
+    /// What the atlas had before each edit that has been tried on it.
+    undo: Vec<(String, Option<Arc<Fact>>)>,
+}
+
+impl Holding {
+    pub fn new(layout: SurroundingsLayout) -> Holding {
+        let (mirror, unplaced) = Default::default();
+        Holding { runtime: Handle::current(), mirror, atlas: Atlas::new(layout), unplaced }
+    }
+
+    pub fn mirror(&self) -> &Mirror {
+        &self.mirror
+    }
+
+    pub fn take_page(&mut self, page: Page) {
+        self.unplaced.extend(self.mirror.take(page));
+    }
+
+    pub fn take_loan(&mut self, loan: Loan) {
+        self.unplaced.extend(self.mirror.take_loan(loan));
+    }
+
+    /// Gives the workers the facts, which have every change up to `position`.
+    pub fn publish(&mut self, hub: &Hub, position: u64) -> Result<()> {
+        hub.facts.held.fetch_max(position, Relaxed);
+        hub.facts.position.fetch_max(position, Relaxed);
+        if hub.facts.has_published() && self.unplaced.is_empty() {
+            return Ok(());
+        }
+        for names in self.unplaced.chunks(MAX_BULK) {
+            let held = Vec::from_iter(names.iter().map(|name| self.mirror.get(name)));
+            for (name, fact) in names.iter().zip(self.as_players_know(hub, &held)?) {
+                let fact =
+                    fact.inspect_err(|why| tracing::error!(name, why, "no player knows a fact"));
+                self.atlas.set(name, fact.unwrap_or(None));
+            }
+        }
+        self.unplaced = Vec::new();
+        hub.facts.has_published.store(true, Relaxed);
+        let facts = Arc::new(self.atlas.by_place().clone());
+        hub.workers.iter().for_each(|worker| worker.tell(Control::Facts(facts.clone())));
+        Ok(())
+    }
+
+    /// Each value with its revision, in the cluster's version of the game.
+    fn as_players_know(&self, hub: &Hub, values: &[Option<(u64, &Value)>]) -> Result<Vec<Known>> {
+        let ours = hub.cluster.game.version;
+        let earlier = values.iter().flatten().filter(|(_, it)| it.game_version < ours);
+        let earlier = Vec::from_iter(earlier.map(|(_, it)| (it.game_version, it.bytes.clone())));
+        let mut migrated = Vec::new().into_iter();
+        if !earlier.is_empty() {
+            let job = hub.translator.run(move |game| {
+                Vec::from_iter(earlier.iter().map(|(from, old)| game.migrate_fact(*from, old)))
+            });
+            migrated = self.runtime.block_on(job).context("the game's code is stuck")?.into_iter();
+        }
+        let mut know = |(revision, value): (u64, &Value)| match value.game_version {
+            version if version > ours => Err(format!("it is of version {version} of the game")),
+            version if version == ours => self.atlas.fact(revision, value.region, &value.bytes),
+            _ => self.atlas.fact(revision, value.region, &migrated.next().expect("one for each")?),
+        };
+        Ok(values.iter().map(|value| value.map(&mut know).transpose()).collect())
+    }
+
+    /// Answers each change that is refused. Returns the values that one transaction is to write, and
+    /// how many of the first `changes` that makes.
+    pub fn draft(
+        &mut self,
+        hub: &Hub,
+        changes: &mut Vec<Change>,
+    ) -> (BTreeMap<String, Option<Value>>, usize) {
+        let (mut draft, mut drafted) = (Draft::default(), 0);
+        // A change of a fact that the draft has already must wait, so that it gets a revision of its own.
+        while let Some(Change { edits, .. }) = changes.get(drafted)
+            && edits.iter().all(|it| !draft.values.contains_key(&it.name))
+        {
+            let tried = draft.undo.len();
+            match self.try_edits(hub, edits, &mut draft) {
+                Ok(()) => drafted += 1,
+                Err(refusal) => {
+                    self.undo(draft.undo.split_off(tried));
+                    changes.remove(drafted).reply.send(Err(refusal)).ok();
+                }
+            }
+        }
+        self.undo(draft.undo);
+        (draft.values, drafted)
+    }
+
+    /// All the old values go first, so that facts can change places in one request.
+    fn try_edits(&mut self, hub: &Hub, edits: &[Edit], draft: &mut Draft) -> Answer<()> {
+        let refusal = |status, name, why| Refusal::new(status, format!("fact `{name}`: {why}"));
+        for Edit { name, if_revision, .. } in edits {
+            let revision = self.mirror.get(name).map_or(0, |(revision, _)| revision);
+            if if_revision.is_some_and(|it| it != revision) {
+                let why = format!("its revision is {revision}");
+                return Err(refusal(StatusCode::PRECONDITION_FAILED, name, why));
+            }
+            draft.undo.push((name.clone(), self.atlas.set(name, None)));
+        }
+        let unused_revisions = (0..u64::MAX - draft.undo.len() as u64).rev();
+        let values =
+            edits.iter().zip(unused_revisions).map(|(it, at)| Some((at, it.value.as_ref()?)));
+        let facts =
+            self.as_players_know(hub, &Vec::from_iter(values)).map_err(Refusal::unavailable)?;
+        for (Edit { name, .. }, fact) in edits.iter().zip(facts) {
+            if let Some(fact) = fact.map_err(|why| refusal(StatusCode::BAD_REQUEST, name, why))? {
+                let room = self.atlas.check_room(&fact.region);
+                room.map_err(|why| refusal(StatusCode::CONFLICT, name, why))?;
+                draft.undo.push((name.clone(), self.atlas.set(name, Some(fact))));
+            }
+        }
+        draft.values.extend(edits.iter().map(|it| (it.name.clone(), it.value.clone())));
+        Ok(())
+    }
+
+    fn undo(&mut self, tried: Vec<(String, Option<Arc<Fact>>)>) {
+        tried.into_iter().rev().for_each(|(name, old)| _ = self.atlas.set(&name, old));
+    }
+}
+
+/// A fact as players know it, or `None` if it is deleted, or why no player can know it.
+type Known = Result<Option<Arc<Fact>>, String>;
