@@ -62,6 +62,7 @@ The worst come first. [The README](../../docs/known-issues.md) says what the ope
 | [`two-rotten-frames`](two-rotten-frames.md) | Mended |
 | [`mul-add-differs-on-windows`](mul-add-differs-on-windows.md) | Mended |
 | [`thawed-server-goes-by-an-old-clock`](thawed-server-goes-by-an-old-clock.md) | Mended |
+| [`slow-start-goes-by-an-old-clock`](slow-start-goes-by-an-old-clock.md) | Mended |
 
 ## Security holes, crashes and hangs
 

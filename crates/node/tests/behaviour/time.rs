@@ -176,6 +176,28 @@ fn a_server_that_thaws_does_not_go_by_the_dates_in_the_gossip_that_has_waited() 
     }
 }
 
+/// Its port is open, and it is a member, while it still waits for the store.
+#[test]
+fn a_server_that_is_slow_to_start_does_not_go_by_the_dates_in_the_gossip_that_has_waited() {
+    let mut cluster = alone();
+    let (slow, mut queued) = ((cluster.leader() + 1) % SERVERS, Vec::new());
+    cluster.start(slow);
+    cluster.servers[slow].worker = None;
+    for _ in 0..3_000 {
+        queued.extend(cluster.to_peers.iter().filter(|it| it.to == ports(slow).peers).cloned());
+        cluster.run(1);
+    }
+    queued.truncate(queued.len() / 2);
+    cluster.servers[slow].starts -= 1;
+    cluster.start(slow);
+    cluster.to_peers = queued;
+    for _ in 0..300 {
+        cluster.run(1);
+        let time = |at: usize| cluster.servers[at].worker.as_ref().unwrap().world_time(cluster.now);
+        assert!(time(slow).0.abs_diff(time((slow + 1) % SERVERS).0) <= 1);
+    }
+}
+
 #[test]
 fn a_clock_that_is_behind_undoes_no_kick() {
     let mut cluster = alone();
