@@ -32,7 +32,8 @@ pub struct Fact {
 
 /// A grid, whose cells are 2 to that power wide, and a place in it along `x` and `z`.
 type Cell = (usize, i64, i64);
-type Table = std::collections::HashMap<Cell, Arc<[Arc<Fact>]>, FixedState>;
+type List = Arc<[Arc<Fact>]>;
+type Table = std::collections::HashMap<Cell, List, FixedState>;
 
 /// Every fact of the world, as one server knew them at one moment.
 #[derive(Clone)]
@@ -62,21 +63,24 @@ impl Default for Facts {
 impl Facts {
     /// Adds a fact, whether or not there is room.
     pub fn insert(&mut self, fact: Arc<Fact>) {
-        self.change(&fact.region, 1, |list| list.push(fact.clone()));
+        self.change(&fact.region, 1, |list| list.iter().chain([&fact]).cloned().collect());
     }
 
     /// Removes a fact that it has.
     pub fn remove(&mut self, fact: &Fact) {
-        self.change(&fact.region, -1, |list| list.retain(|it| it.revision != fact.revision));
+        let stays = |it: &&Arc<Fact>| it.revision != fact.revision;
+        self.change(&fact.region, -1, |list| list.iter().filter(stays).cloned().collect());
     }
 
-    fn change(&mut self, region: &Region, count: i32, edit: impl Fn(&mut Vec<Arc<Fact>>)) {
+    fn change(&mut self, region: &Region, count: i32, edit: impl Fn(&[Arc<Fact>]) -> List) {
         let (grid, cells) = cells_of(region);
         for cell in cells {
             let table = Arc::make_mut(&mut self.tables[table_of(cell)]);
-            let mut list = table.remove(&cell).map(|it| it.to_vec()).unwrap_or_default();
-            edit(&mut list);
-            table.extend((!list.is_empty()).then(|| (cell, list.into())));
+            let list = table.entry(cell).or_default();
+            *list = edit(list);
+            if list.is_empty() {
+                table.remove(&cell);
+            }
         }
         self.counts[grid] = self.counts[grid].strict_add_signed(count);
         self.grids_in_use &= !(1 << grid);

@@ -154,10 +154,13 @@ impl Client {
     ) -> Result<T, Error> {
         let (sender, outcome) = mpsc::channel();
         self.runtime.spawn(async move { sender.send(call.await).ok() });
-        outcome.recv().context("its client has stopped").flatten().map_err(|error| Error {
-            failure: Failure::Unavailable,
-            cause: format!("cannot use the store: {error:#}"),
-        })
+        outcome.recv().context("its client has stopped").flatten().map_err(Error::unavailable)
+    }
+}
+
+impl Error {
+    pub(crate) fn unavailable(why: anyhow::Error) -> Error {
+        Error { failure: Failure::Unavailable, cause: format!("cannot use the store: {why:#}") }
     }
 }
 

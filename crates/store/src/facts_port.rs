@@ -5,16 +5,19 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::BoxFuture;
 use surefoot_node::store::Failure;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::connection::{Connection, within};
 use crate::facts::{Append, Mirror, Page};
 use crate::lane::{READ_LIMIT, WRITE_LIMIT};
 use crate::{Client, Error};
 
-/// Its calls block. It has a connection of its own, so that no storm of logins delays a door.
+/// Its calls block, and do all their work on the caller's thread, with a connection of their own.
+/// So no storm of logins delays a door, and no page of facts a login.
 pub struct FactsPort {
     client: Client,
     connection: Option<Connection>,
+    runtime: Runtime,
 }
 
 type Call<'a, T> = BoxFuture<'a, Result<Result<T, Failure>>>;
@@ -22,7 +25,9 @@ type Call<'a, T> = BoxFuture<'a, Result<Result<T, Failure>>>;
 impl FactsPort {
     /// It connects when it is first used.
     pub fn new(client: &Client) -> FactsPort {
-        FactsPort { client: client.clone(), connection: None }
+        let runtime = Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.expect("a process that starts has file descriptors left");
+        FactsPort { client: client.clone(), connection: None, runtime }
     }
 
     /// The records that follow a position, if the store is `cluster`'s.
@@ -46,20 +51,21 @@ impl FactsPort {
         self.call(WRITE_LIMIT, |it| Box::pin(async move { it.append_facts(&append).await }))
     }
 
-    fn call<T: Send + 'static>(
+    fn call<T>(
         &mut self,
         limit: Duration,
-        call: impl FnOnce(&mut Connection) -> Call<T> + Send + 'static,
+        call: impl FnOnce(&mut Connection) -> Call<T>,
     ) -> Result<T, Error> {
-        let (connector, kept) = (self.client.connector.clone(), self.connection.take());
-        let (connection, outcome) = self.client.wait_for(async move {
+        let (connector, kept) = (&self.client.connector, self.connection.take());
+        let called = self.runtime.block_on(async move {
             let mut connection = match kept {
                 Some(kept) => kept,
                 None => connector.connect().await?,
             };
             let outcome = within(limit, call(&mut connection)).await?;
             Ok((connection, outcome))
-        })?;
+        });
+        let (connection, outcome) = called.map_err(Error::unavailable)?;
         self.connection = Some(connection);
         outcome.map_err(|failure| Error { failure, cause: format!("the store says `{failure:?}`") })
     }
