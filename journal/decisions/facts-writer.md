@@ -34,3 +34,26 @@ Changes made in 5 s by eight writers that never pause, on PostgreSQL with two st
 
 **The trial still fails, and its own figures show no clear gain.** T5 broke in all five of these runs: joins were refused while the 100,000 facts were being put.
 The thread of facts gets a tenth of a core that its worker wants, so a busy server probably takes seconds to read so many, and a door waits behind them. That is not traced.
+
+## Why logins are refused
+
+The trial puts its facts while 5,000 players log in, on servers of one core. By `perf`, the eight servers' threads of facts took 5.6 s for them, or 7 µs for a fact on each, at a niceness of 10.
+Admission counts the time for which a worker waits for its core as a rival's lasting share. It probably takes that thread for one, and remembers it.
+
+These are the trial's first 6 s, one run each, with 16 to 21% of the cores taken by other work:
+
+| | Joins within 2 s | On time at the worst server | Put in |
+| --- | --- | --- | --- |
+| No facts | 100% | 100% | |
+| Pages are parsed on the thread of facts, and no longer on that of logins | 74.6% | 96.46% | 4.6 s |
+| That, with the thread in `SCHED_IDLE` | 92.0% | 99.69% | 4.8 s |
+
+A whole run before that change, under `perf`, had 58.6%, 98.25% and 7.9 s. The runs differ too much to claim a gain.
+
+`SCHED_IDLE` was not kept. It does not pass either, and on a full core it would keep every door waiting.
+
+A wrong guess was that PostgreSQL scanned the table at each poll. No scan was among its busiest functions.
+
+## What to try next
+
+Take that thread's CPU time off the wait that a worker reports to admission. Have the server that makes a change place each fact once: it now places it, takes it back and places it again.

@@ -149,8 +149,12 @@ impl Studio {
     /// Sends a server a signal, such as `STOP` or `CONT`.
     #[allow(dead_code, reason = "not every test program that includes this file freezes a server")]
     pub fn signal(&self, id: u8, signal: &str) {
-        let process = self.servers[usize::from(id)].id();
-        run(Command::new("sh").args(["-c", &format!("kill -{signal} {process}")]), 0);
+        send_signal(&self.servers[usize::from(id)], signal);
+    }
+
+    #[allow(dead_code, reason = "not every test program that includes this file freezes the store")]
+    pub fn freeze_store(&mut self) {
+        send_signal(self.store.as_ref().unwrap(), "STOP");
     }
 
     pub fn kill_store(&mut self) {
@@ -254,6 +258,10 @@ impl Drop for Studio {
 
 pub fn token(admin: &AdminClient, session: SessionId) -> String {
     admin.token(&TokenRequest::new(session)).unwrap().token
+}
+
+fn send_signal(process: &Child, signal: &str) {
+    run(Command::new("sh").args(["-c", &format!("kill -{signal} {}", process.id())]), 0);
 }
 
 fn at(machine: u8, port: u16) -> SocketAddr {

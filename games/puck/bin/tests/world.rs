@@ -349,19 +349,36 @@ fn changes_that_race_through_every_server_are_each_made_once_or_refused() {
 
 #[test]
 fn a_change_that_was_confirmed_just_before_the_store_died_reaches_every_servers_players() {
+    change_just_before(Studio::kill_store, |_| {});
+}
+
+#[test]
+#[should_panic(expected = "last-change-comes-late")]
+fn a_change_just_before_the_store_freezes_is_known_within_half_a_second() {
+    change_just_before(Studio::freeze_store, |took| {
+        assert!(took.as_millis() < 500, "last-change-comes-late: {took:?}")
+    });
+}
+
+/// `judge` is told how long it took until every player knew of a change.
+fn change_just_before(fault: fn(&mut Studio), judge: fn(Duration)) {
     let mut studio = Studio::new();
     let admin = studio.serve(server);
     let mut players = Vec::from_iter((1..=12).map(|session| join(&admin, session)));
     players.iter_mut().for_each(|player| _ = play(player, |_| None, |_| true));
     // In one round, every server might happen to poll the store before it dies.
-    for from in [1, 2, 3].map(WorldTime) {
+    for from in (1..=6).map(WorldTime) {
         studio.start_store(server);
         wait_until("all use the store", || (0..4).all(|id| studio.client_of(id).facts().is_ok()));
         admin.change_facts([door("door", OpenDoor::region(), from)]).unwrap();
-        studio.kill_store();
+        fault(&mut studio);
+        let began = Instant::now();
         for player in &mut players {
             play(player, |_| None, |it| it.world.facts().any(|door| door.from == from));
         }
+        judge(began.elapsed());
+        studio.start_store(server);
+        studio.kill_store();
     }
 }
 
