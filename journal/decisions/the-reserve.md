@@ -78,3 +78,13 @@ A new process takes the work of a storm of logins for the lasting cost of its fe
 ## Without zones
 
 In the replay bench, `30df9939` took 0.996, 0.990 and 0.992 times as long for an input as the same commit without this page's changes, [the lease's](servers-in-service.md) and the choice of a voter by domain. The bytes were the same.
+
+## What the workers measure as they fill
+
+Six bundled servers were offered 40,000 players, and printed their figures in every interval. This was one run of the development profile, beside other work that took 5% of the cores. They let in 20,945.
+
+- With the same 3,517 players, one worker was 46% busy over 0.6 s, and 61% under three seconds later. The limits at the kill ranged from 3,172 to 3,652.
+- The survivors were only 55 to 74% busy once the takeover was over, and 99.99% of inputs were on time.
+- In the second of the kill, 95.3% were on time, which broke T4 with 98.4%.
+
+So in this run the takeover's one second bound the load, and the lasting cost did not. A lower reserve would let more in and break T4 further. Admission is unchanged.

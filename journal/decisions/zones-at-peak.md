@@ -87,3 +87,29 @@ We suppose that this core was the cause, and have not shown it. Six generators w
 That fits the lab's shortage of cores, but does not prove it, since the build differed too. One deaf run that evened out does not explain the one that never did.
 
 **Two trials failed T5:** 111 and 80 of 6,000 joins were not answered within 2 s, where 60 are allowed. Players begin to join in the first 12 s, and the fault comes at 20 s. So we suspect admission as the cluster fills, and not the kind of fault. We kept no times of single joins, and have not traced it.
+
+## The slow joins need no fault
+
+We played `zone-cut` for 17 s without its fault, offered 8,000 players, and printed every slow join. That was one run of the development profile, beside other work that took 10% of the cores.
+It failed T5 as the two trials had, with 98.1%. All 149 slow joins were answered, after 2.0 to 2.6 s. All but one began between seconds 3 and 6, while the workers were at limits that were still rising.
+None that began later was slow, though players arrived until second 12.
+
+A worker refuses at once only after it has been full for 900 ms on end, and each small rise of its limit starts that time again. Until then it ignores each login for 900 ms from that login's cookie.
+That explains when joins are slow, but only about half of their wait. **The rest is not traced, and nothing is mended.** We have two guesses, and have tested neither:
+
+- Balance moved 46 shards in that run. A new leader gives a new cookie, so the 900 ms begin again.
+- A client takes the leader's silence for a cut, and spends tries on its other endpoints.
+
+## Seed 49270234
+
+It fails on `47c66c82`. It passes on `2c4e7dd6`, but we know of no change that mends it.
+
+| Second | The command's tries |
+| --- | --- |
+| 4.3 to 5.7 | Four are told that the shard is busy. The judge excuses the time until 5.2, for an outage of the store |
+| 5.80 | The fifth is sent. A zone goes deaf 42 ms later |
+| 10.22 | That try is answered with `NotLeader`, 4 ms after the zone hears again |
+| 10.58 | The sixth is told that the shard is busy, and the judge counts 5.4 s |
+
+So one unanswered try took 4.4 of the 5.4 s, and by its timing it lay at the deaf server. The simulated backend sent no other try that failed meanwhile, and the judge excuses such a wait only at a server that is paused.
+That suggests a fault of the simulated backend. But we have not checked whether a real server's API would have given the try up in time, so we left the judge as it is.
