@@ -21,8 +21,15 @@ A rewind among covered updates should go unjudged. The suspect in 7730328 is `Hi
 
 ## The options
 
-None has been tried. The checker could search for the tick and the size of a covered jump, which is at most 87 × 80 replays in 7720248, but grows as a power of the number of jumps.
+The checker could search for the tick and the size of a covered jump, which is at most 87 × 80 replays in 7720248, but grows as a power of the number of jumps.
 Or servers could list their updates, as they list commands, which covers facts too. To take such a state on trust again would let an illegal one pass.
+
+## A cure that is not merged
+
+On the branch `forecast-covered`, the simulator's workers hand the checker the states around every step that had an update. It takes only the updates from them, and its replay must still give every byte.
+Seeds 0 to 999 pass there, and so do the three above. It does not help with real servers. Two of its functions are one line too long for the lints.
+
+A first draft preferred told updates across eras too, and failed 6 of 3,000 seeds. The search for a way into a new era leaves out an era that no client saw, so it now tries the stamps first.
 
 ## Test
 

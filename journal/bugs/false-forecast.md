@@ -16,13 +16,31 @@ The test shows that this alone is enough. The seed's record lacks forecasts, so 
 
 ## The options
 
-None has been tried.
+A client that hears only a follower cannot tell two cases apart. In one the leader is dead, its successor will apply the fact, and W1 needs the client to predict with it.
+In the other the leader lives and lacks the fact, and S9 needs the client to predict without it. So both hold only if the client waits, or if a forecast binds the leader. All but the last option were judged on paper.
 
 | Option | On paper |
 | --- | --- |
 | Ignore a forecast whose facts are older than the confirmed state's | A deletion leaves no revision, so states would need the position of the facts' log. It does not help if the leader is the one behind |
 | Let a forecast excuse a correction | That weakens S9 |
-| Send no forecasts | W1 then fails at a failover |
+| The client makes no input whose step the forecast would change, until a state settles it | Keeps the letter of both. But a fact such as low gravity then freezes every victim for the whole failover, which is worse than one smoothed jump |
+| A leader steps no further than its facts are known to be current | Nobody could play while the store is away |
+| The client passes a sealed forecast on with its inputs, and the leader obeys it | Could keep both. It needs a new field in Inputs, and a rule against cheats and stale followers who bring back old facts |
+| Send no forecasts | Built, as below |
+
+## A cure that is not merged
+
+The branch `forecast-held` removes forecasts. It deletes a Notice, and was ready only after the protocol had been frozen. There the test below passes, and so does seed 7720178, though its traffic changes too.
+Leave out that branch's two commits on covered updates, which are [a faulty draft](covered-updates.md).
+
+The price is W1 across a change of leader. The node's tests put a door in each of 70 ticks around the fault, at a round trip of 250 ms:
+
+| Dated ahead | A kill | A handover |
+| --- | --- | --- |
+| 500, 600 or 700 ms | Corrects | Corrects |
+| 800 or 900 ms | Nobody moves | Nobody moves |
+
+We had guessed that a handover would need only 500.
 
 ## Test
 
