@@ -39,6 +39,7 @@ In [the model](model-check.md#the-lease) the leader now picks any quorum that it
 
 ## A suspected hole
 
-This was found by reading, is older than the change above, and is neither reproduced nor mended. `accept-loss` takes a leader's quorum from the latest process with its ID.
+This was found by reading, and is older than the change above. `accept-loss` took a leader's quorum from the latest process with its ID.
 Suppose that a leader and a follower are cut off, the cluster grows, and the leader's ID is started on another machine. The new process gossips a larger quorum than the old one needs, so the takeover may not wait for the old one's lease.
-A cure would be to count the quorum as unknown once the ID has moved.
+Now the quorum counts as unknown, and so as two, once the ID has moved. Remembering each process's quorum in the gossip would refuse less, but a server that started later would not know it.
+A test with real processes showed the command going ahead before the mend. It does not grow the cluster, so a wrong confirmation itself was never reproduced.

@@ -43,13 +43,20 @@ and did so again for each read of that player. It now tries plain paths of any l
 
 ## The fourth sweep
 
-Seeds 12,000,000 to 12,099,999 ran on `ae9fd898`. **Four failed, and none is traced.** All 72 planted bugs had been caught on `853b1be4`.
+Seeds 12,000,000 to 12,099,999 ran on `ae9fd898`. **Four failed.** All 72 planted bugs had been caught on `853b1be4`.
 
 | Seed | Said |
 | --- | --- |
 | 12083138 | S1: a server of shard 0 spoke as an operator |
 | 12083575, 12095560 | S5: one state had too many paths to be replayed |
 | 12098470 | T3: a shard whose three servers had all restarted stayed stalled |
+
+**12083138 was a real fault.** An heir whose watch lagged heard of its own claim from a peer, and took that claim's version. The coordinator was restored, and the operator's `accept-loss` got the same version.
+The heir ignored that write as known, and its next proposal would have passed the compare and erased the era. It is open.
+Two tries had proposals go by the last version that the coordinator itself had told. Both failed the test of a lone follower that can write to the coordinator but not hear it, which must propose on a peer's word. I first blamed the clients' routes, wrongly.
+Counting hearsay among the writes that a server has seen would work, but needs a path from each worker to the roll call.
+
+**12098470 was the simulated operator's fault** ([the review](../test-reviews/moved-leader.md)). In the other two the judge's search gives up, so one state in each stays unjudged.
 
 ## The rule's size
 

@@ -407,20 +407,44 @@ fn a_leader_that_has_been_restarted_needs_nobody_to_vouch() {
     accept_loss_through(&rig, other, &[]).unwrap();
 }
 
-#[test]
-fn a_leader_may_be_paused_although_its_id_has_been_started_elsewhere() {
-    let mut rig = Rig::started(5);
-    let (frozen @ [leader, _], other) = freeze_a_leader_and_a_follower(&rig);
+/// Kills a shard's leader and a follower, and starts the leader's ID at another address.
+fn move_a_leaders_id(rig: &mut Rig) -> ([usize; 2], usize) {
+    let (frozen @ [leader, _], other) = freeze_a_leader_and_a_follower(rig);
     frozen.into_iter().for_each(|server| rig.kill(server));
     fs::remove_dir_all(&rig.configs[leader].data).unwrap();
     let mut elsewhere = rig.configs[leader].admin.advertised();
     elsewhere.set_port(elsewhere.port() + 1);
     rig.configs[leader].admin = elsewhere.into();
     rig.start(leader);
-    wait_until("it is up", || rig.admin(other).status().is_ok_and(|it| it.endpoints().len() == 8));
+    let has_moved = |it: ClusterStatus| {
+        it.servers[leader].member.admin == elsewhere && it.endpoints().len() == 8
+    };
+    wait_until("it is up", || rig.admin(other).status().is_ok_and(has_moved));
+    (frozen, other)
+}
+
+#[test]
+fn a_leader_may_be_paused_although_its_id_has_been_started_elsewhere() {
+    let mut rig = Rig::started(5);
+    let ([leader, follower], other) = move_a_leaders_id(&mut rig);
+    rig.start(follower);
+    wait_until("all are up", || {
+        rig.admin(other).status().is_ok_and(|it| it.endpoints().len() == 10)
+    });
     let refusal = accept_loss_through(&rig, other, &[]).unwrap_err();
     assert!(refusal.contains(&format!("{leader} (at its former address)")), "{refusal}");
     assert!(refusal.contains("may be paused"), "{refusal}");
+}
+
+/// The former process may have been cut off while the cluster was smaller, and need only one peer.
+#[test]
+fn a_leader_whose_id_has_moved_is_not_taken_to_need_the_present_quorum() {
+    let mut rig = Rig::started(5);
+    let ([leader, _], other) = move_a_leaders_id(&mut rig);
+    let refusal = accept_loss_through(&rig, other, &["--absent-are-not-paused"]).unwrap_err();
+    assert!(refusal.contains(&format!("{leader} (at its former address)")), "{refusal}");
+    assert!(refusal.contains("may only be cut off"), "{refusal}");
+    accept_loss_through(&rig, other, &["--absent-are-stopped"]).unwrap();
 }
 
 #[test]

@@ -44,6 +44,7 @@ pub(crate) struct Seen {
 pub(crate) struct Vouching {
     nonces: u64,
     copy: Option<Vec<(Version, Placement)>>,
+    patches_at_copy: u32,
     /// Whether a restore has lost a write since an operator last spoke.
     is_old: bool,
     in_doubt_since: Option<(Doubt, Time)>,
@@ -143,6 +144,7 @@ impl<G: Playtest> World<G> {
 
     pub fn copy_coordinator(&mut self) {
         self.vouching.copy = Some(self.coordinator.placements.clone());
+        self.vouching.patches_at_copy = self.coordinator.patches;
     }
 
     /// Every server that knows better is destroyed too, so that nobody is left to object.
@@ -153,6 +155,12 @@ impl<G: Playtest> World<G> {
         if copy != self.coordinator.placements {
             self.vouching.is_old = true;
             self.store.forget_lost_history();
+            // A patch has settled only the replicas that were named at the time. The new build cannot
+            // read the logs of those that the copy names, so `surefoot resume` may refuse.
+            if self.vouching.patches_at_copy != self.coordinator.patches {
+                let latest = self.servers.iter().map(|it| it.last_incarnation);
+                self.losses.put_back_through.extend((0..).map(ServerId).zip(latest));
+            }
         }
         // The commands that begin an era wait until the shard's leader has entered it.
         for ((version, now), (shard, (_, then))) in

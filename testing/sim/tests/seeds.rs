@@ -267,3 +267,21 @@ fn a_seed_with_covered_updates_is_judged_whole() {
     let summary = Simulator::<puck::Puck>::new(Fixed::default()).sweep(seeds, 1);
     assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
 }
+
+#[test]
+fn a_coordinator_that_is_restored_to_before_a_patch_stalls_no_shard_for_good() {
+    check(Fixed::default(), 12_098_470..12_098_471);
+}
+
+#[test]
+#[should_panic = "spoke as an operator"]
+fn an_heir_that_heard_of_its_claim_from_a_peer_keeps_an_operators_era_after_a_restore() {
+    check(Fixed::default(), 12_083_138..12_083_139);
+}
+
+/// See journal/bugs/too-many-paths.md.
+#[test]
+#[should_panic = "could not be (all reasons: {TooManyPaths"]
+fn a_seed_with_many_ways_to_one_state_is_judged_whole() {
+    check(Fixed::default(), 13_000_303..13_000_304);
+}

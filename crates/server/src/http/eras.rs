@@ -175,7 +175,7 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         let mut waiting = 0;
         old_eras.retain(|&shard, &mut old_era| {
             let at = still_stalled.binary_search_by_key(&shard, |it| it.id).ok();
-            let may_be_unaware = too_few_for_lease(&status, &map, shard)
+            let may_be_unaware = too_few_for_lease(hub, &status, &map, shard)
                 .filter(|_| !absent_are_stopped)
                 .unwrap_or(Placement::ABSENT_ARE_STOPPED);
             let judged = at.map(|at| still_stalled[at]);
@@ -232,7 +232,7 @@ async fn refuse_if_absent_may_confirm(hub: &Hub) -> Answer<()> {
         let (map, moves) =
             (hub.coordinator.read(Map::clone), Moves::of_present_servers(hub, &status));
         let enough = shards.map(|it| it.id).find_map(|shard| {
-            let too_few = too_few_for_lease(&status, &map, shard)?;
+            let too_few = too_few_for_lease(hub, &status, &map, shard)?;
             let moved = moves.unknown_to_leader(&map, shard).into_iter();
             let moved = moved.map(|it| format!("{} (at its former address)", it.0));
             let unaware = Vec::from_iter(absent.iter().cloned().chain(moved));
@@ -289,8 +289,15 @@ fn refuse_if_a_leader_may_be_paused(hub: &Hub, status: &Status) -> Answer<()> {
     Err(Refusal::new(StatusCode::CONFLICT, why))
 }
 
-fn too_few_for_lease(status: &Status, map: &Map, shard: ShardId) -> Option<u16> {
-    status.too_few_for_any_lease(&map.placements.get(&shard)?.1)
+/// Gossip gives the quorum of a server's latest process. If a leader's ID has moved since, the leader
+/// may have been cut off while the cluster was smaller, and so need only one peer.
+fn too_few_for_lease(hub: &Hub, status: &Status, map: &Map, shard: ShardId) -> Option<u16> {
+    let (_, placement) = map.placements.get(&shard)?;
+    let has_moved = placement.possible_leaders().any(|leader| {
+        let moved_at = hub.coordinator.epochs_at_move(leader.worker.server).remove(&shard);
+        moved_at.is_some_and(|epoch| placement.was_led_as_of(epoch))
+    });
+    if has_moved { Some(1) } else { status.too_few_for_any_lease(placement) }
 }
 
 /// For each server that is up, the shards' epochs when its ID last moved.
