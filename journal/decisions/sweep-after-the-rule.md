@@ -52,7 +52,7 @@ Seeds 12,000,000 to 12,099,999 ran on `ae9fd898`. **Four failed.** All 72 plante
 | 12098470 | T3: a shard whose three servers had all restarted stayed stalled |
 
 **12083138 was a real fault.** An heir whose watch lagged heard of its own claim from a peer, and took that claim's version. The coordinator was restored, and the operator's `accept-loss` got the same version.
-The heir ignored that write as known, and its next proposal would have passed the compare and erased the era. It is open.
+The heir ignored that write as known, and its next proposal would have passed the compare and erased the era. Now the operator's word is written twice before the coordinator is vouched for. A peer's news puts a worker one version ahead at most, so no worker holds the second.
 Two tries had proposals go by the last version that the coordinator itself had told. Both failed the test of a lone follower that can write to the coordinator but not hear it, which must propose on a peer's word. I first blamed the clients' routes, wrongly.
 Counting hearsay among the writes that a server has seen would work, but needs a path from each worker to the roll call.
 

@@ -170,6 +170,23 @@ impl Coordinator {
         proposals.is_empty()
     }
 
+    /// Proposes each placement of `written` once more, and returns whether all have a later version.
+    ///
+    /// An heir may have heard of its claim from a peer, and so be one version ahead of a restored
+    /// coordinator without objecting. It would ignore an operator's write of that version, and overwrite it.
+    pub fn repeat_operators_word(&self, open: &OpenDoubt, written: &crate::Map) -> bool {
+        let mut is_done = true;
+        for (&shard, (expected, placement)) in &written.placements {
+            if self.read(|map| map.placements.get(&shard).is_some_and(|it| it.0 == *expected)) {
+                let proposal =
+                    Proposal { shard, expected: *expected, placement: placement.clone() };
+                self.propose_before_break(open.breaks, &proposal);
+                is_done = false;
+            }
+        }
+        is_done
+    }
+
     /// Ends the doubt, once nothing is left to propose. It fails after a break, since the word was
     /// given for another coordinator.
     pub fn take_operators_word(&self, open: &OpenDoubt) -> Result<()> {

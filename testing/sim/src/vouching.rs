@@ -239,7 +239,10 @@ impl<G: Playtest> World<G> {
             let (expected, before) =
                 (self.coordinator.version(shard), self.coordinator.placement(shard));
             if let Some(placement) = in_new_era(before, era, accepts_loss) {
-                self.write(Proposal { shard, expected, placement });
+                // See `Coordinator::repeat_operators_word`.
+                for expected in [expected, Version(expected.0 + 1)] {
+                    self.write(Proposal { shard, expected, placement: placement.clone() });
+                }
             }
         }
         let now = self.now;

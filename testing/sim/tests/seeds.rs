@@ -274,7 +274,6 @@ fn a_coordinator_that_is_restored_to_before_a_patch_stalls_no_shard_for_good() {
 }
 
 #[test]
-#[should_panic = "spoke as an operator"]
 fn an_heir_that_heard_of_its_claim_from_a_peer_keeps_an_operators_era_after_a_restore() {
     check(Fixed::default(), 12_083_138..12_083_139);
 }

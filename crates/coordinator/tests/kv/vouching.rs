@@ -92,6 +92,11 @@ fn a_restored_etcd_grants_nothing_until_an_operator_has_begun_an_era() {
 
     let doubt = servers[1].doubt().unwrap();
     wait_until("it is written", || servers[1].propose_on_operators_word(&doubt, Era(7), false));
+    let written = servers[1].read(|map| map.clone());
+    wait_until("it is repeated", || servers[1].repeat_operators_word(&doubt, &written));
+    let (version, placement) =
+        servers[1].read(|map| map.placements.values().next().cloned()).unwrap();
+    assert_eq!((version.0, placement.era), (2, Era(7)));
     assert!(!servers[1].is_reachable());
     servers[1].take_operators_word(&doubt).unwrap();
     wait_until_vouched(&[servers[0].clone(), crashed.clone()]);

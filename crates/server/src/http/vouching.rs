@@ -69,7 +69,13 @@ pub async fn vouch(
     let era = hub.coordinator.read(Map::highest_era).max(highest).next(hub.median_unix_s().await);
     tracing::warn!(era = era.0, accepts_loss, "an operator is vouching, though {}", open.doubt);
     let deadline = Instant::now() + PATIENCE;
-    while !hub.coordinator.propose_on_operators_word(&open, era, accepts_loss) {
+    let mut written = None;
+    while !hub.coordinator.propose_on_operators_word(&open, era, accepts_loss)
+        || !hub.coordinator.repeat_operators_word(
+            &open,
+            written.get_or_insert_with(|| hub.coordinator.read(Map::clone)),
+        )
+    {
         if Instant::now() > deadline {
             return Err(Refusal::unavailable("the coordinator has gone away: try again"));
         }
