@@ -278,7 +278,7 @@ fn an_heir_that_heard_of_its_claim_from_a_peer_keeps_an_operators_era_after_a_re
     check(Fixed::default(), 12_083_138..12_083_139);
 }
 
-/// The open bug `too-many-paths`: see journal/bugs/too-many-paths.md.
+/// The known issue too-many-paths: see journal/bugs/too-many-paths.md.
 #[test]
 #[should_panic = "could not be (all reasons: {TooManyPaths"]
 fn a_seed_with_many_ways_to_one_state_is_judged_whole() {
