@@ -30,7 +30,8 @@ A follower needs the player's position, which took two changes on the leader, bo
 
 The first client applied every forecast, counted any jump as a correction, and dropped the forecast at the next state. The check of the promises broke S9 22 times in one of three runs of `all-links-lossy`.
 There the leader is only slow, so it goes on confirming steps that it made before it knew. One late fact could then cause three jumps.
-Now a forecast that would move the prediction is ignored, and one that is in use lasts until a state has so high a revision.
+The second ignored a forecast that would move the prediction, and used any other until a state had so high a revision. That still broke S9 when [a forecast was false](../bugs/false-forecast.md).
+Now the client never predicts with a forecast. It waits for a state at the first step that the forecast would change.
 
 ## The 50 ms
 

@@ -2,7 +2,7 @@
 //!
 //! A failover and a long round trip together take more than the 500 ms by which a fact is dated ahead.
 //! So meanwhile every replica tells each client what its next step will know. That confirms nothing:
-//! the client only predicts with it.
+//! the client only waits for a state before it predicts a step that those facts would change.
 
 use std::time::Duration;
 

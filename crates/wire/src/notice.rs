@@ -44,7 +44,7 @@ pub enum Notice {
     Forecast(Forecast),
 }
 
-/// Something to predict with. It confirms nothing.
+/// A warning that facts may have changed. It confirms nothing, and may be false.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Forecast {
     /// The first step that the sender's log lacks.

@@ -103,6 +103,11 @@ impl SurroundingsLayout {
         self.offset..self.slot_offset(self.slots)
     }
 
+    /// The part of a state that the slots take.
+    pub fn slot_bytes(&self) -> Range<usize> {
+        self.slot_offset(0)..self.slot_offset(self.slots)
+    }
+
     /// The world's time in a state.
     #[inline]
     pub fn time(&self, state: &[u8]) -> WorldTime {
@@ -150,23 +155,14 @@ impl SurroundingsLayout {
         known.flat_map(|(head, bytes)| [&head.revision.to_le_bytes(), bytes].concat()).collect()
     }
 
-    /// Has a prediction know just those [`known_facts`](Self::known_facts). It counts no update, so it
-    /// can never pass for a state in which a leader made one.
+    /// Has a state know just those [`known_facts`](Self::known_facts), to try what a step would do.
     pub fn assume_facts(&self, state: &mut [u8], tick: Tick, facts: &[u8]) {
-        state[self.slot_offset(0)..self.bytes().end].fill(0);
-        for (slot, (revision, bytes)) in (0..self.slots).zip(self.split_facts(facts)) {
-            self.learn(state, slot, (revision, Stamp::of(tick)), bytes);
-        }
-    }
-
-    /// The revision and the bytes of each of those.
-    pub fn split_facts<'a>(
-        &self,
-        facts: &'a [u8],
-    ) -> impl Iterator<Item = (u64, &'a [u8])> + use<'a> {
+        state[self.slot_bytes()].fill(0);
         let each = facts.chunks_exact(size_of::<u64>() + self.fact_bytes);
-        each.filter_map(|it| it.split_first_chunk())
-            .map(|(it, bytes)| (u64::from_le_bytes(*it), bytes))
+        let each = each.filter_map(|it| it.split_first_chunk());
+        for (slot, (revision, bytes)) in (0..self.slots).zip(each) {
+            self.learn(state, slot, (u64::from_le_bytes(*revision), Stamp::of(tick)), bytes);
+        }
     }
 
     fn learn(

@@ -1,4 +1,5 @@
-//! W1 across a change of leader: a fact that is dated 500 ms ahead moves no prediction.
+//! W1 and S9 across a change of leader: neither a fact that is dated 500 ms ahead nor a false
+//! forecast moves a prediction.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
@@ -14,14 +15,16 @@ use crate::cluster::{Cluster, Datagram, ports};
 struct Distant {
     cluster: Cluster,
     on_the_way: VecDeque<Vec<Datagram>>,
+    /// For each player, the passes after which its client would take no input.
+    waits: [u32; 2],
 }
 
 impl Distant {
     fn new() -> Distant {
         LazyLock::force(&TOY);
         HAS_WORLD.set(true);
-        let mut it =
-            Distant { cluster: Cluster::playing(), on_the_way: vec![Vec::new(); 10].into() };
+        let on_the_way = vec![Vec::new(); 10].into();
+        let mut it = Distant { cluster: Cluster::playing(), on_the_way, waits: [0; _] };
         it.set_facts(Facts::default());
         for player in &mut it.cluster.players {
             player.delay = Duration::from_millis(120);
@@ -29,6 +32,7 @@ impl Distant {
         }
         it.run(1_000);
         it.cluster.players.iter_mut().for_each(|player| player.corrections = 0);
+        it.waits = [0; _];
         it
     }
 
@@ -37,6 +41,9 @@ impl Distant {
             self.on_the_way.push_back(std::mem::take(&mut self.cluster.from_players));
             self.cluster.from_players = self.on_the_way.pop_front().unwrap();
             self.cluster.run(1);
+            for (waits, player) in self.waits.iter_mut().zip(&self.cluster.players) {
+                *waits += u32::from(player.client.next_input_at(self.cluster.now).is_none());
+            }
         }
     }
 
@@ -55,7 +62,7 @@ impl Distant {
         self.set_facts(facts);
     }
 
-    fn corrections(mut self) -> u32 {
+    fn corrections(&mut self) -> u32 {
         self.run(200);
         for player in &self.cluster.players {
             assert_eq!(player.audit.findings().violations, []);
@@ -83,6 +90,8 @@ fn moves_nobody(fault: fn(&mut Cluster)) {
             it.run(1);
         }
         assert_eq!(it.corrections(), 0, "it was put in pass {put_at}");
+        let most = if put_at < 60 { 30 } else { 0 };
+        assert!(it.waits.iter().all(|it| *it <= most), "{:?} in pass {put_at}", it.waits);
     }
 }
 
@@ -129,7 +138,6 @@ fn a_forecast_outlasts_the_states_that_a_slow_leader_made_before_it() {
 }
 
 #[test]
-#[should_panic(expected = "false-forecast")]
 fn a_forecast_of_a_fact_that_the_leader_lacks_corrects_nobody() {
     let mut it = slow_down_leader(|it| {
         it.open_door(32);
@@ -138,8 +146,11 @@ fn a_forecast_of_a_fact_that_the_leader_lacks_corrects_nobody() {
     });
     it.run(200);
     for player in &it.cluster.players {
-        assert_eq!(player.audit.findings().violations, [], "false-forecast");
+        assert_eq!(player.audit.findings().violations, []);
+        assert_eq!(player.corrections, 0);
     }
+    // One round trip, and the 170 ms by which the leader is slow.
+    assert_eq!(it.waits, [42; 2]);
 }
 
 /// Otherwise a state on which `position` crashes would end the leader, and then both followers.
