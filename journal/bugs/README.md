@@ -14,7 +14,7 @@ The worst come first. [The README](../../docs/known-issues.md) says what the ope
 | [`old-etcd-fork`](old-etcd-fork.md) | Mended |
 | [`store-knows-better`](store-knows-better.md) | Mended |
 | [`zone-goes-deaf`](zone-goes-deaf.md) | Mended |
-| [`false-forecast`](false-forecast.md) | Open |
+| [`false-forecast`](false-forecast.md) | Mended |
 | [`two-old-disks`](two-old-disks.md) | Mended |
 | [`whole-site`](whole-site.md) | Mended |
 | [`store-late`](store-late.md) | Mended |

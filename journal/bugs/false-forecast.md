@@ -1,6 +1,6 @@
 # `false-forecast`: a forecast that does not come true costs a correction
 
-Fixed. It broke S9. No confirmed state was wrong.
+Mended. It broke S9. No confirmed state was wrong.
 
 ## How it showed
 
