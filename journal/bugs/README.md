@@ -198,8 +198,9 @@ The worst come first. [The README](../../docs/known-issues.md) says what the ope
 | [`salvaged-events`](salvaged-events.md) | Mended |
 | [`footprint-before-briefing`](footprint-before-briefing.md) | Mended |
 | [`facts-lost-unnoticed`](facts-lost-unnoticed.md) | Mended |
+| [`starter-takes-a-stale-word`](starter-takes-a-stale-word.md) | Mended |
 | [`repair-hides-a-loss`](repair-hides-a-loss.md) | Mended |
-| [`last-change-comes-late`](last-change-comes-late.md) | Partly mended |
+| [`last-change-comes-late`](last-change-comes-late.md) | Mended |
 | [`lossy-and-short`](lossy-and-short.md) | Open |
 | [`covered-updates`](covered-updates.md) | Open |
 | [`too-many-paths`](too-many-paths.md) | Open |

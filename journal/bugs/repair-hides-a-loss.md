@@ -17,10 +17,7 @@ Servers 4 and 5 knew nothing of the deletion. One of them put 18 earlier changes
 
 If the store restarts while half of the servers are dead and not retired, requests for facts get 503.
 
-## What is left
-
-By reading, a server that is starting still takes the word of one peer, which may not have met the new run yet. That matters only if all three servers that know of the last change are silent just then.
-The cure is for a peer to say in which run it was informed, which changes a message between servers after the protocols were frozen.
+A server that was starting had [a hole of its own](starter-takes-a-stale-word.md).
 
 ## Tests
 

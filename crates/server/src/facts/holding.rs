@@ -48,8 +48,8 @@ impl Holding {
         self.unplaced.extend(self.mirror.take(page));
     }
 
-    pub fn take_loan(&mut self, loan: Loan, after: u64) {
-        self.unplaced.extend(self.mirror.take_loan(loan, after));
+    pub fn take_loan(&mut self, loan: Loan) {
+        self.unplaced.extend(self.mirror.take_loan(loan));
     }
 
     /// Gives the workers the facts, which have every change up to `position`.

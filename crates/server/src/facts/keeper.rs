@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use surefoot_coordinator::Stage;
@@ -54,6 +54,7 @@ impl Keeper {
 
     /// Returns whether the store could be used.
     pub fn work(&mut self, jobs: Vec<Job>) -> bool {
+        let began = self.hub.facts.without_store_since.lock().unwrap_or_else(Instant::now);
         let (mut changes, mut reads) = (Vec::new(), Vec::new());
         for job in jobs {
             match job {
@@ -66,10 +67,10 @@ impl Keeper {
             }
         }
         let outcome = self.synchronize(&mut changes);
-        self.hub.facts.lacks_store.store(outcome.is_err(), Relaxed);
         match &outcome {
             Ok(()) => _ = self.failures.clear(),
             Err(why) => {
+                self.hub.facts.without_store_since.lock().get_or_insert(began);
                 if self.failures.is_new(why) {
                     tracing::warn!("the world's facts cannot change here: {why:#}");
                 }
@@ -134,7 +135,7 @@ impl Keeper {
             let (cluster, holding) = (self.hub.cluster.id, self.hub.facts.holding());
             let (after, last) = (holding.mirror().position(), holding.mirror().head());
             drop(holding);
-            let page = self.port.read(cluster, after)?;
+            let page = self.use_store(|port| port.read(cluster, after))?;
             // A server that starts has made sure already that the store is no clone's.
             if self.hub.facts.has_published() && page.head.run != last.run {
                 self.check_listed(page.head.run)?;
@@ -148,6 +149,13 @@ impl Keeper {
                 return Ok(holding.mirror().head().run);
             }
         }
+    }
+
+    fn use_store<T>(&mut self, call: impl FnOnce(&mut FactsPort) -> T) -> T {
+        self.hub.facts.without_store_since.lock().get_or_insert_with(Instant::now);
+        let outcome = call(&mut self.port);
+        *self.hub.facts.without_store_since.lock() = None;
+        outcome
     }
 
     /// Only a run that the coordinator lists is known to be this cluster's, and not a clone's.
@@ -201,7 +209,7 @@ impl Keeper {
         if append.records.is_empty() {
             return Ok(true);
         }
-        match self.port.append(append.clone()) {
+        match self.use_store(|port| port.append(append.clone())) {
             Err(error) if error.failure == Failure::Superseded => return Ok(false),
             outcome => outcome?,
         }

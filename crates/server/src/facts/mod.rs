@@ -9,7 +9,7 @@ pub mod writer;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};
@@ -82,15 +82,15 @@ pub struct Handle {
     held: AtomicU64,
     /// See [`seen::get_informed`].
     informed_in: Mutex<Option<Run>>,
-    /// Whether the keeper's last attempt to catch up with the store has failed.
-    lacks_store: AtomicBool,
+    /// Since when the keeper has waited for the store, or been unable to use it.
+    without_store_since: Mutex<Option<Instant>>,
     borrowing: tokio::sync::Mutex<()>,
 }
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
     let (holding, has_published, position, saved, saver, announced, held) = Default::default();
-    let (informed_in, lacks_store, borrowing) = Default::default();
+    let (informed_in, without_store_since, borrowing) = Default::default();
     let handle = Handle {
         jobs: sender,
         holding,
@@ -101,7 +101,7 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         announced,
         held,
         informed_in,
-        lacks_store,
+        without_store_since,
         borrowing,
     };
     (handle, jobs)
@@ -182,9 +182,9 @@ impl Handle {
 
     fn seen(&self) -> seen::Seen {
         // The position is read last, so that it takes in all that the other two say.
-        let is_informed = self.informed_in.lock().is_some();
+        let informed_in = *self.informed_in.lock();
         let held = self.has_published().then(|| self.held.load(Relaxed));
-        seen::Seen { position: self.position.load(Relaxed), held, is_informed }
+        seen::Seen { position: self.position.load(Relaxed), held, informed_in }
     }
 
     fn has_published(&self) -> bool {

@@ -37,8 +37,8 @@ pub struct Seen {
     pub position: u64,
     /// The position up to which the server holds the facts themselves, unless it has none.
     pub held: Option<u64>,
-    /// Whether its position takes in those of most members, and of all but two.
-    pub is_informed: bool,
+    /// Its position takes in every change that was confirmed before this run of the store.
+    pub informed_in: Option<Run>,
 }
 
 pub fn peers(hub: &Hub) -> Vec<ServerId> {
@@ -66,8 +66,7 @@ pub async fn get_informed(hub: &Hub, run: Run) {
     let is_enough = answers.len() >= peers.len().div_ceil(2)
         && (answers.len() + WITNESSES >= peers.len()
             || has_run_on && peers_that_are_up(hub).await.is_some_and(has_heard));
-    // A peer does not say in which run it was informed, so its word serves only a server that starts.
-    if is_enough || !has_run_on && answers.values().any(|it| it.is_informed) {
+    if is_enough || answers.values().any(|it| it.informed_in == Some(run)) {
         *hub.facts.informed_in.lock() = Some(run);
     }
 }

@@ -114,8 +114,9 @@ pub async fn passed_on(
     facts::change_or_pass_on(&hub, edits, None).await.map(Json)
 }
 
-pub async fn records(State(hub): Shared) -> Answer<Vec<u8>> {
-    facts::loans::lend(hub).await
+pub async fn lend(State(hub): Shared, Json(after): Json<u64>) -> Answer<Vec<u8>> {
+    check_game(&hub)?;
+    facts::loans::lend(hub, after).await
 }
 
 fn check_game(hub: &Hub) -> Answer<()> {

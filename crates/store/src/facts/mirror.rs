@@ -29,9 +29,11 @@ pub struct Mirror {
     extent: Extent,
 }
 
-/// All that one mirror holds, for another that cannot get it from the store.
+/// What one mirror holds, for another that cannot get it from the store.
 #[derive(Serialize, Deserialize)]
 pub struct Loan {
+    /// Revisions up to this one are left out.
+    after: u64,
     records: Vec<Record>,
     extent: Extent,
 }
@@ -90,31 +92,37 @@ impl Mirror {
 
     /// The last change of each fact, deletions included.
     pub fn lend(&self) -> Loan {
-        let records = self.by_name.values().map(|held| held.record.clone()).collect();
-        Loan { records, extent: self.extent }
+        self.lend_after(0)
+    }
+
+    /// What a mirror lacks that has every change up to that position. It is lent everything if it
+    /// may have missed a deletion of which no record is left.
+    pub fn lend_after(&self, position: u64) -> Loan {
+        let after = if position < self.extent.purged { 0 } else { position };
+        let records = self.by_name.values().map(|it| &it.record).filter(|it| it.revision > after);
+        Loan { after, records: records.cloned().collect(), extent: self.extent }
     }
 
     /// One that begins with another's facts.
-    pub fn borrowed(Loan { records, extent }: Loan) -> Mirror {
+    pub fn borrowed(Loan { records, extent, .. }: Loan) -> Mirror {
         let hold = |record: Record| (record.name.clone(), Held { record, position: None });
         Mirror { by_name: records.into_iter().map(hold).collect(), extent, ..Mirror::default() }
     }
 
-    /// Takes a later mirror's changes `after` a position up to which this one has them all. They count
-    /// as lost until the store shows them too. Returns the names of the facts that may have changed.
-    pub fn take_loan(&mut self, loan: Loan, after: u64) -> Vec<String> {
+    /// Takes a later mirror's changes, which count as lost until the store shows them too. Returns
+    /// the names of the facts that may have changed.
+    pub fn take_loan(&mut self, loan: Loan) -> Vec<String> {
         if loan.extent.position < self.extent.position {
             return Vec::new();
         }
-        // No record may be left of a deletion that this mirror has missed.
-        if after <= loan.extent.purged {
+        if loan.after == 0 {
             let old = std::mem::replace(self, Mirror::borrowed(loan));
             let gone = old.by_name.into_keys().filter(|it| !self.by_name.contains_key(it));
             return gone.chain(self.by_name.keys().cloned()).collect();
         }
         self.extent = Extent { purged: self.extent.purged.max(loan.extent.purged), ..loan.extent };
         let mut changed = Vec::new();
-        for record in loan.records.into_iter().filter(|it| it.revision > after) {
+        for record in loan.records {
             let old = self.by_name.get(&record.name);
             if old.is_none_or(|it| it.record.revision < record.revision) {
                 let position = old.and_then(|it| it.position);

@@ -116,9 +116,11 @@ fn a_repair_hides_no_later_change_and_a_loan_brings_that() {
     catch_up(&mut behind, &mut old);
     assert!(behind.lost() == 0 && behind.furthest() < writer.furthest());
 
-    assert_eq!(behind.take_loan(writer.lend(), behind.furthest()), ["gone"]);
+    assert_eq!(behind.take_loan(writer.lend_after(behind.furthest())), ["gone"]);
     old.append(behind.repair(CLUSTER)).unwrap();
-    assert!(long_away.take_loan(writer.lend(), long_away.furthest()).contains(&"purged".into()));
+    assert!(
+        long_away.take_loan(writer.lend_after(long_away.furthest())).contains(&"purged".into())
+    );
     for mirror in [behind, long_away, fresh_mirror(&mut old)] {
         assert_eq!((contents(&mirror), mirror.furthest()), (vec![("kept", 1)], writer.furthest()));
     }

@@ -4,6 +4,7 @@
 #[expect(dead_code, reason = "these tests compile no C, and run no trial")]
 mod studio;
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -46,6 +47,13 @@ fn play(
 
 fn door(name: &str, region: Region, from: WorldTime) -> (String, Option<FactRequest>) {
     (name.into(), Some(FactRequest::new(region, &OpenDoor { from, until: from + 10_000 })))
+}
+
+/// The file in which a server notes how far the log of facts has got.
+fn note_of(studio: &Studio, id: u8) -> Option<PathBuf> {
+    let mut files = std::fs::read_dir(studio.path(&format!("data-{id}"))).unwrap().flatten();
+    let is_note = |name: &str| name.starts_with("facts-") && name.ends_with(".json");
+    Some(files.find(|it| is_note(&it.file_name().to_string_lossy()))?.path())
 }
 
 fn refusal(outcome: Result<Vec<Fact>, AdminError>) -> String {
@@ -209,10 +217,8 @@ fn no_server_that_starts_believes_a_store_that_has_lost_facts_until_that_is_acce
 
     studio.serve(server);
     // This server's disk forgets, so only its peers know better.
-    let files = std::fs::read_dir(studio.path("data-0")).unwrap().flatten();
-    let note = files.filter(|it| it.file_name().to_string_lossy().starts_with("facts-")).last();
     std::thread::sleep(Duration::from_secs(1));
-    std::fs::remove_file(note.unwrap().path()).unwrap();
+    std::fs::remove_file(note_of(&studio, 0).unwrap()).unwrap();
     studio.restart(0, server);
     for client in [0, 1].map(|id| studio.client_of(id)) {
         wait_until("it is up", || client.world_time().is_ok());
@@ -261,12 +267,8 @@ fn three_disks_know_of_a_change_of_facts_by_the_time_that_it_is_confirmed() {
     studio.serve(server);
     // Its witnesses are the next two servers.
     let admin = studio.client_of(0);
-    let noted = |id| {
-        let files = std::fs::read_dir(studio.path(&format!("data-{id}"))).unwrap().flatten();
-        let is_note = |name: &str| name.starts_with("facts-") && name.ends_with(".json");
-        let note = files.filter(|it| is_note(&it.file_name().to_string_lossy())).last()?;
-        std::fs::read_to_string(note.path()).ok()?.trim().parse::<u64>().ok()
-    };
+    let noted =
+        |id| std::fs::read_to_string(note_of(&studio, id)?).ok()?.trim().parse::<u64>().ok();
     let prompt = (0..100).filter_map(|from| {
         let began = Instant::now();
         let saved = admin.change_facts([door("door", OpenDoor::region(), WorldTime(from))]);
@@ -353,11 +355,8 @@ fn a_change_that_was_confirmed_just_before_the_store_died_reaches_every_servers_
 }
 
 #[test]
-#[should_panic(expected = "last-change-comes-late")]
 fn a_change_just_before_the_store_freezes_is_known_within_half_a_second() {
-    change_just_before(Studio::freeze_store, |took| {
-        assert!(took.as_millis() < 500, "last-change-comes-late: {took:?}")
-    });
+    change_just_before(Studio::freeze_store, |took| assert!(took.as_millis() < 500, "{took:?}"));
 }
 
 /// `judge` is told how long it took until every player knew of a change.
@@ -384,6 +383,22 @@ fn change_just_before(fault: fn(&mut Studio), judge: fn(Duration)) {
 
 #[test]
 fn a_server_that_lacks_the_last_change_does_not_hide_its_loss_by_putting_earlier_ones_back() {
+    lose_a_deletion(|_| 3);
+}
+
+#[test]
+fn a_server_that_starts_does_not_believe_an_old_store_on_the_word_of_one_that_doubts_it_too() {
+    lose_a_deletion(|studio| {
+        std::fs::remove_file(note_of(studio, 2).unwrap()).unwrap();
+        studio.restart(2, server);
+        wait_until("it is up", || studio.client_of(2).world_time().is_ok());
+        2
+    });
+}
+
+/// The store goes back while all three servers that know of its last change are frozen. `choose` then
+/// gives the server that must not list the deleted fact.
+fn lose_a_deletion(choose: fn(&mut Studio) -> usize) {
     let mut studio = Studio::new();
     let (admin, [file, old]) =
         (studio.serve(server), ["store/players.redb", "old"].map(|it| studio.path(it)));
@@ -405,9 +420,10 @@ fn a_server_that_lacks_the_last_change_does_not_hide_its_loss_by_putting_earlier
     studio.signal(3, "CONT");
     std::fs::copy(&old, &file).unwrap();
     studio.start_store(server);
-    let began = Instant::now();
+    let (asked, began) = (&clients[choose(&mut studio)], Instant::now());
     while began.elapsed() < Duration::from_secs(3) {
-        assert_ne!(count(&clients[3]), Some(2), "a deleted fact is listed");
+        let listed = asked.facts().unwrap_or_default();
+        assert!(listed.iter().all(|it| it.name != "gone"), "a deleted fact is listed");
     }
     (0..3).for_each(|id| studio.signal(id, "CONT"));
     wait_until("the store is mended", || clients.iter().all(|it| count(it) == Some(1)));
