@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
 use surefoot_game::SurroundingsLayout;
-use surefoot_node::facts::Fact;
+use surefoot_node::facts::{Fact, Facts};
 use surefoot_store::facts::{Loan, Mirror, Page, Value};
 use tokio::runtime::Handle;
 
@@ -24,6 +24,9 @@ pub struct Holding {
     atlas: Atlas,
     /// The names whose facts the mirror has changed, and the atlas has yet to.
     unplaced: Vec<String>,
+    /// The indexes that a worker may still use. To free one after a large change takes milliseconds,
+    /// so no worker must be the last to hold it.
+    published: Vec<Arc<Facts>>,
 }
 
 /// The edits that one transaction is to make.
@@ -36,8 +39,14 @@ struct Draft {
 
 impl Holding {
     pub fn new(layout: SurroundingsLayout) -> Holding {
-        let (mirror, unplaced) = Default::default();
-        Holding { runtime: Handle::current(), mirror, atlas: Atlas::new(layout), unplaced }
+        let (mirror, unplaced, published) = Default::default();
+        Holding {
+            runtime: Handle::current(),
+            mirror,
+            atlas: Atlas::new(layout),
+            unplaced,
+            published,
+        }
     }
 
     pub fn mirror(&self) -> &Mirror {
@@ -56,6 +65,7 @@ impl Holding {
     pub fn publish(&mut self, hub: &Hub, position: u64) -> Result<()> {
         hub.facts.held.fetch_max(position, Relaxed);
         hub.facts.position.fetch_max(position, Relaxed);
+        self.published.retain(|it| Arc::strong_count(it) > 1);
         if hub.facts.has_published() && self.unplaced.is_empty() {
             return Ok(());
         }
@@ -71,6 +81,7 @@ impl Holding {
         hub.facts.has_published.store(true, Relaxed);
         let facts = Arc::new(self.atlas.by_place().clone());
         hub.workers.iter().for_each(|worker| worker.tell(Control::Facts(facts.clone())));
+        self.published.push(facts);
         Ok(())
     }
 

@@ -150,6 +150,7 @@ fn save(hub: &Hub) -> anyhow::Result<()> {
 
 /// It has a thread of its own, so that a slow disk keeps no fact from the players.
 pub fn keep_saved(hub: &Hub) {
+    crate::yield_to_workers();
     let mut failures = Failures::default();
     hub.facts.saver.get_or_init(std::thread::current);
     loop {

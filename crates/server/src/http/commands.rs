@@ -1,13 +1,11 @@
 //! The routes that take commands: one, or a batch.
 
 use axum::Json;
-use axum::extract::{FromRequest, Path, State};
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use axum::response::IntoResponse;
 use serde_json::value::{RawValue, to_raw_value};
 use surefoot_game::{CommandBytes, MAX_COMMAND_BYTES, SessionId};
 use surefoot_node::admin::{Failure, Request, Response};
-use tokio::task::JoinSet;
 
 use super::players::{answered, check_bulk};
 use super::{Answer, Refusal, Shared};
@@ -44,20 +42,10 @@ pub async fn command(
 /// Two commands of one batch for the same player may be applied in either order.
 #[utoipa::path(post, path = "/v1/commands", tag = "play", request_body = Vec<BatchedCommand>,
     responses((status = 200, body = Vec<CommandAnswer>)))]
-pub async fn commands(State(hub): Shared, request: axum::extract::Request) -> impl IntoResponse {
-    let (runtime, mut task) = (hub.for_batches.clone(), JoinSet::new());
-    let respond = async move {
-        match Json::from_request(request, &()).await {
-            Ok(Json(asked)) => answer_batch(&hub, asked).await.into_response(),
-            Err(rejection) => rejection.into_response(),
-        }
-    };
-    // The set ends its task if the backend hangs up.
-    task.spawn_on(respond, &runtime);
-    task.join_next().await.expect("it has a task").map_err(Refusal::unavailable)
-}
-
-async fn answer_batch(hub: &Hub, asked: Vec<Unread>) -> Answer<Json<Vec<CommandAnswer>>> {
+pub async fn commands(
+    State(hub): Shared,
+    Json(asked): Json<Vec<Unread>>,
+) -> Answer<Json<Vec<CommandAnswer>>> {
     check_bulk(asked.len())?;
     let answer = |outcome| match outcome {
         Ok(receipt) => CommandAnswer { status: 200, receipt: Some(receipt), error: None },
@@ -65,7 +53,7 @@ async fn answer_batch(hub: &Hub, asked: Vec<Unread>) -> Answer<Json<Vec<CommandA
             CommandAnswer { status: status.into(), receipt: None, error: Some(why) }
         }
     };
-    Ok(Json(send(hub, asked).await?.into_iter().map(answer).collect()))
+    Ok(Json(send(&hub, asked).await?.into_iter().map(answer).collect()))
 }
 
 async fn send(hub: &Hub, asked: Vec<Unread>) -> Answer<Vec<Answer<Commanded>>> {

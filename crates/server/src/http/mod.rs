@@ -26,10 +26,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Json;
-use axum::body::{Body, Bytes};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -37,6 +37,7 @@ use futures::stream;
 use surefoot_http::{Limits, Listener};
 use surefoot_service::file::decode_text;
 use surefoot_service::tls::{self, Authorities, Identity};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -52,6 +53,8 @@ use crate::{Config, api, route};
 
 /// Room for an import of [`api::MAX_BULK`] of the largest states.
 const MAX_BODY_BYTES: usize = 16 << 20;
+/// A batch of this size is treated as a single request is, so that a door waits behind no stream of commands.
+const SMALL_BODY_BYTES: u64 = 1 << 10;
 
 type Shared = State<Arc<Hub>>;
 
@@ -93,9 +96,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(players::read_one, players::delete))
         .routes(routes!(players::read_many))
         .routes(routes!(commands::command))
-        .routes(routes!(commands::commands))
         .routes(routes!(facts::time))
-        .routes(routes!(facts::list_facts, facts::change_facts))
         .routes(routes!(facts::read_fact, facts::put_fact, facts::delete_fact))
         .routes(routes!(events::events))
         .routes(routes!(players::command_outcomes))
@@ -111,10 +112,17 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
         .route(patch::PROGRESS_PATH, post(patch::progress))
         .route(seen::SEEN_PATH, post(facts::exchange_positions))
-        .route(writer::EDITS_PATH, post(facts::passed_on))
         .route(loans::LOAN_PATH, post(facts::lend))
         .route(route::LEADERS_PATH, get(leaders))
         .route(crate::hub::DATE_PATH, get(async || Json(crate::unix_ms())))
+}
+
+/// These are guarded too, and [yield to the workers](yield_to_workers).
+fn batch_routes() -> OpenApiRouter<Arc<Hub>> {
+    OpenApiRouter::new()
+        .routes(routes!(commands::commands))
+        .routes(routes!(facts::list_facts, facts::change_facts))
+        .route(writer::EDITS_PATH, post(facts::passed_on))
 }
 
 fn figure_routes() -> OpenApiRouter<Arc<Hub>> {
@@ -125,6 +133,7 @@ fn figure_routes() -> OpenApiRouter<Arc<Hub>> {
 pub fn openapi(of_views: utoipa::openapi::OpenApi) -> String {
     let mut description = open_routes()
         .merge(guarded_routes())
+        .merge(batch_routes())
         .merge(figure_routes())
         .into_openapi()
         .merge_from(of_views);
@@ -156,6 +165,19 @@ async fn authorize(State(hub): Shared, request: Request, next: Next) -> Answer<R
         return Err(Refusal::new(StatusCode::UNAUTHORIZED, "the admin token is missing or wrong"));
     }
     Ok(next.run(request).await)
+}
+
+/// Has a request read and answered on the thread for batches, where it holds up no player's input.
+async fn yield_to_workers(State(hub): Shared, request: Request, next: Next) -> Answer<Response> {
+    if request.method() == Method::POST
+        && request.size_hint().exact().is_some_and(|it| it <= SMALL_BODY_BYTES)
+    {
+        return Ok(next.run(request).await);
+    }
+    // The set ends its task if the backend hangs up.
+    let mut task = JoinSet::new();
+    task.spawn_on(next.run(request), &hub.for_batches);
+    task.join_next().await.expect("it has a task").map_err(Refusal::unavailable)
 }
 
 /// Takes a JSON body as editors and shells save it, with or without a byte order mark.
@@ -205,8 +227,12 @@ pub fn bind(config: &Config) -> Result<Listener> {
 }
 
 pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
+    let batches = batch_routes()
+        .route_layer(map_request(decode_json))
+        .route_layer(from_fn_with_state(hub.clone(), yield_to_workers));
     let guarded = guarded_routes()
         .route_layer(map_request(decode_json))
+        .merge(batches)
         .route_layer(from_fn_with_state(hub.clone(), authorize));
     let for_sources =
         figure_routes().route_layer(from_fn_with_state(hub.clone(), figures::authorize));
