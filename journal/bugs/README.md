@@ -11,6 +11,8 @@ The worst come first. [The README](../../docs/known-issues.md) says what the ope
 | [`restore-online`](restore-online.md) | Mended |
 | [`old-etcd`](old-etcd.md) | Mended |
 | [`heir-undoes-era`](heir-undoes-era.md) | Mended |
+| [`word-at-a-heard-version`](word-at-a-heard-version.md) | Mended |
+| [`told-only-once`](told-only-once.md) | Mended |
 | [`old-etcd-fork`](old-etcd-fork.md) | Mended |
 | [`store-knows-better`](store-knows-better.md) | Mended |
 | [`zone-goes-deaf`](zone-goes-deaf.md) | Mended |

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use surefoot_game::{Digest, Identity, Layout, Mismatch, Tick};
+use surefoot_game::{Digest, Era, Identity, Layout, Mismatch, Tick};
 
 use crate::address::AddressTag;
 use crate::codec::{Reader, Rejected, Writer};
@@ -145,7 +145,7 @@ pub enum Answer {
     /// player has crossed an accepted loss or a restore, and no client has shown that it knows.
     /// `address` is where the request came from.
     /// A client that holds a state of an earlier era has lost progress if its tick is above
-    /// `continues_from`.
+    /// `continues_from`, or is from before the era `last_loss`.
     Welcome {
         shard: ShardId,
         slot: Slot,
@@ -154,6 +154,7 @@ pub enum Answer {
         follows_loss: bool,
         address: AddressTag,
         continues_from: Tick,
+        last_loss: Era,
     },
     /// Not now, for this reason.
     Refused { why: Refusal, retry_after: Duration },
@@ -357,6 +358,7 @@ impl Answer {
                     follows_loss,
                     address,
                     continues_from,
+                    last_loss,
                 } => {
                     out.put_u8(3);
                     out.put_u16(shard.0);
@@ -366,6 +368,7 @@ impl Answer {
                     out.put_u8((*follows_loss).into());
                     out.put_u64(address.0);
                     out.put_u64(continues_from.0);
+                    out.put_u32(last_loss.0);
                 }
                 Answer::Refused { why, retry_after } => {
                     out.put(&[4, *why as u8]);
@@ -391,6 +394,7 @@ impl Answer {
                 follows_loss: body.u8()? == 1,
                 address: AddressTag(body.u64()?),
                 continues_from: Tick(body.u64()?),
+                last_loss: Era(body.u32()?),
             },
             4 => Answer::Refused {
                 why: Refusal::read(body)?,

@@ -284,3 +284,10 @@ fn an_heir_that_heard_of_its_claim_from_a_peer_keeps_an_operators_era_after_a_re
 fn a_seed_with_many_ways_to_one_state_is_judged_whole() {
     check(Fixed::default(), 13_000_303..13_000_304);
 }
+
+#[test]
+fn a_client_that_was_away_for_two_eras_is_told_of_a_loss_that_another_client_has_heard_of() {
+    for seed in [14_025_036, 14_039_352] {
+        check(Fixed::default(), seed..seed + 1);
+    }
+}

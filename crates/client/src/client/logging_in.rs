@@ -101,11 +101,20 @@ impl<G: Game> Client<G> {
     ) {
         match (outcome, &mut self.login) {
             (
-                Outcome::Welcomed { uplink, route, stamp, follows_loss, address, continues_from },
+                Outcome::Welcomed {
+                    uplink,
+                    route,
+                    stamp,
+                    follows_loss,
+                    address,
+                    continues_from,
+                    last_loss,
+                },
                 Some(login),
             ) => {
                 self.last_login = Some(Box::new((login.attempt, stamp)));
                 (self.follows_loss, self.continues_from) = (follows_loss, continues_from);
+                self.last_loss = last_loss;
                 self.round_trip.of_handshake = login.round_trip;
                 let relays = self.token.relayed.then(|| self.token.endpoints.clone());
                 let uplink = Uplink { extrapolation: self.extrapolation, ..uplink };

@@ -1,7 +1,7 @@
 //! What a client does with a state: it reconciles its prediction, and sets its pace.
 
 use bytemuck::bytes_of;
-use surefoot_game::{Game, Time};
+use surefoot_game::{Game, Tick, Time};
 use surefoot_wire::Rejected;
 use surefoot_wire::parts::is_part;
 use surefoot_wire::state::{Form, Reply};
@@ -91,7 +91,9 @@ impl<G: Game> Client<G> {
                     (None, Some(connection)) => connection.wants_state = false,
                     (None, None) => {}
                 }
-                let is_cut_off = self.follows_loss || confirmed > self.continues_from;
+                let is_cut_off = self.follows_loss
+                    || confirmed > self.continues_from
+                    || (confirmed > Tick(0) && confirmed.era() < self.last_loss);
                 if (is_new_era && is_cut_off) || contradicts {
                     on_event(Event::ProgressLost { confirmed: Some(confirmed), resumed: tick });
                 }

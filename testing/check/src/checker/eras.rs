@@ -31,7 +31,9 @@ impl<G: Playtest> Checker<G> {
             let earlier = self.reads.0.iter().filter(|it| it.tick.era() < era);
             let read = earlier.max_by_key(|it| it.tick).map(|it| (it.tick, it.state));
             let start = read.unwrap_or((head, self.chain.state));
-            let follows_loss = audit.last_loss_of(self.session).is_none_or(|it| it > head.era());
+            // A state may be judged late, when a loss has been accepted that began a later era.
+            let last_loss = audit.last_loss_of(self.session);
+            let follows_loss = last_loss.is_none_or(|it| head.era() < it && it <= era);
             let budget =
                 if is_excused && follows_loss { EXCUSED_BUDGET_STEPS } else { BUDGET_STEPS };
             self.chain.continuity(&audit.game, start, (account, state), budget)
