@@ -46,12 +46,14 @@ pub struct Stamp {
 }
 
 /// Shows that the client can receive at the address that it sends from. Opaque to the client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cookie {
     /// When it was made.
     pub stamp: Stamp,
-    /// Binds the stamp to the address, the session and the attempt.
-    pub mac: u64,
+    /// The low bits of the shard's clock at this login's first challenge, which any leader can read.
+    pub first_tick: u16,
+    /// Binds the rest to the address, the session and the attempt.
+    pub mac: [u8; 6],
 }
 
 /// The readable part of a request.
@@ -206,11 +208,12 @@ impl Echo {
 impl Cookie {
     fn write(out: &mut Vec<u8>, cookie: Cookie) {
         cookie.stamp.write(out);
-        out.put_u64(cookie.mac);
+        out.put_u16(cookie.first_tick);
+        out.put(&cookie.mac);
     }
 
     fn read(reader: &mut Reader) -> Result<Cookie, Rejected> {
-        Ok(Cookie { stamp: Stamp::read(reader)?, mac: reader.u64()? })
+        Ok(Cookie { stamp: Stamp::read(reader)?, first_tick: reader.u16()?, mac: reader.array()? })
     }
 }
 

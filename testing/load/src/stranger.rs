@@ -214,7 +214,10 @@ impl Strangers {
         let rng = &mut self.rng;
         let token = stage.fleet.token(now, SessionId(rng.roll()), rng);
         let stamp = Stamp { epoch: Epoch(rng.between(0, 4) as u32), at_ns: rng.roll() };
-        let cookie = rng.one_in(4).then(|| Cookie { stamp, mac: rng.roll() });
+        let cookie = rng.one_in(4).then(|| {
+            let [low, high, mac @ ..] = rng.roll().to_le_bytes();
+            Cookie { stamp, first_tick: u16::from_le_bytes([low, high]), mac }
+        });
         let request = Request::new(
             Echo { attempt: Attempt(rng.roll()), sent_ms: 0 },
             stage.game.identity(),

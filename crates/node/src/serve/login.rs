@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use surefoot_game::{Game, SessionId, Time};
+use surefoot_game::{Game, SessionId, TICK, Time};
 use surefoot_wire::Claims;
 use surefoot_wire::join::{Answer, Cookie, Echo, Refusal, Stamp};
 
@@ -41,20 +41,23 @@ impl Login {
         self.answer(cx, &Answer::Refused { why, retry_after }, out);
     }
 
-    pub(super) fn cookie_for<G: Game>(&self, cx: &Context<G>, stamp: Stamp) -> Cookie {
-        let mac = cx.env.mac((
-            self.from.via(None),
-            self.claims.key.0,
-            self.echo.attempt.0,
-            stamp.epoch,
-            stamp.at_ns,
-        ));
-        Cookie { stamp, mac }
+    /// `cookie`, with the MAC that this worker gives it for this login.
+    pub(super) fn sign<G: Game>(&self, cx: &Context<G>, cookie: Cookie) -> Cookie {
+        let login = (self.from.via(None), self.claims.key.0, self.echo.attempt.0);
+        let Cookie { stamp, first_tick, .. } = cookie;
+        let [mac @ .., _, _] =
+            cx.env.mac((login, stamp.epoch, stamp.at_ns, first_tick)).to_le_bytes();
+        Cookie { mac, ..cookie }
+    }
+
+    /// How long before this reading of the shard's `clock` it was first challenged, by any leader.
+    pub(super) fn waited(&self, clock: u64) -> Duration {
+        TICK * self.cookie.map_or(0, |it| (clock as u16).wrapping_sub(it.first_tick)).into()
     }
 
     /// The stamp of its cookie, if this worker made that lately, for this address.
     pub fn stamp<G: Game>(&self, cx: &Context<G>) -> Option<Stamp> {
-        let cookie = self.cookie.filter(|cookie| *cookie == self.cookie_for(cx, cookie.stamp))?;
+        let cookie = self.cookie.filter(|cookie| *cookie == self.sign(cx, *cookie))?;
         let age = Duration::from_nanos(cx.env.now.0.saturating_sub(cookie.stamp.at_ns));
         (age < COOKIE_LIFE).then_some(cookie.stamp)
     }
