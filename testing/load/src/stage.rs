@@ -36,8 +36,10 @@ pub(crate) struct Stage<G: Playtest> {
     pub reads_through_api: bool,
     /// Reads that are still to be asked or answered.
     pub reads_awaited: usize,
-    /// How many times further apart than usual this part's reads and its read-back are spaced.
+    /// How many times further apart than usual this part's reads during play are spaced.
     pub read_slowdown: u32,
+    /// The virtual users below this number may read their sessions back. It rises as each finishes.
+    pub read_back_below: usize,
     pub fleet: Fleet,
     pub audit: Audit<G>,
     pub books: Books,

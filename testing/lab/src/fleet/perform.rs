@@ -148,7 +148,8 @@ impl Stage<'_> {
                 Err(error) => (Err(error), None),
             }
         });
-        let shares = barrier.gather("playing", players::READ_BACK_LIMIT + SLACK, share)?;
+        let limit = players::read_back_limit(self.run.keys.sessions) + SLACK;
+        let shares = barrier.gather("playing", limit, share)?;
         Ok(watched.map(|watched| RunReport::new(self, targets.clone(), watched, &shares)))
     }
 

@@ -160,12 +160,27 @@ impl<G: Playtest> Crowd<G> {
         let (user, stage) = (&mut self.users[number], &mut self.stage);
         let was_done = user.is_done();
         user.run(now, stage, &mut |from, to, packet| self.outbox.push(from, to, packet));
-        self.users_done += usize::from(user.is_done() && !was_done);
         self.mail.set_open(number, user.is_patient());
         if let Some(player) = user.begin_steady(now, stage) {
             (self.steady[number], self.was_steady[number]) = (Some(player), true);
         }
-        user.next_deadline(stage)
+        let deadline = user.next_deadline(stage);
+        if user.is_done() && !was_done {
+            self.users_done += 1;
+            self.let_another_read_back(now);
+        }
+        deadline
+    }
+
+    #[cold]
+    fn let_another_read_back(&mut self, now: Time) {
+        let number = self.stage.read_back_below;
+        self.stage.read_back_below += 1;
+        if number < self.users.len() {
+            self.recall(number);
+            self.users[number].plan_read_back(now, &self.stage);
+            self.wheel.arm(number as u32, self.users[number].next_deadline(&self.stage));
+        }
     }
 
     fn run_strangers(&mut self, now: Time, outsider: usize) -> Time {

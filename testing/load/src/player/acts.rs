@@ -288,16 +288,23 @@ impl<G: Playtest> VirtualUser<G> {
 
     fn end(&mut self, now: Time, at: Time, stage: &mut Stage<G>) {
         self.timetable.clear();
-        let turn = at + READ_BACK_SPACING * stage.read_slowdown * self.number;
-        if stage.reads_through_api {
-            self.timetable.add(turn + READ_BACK_AFTER / 2, Act::ReadThroughApi);
+        if (self.number as usize) < stage.read_back_below {
+            self.plan_read_back(at, stage);
         }
-        self.timetable.add(turn + READ_BACK_AFTER, Act::ReadBack);
         match &mut self.phase {
             Phase::Playing => self.wind_down(now, None, stage),
             Phase::Leaving { then, .. } => *then = None,
             _ => {}
         }
+    }
+
+    /// Its turn to read its sessions back has come at `at`.
+    pub fn plan_read_back(&mut self, at: Time, stage: &Stage<G>) {
+        let turn = at.max((stage.scenario.duration() + READ_BACK_SPACING * self.number).into());
+        if stage.reads_through_api {
+            self.timetable.add(turn + READ_BACK_AFTER / 2, Act::ReadThroughApi);
+        }
+        self.timetable.add(turn + READ_BACK_AFTER, Act::ReadBack);
     }
 
     /// Over a clean link, and with no cheating: it is the cluster that is being read.

@@ -107,7 +107,8 @@ impl Patroni {
                 "parameters": {
                     "unix_socket_directories": "",
                     "dynamic_shared_memory_type": "sysv",
-                    "shared_buffers": "512MB",
+                    "shared_buffers": "1GB",
+                    "max_wal_size": "8GB",
                     "wal_sender_timeout": "5s",
                     "wal_receiver_timeout": "5s",
                     "wal_retrieve_retry_interval": "500ms",
