@@ -113,3 +113,24 @@ Balance now gives no shard from a worker that has the store to one that lacks it
 It did answer the fourth question: 240 workers failed over in 433 ms, dropped nothing, and were protected again in 1.6 s.
 
 **For the next fleet.** Starting 143 machines and copying 115 MB to each took a third of all the core-hours, so compress the programs. One or two slow machines in 16 made most of each run's lateness, and the probe does not find them.
+
+## The store at full size
+
+One machine cannot carry a million players, but it can carry their logins. So we changed the lab for one trial: each player left a tenth of a second after it got in, and servers held back the leavers' writes until play ended.
+PostgreSQL thus saw what it would in the fleet: 10,000 new accounts a second for 100 s, then a million writes at once, and the read-back on top.
+There were 80 servers of one worker, 1,440 shards and 20 generators, each in a namespace, on 32 idle cores of family 25. The primary had five cores and the disk, and shared them with a member of etcd, as the plan then said.
+
+| Run | Got in | Within 2 s | Unanswered when read back | What happened |
+| --- | --- | --- | --- | --- |
+| As the plan stood | 1,000,000 | 95.2% | **520,758** | The primary used 4.7 of its cores during the ramp. After play it made 20,000 writes and 20,000 reads a second, and the lab offered 128,000 logins. It logged 180 MB a second, mostly whole pages after checkpoints. Five states were too old for the checker to replay |
+| With the read-back at the store's pace, and 8 GB of log | **287,696** | 10.8% | **104,323** | etcd fell behind, patroni could not renew its lease and demoted the primary, and neither came back in 200 s |
+
+**A ramp fills any primary.** Each server sends its next batch as soon as the last is answered, so 160 connections keep small batches coming until the cores are full, and only then do batches grow. That is harmless, unless etcd needs those cores or that disk.
+So a fleet now gives PostgreSQL three machines of its own, and the shipped `failsafe_mode`, under which a primary outlasts a slow etcd.
+
+Wrong guesses:
+
+- **That the read's two window functions were its cost.** With one, or none, a hundred rows took 3.8 and 4.0 ms against 2.8, on a busy machine, and one row 0.18 and 0.14 against 0.21.
+- **That 80 servers' repeated writes and snapshots keep etcd down once it is down.** Eighty idle clients of three members on one core were all back within 2 s of a freeze of 6 s. In the failed run, 700,000 clients' repeats had filled the machine. We did not find out whether etcd would have come back without those.
+
+The collector is no risk: 103 machines' report had 370 KB, and none of it grows with the players.

@@ -206,10 +206,6 @@ impl Keys {
             (!self.scenario.as_os_str().is_empty(), "`scenario` is needed"),
             ((1..=10_000_000).contains(&self.sessions), "`sessions` must be from 1 to 10000000"),
             ([1, 3, 5].contains(&self.etcd_members), "`etcd_members` must be 1, 3 or 5"),
-            (
-                self.store == StoreKind::Embedded || self.etcd_members > 1,
-                "PostgreSQL runs beside etcd, so it needs 3 or 5 `etcd_members`",
-            ),
             ((1..255).contains(&self.relays), "`relays` must be from 1 to 254"),
             (self.generators != Some(0), "`generators` must be at least 1"),
             (self.generator_threads != Some(0), "`generator_threads` must be at least 1"),

@@ -206,6 +206,7 @@ impl Fleet {
             ("servers", &roles.servers),
             ("generators_and_relays", &roles.generators),
             ("etcd", &etcd),
+            ("postgres", &roles.postgres),
         ];
         let cores = |machines: &Vec<usize>| machines.iter().map(|it| stage.probes[it].cores).sum();
         Fleet {

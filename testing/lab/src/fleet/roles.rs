@@ -7,7 +7,10 @@ use surefoot_node::map::ServerId;
 
 use super::machine::Probe;
 use super::plan::{EtcdOn, Keys, Way};
+use crate::cli::StoreKind;
 
+/// A primary and two synchronous standbys.
+const POSTGRES_MACHINES: usize = 3;
 /// So many bundled players keep a generator's thread under half busy. More threads than that needs
 /// would each send smaller bundles, and a fleet pays by the packet.
 const BUNDLED_PER_THREAD: usize = 2_200;
@@ -19,6 +22,8 @@ pub struct Roles {
     pub servers: Vec<usize>,
     pub generators: Vec<usize>,
     pub etcd: Vec<usize>,
+    /// PostgreSQL's. A crowd's logins fill its cores and its disk, which etcd must not wait for.
+    pub postgres: Vec<usize>,
     /// The least punctual, and at most a tenth of all.
     pub left_out: Vec<usize>,
     /// On each generator's machine. Players are dealt right only if all have as many.
@@ -26,17 +31,18 @@ pub struct Roles {
 }
 
 impl Roles {
-    /// The most punctual machines serve, the next generate, and the next run etcd. Machines that
-    /// are to spare beyond a tenth are dropped from the end of the list, so the probe has no say.
+    /// The most punctual machines serve, and PostgreSQL, the generators and etcd follow. Machines
+    /// that are to spare beyond a tenth are dropped from the end of the list, so the probe has no say.
     ///
     /// The first machine must outlive every fault, so it runs etcd and never a server.
     pub fn assign(keys: &Keys, probes: &BTreeMap<usize, Probe>) -> Result<Roles> {
         let (all, servers, members) =
             (probes.len(), usize::from(keys.servers), usize::from(keys.etcd_members));
         let for_etcd = if keys.etcd_on == EtcdOn::OwnMachines { members } else { 0 };
-        let rest = (all - all / 10).saturating_sub(servers + for_etcd);
+        let for_postgres = if keys.store == StoreKind::Postgres { POSTGRES_MACHINES } else { 0 };
+        let rest = (all - all / 10).saturating_sub(servers + for_postgres + for_etcd);
         let generators = keys.generators.map_or(rest, usize::from).max(members - for_etcd).max(1);
-        let needed = servers + generators + for_etcd;
+        let needed = servers + generators + for_postgres + for_etcd;
         ensure!(needed <= all, "it needs {needed} machines, and there are {all}");
         let doomed = keys.outside.as_ref().map(|it| it.machine);
         if let Some(machine) = doomed {
@@ -51,8 +57,9 @@ impl Roles {
         ranked.sort_by_key(|machine| probes[machine].wakes_late_us);
         ranked.splice(..0, doomed);
         let left_out = ranked.split_off(needed - 1);
+        let postgres = Vec::from_iter(ranked.drain(servers..servers + for_postgres));
         ranked.push(0);
-        let etcd = ranked[needed - members..].to_vec();
+        let etcd = ranked[ranked.len() - members..].to_vec();
         let [mut servers, mut generators] =
             [&ranked[..servers], &ranked[servers..][..generators]].map(<[usize]>::to_vec);
         servers.sort_unstable();
@@ -68,7 +75,7 @@ impl Roles {
         };
         let usual = useful.min(cores.saturating_sub(kept)).max(1);
         let threads = keys.generator_threads.map_or(usual, usize::from);
-        Ok(Roles { servers, generators, etcd, left_out, generator_threads: threads })
+        Ok(Roles { servers, generators, etcd, postgres, left_out, generator_threads: threads })
     }
 
     /// The server that a machine runs, if any.
@@ -82,13 +89,17 @@ impl Roles {
 
     /// Every machine with work to do. One with two roles comes twice.
     pub fn in_use(&self) -> impl Iterator<Item = usize> {
-        self.servers.iter().chain(&self.generators).chain(&self.etcd).copied()
+        self.servers.iter().chain(&self.generators).chain(&self.etcd).chain(&self.postgres).copied()
     }
 
     pub fn describe(&self, machine: usize) -> String {
         let server = self.server_on(machine).map(|id| format!("server {}", id.0));
-        let lists =
-            [(&self.generators, "generator"), (&self.etcd, "etcd"), (&self.left_out, "left out")];
+        let lists = [
+            (&self.generators, "generator"),
+            (&self.etcd, "etcd"),
+            (&self.postgres, "PostgreSQL"),
+            (&self.left_out, "left out"),
+        ];
         let others = lists.into_iter().filter(|(list, _)| list.contains(&machine));
         let names: Vec<_> = server.into_iter().chain(others.map(|(_, it)| it.into())).collect();
         if names.is_empty() { "spare".into() } else { names.join(", ") }
@@ -117,6 +128,14 @@ mod tests {
         let roles = Roles::assign(&few, &probes(60)).unwrap();
         assert_eq!((roles.servers, roles.left_out), (vec![7, 8, 9], vec![1]));
         assert!(Roles::assign(&few, &probes(8)).is_err());
+    }
+
+    #[test]
+    fn postgres_shares_no_machine() {
+        let keys = Keys { store: StoreKind::Postgres, ..Keys::default() };
+        let roles = Roles::assign(&keys, &probes(10)).unwrap();
+        assert_eq!([roles.servers, roles.postgres, roles.etcd], [[7, 8, 9], [6, 5, 4], [2, 1, 0]]);
+        assert!(Roles::assign(&keys, &probes(9)).is_err());
     }
 
     #[test]

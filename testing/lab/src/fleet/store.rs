@@ -1,4 +1,4 @@
-//! One machine's part of the store. It runs where etcd does, so no fault of a server reaches it.
+//! One machine's part of the store. It shares no machine with a server, so no fault of one reaches it.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
@@ -12,7 +12,7 @@ use super::etcd;
 use super::stage::Stage;
 use crate::cli::StoreKind;
 use crate::rig;
-use crate::rig::store::{EMBEDDED_PORT, Machine, Patroni, Watch};
+use crate::rig::store::{EMBEDDED_PORT, Failover, Machine, Patroni, Watch};
 use crate::wait;
 
 /// PostgreSQL's and patroni's. They are not the usual ones, which a package's own server may hold.
@@ -22,19 +22,18 @@ const KILL_LEAD: Duration = Duration::from_millis(50);
 
 /// What the servers are told.
 pub fn config(stage: &Stage) -> StoreConfig {
-    let hosts = stage.addresses_of(&stage.roles.etcd).into_iter();
+    let hosts = stage.addresses_of(&stage.roles.postgres).into_iter();
     match stage.run.keys.store {
         StoreKind::Embedded => StoreConfig::embedded((stage.addresses[&0], EMBEDDED_PORT).into()),
         StoreKind::Postgres => Patroni::config(hosts.map(|host| SocketAddr::new(host, PORTS.0))),
     }
 }
 
-/// Starts this machine's part, if it has one: PostgreSQL beside each member of etcd, or
+/// Starts this machine's part, if it has one: PostgreSQL on machines of its own, or
 /// `surefoot store` on the first machine.
 pub fn start(stage: &Stage, secrets: &Secrets) -> Result<Option<Machine>> {
     let (cores, listen) = (allowed_cores()?, Ipv4Addr::UNSPECIFIED.into());
-    let place = stage.roles.etcd.iter().position(|machine| *machine == stage.options.index);
-    match (stage.run.keys.store, place) {
+    match (stage.run.keys.store, stage.place_among(&stage.roles.postgres)) {
         (StoreKind::Embedded, _) if stage.options.index == 0 => {
             secrets.write(&stage.workspace.root().join("secrets.toml"))?;
             let bind = SocketAddr::new(listen, EMBEDDED_PORT);
@@ -53,9 +52,10 @@ fn member(stage: &Stage, place: usize, secrets: &Secrets) -> Result<Patroni> {
     let members = stage.addresses_of(&stage.roles.etcd);
     Ok(Patroni {
         number: place as u8 + 1,
-        host: members[place],
+        host: stage.addresses[&stage.roles.postgres[place]],
         listen: Ipv4Addr::UNSPECIFIED.into(),
         ports: PORTS,
+        failover: Failover::AsShipped,
         etcd: members.into_iter().map(etcd::client_url).collect(),
         password: secrets.store_password.clone().context("there is no password")?,
     })
@@ -65,7 +65,8 @@ fn member(stage: &Stage, place: usize, secrets: &Secrets) -> Result<Patroni> {
 pub fn watch(stage: &Stage, secrets: &Secrets) -> Result<Option<Watch>> {
     let scenario = &stage.run.scenario;
     let login = |place| Ok(member(stage, place, secrets)?.superuser());
-    let watch = || Watch::postgres((0..stage.roles.etcd.len()).map(login).collect::<Result<_>>()?);
+    let watch =
+        || Watch::postgres((0..stage.roles.postgres.len()).map(login).collect::<Result<_>>()?);
     scenario.faults.iter().any(|fault| scenario.hits_store(fault)).then(watch).transpose()
 }
 
@@ -77,7 +78,7 @@ pub fn play(stage: &Stage, machine: &mut Machine, secrets: &Secrets, start: Inst
     for fault in scenario.faults.iter().filter(|fault| scenario.hits_store(fault)) {
         wait::until_instant(start + fault.at().saturating_sub(KILL_LEAD))?;
         let primary = watch.primary().context("PostgreSQL has no primary to kill")?;
-        if stage.roles.etcd[primary] == stage.options.index {
+        if stage.roles.postgres[primary] == stage.options.index {
             machine.bury();
         }
     }

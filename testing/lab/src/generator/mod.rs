@@ -40,6 +40,9 @@ pub use way::Way;
 
 /// About what a simulated player comes to use, with room for a short outage.
 const BYTES_PER_USER: usize = 64 << 10;
+/// So many virtual users read their sessions back at once, over all parts. That keeps the player store
+/// busy, and a login then waits for the store to answer it, and not for a whole crowd ahead of it.
+const READ_BACKS_AT_ONCE: usize = 32_768;
 /// One thread can check the views of about so many.
 const WATCHERS_PER_THREAD: usize = 4_000;
 
@@ -126,7 +129,8 @@ impl Generators {
                 (ready.clone(), signal.clone(), all.couriers.admin_calls.clone());
             let (inlet, returning, offline) = (own_news.clone(), plan.returning, plan.offline);
             let (start_at, replay, ledger) = (plan.start_at, plan.play.replay, ledger.clone());
-            let lean = plan.play.lean;
+            let (lean, read_backs) =
+                (plan.play.lean, READ_BACKS_AT_ONCE.div_ceil(setup.parts as usize));
             let work = move || {
                 let seated = pin_to_cores(&cores).map_err(Into::into).and_then(|()| {
                     let mut crowd = Crowd::new(game, setup, &status);
@@ -134,6 +138,7 @@ impl Generators {
                     ledger.into_iter().for_each(|ledger| crowd.keep_ledger(ledger));
                     crowd.expect_offline_players(offline);
                     crowd.read_through_api();
+                    crowd.limit_read_backs(read_backs);
                     crowd.allow_lean(lean);
                     crowd.put_victims_last();
                     if replay == Replay::Predicted {

@@ -175,8 +175,8 @@ impl<G: Playtest> Crowd<G> {
     #[cold]
     fn let_another_read_back(&mut self, now: Time) {
         let number = self.stage.read_back_below;
-        self.stage.read_back_below += 1;
         if number < self.users.len() {
+            self.stage.read_back_below += 1;
             self.recall(number);
             self.users[number].plan_read_back(now, &self.stage);
             self.wheel.arm(number as u32, self.users[number].next_deadline(&self.stage));

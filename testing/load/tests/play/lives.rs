@@ -1,10 +1,13 @@
 //! Honest players who come, go, and have troubles of their own, none of which is held against
 //! the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use surefoot_check::record::Entry;
 use surefoot_load::Report;
+use surefoot_wire::Kind;
 
 use crate::rig::Rig;
 
@@ -33,6 +36,25 @@ fn each_leaver_is_replaced_and_everyone_is_read_back() {
     let report = play(keys);
     let (joins, sessions) = (joins(&report), report.players.sessions_offered);
     assert!((170..220).contains(&joins) && (90..130).contains(&sessions), "{joins} {sessions}");
+}
+
+#[test]
+fn a_limited_read_back_reaches_everyone_and_keeps_to_its_limit() {
+    let mut rig = Rig::new("duration_s = 3\nmeasure_from_s = 2");
+    let spans = Arc::new(Mutex::new(BTreeMap::<u32, Range<f64>>::new()));
+    let noted = spans.clone();
+    rig.read_backs_at_once = 3;
+    rig.meddle = Box::new(move |it| {
+        if it.at_s > 3.2 && Kind::of(it.bytes) == Ok(Kind::Join) {
+            let mut spans = noted.lock().unwrap();
+            spans.entry(it.device_address.user).or_insert(it.at_s..0.0).end = it.at_s;
+        }
+        Some(2)
+    });
+    assert_eq!(rig.play().passed().players.sessions_unanswered, 0);
+    let spans = spans.lock().unwrap();
+    let under_way = |at| spans.values().filter(|it| it.contains(at)).count();
+    assert_eq!((spans.len(), spans.values().map(|it| under_way(&it.start)).max()), (24, Some(3)));
 }
 
 #[test]

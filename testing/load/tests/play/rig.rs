@@ -55,6 +55,7 @@ pub struct Rig {
     pub records: bool,
     pub reuses_predictions: bool,
     pub lean: f64,
+    pub read_backs_at_once: usize,
     pub planted: Planted,
     scenario: Scenario,
 }
@@ -131,6 +132,7 @@ impl Rig {
             records: false,
             reuses_predictions: false,
             lean: 0.0,
+            read_backs_at_once: usize::MAX,
             planted: Planted::Nothing,
             scenario: scenario.parse().unwrap(),
         }
@@ -166,6 +168,7 @@ impl Rig {
             crowds.iter_mut().for_each(Crowd::reuse_predictions);
         }
         crowds.iter_mut().for_each(|it| it.allow_lean(self.lean.try_into().unwrap()));
+        crowds.iter_mut().for_each(|it| it.limit_read_backs(self.read_backs_at_once));
         let (mut struck, mut now) = (0, Time(0));
         while !crowds.iter().all(Crowd::is_finished) {
             now = (world.now - WARM_UP.into()).into();

@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use surefoot_server::Secrets;
 use surefoot_server::config::StoreConfig;
 
-pub use self::patroni::{Patroni, READY_LIMIT};
+pub use self::patroni::{Failover, Patroni, READY_LIMIT};
 pub use self::watch::Watch;
 use super::cut::Cut;
 use super::disk::{Disk, Medium};
@@ -82,7 +82,8 @@ impl Store {
             let host = sandbox.postgres_address(number, None);
             let (host, listen, password) = (host.into(), listen(host).into(), password.clone());
             let etcd = etcd.endpoints_at(alias);
-            let member = Patroni { number, host, listen, ports, etcd, password };
+            let member =
+                Patroni { number, host, listen, ports, etcd, password, failover: Failover::Quick };
             let mut machine =
                 sandbox.in_zone_of(number, || Machine::patroni(&member, cores, workspace))?;
             machine.cuts.extend([Cut::To(alias), Cut::From(alias)]);

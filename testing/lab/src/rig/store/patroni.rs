@@ -15,14 +15,20 @@ use crate::rig::process::Process;
 
 /// No store takes longer to start, or to change its primary, than PostgreSQL under patroni may.
 pub const READY_LIMIT: Duration = Duration::from_secs(90);
-/// How long a primary may be silent before another is promoted. Production should allow more, and
-/// patroni from version 3.2 on raises this to 20 s.
-const LEASE_S: u32 = 6;
 
 /// PostgreSQL refuses to run as root, so it gets a namespace in which we are `nobody`. The others
 /// make sure that none of its processes, and none of its shared memory, outlives the lab.
 const UNSHARE: &str =
     "--map-user=65534 --map-group=65534 --ipc --pid --mount-proc --fork --kill-child";
+
+/// How readily patroni gives a primary up.
+#[derive(Clone, Copy)]
+pub enum Failover {
+    /// After 6 s, to keep trials short. Patroni from version 3.2 on raises that to 20 s.
+    Quick,
+    /// As in `deploy/postgres/patroni.yml`, where a primary also outlasts a slow etcd.
+    AsShipped,
+}
 
 pub struct Patroni {
     /// From 1.
@@ -36,6 +42,7 @@ pub struct Patroni {
     pub etcd: Vec<String>,
     /// Of every user.
     pub password: String,
+    pub failover: Failover,
 }
 
 impl Patroni {
@@ -71,6 +78,10 @@ impl Patroni {
         let at = |ip, port| SocketAddr::new(ip, port).to_string();
         let etcd: Vec<_> = self.etcd.iter().map(|it| it.trim_start_matches("http://")).collect();
         let user = |name| json!({ "username": name, "password": self.password });
+        let (ttl, loop_wait, retry_timeout, failsafe_mode) = match self.failover {
+            Failover::Quick => (6, 1, 2, false),
+            Failover::AsShipped => (20, 2, 5, true),
+        };
         json!({
             "scope": "surefoot",
             "name": self.name(),
@@ -82,9 +93,10 @@ impl Patroni {
             "watchdog": { "mode": "off" },
             "bootstrap": {
                 "dcs": {
-                    "ttl": LEASE_S,
-                    "loop_wait": 1,
-                    "retry_timeout": 2,
+                    "ttl": ttl,
+                    "loop_wait": loop_wait,
+                    "retry_timeout": retry_timeout,
+                    "failsafe_mode": failsafe_mode,
                     "synchronous_mode": true,
                     "synchronous_mode_strict": true,
                     "synchronous_node_count": 2,
