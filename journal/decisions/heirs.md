@@ -27,6 +27,7 @@ Two trials ran at a time, in shuffled order, on a 32-core EPYC VM that was also 
 
 1.3 steps a µs is just this debt divided by this time, and would be wrong for any other load or game. So the rule has no rate. After a share of the time that it takes to suspect a leader, its successor has replayed that share of each shard's sessions.
 The old limit of 3 steps a µs stays, for a debt that cannot fit, but is no longer halved behind a queue: at 30,000 sessions that would be too slow. `serve/catch_up.rs`, its counter and three constants are deleted.
+That was a wrong guess about the queue: [a later search](twice-the-players.md#a-takeover-that-yields) found an eighth of the pace better there, unless the worker is overloaded.
 
 ## How evenly the load lies
 

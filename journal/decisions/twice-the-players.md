@@ -22,7 +22,7 @@ A *time* is a worker's in the replay bench, against the build before.
 | [One append and one ack for each peer](passes.md#one-append-and-one-ack-for-each-peer-not-built) | Not built | Under 2% of the profile |
 | [32 shards as cheap as 4](cost-of-a-shard.md) | **Missed** | 1.16 to 1.19 times, from 1.31 to 1.48 |
 | [Acks that do not wait behind players](passes.md#replies-that-wait-for-less) | Built | A fifth off the median latency |
-| [An heir that catches up in spare time](heirs.md) | Built, and replaced by an even replay | As many on time, and a pause of 322 ms, not 403 to 567. [Tried again](#a-takeover-that-yields) below |
+| [An heir that catches up in spare time](heirs.md) | Built: an even replay, which yields to the heir's own players | [8% more bundled sessions](#a-takeover-that-yields) than the even replay alone |
 | [A lazy successor](passes.md#a-lazy-successor-not-kept) | Killed | No CPU saved, and 0.6 ms more at the median. Outside the quorum it would break T4 |
 | [A dead server's players spread wider](heirs.md#how-evenly-the-load-lies) | Built: six heirs, not four | 7% fewer sessions on the busiest of twelve |
 | [AF_XDP without steering](xdp.md#without-steering-rules) | Built, in servers and relays | The searches above had no steering rules |
@@ -89,10 +89,27 @@ We repeated it on an idle VM, on top of `97e7df25`, at 1.12 times each round's c
 | Those, and states logged twice as often | 98.91, 99.68, 97.20 | 97.84, 99.55, 94.61 | 520, 397, 534 | 1 |
 | As if a takeover were free: five servers and no kill, at 1.25 times the capacity | | 99.80, 93.64, 99.92 | | 2 |
 
-**So we were wrong to dismiss it: yielding was better in all three rounds.** It kept T4 each time, for a pause 106 to 176 ms longer. No search has measured what that is in sessions, and it has met no fault but this kill, so it is still not in the product.
+**So we were wrong to dismiss it: yielding was better in all three rounds.** It kept T4 each time, for a pause 106 to 176 ms longer.
 More states did not help. A takeover that cost nothing would give about a quarter, or perhaps more, since we tried no higher load.
 
 States twice as often took about 4 bytes more an input, and no input was to take more. To log only a state's changes would not pay for that: two thirds of Skyreach's state is a trail of the last second.
+
+**A staircase then decided it: only the replay yields.** Each variant had twelve trials on an idle VM of family 25, on top of `001be376`, in shuffled order. Its load rose by 5% after a trial that held, and fell by 5% after one that did not.
+Loads are in thousands of sessions on six servers, and the bold ones failed. The VM grew about 8% quicker meanwhile, so compare within a column.
+
+| Bundled, `--lean 0.9` | Trials, in order | Mean of the last ten | Pauses that held, ms |
+| --- | --- | --- | --- |
+| As it was | **24.0**, **22.9**, 21.8, **22.9**, 21.8, **22.9**, 21.8, 22.9, 24.0, 25.2, **26.5**, **25.2** | 23.5 | 314 to 342 |
+| The replay yields | **24.0**, 22.9, **24.0**, 22.9, 24.0, 25.2, **26.5**, 25.2, 26.5, **27.8**, **26.5**, 25.2 | 25.4 | 323 to 349 |
+| The players' inputs yield too | **24.0**, **22.9**, 21.8, 22.9, 24.0, **25.2**, **24.0**, 22.9, 24.0, **25.2**, 24.0, 25.2 | 23.9 | 346 to 483 |
+
+| Sockets | | | |
+| --- | --- | --- | --- |
+| As it was | 5.8, **6.1**, 5.8, **6.1**, 5.8, 6.1, **6.4**, 6.1, 6.4, **6.7**, 6.4, **6.7** | 6.2 | 296 to 311 |
+| Both yield | **5.8**, 5.5, 5.8, 6.1, 6.4, **6.7**, **6.4**, 6.1, 6.4, **6.7**, 6.4, 6.7 | 6.4 | 313 to 360 |
+
+So the replay's yielding gains 8% by itself, for a pause about 15 ms longer, and takes two lines. We had never tried it alone: the first table has it only with longer passes, which were the harm.
+Holding back the players' inputs keeps bystanders on time, but the victims then miss T1 or T3, and it needs a timer. It stays out. At 18,285 and 20,160 bundled sessions, p99 was 6.7 to 7.9 ms with neither, and 6.5 to 7.6 with both.
 
 ## Relays
 

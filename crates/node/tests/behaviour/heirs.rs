@@ -1,12 +1,13 @@
 //! An heir gets ready in good time, and so evenly that its own players do not notice (T4).
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use surefoot_node::counters::{Count, Dropped};
 
-use crate::cluster::Cluster;
 use crate::cluster::player::Player;
 use crate::cluster::toy::ON_STEP;
+use crate::cluster::{Cluster, PASS};
 
 const PLAYERS: u8 = 200;
 
@@ -49,13 +50,17 @@ fn catch_up(cluster: &mut Cluster, meddle: impl Fn(&mut Cluster)) -> u32 {
 }
 
 /// The steps that each pass after a crash replays, and the new inputs that it steps.
-fn steps_by_pass() -> [(u64, u64); 60] {
-    let mut cluster = after_a_crash();
+fn steps_by_pass(
+    mut cluster: Cluster,
+    gap: Duration,
+    has_queue: fn(usize) -> bool,
+) -> [(u64, u64); 60] {
     cluster.servers.iter_mut().for_each(|server| server.quirk = Some(&IS_SERVER));
     ON_STEP.set(|_| SERVERS_STEPS.set(SERVERS_STEPS.get() + u64::from(IS_SERVER.get())));
-    [(); 60].map(|()| {
+    std::array::from_fn(|pass| {
+        cluster.servers.iter_mut().for_each(|server| server.pass.backlogged = has_queue(pass));
         let before = cluster.count(Count::Inputs);
-        cluster.run(1);
+        cluster.run_spaced(1, gap);
         let inputs = cluster.count(Count::Inputs) - before;
         (SERVERS_STEPS.take() - inputs, inputs)
     })
@@ -63,7 +68,7 @@ fn steps_by_pass() -> [(u64, u64); 60] {
 
 #[test]
 fn no_pass_steps_more_than_the_inputs_of_one_outage_and_none_beside_the_replay() {
-    let (passes, usual) = (steps_by_pass(), u64::from(PLAYERS));
+    let (passes, usual) = (steps_by_pass(after_a_crash(), PASS, |_| false), u64::from(PLAYERS));
     let fits = |&(replayed, inputs): &(u64, u64)| inputs <= 30 * usual && replayed * inputs == 0;
     assert!(passes.iter().all(fits), "{passes:?}");
     let mut inputs = passes.iter().map(|it| it.1).skip_while(|it| *it == 0);
@@ -73,7 +78,7 @@ fn no_pass_steps_more_than_the_inputs_of_one_outage_and_none_beside_the_replay()
 
 #[test]
 fn a_dead_leaders_steps_are_spread_over_the_time_that_it_takes_to_suspect_it() {
-    let replayed = steps_by_pass().map(|it| it.0);
+    let replayed = steps_by_pass(after_a_crash(), PASS, |_| false).map(|it| it.0);
     let all: u64 = replayed.iter().sum();
     assert!(all > 15_000 && replayed.iter().all(|it| *it < all / 8), "{replayed:?}");
     assert!(replayed[24..].iter().all(|it| *it == 0), "{replayed:?}");
@@ -99,4 +104,13 @@ fn an_heir_that_is_behind_keeps_nobody_waiting_longer() {
     behind.servers.iter_mut().for_each(|server| server.pass.backlogged = true);
     let passes = [catch_up(&mut behind, |_| {}), catch_up(&mut after_a_crash(), |_| {})];
     assert!(passes[0] <= passes[1] && passes[1] <= 40, "{passes:?}");
+}
+
+#[test]
+fn a_replay_waits_for_the_passes_that_leave_no_packet_queued() {
+    // With long passes, each owes as many steps as a full heir's would.
+    let replayed = steps_by_pass(after_a_crash(), 3 * PASS, |pass| pass % 2 == 0).map(|it| it.0);
+    let [queued, free] = [0, 1].map(|first| replayed[first..].iter().step_by(2).sum::<u64>());
+    assert!(queued > 0 && 2 * queued < free, "{replayed:?}");
+    assert!(replayed[10..].iter().all(|it| *it == 0), "{replayed:?}");
 }
