@@ -134,3 +134,12 @@ Wrong guesses:
 - **That 80 servers' repeated writes and snapshots keep etcd down once it is down.** Eighty idle clients of three members on one core were all back within 2 s of a freeze of 6 s. In the failed run, 700,000 clients' repeats had filled the machine. We did not find out whether etcd would have come back without those.
 
 The collector is no risk: 103 machines' report had 370 KB, and none of it grows with the players.
+
+## The fourth fleet's questions
+
+One machine has now shown a million logins and their read-back, but with nobody playing. The third fleet showed 240 workers' failover, but at 39% of the load. Two questions are left that no smaller fleet answers.
+
+1. **Do a million get in by default admission, stay on time through a machine's loss, and get read back?** That takes 166 machines of six cores, and a few more for the probe to leave out.
+2. **Do 200,000 stay on time through real relays on these machines,** or was the last failure not the slow processors' fault? It takes 76 of the same machines, and `million-on-twenty` takes 106.
+
+`probe` comes first, on 14 machines. It asks only whether the programs, and PostgreSQL on machines of its own, start there.
