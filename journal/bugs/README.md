@@ -205,6 +205,6 @@ The worst come first. [The README](../../docs/known-issues.md) says what the ope
 | [`last-change-comes-late`](last-change-comes-late.md) | Mended |
 | [`lossy-and-short`](lossy-and-short.md) | Open |
 | [`covered-updates`](covered-updates.md) | Open |
-| [`too-many-paths`](too-many-paths.md) | Open |
+| [`too-many-paths`](too-many-paths.md) | Mended |
 | [`unreachable-and-short`](unreachable-and-short.md) | Open |
 | [`resume-piles-up`](resume-piles-up.md) | Mended |

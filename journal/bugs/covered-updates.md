@@ -1,6 +1,6 @@
 # `covered-updates`: the checker cannot replay an update that a later one has covered
 
-Open. It is the checker's, and fails runs in which nothing is known to be wrong.
+Open with real servers, and mended in the simulator. It is the checker's, and fails runs in which nothing is known to be wrong.
 
 ## How it showed
 
@@ -24,15 +24,24 @@ A rewind among covered updates should go unjudged. The suspect in 7730328 is `Hi
 The checker could search for the tick and the size of a covered jump, which is at most 87 × 80 replays in 7720248, but grows as a power of the number of jumps.
 Or servers could list their updates, as they list commands, which covers facts too. To take such a state on trust again would let an illegal one pass.
 
-## A cure that is not merged
+## Fix
 
-On the branch `forecast-covered`, the simulator's workers hand the checker the states around every step that had an update. It takes only the updates from them, and its replay must still give every byte.
-Seeds 0 to 999 pass there, and so do the three above. It does not help with real servers. Two of its functions are one line too long for the lints.
+In the simulator, each worker hands over the states before and after every step that had an update. Where stamps are missing, the checker follows those steps back from the later state to the earlier.
+Each must find the surroundings as the last left them, which leaves out a deposed leader's. The checker takes only the updates from them, and its own replay must still give every byte.
 
-A first draft preferred told updates across eras too, and failed 6 of 3,000 seeds. The search for a way into a new era leaves out an era that no client saw, so it now tries the stamps first.
+It ignores a step that learns a fact which was never put, or whose time falls or runs ahead, so such a state still fails the run. A replay that fails with all its updates is now a violation, where it was undecided.
+Seeds 199, 7720248, 7730328 and 7730420 pass.
 
-## Test
+The first draft preferred told updates across eras too. It failed 6 of the 3,000 seeds from 8810000, in a build without forecasts, three of them as S1.
+The search for a way into a new era leaves out an era that no client saw, so it would never make an update that was told there. It now tries the stamps first, as before.
 
-`a_covered_update_that_moved_the_player_is_replayed` is expected to fail. It covers a door, and not a jump of the time.
+The second draft judged a told time by the simulator's clock instead of the crowd's, which starts later, so it would have believed one that was a second or more ahead.
 
-Seed 199, one of the thousand that CI runs, fails in this way too, since `WorldUntold` began to fail a run. It has moved from that sweep to `a_seed_with_covered_updates_is_judged_whole`, which is expected to fail with that verdict. **So 25 of its states are unjudged.**
+Real servers tell of nothing. A list in memory would be lost in the very crash that hides the steps, and one in the state would cost every player.
+
+## Tests
+
+`a_covered_update_that_its_leader_told_of_is_replayed`, `a_state_that_the_told_updates_do_not_give_is_illegal` and `a_leader_is_not_believed_about_a_fact_that_was_never_put`.
+`a_covered_update_that_moved_the_player_is_replayed` is the first of those with nothing told, and is still expected to fail.
+
+Seed 199 is back in CI's sweep, and `a_seed_with_covered_updates_is_judged_whole`, which expected it to fail, is deleted.

@@ -13,7 +13,7 @@ use crate::chain::Chain;
 use crate::listed::Applied;
 use crate::origin::MOST_FILLERS_BEFORE_REST;
 use crate::search::{MAX_UNSEEN_STEPS, make_step, same};
-use crate::world_updates::{self, Placed};
+use crate::world_updates::{self, Briefings, Placed};
 
 /// Paths of at most so many steps are tried first. The shorter they are, the more mixes of inputs
 /// and fillers a budget covers.
@@ -41,6 +41,8 @@ struct Search<'a, G: Playtest> {
     budget: usize,
     /// No path goes on from this tick.
     horizon: Tick,
+    /// Otherwise the fillers' lane takes a payload wherever no leader has told of a filler.
+    fills_anywhere: bool,
     /// Whether some path went untried for want of changes of lane.
     cut_short: bool,
 }
@@ -62,7 +64,9 @@ impl<G: Playtest> Chain<G> {
         let on_the_way = |it: &&Applied| start.0 < it.0.tick && it.0.tick <= account.tick;
         let commands = listed.filter(on_the_way).copied().collect();
         let goal = (account.tick, state);
-        let world_updates = world_updates::between(game, (start.0, &start.1), goal);
+        // Told updates come last, since they may lie in an era that this search leaves out.
+        let (from, untold) = ((start.0, &start.1), Briefings::new());
+        let world_updates = untold.between(game, from, goal);
         let horizon = Tick(0);
         let mut search = Search {
             game,
@@ -72,6 +76,7 @@ impl<G: Playtest> Chain<G> {
             goal,
             budget,
             horizon,
+            fills_anywhere: true,
             cut_short: true,
         };
         // Most paths are plain, however long. But on a jittery link, a few steps can change lane more often
@@ -83,9 +88,14 @@ impl<G: Playtest> Chain<G> {
         if [plain].into_iter().chain(short).any(is_found) {
             return Continuity::Continues;
         }
-        let is_untold = || world_updates::check_all_told(game, (start.0, &start.1), goal).is_err();
-        match search.run(start, Tick(u64::MAX), budget) {
-            Continuity::Broken if is_untold() => Continuity::Undecided(Undecided::WorldUntold),
+        match search.run_fully(start, budget) {
+            Continuity::Broken if untold.check_all_told(game, from, goal).is_err() => {
+                search.world_updates = self.history.briefings.between(game, from, goal);
+                match search.run_fully(start, budget) {
+                    Continuity::Broken => Continuity::Undecided(Undecided::WorldUntold),
+                    found => found,
+                }
+            }
             found => found,
         }
     }
@@ -102,6 +112,19 @@ impl<G: Playtest> Chain<G> {
 }
 
 impl<G: Playtest> Search<'_, G> {
+    /// Tries paths of any length. If they are too many, it tries those with only told fillers.
+    fn run_fully(&mut self, start: (Tick, G::State), budget: usize) -> Continuity {
+        let found = self.run(start, Tick(u64::MAX), budget);
+        let is_any_told = self.chain.history.told_fillers.last() > Some(&start.0);
+        if !(is_any_told && matches!(found, Continuity::Undecided(_))) {
+            return found;
+        }
+        self.fills_anywhere = false;
+        let guided = self.run(start, Tick(u64::MAX), budget);
+        self.fills_anywhere = true;
+        if guided == Continuity::Continues { guided } else { found }
+    }
+
     fn run(&mut self, start: (Tick, G::State), horizon: Tick, budget: usize) -> Continuity {
         (self.horizon, self.budget, self.cut_short) = (horizon, budget, true);
         // A server takes runs of inputs, so the true path seldom changes lane.
@@ -130,7 +153,10 @@ impl<G: Playtest> Search<'_, G> {
                 return false;
             }
             let payloads = Vec::from_iter(self.chain.pending.at(tick + 1).map(|it| it.1));
-            let pick = |lane: Lane| Some(lane?.min(payloads.len().checked_sub(1)?));
+            let may_fill =
+                self.fills_anywhere || self.chain.history.told_fillers.contains(&(tick + 1));
+            let instead = (!may_fill).then_some(0);
+            let pick = |lane: Lane| Some(lane.or(instead)?.min(payloads.len().checked_sub(1)?));
             let others = (0..payloads.len()).map(Some).chain([None]);
             for other in others.filter(|other| pick(*other) != pick(lane)) {
                 let Some(changes) = changes.checked_sub(1) else {

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use surefoot_game::bytemuck::bytes_of;
-use surefoot_game::{Game, Region, Time, WorldTime};
+use surefoot_game::{Game, Region, Time, WorldTime, WorldUpdate};
 use surefoot_wire::state::Account;
 
 use crate::Promise;
 use crate::violation::{Verdict, broken};
+use crate::world_updates::Briefing;
 
 /// The bound of S7, in ticks.
 const MOST_AHEAD: u64 = 25;
@@ -61,6 +62,23 @@ impl World {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether a step that was made at `now` learnt only facts that were put, and a time that neither
+    /// fell nor ran ahead.
+    pub fn allows<G: Game>(&self, game: &G, now: Time, step: &Briefing<G>) -> bool {
+        step.updates(game).iter().all(|(_, update)| match update {
+            WorldUpdate::SetTime(time) => {
+                let clock = self.began_unix_ms.map(|it| WorldTime::from_unix_ms(it + now.millis()));
+                clock.is_some_and(|it| *time < it + MOST_AHEAD)
+                    && check_advance(game, (&step.before, &step.after), 1).is_ok()
+            }
+            WorldUpdate::Learn { revision, bytes, .. } => {
+                let put = self.facts.as_ref().and_then(|it| it.get(revision));
+                put.is_some_and(|it| bytes.starts_with(&it.bytes))
+            }
+            WorldUpdate::Forget { .. } => true,
+        })
     }
 
     /// Judges the facts of one step with no command, which was made between `asked` and `now`.

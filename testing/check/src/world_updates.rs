@@ -2,6 +2,7 @@
 //!
 //! No reply lists these updates. Each leaves its step's stamp in the state, and adds one to a count
 //! there, which shows whether a later update has covered an earlier one's stamp.
+//! Covered updates are known only if the harness watches the leaders, as the simulator does.
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::{Game, SlotHead, Stamp, Tick, WorldTime, WorldUpdate};
@@ -13,29 +14,93 @@ use crate::violation::{Objection, Verdict};
 /// An update, and the tick whose step it came just before.
 pub(crate) type Placed = (Tick, WorldUpdate);
 
-/// Updates that account for the surroundings of the later state. Any whose stamp was covered is
-/// replaced by a repeat of another, which changes only the count. A replay with these succeeds only if
-/// the state is legal.
-pub(crate) fn between<G: Game>(
-    game: &G,
-    from: (Tick, &G::State),
-    to: (Tick, &G::State),
-) -> Vec<Placed> {
-    let (updates, covered) = (stamped(game, from, to).0, covered(game, from, to));
-    let repeats = updates.first().into_iter().flat_map(|it| std::iter::repeat_n(it, covered));
-    repeats.chain(&updates).copied().collect()
+/// The steps with updates that a session's leaders have told of, in the order in which they were made.
+/// A deposed leader's are among them.
+pub(crate) struct Briefings<G: Game>(Vec<Briefing<G>>);
+
+pub(crate) struct Briefing<G: Game> {
+    pub tick: Tick,
+    pub before: G::State,
+    pub after: G::State,
 }
 
-/// For a replay with those that has failed: a covered update may have mattered.
-pub(crate) fn check_all_told<G: Game>(
-    game: &G,
-    from: (Tick, &G::State),
-    to: (Tick, &G::State),
-) -> Verdict {
-    match covered(game, from, to) {
-        0 => Ok(()),
-        _ => Err(Objection::Undecided(Undecided::WorldUntold)),
+impl<G: Game> Briefing<G> {
+    fn start(&self) -> (Tick, &G::State) {
+        (Tick(self.tick.0 - 1), &self.before)
     }
+
+    pub fn updates(&self, game: &G) -> Vec<Placed> {
+        stamped(game, self.start(), (self.tick, &self.after)).0
+    }
+}
+
+impl<G: Game> Briefings<G> {
+    pub fn new() -> Self {
+        Briefings(Vec::new())
+    }
+
+    pub fn push(&mut self, briefing: Briefing<G>) {
+        self.0.push(briefing);
+    }
+
+    /// Updates that account for the surroundings of the later state. One that was covered, and is not
+    /// told either, is replaced by a repeat of another, which changes only the count. A replay with these
+    /// succeeds only if the state is legal.
+    pub fn between(&self, game: &G, from: (Tick, &G::State), to: (Tick, &G::State)) -> Vec<Placed> {
+        let (updates, covered) = (stamped(game, from, to).0, covered(game, from, to));
+        if covered > 0
+            && let Some(told) = self.trace(game, from, to)
+        {
+            return told;
+        }
+        let repeats = updates.first().into_iter().flat_map(|it| std::iter::repeat_n(it, covered));
+        repeats.chain(&updates).copied().collect()
+    }
+
+    /// For a replay with those that has failed: an update that nobody told of may have mattered.
+    pub fn check_all_told(
+        &self,
+        game: &G,
+        from: (Tick, &G::State),
+        to: (Tick, &G::State),
+    ) -> Verdict {
+        if covered(game, from, to) > 0 && self.trace(game, from, to).is_none() {
+            return Err(Objection::Undecided(Undecided::WorldUntold));
+        }
+        Ok(())
+    }
+
+    /// The updates of a line of told steps from the one state to the other, in which each step found
+    /// the surroundings as the last had left them.
+    fn trace(
+        &self,
+        game: &G,
+        from: (Tick, &G::State),
+        to: (Tick, &G::State),
+    ) -> Option<Vec<Placed>> {
+        if only_time_passes(game, from, to) {
+            return Some(Vec::new());
+        }
+        let within = self.0.iter().rev().filter(|it| from.0 < it.tick && it.tick <= to.0);
+        within.filter(|it| only_time_passes(game, (it.tick, &it.after), to)).find_map(|last| {
+            Some([self.trace(game, from, last.start())?, last.updates(game)].concat())
+        })
+    }
+}
+
+/// Whether steps with no update lead from the one state's surroundings to the other's.
+fn only_time_passes<G: Game>(
+    game: &G,
+    (start, from): (Tick, &G::State),
+    (end, to): (Tick, &G::State),
+) -> bool {
+    let Some(layout) = game.surroundings() else { return true };
+    let (from, to) = (bytes_of(from), bytes_of(to));
+    let steps = match start.era() == end.era() {
+        true => end.since(start),
+        false => layout.time(to).0.wrapping_sub(layout.time(from).0),
+    };
+    layout.is_only_advanced(from, to, steps)
 }
 
 /// How many updates have left no stamp. It is 0 if the count is more than a leader can have made.

@@ -247,25 +247,9 @@ fn a_lossy_zone_of_a_large_cluster_moves_no_shard_back_and_forth() {
 
 #[test]
 fn a_game_with_a_world_time_facts_and_events_keeps_every_promise() {
-    let simulator = Simulator::<puck::Puck>::new(Fixed::default());
-    let mut rewound_states = 0;
-    for seeds in [0..COVERED_UPDATES_SEED, COVERED_UPDATES_SEED + 1..1_000] {
-        let summary = simulator.sweep(seeds, 1);
-        assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
-        rewound_states += summary.rewound_states;
-    }
-    assert!(rewound_states > 100_000);
-}
-
-/// The one of Puck's first thousand seeds that meets journal/bugs/covered-updates.md.
-const COVERED_UPDATES_SEED: u64 = 199;
-
-#[test]
-#[should_panic = "could not be (all reasons: {WorldUntold"]
-fn a_seed_with_covered_updates_is_judged_whole() {
-    let seeds = COVERED_UPDATES_SEED..COVERED_UPDATES_SEED + 1;
-    let summary = Simulator::<puck::Puck>::new(Fixed::default()).sweep(seeds, 1);
+    let summary = Simulator::<puck::Puck>::new(Fixed::default()).sweep(0..1_000, 1);
     assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
+    assert!(summary.rewound_states > 100_000);
 }
 
 #[test]
@@ -278,9 +262,8 @@ fn an_heir_that_heard_of_its_claim_from_a_peer_keeps_an_operators_era_after_a_re
     check(Fixed::default(), 12_083_138..12_083_139);
 }
 
-/// The known issue too-many-paths: see journal/bugs/too-many-paths.md.
+/// See journal/bugs/too-many-paths.md.
 #[test]
-#[should_panic = "could not be (all reasons: {TooManyPaths"]
 fn a_seed_with_many_ways_to_one_state_is_judged_whole() {
     check(Fixed::default(), 13_000_303..13_000_304);
 }

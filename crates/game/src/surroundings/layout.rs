@@ -178,7 +178,7 @@ impl SurroundingsLayout {
     }
 
     /// Whether the game's code, in so many `steps` and any commands, has only advanced the time.
-    pub(crate) fn is_only_advanced(&self, before: &[u8], after: &[u8], steps: u64) -> bool {
+    pub fn is_only_advanced(&self, before: &[u8], after: &[u8], steps: u64) -> bool {
         let rest = self.offset + size_of::<WorldTime>()..self.bytes().end;
         self.time(before) + steps == self.time(after) && before[rest.clone()] == after[rest]
     }

@@ -1,17 +1,34 @@
 //! Judging what a new head knows of the world.
 
+use surefoot_game::bytemuck::pod_read_unaligned;
 use surefoot_game::{Playtest, Tick, Time};
+use surefoot_node::outbox::ToldStep;
 use surefoot_wire::state::Account;
 
 use super::Checker;
 use crate::Audit;
 use crate::violation::Verdict;
 use crate::world::check_advance;
+use crate::world_updates::Briefing;
 
 /// A tick and its state, unless no state of the session has been seen.
 type Head<S> = Option<(Tick, S)>;
 
 impl<G: Playtest> Checker<G> {
+    /// A leader has just made this step. If a later update covers one of its own, the replay takes that
+    /// from here, unless it is false to what the `audit` knows of the world. A filler only guides searches.
+    pub fn step_told(&mut self, audit: &Audit<G>, now: Time, step: &ToldStep) {
+        if step.is_filler {
+            self.chain.history.told_fillers.insert(step.tick);
+        }
+        let Some(states) = &step.states else { return };
+        let [before, after] = states.each_ref().map(|it| pod_read_unaligned(it));
+        let briefing = Briefing { tick: step.tick, before, after };
+        if audit.world.allows(&*audit.game, now, &briefing) {
+            self.chain.history.briefings.push(briefing);
+        }
+    }
+
     /// The head before a reply. `None` if the game has no surroundings, which spares it the copy.
     #[inline(always)]
     pub(super) fn head_for_world(&self, game: &G) -> Option<Head<G::State>> {

@@ -3,8 +3,9 @@
 use surefoot_check::Promise;
 use surefoot_client::Event;
 use surefoot_game::{Era, Game, Playtest};
+use surefoot_node::outbox::ToldStep;
 
-use crate::rig::{Rig, played};
+use crate::rig::{Rig, SESSION, played};
 
 /// The same client comes back in the next era, where the server has made so many `fillers`.
 fn restart(rig: &mut Rig, fillers: u64) {
@@ -35,6 +36,41 @@ fn an_era_may_go_on_from_steps_that_nobody_saw() {
         rig.read_back();
         rig.passes();
     }
+}
+
+/// Inputs and fillers take turns unseen, and `then` a read follows. Returns the counts of violations
+/// and of undecided states.
+fn alternate(is_told: bool, then: fn(&mut Rig)) -> (u64, u64) {
+    let mut rig = played(10);
+    for nth in 0..60 {
+        let input = rig.rng.any();
+        rig.send(input);
+        if nth % 3 > 0 {
+            rig.step(input);
+        } else {
+            rig.fill(1);
+            let tick = rig.owner.account.tick;
+            let step = ToldStep { session: SESSION, tick, is_filler: is_told, states: None };
+            rig.checker.step_told(&rig.audit, rig.now, &step);
+        }
+    }
+    then(&mut rig);
+    rig.read_back();
+    rig.checker.finish(&mut rig.audit);
+    (rig.audit.findings().violation_count, rig.audit.findings().honest_states_undecided)
+}
+
+#[test]
+fn told_fillers_lead_the_way_to_a_read_and_into_an_era() {
+    assert_eq!(alternate(false, |_| {}), (0, 1));
+    assert_eq!(alternate(true, |_| {}), (0, 0));
+    assert_eq!(alternate(true, |rig| restart(rig, 0)), (0, 0));
+}
+
+#[test]
+fn told_fillers_excuse_no_state_that_a_replay_does_not_give() {
+    let spoil = |rig: &mut Rig| rig.game.command(&mut rig.owner.state, &rig.game.sample_command(1));
+    assert_ne!(alternate(true, spoil), (0, 0));
 }
 
 #[test]

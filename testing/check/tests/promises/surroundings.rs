@@ -6,7 +6,8 @@ use puck::{Input, Puck, State};
 use surefoot_check::{Audit, Checker, Findings, Promise, Sent};
 use surefoot_client::Event;
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Game, TICK, Time, WorldUpdate};
+use surefoot_game::{FactBytes, Game, Region, TICK, Time, WorldUpdate};
+use surefoot_node::outbox::ToldStep;
 use surefoot_wire::state::{Account, Downlink, Newest, Outgoing, Payload, Reply};
 use surefoot_wire::{Epoch, Key};
 
@@ -14,13 +15,25 @@ use crate::rig::{HONEST, SESSION};
 
 const STEPS: u64 = 150;
 
-/// The client pushes straight at the door, and sees only the first state and the last.
 fn judge(updates: &[(u64, WorldUpdate)], spoil: fn(&mut State)) -> Findings {
+    judge_told(updates, None, spoil)
+}
+
+/// The client pushes straight at the door, and sees only the first state and the last. If the facts
+/// that were `put` are given, the leader tells of its updates.
+fn judge_told(
+    updates: &[(u64, WorldUpdate)],
+    put: Option<&[u8]>,
+    spoil: fn(&mut State),
+) -> Findings {
     let (game, key, mut now) = (Arc::new(Puck::new(0)), Key([1; 16]), Time(1_000_000_000));
     let (mut audit, mut state) = (Audit::new(game.clone()), game.spawn(SESSION));
     let (mut checker, mut account) =
         (Checker::new(&mut audit, SESSION, HONEST), Account::default());
     checker.client_started(&mut audit, now, 0);
+    for &until in put.unwrap_or_default() {
+        audit.fact_put(until.into(), (Region::EVERYWHERE, &open_until(until)[..16]), now);
+    }
     for nth in 0..=STEPS {
         if nth > 0 {
             (now, account.tick) = (now + TICK, account.tick + 1);
@@ -30,10 +43,16 @@ fn judge(updates: &[(u64, WorldUpdate)], spoil: fn(&mut State)) -> Findings {
                 Sent { tick, scheduled: now, sent: now, client: 0 },
                 &input,
             );
+            let before = bytes_of(&state).into();
             for (_, update) in updates.iter().filter(|(at, _)| *at == nth) {
                 game.surroundings().unwrap().apply(bytes_of_mut(&mut state), tick, update);
             }
             game.step(&mut state, &input);
+            if put.is_some() && updates.iter().any(|(at, _)| *at == nth) {
+                let states = Some([before, bytes_of(&state).into()]);
+                let step = ToldStep { session: SESSION, tick, is_filler: false, states };
+                checker.step_told(&audit, now, &step);
+            }
         }
         if nth == STEPS {
             spoil(&mut state);
@@ -52,8 +71,11 @@ fn judge(updates: &[(u64, WorldUpdate)], spoil: fn(&mut State)) -> Findings {
 
 /// A door that is open from the start until then.
 fn door(until: u8) -> WorldUpdate {
-    let bytes = std::array::from_fn(|at| if at == 8 { until } else { 0 });
-    WorldUpdate::Learn { slot: 0, revision: until.into(), bytes }
+    WorldUpdate::Learn { slot: 0, revision: until.into(), bytes: open_until(until) }
+}
+
+fn open_until(until: u8) -> FactBytes {
+    std::array::from_fn(|at| if at == 8 { until } else { 0 })
 }
 
 fn broken(findings: Findings) -> Vec<Promise> {
@@ -78,9 +100,30 @@ fn more_updates_than_there_were_steps_are_illegal() {
 }
 
 /// The puck goes through a door, whose slot then takes another fact.
+fn through_a_door() -> [(u64, WorldUpdate); 2] {
+    [(5, door(255)), (STEPS, door(2))]
+}
+
+#[test]
+fn a_covered_update_that_its_leader_told_of_is_replayed() {
+    let findings = judge_told(&through_a_door(), Some(&[255, 2]), |_| {});
+    assert_eq!((findings.states_undecided, broken(findings)), (0, vec![]));
+}
+
+#[test]
+fn a_state_that_the_told_updates_do_not_give_is_illegal() {
+    let findings = judge_told(&through_a_door(), Some(&[255, 2]), |state| state.position[0] += 1);
+    assert_eq!(broken(findings), [Promise::S5]);
+}
+
+#[test]
+fn a_leader_is_not_believed_about_a_fact_that_was_never_put() {
+    assert_eq!(judge_told(&through_a_door(), Some(&[2]), |_| {}).honest_states_undecided, 1);
+}
+
+/// Real servers tell of none.
 #[test]
 #[should_panic(expected = "covered-updates")]
 fn a_covered_update_that_moved_the_player_is_replayed() {
-    let findings = judge(&[(5, door(255)), (STEPS, door(2))], |_| {});
-    assert_eq!(findings.honest_states_undecided, 0, "covered-updates");
+    assert_eq!(judge(&through_a_door(), |_| {}).honest_states_undecided, 0, "covered-updates");
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use surefoot_game::{Playtest, Presence, SessionId, Tick, Time};
 use surefoot_node::admin::{Player, Request};
 use surefoot_node::commands::CommandLog;
-use surefoot_node::outbox::CommandList;
+use surefoot_node::outbox::{CommandList, ToldStep};
 
 use super::VirtualUser;
 use super::device::Session;
@@ -58,6 +58,12 @@ impl<G: Playtest> VirtualUser<G> {
         self.end_lean(stage);
         if let Some(session) = self.sessions.iter_mut().find(|it| it.id == list.session) {
             session.checker.log_listed(&mut stage.audit, list.tick, &list.log);
+        }
+    }
+
+    pub fn step_told(&mut self, now: Time, step: &ToldStep, stage: &Stage<G>) {
+        if let Some(session) = self.sessions.iter_mut().find(|it| it.id == step.session) {
+            session.checker.step_told(&stage.audit, now, step);
         }
     }
 

@@ -7,6 +7,7 @@ use surefoot_wire::{ShardId, Slot};
 use crate::context::{Context, Env};
 use crate::events::Event;
 use crate::incident::{Call, Incident};
+use crate::outbox::ToldStep;
 use crate::state::entry::Entry;
 use crate::state::event_queue::EventQueue;
 use crate::state::input_batch::{InputBatch, LastInputs, Step};
@@ -101,10 +102,14 @@ impl<G: Game> Stepper<'_, G> {
         {
             self.log_events(&cx.env, layout, count);
         }
+        let has_news = self.world_updates(&cx.env.game) != world_updates;
+        if has_news || is_filler {
+            self.tell_checker(cx, is_filler, has_news);
+        }
         if has_commands
-            || self.world_updates(&cx.env.game) != world_updates
+            || has_news
             || nth.is_multiple_of(state_every(&*cx.env.game))
-            || guard.wants_state(nth)
+            || cx.env.guard.wants_state(nth)
         {
             self.log_result(used, is_filler);
         } else if is_filler {
@@ -119,6 +124,17 @@ impl<G: Game> Stepper<'_, G> {
             self.log.is_entry_open = true;
         }
         Ok(changed)
+    }
+
+    /// Notes the step that the session has just made, if a checker collects such steps.
+    #[inline(always)]
+    fn tell_checker(&self, cx: &mut Context<G>, is_filler: bool, has_news: bool) {
+        if let Some(steps) = &mut cx.io.told_steps {
+            std::hint::cold_path();
+            let Session { id: session, tick, ref state, .. } = *self.session;
+            let states = has_news.then(|| [&cx.before_step.0, state].map(|it| bytes_of(it).into()));
+            steps.push(ToldStep { session, tick, is_filler, states });
+        }
     }
 
     /// Logs the events of the step that the session has just made. It had emitted `count` before.
