@@ -1,7 +1,8 @@
 //! The last few seconds of the view feed, and who was near a point at a world time within them.
 //! `docs/rewind.md` is its manual.
 //!
-//! Taking in a frame only copies it. Whatever a search needs is built by the first search that needs it.
+//! Taking in a frame only copies it. Whatever a search needs is built by the first search that needs it,
+//! unless [`History::index_newest`] has done so.
 
 mod layer;
 mod search;
@@ -95,6 +96,11 @@ impl History {
         }
         self.layers.push_back((now, layer.into()));
         self.latest_times.take();
+    }
+
+    /// Builds all that searches will need of the last frames, so that none of them waits for that.
+    pub fn index_newest(&self) {
+        self.layers.back().inspect(|(_, layer)| layer.index_all());
     }
 
     /// The cluster's time at the latest read of any shard.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use axum::extract::{Query, Request, State};
@@ -42,6 +42,9 @@ const FURTHEST_AHEAD: f64 = 1_000.0;
 /// A larger batch is answered on a thread of its own, so that no health check waits for it. For a
 /// small one, waking that thread would cost more than the search.
 const SMALL_BATCH: usize = 16;
+/// For so long after a question, frames are indexed as they come. Questions at that rate would reach
+/// most of them anyway, and would wait 5 ms for each round of 10,000 players.
+const INDEX_AHEAD_FOR: Duration = Duration::from_millis(100);
 
 type Shared = State<Arc<Rewinder>>;
 /// Answers, by their questions' places in a batch.
@@ -56,6 +59,7 @@ pub struct Rewinder {
     /// `None` if the game has no world time. Searches clone the pointer, and let go of the lock.
     history: Option<Mutex<Arc<History>>>,
     searchers: Arc<Semaphore>,
+    asked_at: Mutex<Option<Instant>>,
     http: reqwest::Client,
     /// How many questions have had each status.
     answered: Mutex<BTreeMap<u16, u64>>,
@@ -138,6 +142,7 @@ impl Rewinder {
             range,
             shards,
             searchers: Semaphore::new(threads()).into(),
+            asked_at: None.into(),
             http: crate::http::client(None)?
                 .redirect(Policy::none())
                 .timeout(FORWARD_WITHIN)
@@ -158,8 +163,11 @@ impl Rewinder {
     }
 
     pub fn handle_frames<'a>(&self, frames: impl Iterator<Item = &'a Frame>) {
-        if let Some(history) = &self.history {
-            Arc::make_mut(&mut history.lock()).handle_frames(self.board.now(), frames);
+        let Some(mut history) = self.history.as_ref().map(Mutex::lock) else { return };
+        Arc::make_mut(&mut history).handle_frames(self.board.now(), frames);
+        if self.asked_at.lock().is_some_and(|it| it.elapsed() < INDEX_AHEAD_FOR) {
+            let history = history.clone();
+            tokio::task::spawn_blocking(move || history.index_newest());
         }
     }
 
@@ -217,6 +225,7 @@ impl Rewinder {
         mut answered: ByIndex,
         finish: Finish,
     ) -> Answer<Response> {
+        *self.asked_at.lock() = Some(Instant::now());
         let (is_small, searchers) = (batch.len() <= SMALL_BATCH, self.searchers.clone());
         let mut work = move || {
             let answer = |(index, asked)| {

@@ -94,9 +94,21 @@ impl Layer {
                 search.consider(motion.end_mm, || (self.ends(line)[1], None));
             }
         };
-        for group in self.groups.get_or_init(|| self.group()).iter().filter(|it| reaches(it.span)) {
-            group.tree.get_or_init(|| self.index(&group.lines)).search(search, &consider);
-        }
+        self.trees(reaches).for_each(|tree| tree.search(search, &consider));
+    }
+
+    pub fn index_all(&self) {
+        self.trees(|_| true).for_each(drop);
+    }
+
+    /// Those of the groups whose spans are wanted. Each is built when it is first reached.
+    fn trees(
+        &self,
+        is_wanted: impl Fn(Span) -> bool,
+    ) -> impl Iterator<Item = &Tree<(Motion, Line)>> {
+        let groups = self.groups.get_or_init(|| self.group()).iter();
+        let wanted = groups.filter(move |it| is_wanted(it.span));
+        wanted.map(|group| group.tree.get_or_init(|| self.index(&group.lines)))
     }
 
     fn group(&self) -> Vec<Group> {
