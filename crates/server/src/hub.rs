@@ -49,7 +49,7 @@ pub struct Hub {
     pub recent_date: Mutex<Option<(BootInstant, u64)>>,
     /// For calls to the other servers.
     pub http: reqwest::Client,
-    /// Where batches of commands and facts are read, passed on and answered.
+    /// Where batches of commands, events and facts are read, passed on and answered.
     pub for_batches: tokio::runtime::Handle,
 }
 

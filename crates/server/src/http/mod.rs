@@ -98,7 +98,6 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(commands::command))
         .routes(routes!(facts::time))
         .routes(routes!(facts::read_fact, facts::put_fact, facts::delete_fact))
-        .routes(routes!(events::events))
         .routes(routes!(players::command_outcomes))
         .routes(routes!(players::kick))
         .routes(routes!(players::suspects))
@@ -121,6 +120,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
 fn batch_routes() -> OpenApiRouter<Arc<Hub>> {
     OpenApiRouter::new()
         .routes(routes!(commands::commands))
+        .routes(routes!(events::events))
         .routes(routes!(facts::list_facts, facts::change_facts))
         .route(writer::EDITS_PATH, post(facts::passed_on))
 }
