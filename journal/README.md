@@ -147,6 +147,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 | [A twenty-seventh check](test-reviews/twenty-seventh-check.md) | What changed with the sweep, zones, patches and AF_XDP. One gap in the witness is left open |
 | [A twenty-eighth check](test-reviews/twenty-eighth-check.md) | What changed with the world, lean players and heirs, and the new `unsafe`. One gap in the checker is left open |
 | [A twenty-ninth check](test-reviews/twenty-ninth-check.md) | What changed with forecasts, figures and the quorum. Three tests were made strict again |
+| [A thirtieth check](test-reviews/thirtieth-check.md) | The last changes, and the excuses of the check of the promises. One of those had hidden a bug |
 | [Tests that changed with figures](test-reviews/figures.md) | A ride that was too short where the ferry turns |
 | [A review of batches and recovery](test-reviews/review-of-batches-and-recovery.md) | Shared buffers, takeovers, stored formats and the recovery page, and a footprint that was taken too early |
 | [A review of lanes and rings](test-reviews/review-of-lanes-and-rings.md) | The cipher in four lanes, the replay window and the new `unsafe`, read by somebody who wrote none of it |

@@ -72,3 +72,25 @@ def islands(c: Cluster) -> None:
             recovers_or_stalls(c)
             retire_the_dead(c)
             pause(c, 3)
+
+
+@schedule(servers=3, followers=2)
+def outgrown(c: Cluster) -> None:
+    """Two servers of three are cut off and play on. The cluster grows to five, and their IDs start elsewhere. They still need only each other."""
+    with excusing(c, "beyond"):
+        last, *pair = c.rng.sample(c.ids, 3)
+        undo = c.cut(pair, [last, 4, 5, 6, 7, *ETCD])
+        pause(c, 3)
+        for host in 6, 7:
+            c.ids.append(host)
+            c.names[host] = host
+            c.start(host)
+        for host, c.spare in zip(pair, [4, 5]):
+            c.replace(host)
+        pause(c, 8)
+        c.hold("O8", accept_loss(c, via=[last])[0] != 0, "a loss was accepted, though the absent were a quorum when they were cut off")
+        pause(c, 5)
+        c.kill(*pair)
+        undo()
+        accept_loss(c, "--absent-are-stopped")
+        recovers_or_stalls(c)

@@ -95,6 +95,18 @@ def world_without_store(c: Cluster) -> None:
         recovers(c, "O5")
 
 
+@schedule(world=True, postgres=False)
+def world_last_change(c: Cluster) -> None:
+    """The store freezes or dies just after it has confirmed a change. No server fails, so every player must learn of it in time."""
+    for end in [c.freeze, c.kill] * 4:
+        c.tell("await-wind")
+        with excusing(c, "store", tail=2):
+            undo = end(STORE)
+            pause(c, 0.7, 2)
+            undo()
+        pause(c, 3)
+
+
 @schedule(world=True, followers=2)
 def world_old_store(c: Cluster) -> None:
     """The store goes back, and at first only a server that has just started can reach it. No confirmed fact may be lost."""

@@ -44,8 +44,10 @@ pub fn run(shell: &Shell, Args { flags }: &Args) -> Result<()> {
     let (programs, kept) = (target.join("release"), target.join("promises"));
     let runner = if passes(shell, "test $(id -u) = 0") { "env" } else { "sudo" };
     let path = format!("PATH={}:/usr/sbin:/sbin", env::var("PATH")?);
-    let scale = env::var("SCALE").ok().map(|scale| format!("SCALE={scale}"));
-    let check = cmd!(shell, "{runner} env {path} {scale...} python3 testing/promises/check.py");
+    // sudo would drop these.
+    let sizes = ["SCALE", "LOAD"].map(|name| Some(format!("{name}={}", env::var(name).ok()?)));
+    let sizes = sizes.into_iter().flatten();
+    let check = cmd!(shell, "{runner} env {path} {sizes...} python3 testing/promises/check.py");
     let check = check.arg(programs).arg("--keep").arg(&kept).args(flags);
     let status = std::process::Command::from(check).status()?;
     if !status.success() {

@@ -127,7 +127,7 @@ func wasStreamed(it Sight, before float64) bool {
 
 // isCalmForViews tells whether all was well for so long, the recorder too.
 func isCalmForViews(from, to float64) bool {
-	return !during(from, to, "single", "store", "beyond", "views") && elapsed(from, to) > to-from-0.001
+	return !during(from, to, "single", "beyond", "views") && elapsed(from, to) > to-from-0.001
 }
 
 func (s *Story) maySee(id, time uint64) bool {

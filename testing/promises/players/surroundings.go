@@ -31,9 +31,9 @@ var (
 func dueAfter(at float64) float64 {
 	due := math.Inf(1)
 	for ; at < due; at += 0.05 {
-		if !during(at, at+0.25, "single", "store", "beyond") && elapsed(at, at+0.25) > 0.249 {
+		if !during(at, at+0.25, "single", "beyond") && elapsed(at, at+0.25) > 0.249 {
 			due = min(due, at+0.25)
-		} else if !during(at, at+3, "store", "beyond") {
+		} else if !during(at, at+3, "beyond") {
 			due = min(due, at+3)
 		}
 	}
@@ -139,7 +139,7 @@ func (s *Story) judgeClock(e *Event) {
 		sent := s.sentAt(client, tick) * 100
 		s.hold("W1", time >= sent-mostLag, e, "its time is %.0f ticks before its input was sent", sent-time)
 	}
-	if e.Client != 0 && !during(e.At, e.At, "single", "store", "beyond") {
+	if e.Client != 0 && !during(e.At, e.At, "single", "beyond") {
 		lag := elapsed(time/100, e.At) * 100
 		s.hold("W1", lag <= mostLag, e, "its time trails by %.0f ticks", lag)
 		if calmStates++; lag > usualLag {
@@ -169,7 +169,7 @@ func (s *Story) judgeSurroundings() {
 	for _, e := range s.of["corrected"] {
 		// The wind is dated from when it was sent, so a slow answer leaves less than the notice that W1 asks for.
 		isPrompt := slices.ContainsFunc(changes[wind], func(it *Change) bool { return it.ID == e.ID && it.Text == "confirmed" && it.At-it.Began < 0.1 })
-		isExcused := during(e.At-1, e.At, "single", "store", "beyond") && !during(e.At-1, e.At, "crash")
+		isExcused := during(e.At-1, e.At, "single", "beyond") && !during(e.At-1, e.At, "crash")
 		if isPrompt && e.Number == 0 && !isExcused && elapsed(e.At-1, e.At) > 0.999 {
 			s.hold("W1", false, e, "wind %d was dated 500 ms ahead, and moved its prediction", e.ID)
 		}

@@ -78,6 +78,7 @@ var (
 	stones, answers           atomic.Uint32
 	notReading, isLastReading atomic.Bool
 	readers                   sync.WaitGroup
+	windChanged               = make(chan bool)
 )
 
 func factName(name uint32) string { return fmt.Sprint("fact-", name) }
@@ -142,6 +143,21 @@ func put(old map[uint32]Slot, names ...uint32) {
 	}
 	for _, e.Client = range names {
 		note(e)
+	}
+	if status == 200 && names[0] == wind {
+		select {
+		case windChanged <- true:
+		default:
+		}
+	}
+}
+
+// awaitWind lets a schedule strike just after a change is confirmed, before most servers can have asked for it.
+func awaitWind() {
+	select {
+	case <-windChanged:
+	case <-time.After(20 * time.Second):
+		broken("W1", "no change of the wind was confirmed for 20 s, when all was well")
 	}
 }
 
