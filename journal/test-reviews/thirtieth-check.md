@@ -12,6 +12,15 @@ A reader who wrote none of it read each change of a test or a judge from `ae9fd8
 | The simulator's operator says `accept-loss` after a restore to before a patch | Slightly laxer, and accepted. It also does so for a shard whose replicas the patch did settle, where `resume` would work, and a loss there is excused. But the restore destroys every server that saw the patch's era, so such a shard could hardly resume before. The mark is read only by `may_resume`, and no judge changed |
 | The simulator's operator writes its word twice, and seed 12083138 must pass | Stricter. But the simulator copies that logic from the command, so the seed shows only that the design is right |
 
+## The last changes
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's judge searches with its full budget when the only accepted loss began a later era | As strict. Only the budget grows, and an era still counts as no loss only if a replay reaches it |
+| [The read-back's pace](read-back-pace.md): 32,768 logins at once, and a longer limit for a fleet | As strict for S1, since every session is still read and judged. Laxer as a storm: a large run no longer shows that all its players can log in at once, and only `launch.toml` may be cited for that |
+| A fleet's PostgreSQL has machines of its own and the shipped timing, and every run has the shipped buffers | No check changed. But a fleet's fault no longer strikes etcd and the database together, its cost has three more machines, and the store's figures from before do not compare |
+| Puck's `lose_a_deletion`, and the tests that lost `should_panic` | Stricter |
+
 ## The check's own excuses
 
 | Excuse | What it let pass | Verdict |

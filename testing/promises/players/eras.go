@@ -117,10 +117,13 @@ func (s *Story) noteLossyEras() {
 // judgeWelcomes: a player is told if its shard has had a loss since it played, or if it had confirmed more than its era continues from. No other is.
 func (s *Story) judgeWelcomes() {
 	for i, e := range s.of["welcome"] {
-		if e.Text == "" && era(e.Tick) == 0 {
+		if e.Text == "" && era(e.Tick) == 0 && e.ID == 0 {
 			continue
 		}
 		confirmed, played := s.beforeWelcome(e)
+		if e.Number != math.MaxUint64 {
+			s.judgeLastLoss(e, played)
+		}
 		isFirstOfEra := confirmed == nil || era(confirmed.Tick) < era(e.Tick)
 		if e.Text != "" {
 			promise := map[bool]string{false: "L1", true: "L4"}[len(s.of["delete"]) > 0 && lossBefore(e.At)]
@@ -133,6 +136,15 @@ func (s *Story) judgeWelcomes() {
 			s.judgeUntold(e, confirmed)
 		}
 	}
+}
+
+// judgeLastLoss: the era that a Welcome names must alarm a client from before any loss of its shard, and no other.
+func (s *Story) judgeLastLoss(e *Event, played uint64) {
+	isEarly := slices.ContainsFunc(lossyEras[s.shard], func(it [2]uint64) bool { return it[1] <= era(e.Tick) && e.ID <= it[0] })
+	isEarly = isEarly || e.Text != "" && len(s.of["delete"]) == 0 && e.ID <= era(played)
+	s.hold("L1", !isEarly, e, "its shard's last loss is said to have begun era %d, and a flag has shown a later one", e.ID)
+	isTrue := e.ID <= era(played) || e.ID <= era(e.Tick) && lossSince(s.playedAt(played), e.At)
+	s.hold("L1", isTrue, e, "a loss is said to have begun era %d, and none can have", e.ID)
 }
 
 // judgeUntold holds a player's first Welcome of an era, which has no loss flag, against the highest state that it had confirmed, if any.
