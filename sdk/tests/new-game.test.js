@@ -52,6 +52,20 @@ test('from nothing to a game in a browser, with a second player in sight', async
     await sh(`'${root}/sdk/tests/node_modules/.bin/tsc' --noEmit --strict --module nodenext --target es2022 web/types.ts`, { cwd: game });
   });
 
+  await t.test('the page gets the client of an SDK that has been packaged again', async () => {
+    const path = join(game, 'web/package.json');
+    const manifest = JSON.parse(readFileSync(path, 'utf8'));
+    await sh(`tar xf '${manifest.dependencies['surefoot-client'].replace('file:', '')}'`, { cwd: home });
+    manifest.dependencies['surefoot-client'] = `file:${home}/client.tgz`;
+    writeFileSync(path, JSON.stringify(manifest));
+    for (const edition of ['first', 'second']) {
+      writeFileSync(join(home, 'package/edition'), edition);
+      await sh('tar czf client.tgz package', { cwd: home });
+      await sh('cargo surefoot build', { cwd: game, env });
+      assert.equal(readFileSync(join(game, 'web/node_modules/surefoot-client/edition'), 'utf8'), edition);
+    }
+  });
+
   const rules = join(game, 'src/lib.rs');
   const original = readFileSync(rules, 'utf8');
   const edit = (change) => writeFileSync(rules, change(readFileSync(rules, 'utf8')));

@@ -10,7 +10,6 @@ use xshell::Shell;
 
 const REPORTS: &str = "reports/fleet";
 const IMAGES: &str = "reports/images";
-const PER_CORE: &str = "reports/sessions-per-core.csv";
 const PROBES: &str = "reports/on-time-by-load.csv";
 /// The runs that get a plot of their own, second by second.
 const TIMELINES: [&str; 4] = ["hardware", "blackout", "steady-24-200k", "faults-24-200k"];
@@ -44,39 +43,7 @@ pub fn run(shell: &Shell) -> Result<()> {
         shell.write_file(format!("{IMAGES}/fleet-{name}.svg"), figure.draw()?)?;
     }
     let probes = beside_the_floor(&shell.read_file(PROBES)?).context(PROBES)?;
-    shell.write_file("docs/images/on-time-by-load.svg", probes.draw()?)?;
-    let bars = per_core(&shell.read_file(PER_CORE)?).context(PER_CORE)?;
-    Ok(shell.write_file("docs/images/sessions-per-core.svg", bars)?)
-}
-
-/// A bar for each row of `label,sessions_per_core,commit`. Today's Surefoot is in colour.
-fn per_core(table: &str) -> Result<String> {
-    let mut bars = Vec::new();
-    for row in table.lines().skip(1) {
-        let [label, sessions, _] = row.split(',').collect::<Vec<_>>()[..] else {
-            anyhow::bail!("this row does not have three columns: {row}");
-        };
-        bars.push((label, sessions.parse::<u32>()?));
-    }
-    let most = bars.iter().map(|bar| bar.1).fold(1, u32::max);
-    let height = 56 + 30 * bars.len();
-    let mut svg = format!(
-        r##"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 860 {height}" font-size="15"
-font-family="sans-serif" fill="#333"><rect width="860" height="{height}" rx="8" fill="#fff"/>
-<text x="20" y="30" font-size="17">Players for each server core, over kernel sockets</text>
-"##
-    );
-    for (nth, (label, sessions)) in bars.into_iter().enumerate() {
-        let is_today = label.starts_with("Surefoot") && !label.contains("first");
-        let colour = if is_today { "#0072b2" } else { "#bbb" };
-        let (y, width) = (62 + 30 * nth, 550 * sessions / most);
-        writeln!(
-            svg,
-            r#"<g transform="translate(230 {y})"><text x="-10" text-anchor="end">{label}</text>
-<rect y="-16" width="{width}" height="22" fill="{colour}"/><text x="{width}" dx="8">{sessions}</text></g>"#
-        )?;
-    }
-    Ok(svg + "</svg>\n")
+    Ok(shell.write_file("docs/images/on-time-by-load.svg", probes.draw()?)?)
 }
 
 /// A dot for each trial of the plain build, and of the echo.

@@ -10,9 +10,10 @@ use surefoot_wire::ShardId;
 use crate::hub::Hub;
 
 /// What an operator does about a stall. The dashboard says the same.
-pub const REMEDY: &str = "Bring those servers back, with their disks. If that is not \
-    enough, run `surefoot resume` if those disks and the coordinator are the latest, or else `surefoot accept-loss`. \
-    Neither changes anything without --yes.";
+pub const REMEDY: &str = "Start any server that is down, with its disk. If that is not enough, \
+    run `surefoot resume` if the disks and the coordinator are the latest. It refuses shards whose \
+    servers crashed without `node.saved = \"disk\"`. For those, or if you cannot tell, run \
+    `surefoot accept-loss`. Neither changes anything without --yes.";
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A cluster that is starting looks stalled until its servers have heard from each other.

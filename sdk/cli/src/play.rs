@@ -34,7 +34,9 @@ pub fn build() -> Result<()> {
 fn build_page() -> Result<()> {
     std::fs::copy(surefoot_web::build_wasm(".", &[])?, "web/game.wasm")?;
     let mut npm = Command::new("npm");
-    npm.args(["install", "--no-audit", "--no-fund", "--silent"]).current_dir("web");
+    // `install` would keep the client of an earlier SDK that has the same version and path.
+    npm.args(["update", "surefoot-client", "--no-audit", "--no-fund", "--silent"]);
+    npm.current_dir("web");
     ensure!(npm.status().context("cannot run npm")?.success(), "npm failed");
     Ok(())
 }
