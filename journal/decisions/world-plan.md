@@ -2,7 +2,7 @@
 
 Both have been built since. [Rewind](rewind.md) and [figures](figures.md) say where they left this plan.
 
-[World time, facts](surroundings.md) and [events](events.md) are built. Two features of a living world are not: judging a shot by what the shooter saw, and showing NPCs. This says how they fit the formats as they are, so that the client protocol can freeze without them.
+[World time, facts](surroundings.md) and [events](events.md) are built. Two features of a living world are not: judging a shot by what the shooter saw, and showing NPCs. This says how they fit the formats as they are.
 
 ## Rewind needs no change of any format
 
