@@ -1,6 +1,5 @@
 //! `cargo xtask plots`: draws the plots of the README, docs/performance.md and reports/many-machines.md.
 
-use std::fmt::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};

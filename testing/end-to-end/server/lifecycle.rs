@@ -503,7 +503,7 @@ fn up_runs_a_cluster_and_keeps_its_world() {
         serde_json::from_str::<ClusterStatus>(&json).ok()
     };
     let mut last_tick = None;
-    for _ in 0..2 {
+    for ends_with_a_crash in [false, true, false] {
         let mut up = in_dir(&["up", "--servers", "3", "--port", "28000"]);
         let mut up = up.stdout(Stdio::null()).spawn().unwrap();
         wait_until("it is up", || status().is_some_and(|status| status.is_protected()));
@@ -512,6 +512,13 @@ fn up_runs_a_cluster_and_keeps_its_world() {
         wait_until("it has a state", || !player.seen().state.is_empty());
         assert!(Some(player.seen().tick) >= last_tick);
         player.plays_on();
+        if ends_with_a_crash {
+            let children =
+                fs::read_to_string(format!("/proc/{0}/task/{0}/children", up.id())).unwrap();
+            let words = |pid: &str| fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+            let server = children.split(' ').find(|pid| words(pid).contains("\0serve\0")).unwrap();
+            kill_process(Pid::from_raw(server.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+        }
         kill_process(Pid::from_child(&up), Signal::INT).unwrap();
         assert!(up.wait().unwrap().success() && status().is_none());
         last_tick = Some(player.seen().tick);

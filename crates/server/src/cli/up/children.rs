@@ -17,6 +17,7 @@ use crate::{AdminClient, Config, Secrets};
 
 /// Long enough to watch the cluster carry on without it.
 pub const RESTART_AFTER: Duration = Duration::from_secs(5);
+const REVIVE_WITHIN: Duration = Duration::from_secs(10);
 
 const BOTS_SCENARIO: &str = r#"name = "bots"
 seed = 1
@@ -125,6 +126,22 @@ impl Server {
 
     pub fn supervise(&mut self) -> Result<()> {
         self.process.supervise()
+    }
+
+    /// Whether it runs, and could vouch for the coordinator after an orderly stop.
+    pub fn trusts_coordinator(&self) -> bool {
+        self.client.status().is_ok_and(|status| !status.coordinator_in_doubt)
+    }
+
+    /// Restarts it now if it has ended, and waits a while for it to trust the coordinator.
+    pub fn revive(&mut self) -> Result<()> {
+        let began = Instant::now();
+        while !self.trusts_coordinator() && began.elapsed() < REVIVE_WITHIN {
+            self.process.restart_at = Some(began);
+            self.supervise()?;
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
     }
 
     pub fn ask_to_stop(&mut self) {

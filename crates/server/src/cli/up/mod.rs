@@ -139,6 +139,11 @@ impl Up {
     }
 
     fn stop(&self, mut servers: Vec<Server>, store: Store) -> Result<()> {
+        // If a server's last run ended in a crash, the next start would wait for an operator.
+        let mut crashed = Vec::from_iter(servers.iter_mut().filter(|it| !it.trusts_coordinator()));
+        if let [server] = &mut crashed[..] {
+            server.revive()?;
+        }
         servers.iter_mut().for_each(Server::ask_to_stop);
         let stopped = Vec::from_iter(servers.iter_mut().map(Server::wait));
         // The servers save their players to the store as they stop, so it goes last.
