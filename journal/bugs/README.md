@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug that was known at `9de5545` or found since: how it showed, its cause, its fix, its tests and what the fix cost.
-The worst come first. [The README](../../docs/known-issues.md) says what the open ones mean for a user.
+The worst come first. [The known issues](../../docs/known-issues.md) say what the open ones mean for a user.
 
 ## Lost data and wrong answers
 
@@ -160,6 +160,7 @@ The worst come first. [The README](../../docs/known-issues.md) says what the ope
 | [`shortage-without-queue`](shortage-without-queue.md) | Partly mended |
 | [`crash-in-a-shortage`](crash-in-a-shortage.md) | Open |
 | [`eager-clients`](eager-clients.md) | Open |
+| [`up-after-a-kill`](up-after-a-kill.md) | Mended |
 
 ## Left by the fixes
 
