@@ -17,6 +17,7 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`store-knows-better`](store-knows-better.md) | Mended |
 | [`zone-goes-deaf`](zone-goes-deaf.md) | Mended |
 | [`false-forecast`](false-forecast.md) | Mended |
+| [`login-without-its-filler`](login-without-its-filler.md) | Mended |
 | [`two-old-disks`](two-old-disks.md) | Mended |
 | [`whole-site`](whole-site.md) | Mended |
 | [`store-late`](store-late.md) | Mended |
@@ -207,5 +208,6 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`lossy-and-short`](lossy-and-short.md) | Open |
 | [`covered-updates`](covered-updates.md) | Open |
 | [`too-many-paths`](too-many-paths.md) | Mended |
+| [`delta-on-a-guess`](delta-on-a-guess.md) | Mended |
 | [`unreachable-and-short`](unreachable-and-short.md) | Open |
 | [`resume-piles-up`](resume-piles-up.md) | Mended |

@@ -13,15 +13,13 @@ use crate::state::event_queue::EventQueue;
 use crate::state::input_batch::{InputBatch, LastInputs, Step};
 use crate::state::log::{Log, LogOffset};
 use crate::state::packing::pack_state;
-use crate::state::session::{HEAD_START, Session, snapshot_every};
+use crate::state::session::{HEAD_START, MAX_CREDIT, Session, snapshot_every};
 use crate::surroundings::Briefing;
 
 /// One session, borrowed with the end of its shard's log. It is looked up once for all that a packet does.
 pub(crate) struct Stepper<'a, G: Game> {
     pub slot: Slot,
     pub session: &'a mut Session<G>,
-    /// See [`Briefing::is_arriving`].
-    pub is_arriving: bool,
     pub(super) shard: ShardId,
     pub(super) clock: u64,
     pub(super) log: &'a mut Log,
@@ -57,8 +55,7 @@ impl<G: Game> Stepper<'_, G> {
         cx: &mut Context<G>,
         input: Option<&G::Input>,
     ) -> Result<Blocks, Box<Incident>> {
-        let (occasion, world_updates) =
-            ((self.clock, self.is_arriving), self.world_updates(&cx.env.game));
+        let (clock, world_updates) = (self.clock, self.world_updates(&cx.env.game));
         let emitted = cx.env.game.events().map(|it| (it, it.count(bytes_of(&self.session.state))));
         let session = &mut *self.session;
         if let Some(input) = input {
@@ -73,7 +70,7 @@ impl<G: Game> Stepper<'_, G> {
             #[inline(always)]
             || {
                 // Made outside this closure, it would be passed in and tested at run time, even for a game with none.
-                let briefing = briefing(&cx.env, session, occasion);
+                let briefing = briefing(&cx.env, session, clock);
                 // Like a command, news of the world may change what the step goes on to touch.
                 let footprint = if briefing.is_some() { Blocks::ALL } else { session.footprint() };
                 copy_blocks::<G>(footprint, &session.state, before);
@@ -180,15 +177,18 @@ fn state_every<G: Game>(game: &G) -> u64 {
 fn briefing<'a, G: Game>(
     env: &'a Env<G>,
     session: &Session<G>,
-    (clock, is_arriving): (u64, bool),
+    clock: u64,
 ) -> Option<Briefing<'a>> {
     let layout = env.game.surroundings()?;
     // The present tick has begun, so it counts.
     let time = env.wall_clock.world_time(env.now) + 1 + HEAD_START;
+    // A player who is not playing is about to log in, which leaves it no more credit than the head start.
+    let is_arriving = !session.playing;
+    let credit = session.credit(clock).min(if is_arriving { HEAD_START + 1 } else { MAX_CREDIT });
     Some(Briefing {
         layout,
         tick: session.tick + 1,
-        time: WorldTime(time.0.saturating_sub(session.credit(clock))),
+        time: WorldTime(time.0.saturating_sub(credit)),
         facts: env.facts.as_deref(),
         is_arriving,
     })
