@@ -43,7 +43,9 @@ The price is a pause, for just those players whom a correction would otherwise h
 | A handover, likewise | 22 | 220 ms |
 | A false forecast, under a leader that is 170 ms slow | | 420 ms, once |
 
-Each further 10 ms of notice takes 10 ms off the pause. A longer outage lengthens it, and the time that a client lets pass beyond the grace goes to fillers, as after any pause.
+Each further 10 ms of notice takes 10 ms off the pause. A longer outage lengthens it. The client makes up for a pause of up to 250 ms by running 2% fast, and for a longer one by asking for the missed inputs at once, as after a slow frame.
+
+The first version left that leap to the ordinary pacing, which needs a round trip and 16 replies to see the need. After pauses of 1.4 to 1.8 s, two players then got 20 to 188 fillers. The client now counts the missed ticks itself, and gets none. An outage of 2 s, which makes a failover longer than T3 allows, cost the first version two corrections, and is not in the test.
 
 ## Sending no forecasts
 
@@ -60,4 +62,4 @@ We had guessed that a handover would need only 500.
 
 ## Test
 
-`a_forecast_of_a_fact_that_the_leader_lacks_corrects_nobody`.
+`a_forecast_of_a_fact_that_the_leader_lacks_corrects_nobody` and `a_door_that_is_put_in_a_slow_failover_moves_nobody`.

@@ -74,6 +74,7 @@ impl<G: Game> Client<G> {
             Some(prediction) if tick < prediction.confirmed_tick => return Ok(()),
             Some(prediction) if can_adopt => {
                 let (confirmed, was_full) = (prediction.confirmed_tick, prediction.is_full());
+                let was_paused = prediction.is_paused();
                 let is_new_era = tick.era() != confirmed.era();
                 let contradicts = !is_new_era && prediction.is_contradicted_by(reply);
                 let reconciled = prediction.reconcile(&self.game, reply);
@@ -85,6 +86,9 @@ impl<G: Game> Client<G> {
                     self.recover_from(reply.form);
                     return Err(Rejected::Malformed);
                 };
+                if was_paused && !prediction.is_paused() {
+                    self.pace.end_pause(now, &reply.account, prediction.predicted_tick());
+                }
                 self.steer(now, reply, reconciled.input_made_at, was_full);
                 match (reconciled.correction_mm, &mut self.connection) {
                     (Some(jump_mm), _) => self.smoothing.absorb(now, jump_mm),

@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use surefoot_game::Region;
+use surefoot_node::counters::Count;
 use surefoot_node::facts::{Fact, Facts};
 
 use crate::cluster::toy::{HAS_WORLD, ON_POSITION, TOY};
@@ -103,6 +104,21 @@ fn a_door_that_is_put_at_any_moment_of_a_failover_moves_nobody() {
 #[test]
 fn a_door_that_is_put_at_any_moment_of_a_handover_moves_nobody() {
     moves_nobody(|cluster| cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain());
+}
+
+/// The clients wait for longer than the grace, and must catch up before fillers take those ticks.
+#[test]
+fn a_door_that_is_put_in_a_slow_failover_moves_nobody() {
+    for outage in (40..=180).step_by(20) {
+        let mut it = Distant::new();
+        kill_leader(&mut it.cluster);
+        it.open_door(46);
+        it.cluster.coordinator_is_down = true;
+        it.run(outage);
+        it.cluster.coordinator_is_down = false;
+        it.run(200);
+        assert_eq!((it.corrections(), it.cluster.count(Count::Fillers)), (0, 0), "{outage}");
+    }
 }
 
 #[test]
