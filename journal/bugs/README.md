@@ -88,6 +88,7 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`empty-etcd-member`](empty-etcd-member.md) | Mended |
 | [`shared-disk-stall-stops-shards`](shared-disk-stall-stops-shards.md) | Mended |
 | [`capped-worker-ignores-logins`](capped-worker-ignores-logins.md) | Mended |
+| [`slow-joins`](slow-joins.md) | Mended |
 | [`relay-names`](relay-names.md) | Mended |
 | [`release-ends-servers`](release-ends-servers.md) | Mended |
 | [`poison-without-etcd`](poison-without-etcd.md) | Mended |

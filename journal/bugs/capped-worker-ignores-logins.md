@@ -1,6 +1,6 @@
 # With a cap on sessions, logins got neither a state nor a refusal
 
-Mended. A worker at its cap makes balance move shards, and refuses a login that has waited for 1.35 s.
+Mended. A worker at its cap makes balance move shards, and refuses a login that has waited for [1.2 s](slow-joins.md).
 
 ## How it showed
 

@@ -25,3 +25,4 @@ Two decisions changed what is right: [one zone of three saves nothing](../decisi
 | Promises: `attrition` | Looks from 9.5 to 9.9 s after each crash, and needs one look in which all servers agree. It looked once, at 10 s | In seed 28301, balance handed shard 26 over at that very moment, and a shard is `moving` meanwhile. The limit is no later, and the crashes are as far apart |
 | Node: `a_takeover_needs_more_room_than_its_players_only_if_their_inputs_are_cheap` | Asks the whole limit, and its direct worker carries 1,300, not 2,000 | The function that it called is gone. With [more room for a takeover](../decisions/the-reserve.md#slack-where-inputs-are-cheap), the two reserves meet at about 1,900. A worker on sockets carries 1,300 |
 | The suite `zones` | [The links between zones](../decisions/zones-at-peak.md#the-labs-network-shared-its-cores-with-postgresql) have more cores and a bound on TCP's window | The apparatus seemed to make inputs late. The players, faults and limits are the same |
+| The simulator's S11 for commands | The backend repeats a refused creation whose next try has lain for 700 ms at a worker that does not lead. A wait at a frozen worker is no longer excused | [Seed 49270234](../decisions/zones-at-peak.md#seed-49270234) counted 4.4 s in which the backend asked nobody. The judge is stricter than before |

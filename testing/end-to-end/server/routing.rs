@@ -5,6 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 use std::{fs, thread};
 
+use rustix::process::Signal;
 use surefoot_game::{Era, SessionId};
 use surefoot_node::commands::{CommandLog, MAX_PENDING_COMMANDS};
 use surefoot_node::map::ServerId;
@@ -44,6 +45,17 @@ fn a_server_that_has_not_heard_of_a_handover_can_still_read_that_shards_players(
     let read = blind.player(session);
     assert!(!is_unavailable(&read), "api-misses-handover: {read:?}");
     assert!(read.unwrap().is_some());
+}
+
+/// The frozen server's kernel takes the forwarded command, so no error ever tells of its fate.
+#[test]
+fn a_command_that_lies_at_a_silent_leader_follows_its_shard() {
+    let mut rig = Rig::new(4);
+    rig.start_all();
+    let session = SessionId(1);
+    let owner = rig.owner(session);
+    rig.signal(owner, Signal::STOP);
+    rig.admin((owner + 1) % 4).send_command(session, &teleport("exist", 0.0)).unwrap();
 }
 
 fn is_unavailable<T>(answer: &Result<T, AdminError>) -> bool {

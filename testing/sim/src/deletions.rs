@@ -1,11 +1,11 @@
 //! Players who are made and then deleted. None may come back, unless an operator restores it or
 //! accepts a loss that came before its tombstone was safe.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use surefoot_game::{Playtest, SessionId, Time};
-use surefoot_node::admin::{Request, Response};
+use surefoot_node::admin::{Request, RequestId, Response};
 
 use crate::losses::creation_of;
 use crate::world::World;
@@ -16,9 +16,11 @@ const IDS: Range<u64> = 0x0ff2 << 48..(0x0ff2 << 48) + 20;
 #[derive(Default)]
 pub(crate) struct Deletions {
     begun: u64,
-    /// Their creation has failed, and is to be repeated. That puts S11 to the test for a player
-    /// who is not in memory.
-    refused: Vec<SessionId>,
+    /// Their creation has failed, and is repeated until it succeeds. That puts S11 to the test for a
+    /// player who is not in memory. Each has its latest repeat, once there is one.
+    refused: Vec<(SessionId, Option<RequestId>)>,
+    ever_created: BTreeSet<SessionId>,
+    /// Those of them that have yet to be deleted.
     created: Vec<SessionId>,
     deleted_at: BTreeMap<SessionId, Time>,
     /// When the store took each tombstone.
@@ -42,8 +44,12 @@ impl Deletions {
 impl<G: Playtest> World<G> {
     /// Called at each inspection.
     pub fn tend_deletions(&mut self) {
-        for session in std::mem::take(&mut self.deletions.refused) {
-            self.ask(self.cluster.shard_of(session), creation_of(session), None);
+        for (session, mut last) in std::mem::take(&mut self.deletions.refused) {
+            let shard = self.cluster.shard_of(session);
+            if last.is_none_or(|id| self.is_stranded(shard, id)) {
+                last = Some(self.ask(shard, creation_of(session), None));
+            }
+            self.deletions.refused.push((session, last));
         }
         let next = SessionId(IDS.start + self.deletions.begun);
         let (created, rng) = (&mut self.deletions.created, &mut self.rng);
@@ -54,6 +60,10 @@ impl<G: Playtest> World<G> {
             }
             1 if !created.is_empty() => {
                 let session = created.swap_remove(rng.within(0..created.len()));
+                // A creation that is still on its way would rightly make the player anew.
+                if self.backend.has_open_command(session) {
+                    return created.push(session);
+                }
                 Request::Delete { session, key: u128::MAX }
             }
             _ => return,
@@ -62,16 +72,21 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn judge_deletions(&mut self, asked_at: Time, request: &Request, response: &Response) {
-        let Deletions { refused, created, deleted_at, stored_at, passed_over_at, .. } =
-            &mut self.deletions;
+        let Deletions {
+            refused, ever_created, created, deleted_at, stored_at, passed_over_at, ..
+        } = &mut self.deletions;
         match (request, response) {
             (Request::Command { session, .. }, Response::Commanded(..))
                 if IDS.contains(&session.0) =>
             {
-                created.push(*session);
+                refused.retain(|(it, _)| it != session);
+                created.extend(ever_created.insert(*session).then_some(*session));
             }
-            (Request::Command { session, .. }, _) if IDS.contains(&session.0) => {
-                refused.push(*session)
+            (Request::Command { session, .. }, _)
+                if IDS.contains(&session.0) && !ever_created.contains(session) =>
+            {
+                refused.retain(|(it, _)| it != session);
+                refused.push((*session, None));
             }
             (Request::Delete { session, .. }, Response::Done) => {
                 _ = deleted_at.insert(*session, self.now)

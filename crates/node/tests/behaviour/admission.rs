@@ -2,23 +2,22 @@
 
 use surefoot_client::Status;
 use surefoot_node::counters::Count;
+use surefoot_node::settings::Settings;
 
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, SERVERS};
+use crate::cluster::{Cluster, Datagram, SERVERS, ports};
 use crate::lasting_faults::SECOND;
 use crate::overload::{press_others, run_s};
 
-/// A crowd joins workers whose limits rise a little with each player that they admit. Their shard is
-/// handed over after each of `handovers` passes. Returns the passes until the last had an answer.
-fn join_while_limits_rise(cluster: &mut Cluster, handovers: &[u32]) -> u32 {
+/// A crowd joins workers whose limits rise a little with each player that they admit. `meddle` is
+/// called before each pass, with its number. Returns the passes until the last player had an answer.
+fn join_while_limits_rise(cluster: &mut Cluster, meddle: impl Fn(&mut Cluster, u32)) -> u32 {
     press_others(cluster, SERVERS, 60, false);
     run_s(cluster, 3);
     cluster.players.extend((2..250).map(|number| Player::new(cluster.now, number)));
     let mut waiting = Vec::from_iter(2..cluster.players.len());
     let is_over = |pass: &u32| {
-        if handovers.contains(pass) {
-            cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain();
-        }
+        meddle(cluster, *pass);
         cluster.run(1);
         waiting.retain(|it| cluster.players[*it].client.status(cluster.now) == Status::Joining);
         waiting.is_empty()
@@ -30,16 +29,59 @@ fn join_while_limits_rise(cluster: &mut Cluster, handovers: &[u32]) -> u32 {
 fn every_login_is_answered_in_time_however_often_its_shard_moves() {
     for first in (10..150).step_by(20) {
         for handovers in [&[first][..], &[first, first + 80]] {
-            let passes = join_while_limits_rise(&mut Cluster::playing(), handovers);
+            let passes = join_while_limits_rise(&mut Cluster::playing(), |cluster, pass| {
+                if handovers.contains(&pass) {
+                    cluster.servers[cluster.leader()].worker.as_mut().unwrap().drain();
+                }
+            });
             assert!(passes <= 2 * SECOND, "{passes} passes, with handovers at {handovers:?}");
         }
     }
 }
 
 #[test]
+fn every_login_is_answered_in_time_although_each_server_sees_it_at_another_address() {
+    let passes = join_while_limits_rise(&mut Cluster::playing(), |cluster, _| {
+        for Datagram { from, to, .. } in &mut cluster.from_players {
+            from.set_port((0..SERVERS).position(|it| ports(it).players == *to).unwrap() as u16 + 2);
+        }
+        for Datagram { from, to, bytes } in cluster.to_strangers.drain(..) {
+            let player = cluster.players.iter_mut().find(|it| it.address.ip() == to.ip()).unwrap();
+            player.hear(cluster.now, from, &bytes);
+        }
+    });
+    assert!(passes <= 2 * SECOND, "{passes} passes");
+}
+
+#[test]
 fn nobody_is_refused_while_limits_rise_in_a_fleet_that_has_room() {
     let mut cluster = Cluster::playing();
-    let passes = join_while_limits_rise(&mut cluster, &[]);
+    let passes = join_while_limits_rise(&mut cluster, |_, _| {});
     assert!((SECOND..=2 * SECOND).contains(&passes), "{passes} passes");
     assert_eq!(cluster.count(Count::LoginsRefused), 0);
+}
+
+/// One that is carried would notice the crash of its carrier too.
+#[test]
+fn a_player_who_was_refused_comes_back_by_no_detour() {
+    let settings = Settings { max_sessions_per_worker: Some(20), ..Settings::default() };
+    let mut cluster = Cluster::playing_with(settings);
+    for crowd in [2..20, 20..40] {
+        cluster.players.extend(crowd.map(|number| Player::new(cluster.now, number)));
+        cluster.run(160);
+    }
+    assert!(cluster.count(Count::LoginsRefused) >= 20);
+    cluster.players[..20].iter_mut().for_each(|it| it.client.leave());
+    let carried = cluster.count(Count::Carried);
+    run_s(&mut cluster, 4);
+    assert!((20..40).all(|player| cluster.confirmed(player).is_some()));
+    assert_eq!(cluster.count(Count::Carried), carried);
+}
+
+#[test]
+#[should_panic(expected = "needless-detour")]
+fn a_login_that_waits_for_room_takes_no_detour() {
+    let mut cluster = Cluster::playing();
+    join_while_limits_rise(&mut cluster, |_, _| {});
+    assert_eq!(cluster.count(Count::Carried), 0, "needless-detour");
 }
