@@ -207,6 +207,7 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`repair-hides-a-loss`](repair-hides-a-loss.md) | Mended |
 | [`last-change-comes-late`](last-change-comes-late.md) | Mended |
 | [`lossy-and-short`](lossy-and-short.md) | Open |
+| [`needless-detour`](needless-detour.md) | Open |
 | [`covered-updates`](covered-updates.md) | Open |
 | [`too-many-paths`](too-many-paths.md) | Mended |
 | [`delta-on-a-guess`](delta-on-a-guess.md) | Mended |
