@@ -21,6 +21,13 @@ In the second it showed 326 ms where the lab said 337, because it let any state 
 
 "Quarantine" had two meanings: a player on whom the game had failed, and files that a worker could not read. The second is now "set aside", in the code, the directory, the metric and the alert. Older entries here use the old word.
 
+## What came of the limit
+
+The test's limit of 2,000 words a page did not make pages say less. It made them cryptic, and spread recovery over seven. It is gone, and only the README has one.
+
+Nor did rereading find what was wrong with the steps for deployment. [Following them](../../reports/following-the-manual.md) on fresh machines under systemd found thirteen faults.
+The lab had hidden those of etcd and patroni, because it starts both by itself.
+
 ## The table of alternatives
 
 We ran none of the four, so the README compares what they are for, and not their speed. The facts are from each project's own documentation, changelog or forum.
