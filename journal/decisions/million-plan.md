@@ -143,3 +143,20 @@ One machine has now shown a million logins and their read-back, but with nobody 
 2. **Do 200,000 stay on time through real relays on these machines,** or was the last failure not the slow processors' fault? It takes 76 of the same machines, and `million-on-twenty` takes 106.
 
 `probe` comes first, on 14 machines. It asks only whether the programs, and PostgreSQL on machines of its own, start there.
+
+## What the fourth fleet showed
+
+It took 278 core-hours, on 182 VMs of family 26. Compressed, the programs had 21 MB, and starting took a sixth of that time, not a third.
+
+**The store's mends held.** 994,043 got in at the ramp's own pace, with a p99 of 659 ms, and all were read back. Admission refused the rest.
+
+**They were only 85% on time, and the floor only 96%.** A fifth of this fleet, with the same load on each machine, had 98.2% beside a floor of 99.25%. The floor does none of our work, so some of the fall is the machines':
+its worst server had 27%. We suppose that so many busy VMs share hosts and their links, but cannot see that from inside.
+The rest is ours. We were late 3.9 times as often as the floor, against 2.3 in `fifth`. A worker at 4,167 players has little to spare on a slow host, and three of the five worst servers stood behind their own queues for 15 to 24% of the time.
+Their followers' lateness then spread to their neighbours. Balance moved 453 shards, and 73 more moved from servers that stepped aside. Whether those moves helped or harmed is not known, and nor is the cause of the dropped inputs.
+
+**`relayed` was set up wrongly, by us.** Its generators' machines need six cores, so we left all six online everywhere, although the second fleet had shown that a VM which polls on all its cores is throttled.
+Hosts then kept the servers' workers from running for 4 to 11% of the time, against 2% at most in `million`. So 52% says little about relays, and the question is still open. It needs VMs of eight cores with two offline, as in the probes that had 98.8 and 99.5%.
+
+**`million-on-twenty` collapsed.** It gave each machine four times what its tunnel carries, six workers on six cores, and no admission. Shards changed hands over a thousand times, and most went unserved.
+No state was found wrong. An earlier build had 22% on time on VMs of eight cores, so we cannot say whether this one is worse in such an overload.
