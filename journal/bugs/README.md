@@ -212,4 +212,5 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`too-many-paths`](too-many-paths.md) | Mended |
 | [`delta-on-a-guess`](delta-on-a-guess.md) | Mended |
 | [`unreachable-and-short`](unreachable-and-short.md) | Open |
+| [`restless-carriers`](restless-carriers.md) | Mended |
 | [`resume-piles-up`](resume-piles-up.md) | Mended |

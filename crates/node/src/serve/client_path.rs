@@ -28,6 +28,8 @@ pub(super) struct ClientPath {
     complaints: Option<(Time, Time)>,
     /// When its replies began to go through a follower, if they do.
     carried_since: Option<Time>,
+    /// When they began to go through the present one.
+    carrier_since: Option<Time>,
     /// Its share of the link to that follower.
     carried_share: RateLimiter<250>,
     /// When it was last told of a burst of loss.
@@ -76,14 +78,20 @@ impl ClientPath {
         now - first
     }
 
-    /// The replies go to `address` from now on.
+    /// The replies go to `address` from now on. A change of carrier does not end a detour.
     pub fn note_address(&mut self, now: Time, address: PlayerAddress) {
-        self.carried_since = address.carrier.map(|_| now);
+        self.carried_since = address.carrier.map(|_| self.carried_since.unwrap_or(now));
+        self.carrier_since = address.carrier.map(|_| now);
     }
 
     /// For how long its replies have gone through a follower, if they do.
     pub fn carried_for(&self, now: Time) -> Option<Duration> {
         self.carried_since.map(|since| now - since)
+    }
+
+    /// For how long they have gone through the present one.
+    fn with_carrier_for(&self, now: Time) -> Option<Duration> {
+        self.carrier_since.map(|since| now - since)
     }
 
     /// Whether its own share has room for a carried reply of so many bytes, which then counts as sent.
@@ -162,7 +170,7 @@ impl ClientPath {
     /// Whether the answer to an invitation may move the replies. It may be a late copy, so it counts
     /// only while the client is asking for help. And each move costs an entry in the log.
     pub fn may_follow_invitation(&self, now: Time) -> bool {
-        self.has_complained(now) && self.carried_for(now).is_none_or(|it| it >= WATCH_FOR)
+        self.has_complained(now) && self.with_carrier_for(now).is_none_or(|it| it >= WATCH_FOR)
     }
 
     /// Input `number` has answered an invitation to `home`, and the replies go there.

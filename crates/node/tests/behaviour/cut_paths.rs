@@ -132,6 +132,20 @@ fn a_few_players_who_cannot_reach_their_leader_are_carried_and_move_no_shard() {
     assert_eq!(cluster.placement, placement);
 }
 
+#[test]
+fn a_leader_that_nobody_can_reach_steps_aside_though_its_players_keep_changing_carriers() {
+    let mut cluster = Cluster::playing();
+    cluster.players.extend((2..10).map(|number| Player::new(cluster.now, number)));
+    cluster.run(200);
+    let (set, began) = (members(&cluster), cluster.now);
+    longest_pause(&mut cluster, 4 * SECOND, |it| {
+        let turn = (it.now - began).as_millis() as usize / 450;
+        let unreachable = [set[0], set[1 + turn % 2]].map(|it| ports(it).players);
+        it.from_players.retain(|it| !unreachable.contains(&it.to));
+    });
+    assert_ne!(cluster.leader(), set[0]);
+}
+
 /// A leader that waits for the store looks like one that is cut off.
 #[test]
 fn a_login_that_waited_for_the_store_happens_once_and_takes_the_direct_path() {
