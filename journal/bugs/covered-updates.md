@@ -37,6 +37,9 @@ The search for a way into a new era leaves out an era that no client saw, so it 
 
 The second draft judged a told time by the simulator's clock instead of the crowd's, which starts later, so it would have believed one that was a second or more ahead.
 
+Of 22,000 further seeds, only 9406299 failed, with `TooManyPaths`. A player had unseen updates at ticks 29 and 46, and its next era's first state came after 52 fillers. A stamp names no era, so the checker put both in the later one.
+It now tries the told updates whenever they differ from its reading of the stamps. With real servers it would still misread them, and fail the run. That takes a restart within a player's first seconds in an era.
+
 Real servers tell of nothing. A list in memory would be lost in the very crash that hides the steps, and one in the state would cost every player.
 
 ## Tests

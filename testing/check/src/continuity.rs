@@ -88,13 +88,20 @@ impl<G: Playtest> Chain<G> {
         if [plain].into_iter().chain(short).any(is_found) {
             return Continuity::Continues;
         }
-        match search.run_fully(start, budget) {
+        let found = search.run_fully(start, budget);
+        // The stamps mislead if one was covered, or if one of the old era fits the new era too.
+        let told = self.history.briefings.trace(game, from, goal).unwrap_or_default();
+        if found != Continuity::Continues
+            && told.iter().any(|it| !search.world_updates.contains(it))
+        {
+            search.world_updates = told;
+            if search.run_fully(start, budget) == Continuity::Continues {
+                return Continuity::Continues;
+            }
+        }
+        match found {
             Continuity::Broken if untold.check_all_told(game, from, goal).is_err() => {
-                search.world_updates = self.history.briefings.between(game, from, goal);
-                match search.run_fully(start, budget) {
-                    Continuity::Broken => Continuity::Undecided(Undecided::WorldUntold),
-                    found => found,
-                }
+                Continuity::Undecided(Undecided::WorldUntold)
             }
             found => found,
         }

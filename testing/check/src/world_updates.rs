@@ -72,7 +72,7 @@ impl<G: Game> Briefings<G> {
 
     /// The updates of a line of told steps from the one state to the other, in which each step found
     /// the surroundings as the last had left them.
-    fn trace(
+    pub fn trace(
         &self,
         game: &G,
         from: (Tick, &G::State),

@@ -252,6 +252,13 @@ fn a_game_with_a_world_time_facts_and_events_keeps_every_promise() {
     assert!(summary.rewound_states > 100_000);
 }
 
+/// See journal/bugs/covered-updates.md.
+#[test]
+fn a_seed_with_stamps_that_fit_two_eras_is_judged_whole() {
+    let summary = Simulator::<puck::Puck>::new(Fixed::default()).sweep(9_406_299..9_406_300, 1);
+    assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
+}
+
 #[test]
 fn a_coordinator_that_is_restored_to_before_a_patch_stalls_no_shard_for_good() {
     check(Fixed::default(), 12_098_470..12_098_471);
