@@ -146,6 +146,7 @@ impl Region {
     pub const EVERYWHERE: Region = Region { min_mm: [i64::MIN; 3], max_mm: [i64::MAX; 3] };
 
     /// All that lies within `reach_mm` of a point, along each axis.
+    #[inline]
     pub fn around(point_mm: [i64; 3], reach_mm: i64) -> Region {
         Region { min_mm: point_mm, max_mm: point_mm }.grown(reach_mm)
     }

@@ -91,7 +91,8 @@ impl Facts {
     #[inline]
     pub fn near(&self, point @ [x, _, z]: [i64; 3]) -> impl Iterator<Item = &Fact> {
         let listed = ones(self.grids_in_use).flat_map(move |it| self.list((it, x >> it, z >> it)));
-        listed.map(|it| &**it).filter(move |it| it.region.grown(KEPT_WITHIN_MM).holds(point))
+        let reach = Region::around(point, KEPT_WITHIN_MM);
+        listed.map(|it| &**it).filter(move |it| it.region.meets(&reach))
     }
 
     /// Whether every player in `region`, with so many `slots`, could know one more fact.

@@ -87,7 +87,7 @@ pub struct Fact {
     /// The greatest.
     pub max_mm: [i64; 3],
     /// Its bytes as they were put.
-    #[serde(with = "hex")]
+    #[serde(with = "const_hex::serde::no_prefix")]
     #[schema(value_type = String)]
     pub hex: Vec<u8>,
     /// The version of the game that they are of. Players know what `migrate_fact` makes of an earlier one's.

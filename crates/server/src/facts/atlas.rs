@@ -18,6 +18,14 @@ pub struct Atlas {
     by_place: Facts,
 }
 
+/// A copy of an atlas's places, on which changes are tried. It shares all that they leave alone.
+#[derive(Clone)]
+pub struct Sketch {
+    slots: usize,
+    count: usize,
+    by_place: Facts,
+}
+
 impl Atlas {
     pub fn new(layout: SurroundingsLayout) -> Atlas {
         Atlas { layout, by_name: HashMap::new(), by_place: Facts::default() }
@@ -37,19 +45,45 @@ impl Atlas {
         Ok(fact.into())
     }
 
-    /// Returns what the name had before.
-    pub fn set(&mut self, name: &str, fact: Option<Arc<Fact>>) -> Option<Arc<Fact>> {
-        let old = self.by_name.remove(name).inspect(|old| self.by_place.remove(old));
-        if let Some(fact) = fact {
-            self.by_place.insert(fact.clone());
-            self.by_name.insert(name.into(), fact);
-        }
-        old
+    pub fn get(&self, name: &str) -> Option<&Fact> {
+        self.by_name.get(name).map(|it| &**it)
     }
 
-    /// Whether there is room for one more fact in this region.
-    pub fn check_room(&self, region: &Region) -> Result<(), String> {
-        let slots = self.layout.slots;
+    pub fn set(&mut self, name: &str, fact: Option<Arc<Fact>>) {
+        let old = match &fact {
+            Some(fact) => self.by_name.insert(name.into(), fact.clone()),
+            None => self.by_name.remove(name),
+        };
+        old.inspect(|old| self.by_place.remove(old));
+        fact.into_iter().for_each(|fact| self.by_place.insert(fact));
+    }
+
+    pub fn sketch(&self) -> Sketch {
+        Sketch {
+            slots: self.layout.slots,
+            count: self.by_name.len(),
+            by_place: self.by_place.clone(),
+        }
+    }
+}
+
+impl Sketch {
+    /// Removes a fact that it has.
+    pub fn remove(&mut self, fact: &Fact) {
+        self.by_place.remove(fact);
+        self.count -= 1;
+    }
+
+    /// Adds a fact, or says why there is no room for it.
+    pub fn add(&mut self, fact: Arc<Fact>) -> Result<(), String> {
+        self.check_room(&fact.region)?;
+        self.by_place.insert(fact);
+        self.count += 1;
+        Ok(())
+    }
+
+    fn check_room(&self, region: &Region) -> Result<(), String> {
+        let slots = self.slots;
         match self.by_place.check_room(region, slots) {
             Err(Crowded::At([x, y, z])) => Err(format!(
                 "a player at {x},{y},{z} would be in the regions of more than {slots} facts, and its \
@@ -58,7 +92,7 @@ impl Atlas {
             Err(Crowded::Cell) => Err(format!(
                 "{MAX_FACTS_IN_A_CELL} facts of about this width lie beside, above or below it already"
             )),
-            Ok(()) if self.by_name.len() >= MAX_FACTS => {
+            Ok(()) if self.count >= MAX_FACTS => {
                 Err(format!("the world has {MAX_FACTS} facts already"))
             }
             Ok(()) => Ok(()),

@@ -11,6 +11,7 @@ use surefoot_node::facts::{Fact, Facts};
 use surefoot_store::facts::{Loan, Mirror, Page, Value};
 use tokio::runtime::Handle;
 
+use super::atlas::Sketch;
 use super::{Atlas, Change, Edit};
 use crate::api::MAX_BULK;
 use crate::http::problem::{Answer, Refusal};
@@ -27,14 +28,6 @@ pub struct Holding {
     /// The indexes that a worker may still use. To free one after a large change takes milliseconds,
     /// so no worker must be the last to hold it.
     published: Vec<Arc<Facts>>,
-}
-
-/// The edits that one transaction is to make.
-#[derive(Default)]
-struct Draft {
-    values: BTreeMap<String, Option<Value>>,
-    /// What the atlas had before each edit that has been tried on it.
-    undo: Vec<(String, Option<Arc<Fact>>)>,
 }
 
 impl Holding {
@@ -108,57 +101,55 @@ impl Holding {
     /// Answers each change that is refused. Returns the values that one transaction is to write, and
     /// how many of the first `changes` that makes.
     pub fn draft(
-        &mut self,
+        &self,
         hub: &Hub,
         changes: &mut Vec<Change>,
     ) -> (BTreeMap<String, Option<Value>>, usize) {
-        let (mut draft, mut drafted) = (Draft::default(), 0);
+        let (mut values, mut sketch, mut drafted) = (BTreeMap::new(), self.atlas.sketch(), 0);
         // A change of a fact that the draft has already must wait, so that it gets a revision of its own.
         while let Some(Change { edits, .. }) = changes.get(drafted)
-            && edits.iter().all(|it| !draft.values.contains_key(&it.name))
+            && edits.iter().all(|it| !values.contains_key(&it.name))
         {
-            let tried = draft.undo.len();
-            match self.try_edits(hub, edits, &mut draft) {
-                Ok(()) => drafted += 1,
-                Err(refusal) => {
-                    self.undo(draft.undo.split_off(tried));
-                    changes.remove(drafted).reply.send(Err(refusal)).ok();
+            match self.try_edits(hub, edits, sketch.clone(), values.len()) {
+                Ok(changed) => {
+                    values.extend(edits.iter().map(|it| (it.name.clone(), it.value.clone())));
+                    (sketch, drafted) = (changed, drafted + 1);
                 }
+                Err(refusal) => _ = changes.remove(drafted).reply.send(Err(refusal)),
             }
         }
-        self.undo(draft.undo);
-        (draft.values, drafted)
+        (values, drafted)
     }
 
-    /// All the old values go first, so that facts can change places in one request.
-    fn try_edits(&mut self, hub: &Hub, edits: &[Edit], draft: &mut Draft) -> Answer<()> {
+    /// Makes the edits on a sketch that has had so many `earlier` ones. All the old values go first, so
+    /// that facts can change places in one request.
+    fn try_edits(
+        &self,
+        hub: &Hub,
+        edits: &[Edit],
+        mut sketch: Sketch,
+        earlier: usize,
+    ) -> Answer<Sketch> {
         let refusal = |status, name, why| Refusal::new(status, format!("fact `{name}`: {why}"));
         for Edit { name, if_revision, .. } in edits {
-            let revision = self.mirror.get(name).map_or(0, |(revision, _)| revision);
-            if if_revision.is_some_and(|it| it != revision) {
-                let why = format!("its revision is {revision}");
+            let revision = || self.mirror.get(name).map_or(0, |(revision, _)| revision);
+            if if_revision.is_some_and(|it| it != revision()) {
+                let why = format!("its revision is {}", revision());
                 return Err(refusal(StatusCode::PRECONDITION_FAILED, name, why));
             }
-            draft.undo.push((name.clone(), self.atlas.set(name, None)));
+            self.atlas.get(name).inspect(|old| sketch.remove(old));
         }
-        let unused_revisions = (0..u64::MAX - draft.undo.len() as u64).rev();
+        let unused_revisions = (0..u64::MAX - earlier as u64).rev();
         let values =
             edits.iter().zip(unused_revisions).map(|(it, at)| Some((at, it.value.as_ref()?)));
         let facts =
             self.as_players_know(hub, &Vec::from_iter(values)).map_err(Refusal::unavailable)?;
         for (Edit { name, .. }, fact) in edits.iter().zip(facts) {
             if let Some(fact) = fact.map_err(|why| refusal(StatusCode::BAD_REQUEST, name, why))? {
-                let room = self.atlas.check_room(&fact.region);
-                room.map_err(|why| refusal(StatusCode::CONFLICT, name, why))?;
-                draft.undo.push((name.clone(), self.atlas.set(name, Some(fact))));
+                sketch.add(fact).map_err(|why| refusal(StatusCode::CONFLICT, name, why))?;
             }
         }
-        draft.values.extend(edits.iter().map(|it| (it.name.clone(), it.value.clone())));
-        Ok(())
-    }
-
-    fn undo(&mut self, tried: Vec<(String, Option<Arc<Fact>>)>) {
-        tried.into_iter().rev().for_each(|(name, old)| _ = self.atlas.set(&name, old));
+        Ok(sketch)
     }
 }
 

@@ -175,7 +175,7 @@ impl Keeper {
             stage.is_some_and(|it| *it.stage() == Stage::Open),
             "the world is closed for a patch"
         );
-        let mut holding = self.hub.facts.holding();
+        let holding = self.hub.facts.holding();
         let (values, drafted) = holding.draft(&self.hub, changes);
         let append = self.transaction(holding.mirror(), values);
         drop(holding);

@@ -111,6 +111,9 @@ pub async fn passed_on(
     Json(edits): Json<Vec<Edit>>,
 ) -> Answer<Json<Vec<Fact>>> {
     check_game(&hub)?;
+    if !edits.is_sorted_by(|first, next| first.name < next.name) {
+        return Err(Refusal::bad_request("the edits must name each fact once, in order"));
+    }
     facts::change_or_pass_on(&hub, edits, None).await.map(Json)
 }
 

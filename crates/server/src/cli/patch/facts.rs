@@ -15,15 +15,15 @@ pub fn try_all<G: Game>(game: &G, fleet: &Fleet) -> Result<()> {
     let mut port = FactsPort::new(&Client::new(&fleet.config.store, fleet.secrets.for_store())?);
     let (cluster, mut mirror) = (fleet.record()?.cluster.id, Mirror::default());
     port.catch_up(cluster, &mut mirror).context("cannot read the facts")?;
-    let mut atlas = Atlas::new(layout);
+    let atlas = Atlas::new(layout);
+    let mut sketch = atlas.sketch();
     let mut place = |name: &str| {
         let Some((revision, Value { region, game_version, bytes })) = mirror.get(name) else {
             return Ok(());
         };
         let is_earlier = *game_version < game.version();
         let bytes = if is_earlier { &game.migrate_fact(*game_version, bytes)? } else { bytes };
-        let fact = atlas.fact(revision, *region, bytes)?;
-        atlas.check_room(region).map(|()| _ = atlas.set(name, Some(fact)))
+        sketch.add(atlas.fact(revision, *region, bytes)?)
     };
     for name in mirror.after("").map(|record| &record.name) {
         let advice = "Write `migrate_fact`, or change that fact first";

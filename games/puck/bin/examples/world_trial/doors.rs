@@ -82,6 +82,8 @@ fn keep_opening(cluster: &AdminClient, options: &Options, end: Instant) -> Resul
 }
 
 fn check_known_to_all(cluster: &AdminClient, from: WorldTime) -> Result<()> {
+    // This call turns from a dead server after a second. The feed would wait for 15, and miss five doors.
+    cluster.world_time()?;
     let mut frames =
         cluster.feed(&Subscription { state: Some(true), ..Subscription::default() })?;
     let frame = frames.find(|it| it.missing_shards.is_empty()).context("the feed has ended")?;
