@@ -1,9 +1,11 @@
 //! The connection on which a server reads and changes facts.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use surefoot_node::store::Failure;
 use tokio::runtime::{Builder, Runtime};
 
@@ -18,16 +20,39 @@ pub struct FactsPort {
     client: Client,
     connection: Option<Connection>,
     runtime: Runtime,
+    silence: Silence,
 }
 
+/// Tells another thread for how long a port's call has heard nothing from the store.
+#[derive(Clone, Default)]
+pub struct Silence(Arc<Mutex<Option<Instant>>>);
+
 type Call<'a, T> = BoxFuture<'a, Result<Result<T, Failure>>>;
+
+impl Silence {
+    /// It is zero between calls, and while a large answer is being read.
+    pub fn length(&self) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+}
 
 impl FactsPort {
     /// It connects when it is first used.
     pub fn new(client: &Client) -> FactsPort {
-        let runtime = Builder::new_current_thread().enable_all().build();
+        let silence = Silence::default();
+        let (at_park, at_unpark) = (silence.clone(), silence.clone());
+        let runtime = Builder::new_current_thread()
+            .on_thread_park(move || *at_park.0.lock() = Some(Instant::now()))
+            .on_thread_unpark(move || *at_unpark.0.lock() = None)
+            .enable_all()
+            .build();
         let runtime = runtime.expect("a process that starts has file descriptors left");
-        FactsPort { client: client.clone(), connection: None, runtime }
+        FactsPort { client: client.clone(), connection: None, runtime, silence }
+    }
+
+    /// Follows all of this port's calls.
+    pub fn silence(&self) -> Silence {
+        self.silence.clone()
     }
 
     /// The records that follow a position, if the store is `cluster`'s.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use surefoot_coordinator::Stage;
@@ -30,8 +30,7 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub fn new(hub: Arc<Hub>) -> Keeper {
-        let port = FactsPort::new(&hub.store);
+    pub fn new(hub: Arc<Hub>, port: FactsPort) -> Keeper {
         Keeper { runtime: Handle::current(), port, failures: Failures::default(), hub }
     }
 
@@ -54,7 +53,6 @@ impl Keeper {
 
     /// Returns whether the store could be used.
     pub fn work(&mut self, jobs: Vec<Job>) -> bool {
-        let began = self.hub.facts.without_store_since.lock().unwrap_or_else(Instant::now);
         let (mut changes, mut reads) = (Vec::new(), Vec::new());
         for job in jobs {
             match job {
@@ -67,10 +65,10 @@ impl Keeper {
             }
         }
         let outcome = self.synchronize(&mut changes);
+        self.hub.facts.lacks_store.store(outcome.is_err(), Relaxed);
         match &outcome {
             Ok(()) => _ = self.failures.clear(),
             Err(why) => {
-                self.hub.facts.without_store_since.lock().get_or_insert(began);
                 if self.failures.is_new(why) {
                     tracing::warn!("the world's facts cannot change here: {why:#}");
                 }
@@ -135,7 +133,7 @@ impl Keeper {
             let (cluster, holding) = (self.hub.cluster.id, self.hub.facts.holding());
             let (after, last) = (holding.mirror().position(), holding.mirror().head());
             drop(holding);
-            let page = self.use_store(|port| port.read(cluster, after))?;
+            let page = self.port.read(cluster, after)?;
             // A server that starts has made sure already that the store is no clone's.
             if self.hub.facts.has_published() && page.head.run != last.run {
                 self.check_listed(page.head.run)?;
@@ -149,13 +147,6 @@ impl Keeper {
                 return Ok(holding.mirror().head().run);
             }
         }
-    }
-
-    fn use_store<T>(&mut self, call: impl FnOnce(&mut FactsPort) -> T) -> T {
-        self.hub.facts.without_store_since.lock().get_or_insert_with(Instant::now);
-        let outcome = call(&mut self.port);
-        *self.hub.facts.without_store_since.lock() = None;
-        outcome
     }
 
     /// Only a run that the coordinator lists is known to be this cluster's, and not a clone's.
@@ -209,7 +200,7 @@ impl Keeper {
         if append.records.is_empty() {
             return Ok(true);
         }
-        match self.use_store(|port| port.append(append.clone())) {
+        match self.port.append(append.clone()) {
             Err(error) if error.failure == Failure::Superseded => return Ok(false),
             outcome => outcome?,
         }

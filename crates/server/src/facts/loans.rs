@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use reqwest::Method;
 use surefoot_node::map::ServerId;
+use surefoot_store::Silence;
 
 use super::keeper::POLL_EVERY;
 use super::seen;
@@ -24,11 +25,10 @@ const PEERS_ASKED: usize = 3;
 const ALL_WITHIN: Duration = Duration::from_secs(20);
 const NEWS_WITHIN: Duration = Duration::from_secs(2);
 
-pub async fn keep_borrowing(hub: Arc<Hub>) {
+pub async fn keep_borrowing(hub: Arc<Hub>, silence: Silence) {
     loop {
         tokio::time::sleep(POLL_EVERY).await;
-        if hub.facts.without_store_since.lock().is_none_or(|it| it.elapsed() < STORE_IS_LATE_AFTER)
-        {
+        if !hub.facts.lacks_store.load(Relaxed) && silence.length() < STORE_IS_LATE_AFTER {
             continue;
         }
         let mut peers = seen::peers_that_are_up(&hub).await.unwrap_or_default();

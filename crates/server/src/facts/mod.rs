@@ -9,13 +9,14 @@ pub mod writer;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
 use surefoot_node::store::Run;
+use surefoot_store::FactsPort;
 use surefoot_store::facts::{Mirror, Value};
 use tokio::sync::{oneshot, watch};
 
@@ -82,15 +83,15 @@ pub struct Handle {
     held: AtomicU64,
     /// See [`seen::get_informed`].
     informed_in: Mutex<Option<Run>>,
-    /// Since when the keeper has waited for the store, or been unable to use it.
-    without_store_since: Mutex<Option<Instant>>,
+    /// Whether the keeper's last attempt to catch up with the store has failed.
+    lacks_store: AtomicBool,
     borrowing: tokio::sync::Mutex<()>,
 }
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
     let (holding, has_published, position, saved, saver, announced, held) = Default::default();
-    let (informed_in, without_store_since, borrowing) = Default::default();
+    let (informed_in, lacks_store, borrowing) = Default::default();
     let handle = Handle {
         jobs: sender,
         holding,
@@ -101,7 +102,7 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         announced,
         held,
         informed_in,
-        without_store_since,
+        lacks_store,
         borrowing,
     };
     (handle, jobs)
@@ -113,13 +114,14 @@ pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
     let Some(layout) = hub.rules.facts() else { return Ok(()) };
     hub.facts.position.store(seen::load(hub), Relaxed);
     hub.facts.holding.get_or_init(|| Holding::new(layout).into());
-    let mut keeper = Keeper::new(hub.clone());
+    let port = FactsPort::new(&hub.store);
+    let (silence, mut keeper) = (port.silence(), Keeper::new(hub.clone(), port));
     keeper.work(Vec::new());
     if !hub.facts.has_published() {
         let loan = loans::borrow_from_best(hub.clone(), seen::peers(hub));
         tokio::runtime::Handle::current().block_on(loan);
     }
-    tokio::spawn(loans::keep_borrowing(hub.clone()));
+    tokio::spawn(loans::keep_borrowing(hub.clone(), silence));
     let (hub, saver) = (hub.clone(), std::thread::Builder::new().name("facts-seen".into()));
     saver.spawn(move || seen::keep_saved(&hub)).context("cannot start a thread")?;
     let thread = std::thread::Builder::new().name("facts".into());
