@@ -53,4 +53,15 @@ Each row is one run on a crowded machine, so only the last step is beyond the no
 A wrong guess was that wake-ups and JSON trees were most of the API's 6 µs for a command: it hardly fell. What mattered was who gets the core.
 The rest of the API keeps its priority, since tokens and views have limits of their own.
 
+The reader of events was the next cost. While events flow it asks every shard again at once, which took a tenth of the same core at the worker's priority. Its larger requests now go to the thread for batches too.
+With three servers, 1,000 players and 55,000 commands a second, in turn:
+
+| | Before | After |
+| --- | --- | --- |
+| The worker's wait for its core | 20, 15, 19% | 12, 13, 13% |
+| The API at the worker's priority | 20, 17, 18% | 7, 9, 8% |
+| An event's age at the median | 9, 9, 9 ms | 7, 8, 11 ms |
+
+The core's whole load did not fall. A command still costs that server 4 to 5 µs, with a flat profile.
+
 When the lab killed the server of the API, the reader of events waited 16 s for it, and shards dropped events, which they reported. `AdminClient::events` now waits 5.

@@ -54,9 +54,11 @@ The first idea was to wait for a shard that is not read yet. One slow question w
 | The lab asks from two threads, and not 32 blocking clients, which took 2.6 cores | p99 from 404 to 9 ms |
 | The lab has a pool of 32 connections | The first questions index a whole second. Meanwhile it opened up to 512 connections, and each doubling of a table of file descriptors stalled for 20 to 40 ms. Late answers at the start fell from 1,757 to 542. The wait for a connection counts as latency |
 | Three threads answer, and not two | Not separated from a quieter machine |
+| For 100 ms after a question, each read is indexed as it comes, on a thread of its own | In batches of 50 on an idle machine, p99 from 19.3, 12.3 and 11.1 ms to 13.1, 11.3 and 12.5. That is within the spread. The threads that answer went from 66, 54 and 51% of a core to 59, 51 and 54 |
 
 A single request costs about 100 µs, of which the search is a fifth. The rest is the kernel, HTTP and JSON, and its profile is flat.
-The tail is probably the indexing of each new read by the first question that reaches it. Indexing ahead while questions keep coming has not been tried.
+A batch of 50 takes 5 to 6 ms at the median, of which the view server works for under 3.
+The guess was that the tail of batches came from indexing each new read. On an idle machine they kept 20 ms without indexing ahead, so their misses came from other work on the same cores.
 
 Views seemed to pause for up to 5.9 s. With three threads of watchers in the lab, and not one, the longest pause was 314 ms.
 
