@@ -92,12 +92,7 @@ pub(crate) struct Abilities([i32; 8]);
 impl Abilities {
     /// Adds up equipment and effects, and frees the effects that have ended.
     pub fn gather(state: &mut State) -> Abilities {
-        let mut worn = [100; 8];
-        for item in &state.equipment {
-            let works = i16::from(item.wear < item.durability);
-            worn = std::array::from_fn(|at| worn[at] + works * i16::from(item.bonuses[at]));
-        }
-        let mut percent = worn.map(i32::from);
+        let mut percent = total_bonuses(&state.equipment).map(|bonus| 100 + bonus);
         for effect in state.effects.iter_mut().filter(|effect| effect.percent != 0) {
             if effect.steps_left(state.steps) < 0 {
                 *effect = Effect::zeroed();
@@ -117,6 +112,22 @@ impl Abilities {
     pub fn lower(&self, ability: Ability, base: i64) -> i64 {
         base * i64::from(200 - self.0[ability as usize]) / 100
     }
+}
+
+/// What the items that still work add to each ability.
+///
+/// Each word holds four sums, of bonuses that are raised by 128 so that none borrows from the next.
+/// A plain loop is compiled to three times as many instructions.
+#[inline]
+fn total_bonuses(equipment: &[Item; 8]) -> [i32; 8] {
+    const EVEN_BYTES: u64 = 0x00ff_00ff_00ff_00ff;
+    let mut sums = [0; 2];
+    for item in equipment {
+        let bonuses = u64::from_le_bytes(item.bonuses.map(i8::cast_unsigned));
+        let raised = if item.wear < item.durability { bonuses } else { 0 } ^ 0x8080_8080_8080_8080;
+        sums = [sums[0] + (raised & EVEN_BYTES), sums[1] + (raised >> 8 & EVEN_BYTES)];
+    }
+    std::array::from_fn(|at| i32::from((sums[at % 2] >> (at / 2 * 16)) as u16) - 8 * 128)
 }
 
 impl Effect {
@@ -143,6 +154,22 @@ impl State {
     pub(crate) fn mend_equipment(&mut self) {
         for item in &mut self.equipment {
             item.wear /= 2;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_equipment_gives_the_plain_sum_of_its_bonuses() {
+        let mut rng = Rng::new(1);
+        for _ in 0..1_000 {
+            let equipment: [Item; 8] = rng.any();
+            let working = || equipment.iter().filter(|item| item.wear < item.durability);
+            let sum = |at: usize| working().map(|item| i32::from(item.bonuses[at])).sum::<i32>();
+            assert_eq!(total_bonuses(&equipment), std::array::from_fn(sum));
         }
     }
 }
