@@ -124,6 +124,9 @@ There were 80 servers of one worker, 1,440 shards and 20 generators, each in a n
 | --- | --- | --- | --- | --- |
 | As the plan stood | 1,000,000 | 95.2% | **520,758** | The primary used 4.7 of its cores during the ramp. After play it made 20,000 writes and 20,000 reads a second, and the lab offered 128,000 logins. It logged 180 MB a second, mostly whole pages after checkpoints. Five states were too old for the checker to replay |
 | With the read-back at the store's pace, and 8 GB of log | **287,696** | 10.8% | **104,323** | etcd fell behind, patroni could not renew its lease and demoted the primary, and neither came back in 200 s |
+| The same, with etcd on three cores of its own, and the shipped failover (`99c598e8`) | 1,000,000 | 99.8% | 0 | All were read back within 40 s. The primary still used 4.9 cores, and logged 7 GB. Workers said for a while that no write was confirmed. There were 240 reports of a silent member of etcd, whose times we did not keep |
+
+Each is one run, with everyone admitted. Before the last we also touched 60 GB of the machine's fresh memory. The failed second row ran first, on memory that nothing had touched, which may be why only it collapsed.
 
 **A ramp fills any primary.** Each server sends its next batch as soon as the last is answered, so 160 connections keep small batches coming until the cores are full, and only then do batches grow. That is harmless, unless etcd needs those cores or that disk.
 So a fleet now gives PostgreSQL three machines of its own, and the shipped `failsafe_mode`, under which a primary outlasts a slow etcd.
@@ -133,7 +136,7 @@ Wrong guesses:
 - **That the read's two window functions were its cost.** With one, or none, a hundred rows took 3.8 and 4.0 ms against 2.8, on a busy machine, and one row 0.18 and 0.14 against 0.21.
 - **That 80 servers' repeated writes and snapshots keep etcd down once it is down.** Eighty idle clients of three members on one core were all back within 2 s of a freeze of 6 s. In the failed run, 700,000 clients' repeats had filled the machine. We did not find out whether etcd would have come back without those.
 
-The collector is no risk: 103 machines' report had 370 KB, and none of it grows with the players.
+The collector was no risk: the report of a million on 103 machines had 370 KB.
 
 ## The fourth fleet's questions
 

@@ -25,4 +25,27 @@ In a repeat, the store needed 13 s more after a restore of 27 s. The next restor
 We think that the checkpoints of that backlog swamped the one disk, but have not shown it.
 
 A shard now reads no player for an import while 320 wait. Three restores in a row then succeeded, and had everybody in the store after 30 to 35 s, where the earlier one had taken 40.
-That is 30,000 to 35,000 a second, and a miss. This PostgreSQL has `max_wal_size` at 256 MB, where `deploy/postgres` has 8 GB, and shares a disk with its standbys and all the servers. Try those first.
+That is 30,000 to 35,000 a second, and a miss. We blamed that PostgreSQL's `max_wal_size` of 256 MB, but with the shipped 8 GB, another machine [made 19,000 to 29,000](../../reports/logins-backups-idle.md#a-million-players-backup).
+
+## The restore's roofline
+
+These are for a million players, from the quickest of those runs, which took 34 s. The aim allows 25.
+
+| Resource | A restore needs | That takes |
+| --- | --- | --- |
+| 32 cores | 123 s in PostgreSQL's three machines, 51 in the workers, 36 in the API and 13 in the command | 7 s |
+| The one disk, which stands in for seven machines' | 17 GB, and up to 24 in the other runs | 19 s, and up to 43 |
+| Checking the file, before anything is changed | One pass over 2.5 GB | About 3 s, by our estimate |
+
+So the disk leaves almost no room, and the slowest run was simply as slow as it. A player of 1.3 KB is written about thirteen times. Three replicas journal its old state and then its new one, which is 7.5 GB.
+Each machine of PostgreSQL fills new files of its log with zeros, and then writes the log and the table.
+
+In the other runs the disk was idle for two fifths of the time. We think that is because each server has one connection for writes, on which a statement and its commit take turns. That is not shown.
+
+| Not built | Would save | Why not |
+| --- | --- | --- |
+| Log only the new state of a player who is brought in to be imported | 3.7 GB | It needs a new kind of log entry |
+| A second connection for writes | The idle time, at most | Operators have sized `max_connections` for the present number, and more connections make [a large fleet's batches](million-plan.md#the-store-at-full-size) smaller still |
+| Larger batches of writes | Some of the same | With 80 servers behind one primary, they would come near the statements' limit of 4 s |
+
+Try first a disk for each machine, as a real cluster has.

@@ -27,6 +27,7 @@ surefoot-lab trial scenarios/fleet-destroy.toml --sessions 75000 --servers 20 --
 | `7c51bb81` | By mistake only 24 of its cores, so the eleven generators shared about four | None | | | Void |
 | `03246ee4`, seed 10 | 32 idle cores of family 25 | 75.521%; 67.213% | 650 ms | 81.3%; 72.7% | **Failed** T1 to T4 |
 | `03246ee4`, seed 20 | The same | 78.271%; 61.916% | 826 ms | 63.1%; 82.1% | **Failed** T1 to T4 |
+| `4d08542b`, seed 1, with 17 servers and 14 generators | The same | 92.940%; 83.033%, of the 65,177 who got in | 527 ms | 95.6%; 80.3% | **Failed** T1 to T5 |
 
 In the failed run of `7c51bb81`, 3 to 14% of inputs were late in each of five seconds after the kill, most of them by 30 to 50 ms, and the worst server's generator sent 3.6% of its inputs late. The machine also stood still for about 80 ms four times.
 We have no profile of it. By reading, a thread that is 30 ms behind stays there: each player left its steady form at each turn and each reply, without having been fetched ahead, so being late made the thread dearer.
@@ -39,7 +40,9 @@ The kill's victims, who were not steady for 3 s, were enough to put it there. `c
 An input cost the generators 1,417 and 1,403 ns, which at 7.5 million a second is 10.6 and 10.5 of their 11 cores. They sent 57 and 53% of inputs late, and p99 was 56 ms in both. The servers took 1,577 and 1,559 ns, or 12 of their 20 cores.
 All 75,000 got in, after 228 and 48 refusals, and nothing was wrong or lost.
 
-We had kept the split of 20 and 11 from family 26, though it had already failed on family 25, below. With 17 and 14, the generators would be about 75% busy, and the servers 70%. That has not been tried through a kill.
+We had kept the split of 20 and 11 from family 26, though it had already failed on family 25, below. With 17 and 14, we expected the generators to be about 75% busy, and the servers 70%.
+That was wrong. An input then cost 1,843 and 1,816 ns, so 75,000 would need 27 of the 31 cores. Admission stopped at 3,830 a worker, and the generators still sent 19% of inputs late. Nothing was wrong or lost.
+No split of such a machine will do.
 
 ## Every probe before it
 
