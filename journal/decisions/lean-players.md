@@ -16,7 +16,7 @@ Figures are the generator's nanoseconds for an input, with the kernel, the login
 | **3. Steps made 64 at a time, and steady players** (`fe67a756`) | 12 | 3,860, 3,499, 3,598 | 1,602, 1,465, 1,583 | 0.44 |
 | The same | 24 | 3,802, 3,641, 3,527 | 1,507, 1,401, 1,567 | 0.41 |
 | The same, with [less memory for a turn](#less-memory-for-a-turn) and cheaper stalls (`03246ee4`) | 16 | 3,974, 3,598, 3,481 | 1,708, 1,568, 1,424 | 0.44 |
-| The same, with [a cheaper sum of equipment](#the-last-tries) (`4d08542b`) | 24 | 3,964, 3,924, 3,687 | 1,802, 1,512, 1,585 | 0.404 |
+| The same, with [a cheaper sum of equipment](#the-last-tries) (`1f51b8a9` plus `1526156d`) | 24 | 3,964, 3,924, 3,687 | 1,802, 1,512, 1,585 | 0.404 |
 
 The pairs of `03246ee4` are 0.43, 0.44 and 0.41, so the 3 to 5% that profiles showed cannot be seen in it. Its servers took 2,934, 2,413 and 2,383 ns against 1,946, 1,767 and 1,676.
 The old build was 97.648% (which fails T1), 99.973% and 99.906% on time, and the new one 99.995%, 100.000% and 100.000%. No state was wrong or lost.
@@ -143,6 +143,6 @@ The profile is flat. On family 25, no function has over 11%, and the kernel has 
 | Two states are compared four blocks at a time, with fewer instructions (the comparison) | 0.21 | 0.19 to 0.24 | No gain, so reverted |
 | Scripts are fetched ahead for one, two or eight players at a time, and at other distances (the whole input) | 9.6 | 9.0 to 9.4 | Not kept. The time spent in fetching hardly moved, and one profile cannot tell 5% |
 
-The pairs of `4d08542b` are 0.45, 0.39 and 0.43, so its 1% cannot be seen there: the step from 0.44 to 0.404 is the longer run, and noise. It was at least 99.988% on time, and `f130a716` 91.0, 94.8 and 99.1%.
+The pairs of `1f51b8a9` plus `1526156d` are 0.45, 0.39 and 0.43, so its 1% cannot be seen there: the step from 0.44 to 0.404 is the longer run, and noise. It was at least 99.988% on time, and `f130a716` 91.0, 94.8 and 99.1%.
 
 We did not turn the players' clocks from floating into fixed point, which we put at another 1%, because that would move every time in the simulator's pinned seeds.

@@ -27,7 +27,7 @@ surefoot-lab trial scenarios/fleet-destroy.toml --sessions 75000 --servers 20 --
 | `7c51bb81` | By mistake only 24 of its cores, so the eleven generators shared about four | None | | | Void |
 | `03246ee4`, seed 10 | 32 idle cores of family 25 | 75.521%; 67.213% | 650 ms | 81.3%; 72.7% | **Failed** T1 to T4 |
 | `03246ee4`, seed 20 | The same | 78.271%; 61.916% | 826 ms | 63.1%; 82.1% | **Failed** T1 to T4 |
-| `4d08542b`, seed 1, with 17 servers and 14 generators | The same | 92.940%; 83.033%, of the 65,177 who got in | 527 ms | 95.6%; 80.3% | **Failed** T1 to T5 |
+| `1f51b8a9` plus `1526156d`, seed 1, with 17 servers and 14 generators | The same | 92.940%; 83.033%, of the 65,177 who got in | 527 ms | 95.6%; 80.3% | **Failed** T1 to T5 |
 
 In the failed run of `7c51bb81`, 3 to 14% of inputs were late in each of five seconds after the kill, most of them by 30 to 50 ms, and the worst server's generator sent 3.6% of its inputs late. The machine also stood still for about 80 ms four times.
 We have no profile of it. By reading, a thread that is 30 ms behind stays there: each player left its steady form at each turn and each reply, without having been fetched ahead, so being late made the thread dearer.
