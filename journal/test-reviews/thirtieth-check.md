@@ -19,6 +19,10 @@ A reader who wrote none of it read each change of a test or a judge from `ae9fd8
 | The simulator's judge searches with its full budget when the only accepted loss began a later era | As strict. Only the budget grows, and an era still counts as no loss only if a replay reaches it |
 | [The read-back's pace](read-back-pace.md): 32,768 logins at once, and a longer limit for a fleet | As strict for S1, since every session is still read and judged. Laxer as a storm: a large run no longer shows that all its players can log in at once, and only `launch.toml` may be cited for that |
 | A fleet's PostgreSQL has machines of its own and the shipped timing, and every run has the shipped buffers | No check changed. But a fleet's fault no longer strikes etcd and the database together, its cost has three more machines, and the store's figures from before do not compare |
+| The simulator's judge [takes covered updates](../bugs/covered-updates.md) and [the ticks of fillers](../bugs/too-many-paths.md) from the leaders | Accepted, though the judge now hears the judged. Told fillers only narrow a search, told updates must be of facts that were put and of a lawful time, and the replay must give every byte. One thing can pass that used to fail as undecided: an unseen step that forgets a fact, or learns a true one, at the wrong place |
+| The judge [searches when a late delta contradicts its guess](../bugs/delta-on-a-guess.md) | Accepted. That reply's digest must still be of a legal state. Its delta's bytes go unread, but no client uses so late a reply |
+| [The simulated backend](zones.md) repeats a stranded creation, and a frozen worker excuses no wait | Stricter for S11. It no longer deletes a player whose creation is unanswered. Either outcome of that race is right, and the check of the promises leaves it out too |
+| `moves_nobody` allows a pause of 300 ms | Its demand of no correction stands, and the bound is new. The pause is a cost of the new design, which the guide states |
 | Puck's `lose_a_deletion`, and the tests that lost `should_panic` | Stricter |
 
 ## The check's own excuses
@@ -32,4 +36,5 @@ A reader who wrote none of it read each change of a test or a judge from `ae9fd8
 
 | Change to the check of the promises | Why |
 | --- | --- |
-| `drain` gives `resume` in one case: all of etcd restarted in that round, the disk was wiped before the cluster had settled, and etcd is still in doubt 10 s later | Seed 29201 demanded recovery with no word there. [The guide](../../docs/etcd.md#vouching) and L3 say that it needs one, and these are two faults. The faults and their timing are unchanged, `resume` must succeed, and it excuses no loss. Waiting for etcd before the wipe would have passed too, but without the race |
+| `drain` gives `resume` in one case: all of etcd restarted in that round, the disk was wiped before any other server could use etcd again, and it is still in doubt 10 s later | Seed 29201 demanded recovery with no word there. [The guide](../../docs/etcd.md#vouching) and L3 say that it needs one, and these are two faults. The faults and their timing are unchanged, `resume` must succeed, and it excuses no loss. Waiting for etcd before the wipe would have passed too, but without the race. A second reader found that my first version also excused a doubt that arose only after the wipe. My second asked for a doubt before the wipe, and failed the seed again: 0.1 s after its start etcd does not answer, so nobody doubts it yet |
+| In `lingering`, a stop may exit with 4 if that server is wholly cut from one that still leads a shard | Seed 30219 demanded 0 of a server that had not heard a leader for 24 s. [The guide](../../docs/restarting.md#stop-a-server) says that it gives up after 4 s without the shard's leader, and 4 is the cautious answer. No loss is excused, and every other stop must still give 0. A second reader agrees |
