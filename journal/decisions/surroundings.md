@@ -51,6 +51,16 @@ Views had no room for a second tick: forty neighbours fill exactly 1,200 bytes. 
 - **The checker took a later command for proof that an earlier one was lost.** It asked whether a command would change an era's first state. With the filler, that state can already have a later teleport.
   It now asks whether the state before, with the command, leads elsewhere. That and the states between two that could not be joined made 100 of 1,443 seeds fail, none by a fault of the servers.
 
+## Late gossip
+
+This is open, and has no test. It broke W1 in one of 34,000 of Puck's seeds: in 9503069, a state's time was 59 ticks behind the sending of its input.
+
+Both of the leader's peers had been frozen. When one woke, the only date that the leader had of any peer was 1,199 ms old. `WallClock::compare` gives a tie to the earlier date, and takes a fall of over a second for a clock that was set, not for a delay.
+So the leader's world time fell by 1.2 s. It then froze too, and a worker compares no clocks for 1.5 s after a freeze. A player's own time never fell, but after a long outage it was set too little forward.
+
+A tie could leave the world time alone while that lies between the two middle dates. But servers whose clocks are split evenly could then disagree for ever, and a server with a wrong clock and one peer would keep it.
+Or a large fall could count only once it has lasted for 1.5 s. Neither was tried.
+
 ## Facts in the store
 
 | Question | Choice | Instead of |
