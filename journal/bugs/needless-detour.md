@@ -14,7 +14,7 @@ A carried player notices the crash of two servers, and the lab takes only its ca
 
 ## What is mended
 
-A refusal makes the client forget its route, and with that the silence. The test is `a_player_who_was_refused_comes_back_by_no_detour`.
+A refusal makes the client forget its route, and with that the silence. The test is `a_player_who_was_refused_comes_back_by_no_detour`. With that, [none of 12 direct runs](../../reports/admission.md) broke T2.
 
 ## What is open
 

@@ -88,3 +88,26 @@ Six bundled servers were offered 40,000 players, and printed their figures in ev
 - In the second of the kill, 95.3% were on time, which broke T4 with 98.4%.
 
 So in this run the takeover's one second bound the load, and the lasting cost did not. A lower reserve would let more in and break T4 further. Admission is unchanged.
+
+## Why the count varies
+
+Offered 1.3 times the capacity, admission had let in 68 to 105% of it. We suspected the rule that a closed worker's limit rises only by 15% or more. **That was wrong.**
+In 10 s trials on a crowded VM, whose cores waited for their host for 4 to 8% of the time, the limit was never more than 7% below the estimate behind it.
+
+| Let in | With the rule | Without |
+| --- | --- | --- |
+| Bundled | 16,810, 16,978, 17,600 | 21,656, 17,389, 17,234 |
+| Sockets | 4,014, 3,967, 4,739 | 5,067, 3,947, 3,982 |
+| AF_XDP | 8,527, 10,746, 8,897 | 8,866, 10,938, 8,884 |
+
+Admission stopped at much the same share of the core, while a player's cost varied with the host. On AF_XDP the workers ran for 56 to 62% of the time, with 8,527 players or with 10,841. Twelve of those 18 runs missed T1, as did seven of the eight probes at set loads.
+So on such a machine, the ratio of two runs says little. On [a quiet one](../../reports/admission.md) it was 89 to 96%. The failures of T2 had [another cause](../bugs/needless-detour.md).
+
+The work of a storm's logins does pass for lasting cost: a tenth of the limit, for some seconds. That is what refused logins at 70% of capacity, with a shaper or `saved = "disk"`. We had taken it for a regression, from one run of each build. In three runs each, `f130a716` refused more.
+
+| Option | |
+| --- | --- |
+| Count an interval less, the more players arrived in it (`90e60b03`) | It let in 1 to 5% more, and 91 to 102% of capacity. Reverted: too many costs more than too few, and it is one more rule |
+| **A login waits for [1.2 s, not 0.9](../bugs/slow-joins.md)** | Kept. Six runs at 70% had two refusals in all. We did not run it against 0.9 s alone |
+
+One bundled login in 3,000 still had no answer within 2 s. Those we looked at had one cookie, and some 15 unanswered Joins. We suppose that the waiting crowd asked more often than the 8,000 times a second that a worker answers.

@@ -86,7 +86,7 @@ We suppose that this core was the cause, and have not shown it. Six generators w
 [Alone on the machine](../../reports/zones.md#each-trial-alone-at-03246ee4), all six faults kept 99.7% on time at the worst server, and were even within 8 s. The late seconds long after the takeover were gone, and every trial wrote its report.
 That fits the lab's shortage of cores, but does not prove it, since the build differed too. One deaf run that evened out does not explain the one that never did.
 
-**Two trials failed T5:** 111 and 80 of 6,000 joins were not answered within 2 s, where 60 are allowed. Players begin to join in the first 12 s, and the fault comes at 20 s. So we suspect admission as the cluster fills, and not the kind of fault. We kept no times of single joins, and have not traced it.
+**Two trials failed T5:** 111 and 80 of 6,000 joins were not answered within 2 s, where 60 are allowed. Players begin to join in the first 12 s, and the fault comes at 20 s. So we suspect admission as the cluster fills, and not the kind of fault. The next section traces it.
 
 ## The slow joins need no fault
 
@@ -95,10 +95,24 @@ It failed T5 as the two trials had, with 98.1%. All 149 slow joins were answered
 None that began later was slow, though players arrived until second 12.
 
 A worker refuses at once only after it has been full for 900 ms on end, and each small rise of its limit starts that time again. Until then it ignores each login for 900 ms from that login's cookie.
-That explains when joins are slow, but only about half of their wait. **The rest is not traced, and nothing is mended.** We have two guesses, and have tested neither:
+That explains when joins are slow, but only about half of their wait. We had two guesses: that each move of a shard began the 900 ms again, and that clients spent tries on other endpoints.
 
-- Balance moved 46 shards in that run. A new leader gives a new cookie, so the 900 ms begin again.
-- A client takes the leader's silence for a cut, and spends tries on its other endpoints.
+A test proved the first possible at once, and we built the cure for it. **But it was not the trials' cause.** We then logged every answer to every slow login, in two such runs on 32 idle cores.
+All 30 that took over 2 s had one leader, and a new cookie every 300 ms. They had asked followers in other zones to carry their Joins, and each zone saw them at another address.
+
+| Option | Why, or why not |
+| --- | --- |
+| Refuse at once | A limit starts at 200 and grows with the players, so every storm would be refused despite room |
+| The leader keeps a queue of logins | State for each stranger, which a handover loses |
+| The client says how long it has waited | Every client must change, or is never refused |
+| **Each cookie copies the time of the first, by the shard's clock** | [Chosen](../bugs/slow-joins.md). It mends both causes, keeps no state, and needs one limit where there were two |
+
+| 8,000 offered, no fault | Joins that took over 1.4 s | Over 2 s |
+| --- | --- | --- |
+| Before, two runs | 206, 298 | 11, 19 |
+| After, two runs, the second without [the rule of 15%](the-reserve.md#why-the-count-varies) | 0, 5 | 0, 0 |
+
+[All six trials then passed](../../reports/zones.md#each-trial-alone-at-a83c785f).
 
 ## Seed 49270234
 
@@ -112,4 +126,10 @@ It fails on `47c66c82`. It passes on `2c4e7dd6`, but we know of no change that m
 | 10.58 | The sixth is told that the shard is busy, and the judge counts 5.4 s |
 
 So one unanswered try took 4.4 of the 5.4 s, and by its timing it lay at the deaf server. The simulated backend sent no other try that failed meanwhile, and the judge excuses such a wait only at a server that is paused.
-That suggests a fault of the simulated backend. But we have not checked whether a real server's API would have given the try up in time, so we left the judge as it is.
+**The simulated backend was wrong.** A real server looks at the map every 25 ms while a command is out, and sends it again as soon as its shard has moved.
+`a_command_that_lies_at_a_silent_leader_follows_its_shard` shows that with a frozen leader, and gets a 503 after 10 s without it. A backend that has itself called the deaf server is left to its own time-out.
+
+The simulated one repeated the crowd's commands after 700 ms, but never its own creations of players. It now repeats a refused one that has lain for so long at a worker that does not lead, and the judge no longer excuses a paused server.
+
+We first repeated every creation after 700 ms. With that patch on `47c66c82`, the seed still had a try lie for 4.2 s, but its repeat succeeded, and the seed passed. It also changed the course of the seeds that tests name, so we kept the narrower rule.
+On the way, it found [a bug of the checker's](../bugs/delta-on-a-guess.md).
