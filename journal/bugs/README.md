@@ -177,6 +177,7 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`adopt-cut-off`](adopt-cut-off.md) | Mended |
 | [`no-replica-in-reach`](no-replica-in-reach.md) | Mended |
 | [`unnamed-server`](unnamed-server.md) | Open |
+| [`late-gossip`](late-gossip.md) | Open |
 | [`uncarried-minority`](uncarried-minority.md) | Mended |
 | [`older-client-waits`](older-client-waits.md) | Gone with the clients that had it |
 | [`renewed-certificates`](renewed-certificates.md) | Mended |

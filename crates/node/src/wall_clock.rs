@@ -140,4 +140,14 @@ mod tests {
         }
         assert_eq!(after_hearing(&[date - hour; 2]), WorldTime::from_unix_ms(date - hour));
     }
+
+    #[test]
+    #[should_panic(expected = "late-gossip")]
+    fn one_peers_late_gossip_does_not_put_an_agreed_world_time_back() {
+        let date = 1_800_000_000_005;
+        let mut clock = WallClock::new(Time(0), date);
+        clock.compare(Time(0), [date; 2].into_iter());
+        clock.compare(Time(0), [date - 1_200].into_iter());
+        assert_eq!(clock.world_time(Time(0)), WorldTime::from_unix_ms(date), "late-gossip");
+    }
 }
