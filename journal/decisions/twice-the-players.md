@@ -145,7 +145,7 @@ That is 1 to 3% of a server, which no search resolves. Fat LTO compiles each pro
 
 | Goal | Where it stands | What to try next |
 | --- | --- | --- |
-| Twice the bundled players | 1.41 to 1.54; profile-guided, 1.61 to 1.70 | The takeover that yields. The takeover's room is the only large part left |
+| Twice the bundled players | 1.41 to 1.54; profile-guided, 1.61 to 1.70 | The takeover's room is the only large part left. The replay now yields, but [one crowded set of searches](../../reports/twice-the-players.md) showed no gain from that, and none at all on AF_XDP. Repeat them |
 | 1.6 times on AF_XDP | 1.27 to 1.38; 1.40 to 1.43 | A real NIC, and generators on other machines |
 | 1.4 times on sockets | 1.12 to 1.16; 1.17 | Nothing. An echo that lost one server of six would reach only 1.22 on the last VM |
 | A worker at 1.6 floors | 1.9, not measured again | [No stage has that to give](straight-path.md) |

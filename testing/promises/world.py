@@ -98,10 +98,10 @@ def world_without_store(c: Cluster) -> None:
 @schedule(world=True, postgres=False)
 def world_last_change(c: Cluster) -> None:
     """The store freezes or dies just after it has confirmed a change. No server fails, so every player must learn of it in time."""
-    for end in [c.freeze, c.kill] * 4:
+    for freezes in [True, False] * 4:
         c.tell("await-wind")
         with excusing(c, "store", tail=2):
-            undo = end(STORE)
+            undo = c.freeze(STORE) if freezes else c.kill(STORE)
             pause(c, 0.7, 2)
             undo()
         pause(c, 3)

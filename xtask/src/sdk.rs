@@ -105,7 +105,7 @@ pub fn set_up_environment(shell: &Shell) -> Result<TempDir> {
     shell.set_var("QEMU_LD_PREFIX", "/usr/aarch64-linux-gnu");
     shell.set_var("CARGO_TARGET_X86_64_PC_WINDOWS_GNU_RUNNER", "wine");
     shell.set_var("WINEPREFIX", sdk.join("wine"));
-    shell.set_var("WINEDEBUG", "-all,err+module");
+    shell.set_var("WINEDEBUG", "-all,err+module,err+virtual");
     shell.set_var("WINEPATH", &sdk);
     Ok(studio)
 }
