@@ -63,7 +63,7 @@ Counting hearsay among the writes that a server has seen would work, but needs a
 Of seeds 14,000,000 to 14,099,999, on `3ce2013d`, five failed. Two were [`told-only-once`](../bugs/told-only-once.md), and two [`too-many-paths`](../bugs/too-many-paths.md).
 In 14025436 the judge cut its search short for a loss that began only a later era. All five now pass. 35,000 seeds from 15,000,000 passed on `24942535`, and all 72 planted bugs were caught on `8de1ad52`.
 
-The sixth sweep began at 16,000,000, on `a7795d45`. Of its first 55,000 seeds, none broke a promise of safety. In 16034463 an honest player paused for 2.5 s, which is not traced.
+The sixth sweep began at 16,000,000, on `a7795d45`. It was stopped after 70,000 seeds, of which none broke a promise of safety. In 16034463 an honest player paused for 2.5 s, which is not traced.
 
 ## The rule's size
 
