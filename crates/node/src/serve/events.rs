@@ -2,19 +2,30 @@
 
 use surefoot_game::Game;
 
+use super::admin::respond;
 use super::serving::Serving;
-use crate::events::{EventCursor, EventPage};
+use crate::admin::{RequestId, Response};
+use crate::events::EventCursor;
 use crate::state::entry::Entry;
 
 /// An acknowledgement needs no commit. If it is lost, the next request brings the same cursor again.
-pub(super) fn acknowledge_and_read<G: Game>(
+pub(super) fn answer<G: Game>(
     serving: &mut Serving<G>,
+    id: RequestId,
     after: EventCursor,
     limit: usize,
-) -> EventPage {
+) {
     let (era, last_loss) = (serving.replica.sessions.era, serving.replica.sessions.last_loss);
     if serving.replica.sessions.events.is_advanced_by(after, era) {
         serving.replica.record(&Entry::EventsAcknowledged(after));
     }
-    serving.replica.sessions.events.page(limit, era, last_loss)
+    let page = serving.replica.sessions.events.page(limit, era, last_loss);
+    let holds_lease =
+        !serving.lease.has_run_out(serving.cx.env.now) && !serving.cx.lease_check.is_in_doubt();
+    // An empty page reveals no entry, so a backend's polls need cost a quiet shard none.
+    if page.is_empty() && holds_lease {
+        serving.out.responses.push((id, Response::Events(page)));
+    } else {
+        respond(serving, id, Response::Events(page));
+    }
 }

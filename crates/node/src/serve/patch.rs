@@ -6,7 +6,6 @@ use surefoot_wire::notice::Notice;
 use super::handshake;
 use super::reply::reply;
 use super::serving::Serving;
-use crate::admin::Failure;
 use crate::state::entry::{Change, Entry};
 
 /// Ends every connection with its last state, and all that waits for the store. A client that
@@ -24,7 +23,7 @@ pub fn keep_closed<G: Game>(serving: &mut Serving<G>) {
     }
     serving.players.census = Default::default();
     let requests = std::mem::take(&mut serving.players.reads).into_requests();
-    requests.for_each(|id| serving.fail(id, Failure::Busy));
+    requests.for_each(|id| serving.say_busy(id));
 }
 
 /// Logs every state, since the next build could not make the steps that followers have deferred.

@@ -17,6 +17,17 @@ const MAX_OPERATIONS: usize = 16;
 pub(super) enum PendingOperation {
     Login(Login),
     Request(RequestId, Request),
+    /// A read that has waited once for its player to be written.
+    Reread(RequestId, SessionId),
+}
+
+impl PendingOperation {
+    pub fn request_id(&self) -> Option<RequestId> {
+        match *self {
+            PendingOperation::Request(id, _) | PendingOperation::Reread(id, _) => Some(id),
+            PendingOperation::Login(_) => None,
+        }
+    }
 }
 
 /// Part of an export. A deleted player is `None`.
@@ -42,7 +53,7 @@ pub(super) enum Found<'a, G: Game> {
     InMemory(Slot),
     /// Or a lifted copy of a session of an earlier era, which is likewise brought in only to be changed.
     Evicted(&'a Session<G>),
-    /// It has never played. This is how it would start.
+    /// Neither memory nor the store has it. This is a tombstone, until something needs a state.
     New(&'a Session<G>),
 }
 
@@ -117,10 +128,7 @@ impl Reads {
 
     pub fn into_requests(self) -> impl Iterator<Item = RequestId> {
         let waiting = self.fetching.into_values().chain(self.writing.into_values().map(|it| it.1));
-        let operations = waiting.flatten().filter_map(|operation| match operation {
-            PendingOperation::Request(id, _) => Some(id),
-            PendingOperation::Login(_) => None,
-        });
+        let operations = waiting.flatten().filter_map(|operation| operation.request_id());
         operations.chain(self.awaited.into_values().filter_map(|read| match read {
             Read::Export(id, _) => Some(id),
             Read::Fetch(_) => None,

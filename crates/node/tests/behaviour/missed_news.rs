@@ -97,6 +97,23 @@ fn a_client_that_missed_its_kick_or_deletion_ends() {
     }
 }
 
+#[test]
+fn a_client_that_missed_its_kick_ends_although_its_token_has_expired() {
+    let mut cluster = Cluster::playing();
+    let mut sleeper = cluster.players.remove(0);
+    let (session, key, expires_unix_ms) = (SessionId(0), Key([5; 16]), UNIX_MS + 1);
+    let claims =
+        Claims { session, issued_unix_ms: UNIX_MS, expires_unix_ms, key, is_new_account: false };
+    let (keys, entropy) = (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([5; 32]));
+    let expired = claims.issue(&keys, entropy, 0, sleeper.token.endpoints.clone(), false);
+    sleeper.client.set_token(cluster.now, expired);
+    cluster.ask(Request::Kick { session });
+    cluster.run(20);
+    cluster.players.insert(0, sleeper);
+    run_s(&mut cluster, 3);
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Ended(Ending::Kicked));
+}
+
 /// The sleeper's own login was among what was lost, so the session knows nothing of it.
 #[test]
 fn a_client_that_slept_through_a_loss_and_then_its_dismissal_ends() {
