@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned, try_pod_read_unaligned};
+use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut, pod_read_unaligned, try_pod_read_unaligned};
 use serde::{Serialize, Serializer};
 
 /// The largest event.
@@ -13,6 +13,9 @@ pub const MAX_EVENT_BYTES: usize = 64;
 ///
 /// The player's server takes the events out after every step, and keeps them until the backend has
 /// acknowledged them. Those that a client or a replay emits go nowhere.
+///
+/// A step or a command may put the field back to zeros, or to a copy that the state holds, as a
+/// respawn does. That takes back what the same call has emitted so far, so emit afterwards.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 pub struct Events<E, const N: usize = 1> {
@@ -35,7 +38,7 @@ pub struct EventsLayout {
 }
 
 impl<E: Pod, const N: usize> Events<E, N> {
-    /// Tells the backend, once this state is saved. If a step and its commands emit more than `N`
+    /// Tells the backend, once this state is saved. If one step or command emits more than `N`
     /// events, the earliest are dropped, and the backend is told of a gap.
     #[inline]
     pub fn emit(&mut self, event: E) {
@@ -43,7 +46,7 @@ impl<E: Pod, const N: usize> Events<E, N> {
         self.count = self.count.wrapping_add(1);
     }
 
-    /// How many the player has ever emitted.
+    /// How many have been emitted since the field was zeros.
     pub fn count(&self) -> u64 {
         self.count
     }
@@ -82,18 +85,66 @@ impl EventsLayout {
         self.offset..self.offset + size_of::<u64>() + self.slots * self.event_bytes
     }
 
-    /// How many events a state's player has ever emitted.
+    /// A state's [`Events::count`].
     #[inline]
     pub fn count(&self, state: &[u8]) -> u64 {
         pod_read_unaligned(&state[self.offset..][..size_of::<u64>()])
     }
 
+    /// The count at which a step or a command began to emit, as it made `after` of `before`.
+    ///
+    /// The two states cannot tell: a respawn that emits what the last one did leaves the field as it
+    /// was. So `repeat` makes the same call on a copy in which one count is higher, and says whether
+    /// it returned. The result shows whether the call went on from that count.
+    pub fn count_before_emitting<S: Pod>(
+        self,
+        before: &S,
+        after: &S,
+        mut repeat: impl FnMut(&mut S) -> bool,
+    ) -> u64 {
+        let (old, new) = (bytes_of(before), bytes_of(after));
+        let (had, has) = (self.count(old), self.count(new));
+        let mut result_with = |place: EventsLayout, count: u64| {
+            let mut trial = *before;
+            bytes_of_mut(&mut trial)[place.offset..][..size_of::<u64>()]
+                .copy_from_slice(bytes_of(&count));
+            repeat(&mut trial).then(|| self.count(bytes_of(&trial)))
+        };
+        let one_more = has.wrapping_add(1);
+        if has == 0 {
+            return 0;
+        } else if has >= had && result_with(self, one_more) != Some(has) {
+            return had;
+        }
+        // The game is pure, so the field has come from zeros, or from a checkpoint within the state.
+        let places = (0..=old.len() - self.bytes().len()).map(|offset| Self { offset, ..self });
+        let mut copies = places
+            .filter(|place| {
+                let count = place.count(old);
+                let mut kept = has.saturating_sub(self.slots as u64)..count;
+                place.offset.abs_diff(self.offset) >= self.bytes().len()
+                    && (1..=has).contains(&count)
+                    && kept.all(|nth| place.event(nth, old) == self.event(nth, new))
+            })
+            .collect::<Vec<_>>();
+        // The likeliest first, so that other fields which only look like a copy are seldom changed.
+        copies.sort_by_key(|it| has - it.count(old));
+        let is_source =
+            |it: &Self| result_with(*it, it.count(old).wrapping_add(1)) == Some(one_more);
+        copies.into_iter().find(is_source).map_or(0, |it| it.count(old))
+    }
+
     /// Of the events that a state has emitted since it had `count`: how many have been overwritten, and the others.
     pub fn since(self, count: u64, state: &[u8]) -> (u64, impl Iterator<Item = &[u8]>) {
-        let (end, ring) = (self.count(state), &state[self.offset + size_of::<u64>()..]);
+        let end = self.count(state);
         let first = count.max(end.saturating_sub(self.slots as u64));
-        let place = move |nth: u64| (nth % self.slots as u64) as usize * self.event_bytes;
-        (first - count, (first..end).map(move |nth| &ring[place(nth)..][..self.event_bytes]))
+        (first - count, (first..end).map(move |nth| self.event(nth, state)))
+    }
+
+    /// The slot of the event that `nth` others came before.
+    fn event(self, nth: u64, state: &[u8]) -> &[u8] {
+        let place = (nth % self.slots as u64) as usize * self.event_bytes;
+        &state[self.offset + size_of::<u64>() + place..][..self.event_bytes]
     }
 }
 

@@ -39,10 +39,8 @@ impl EventLedger {
         (session, tick): (SessionId, Tick),
         state: &[u8],
     ) -> Result<(), Violation> {
-        let all = self.0.get(&session).map_or(&[][..], Vec::as_slice);
-        let (given, count) =
-            (&all[..all.partition_point(|it| it.tick <= tick)], layout.count(state));
-        let last = layout.since(count.saturating_sub(1), state).1.next();
+        let (given, count) = (self.given_up_to(session, tick), layout.count(state));
+        let last = last_event(layout, state);
         let wrong = if given.len() as u64 != count {
             format!("its state has had {count} events, and the backend was given {}", given.len())
         } else if given.last().map(|it| &it.bytes[..]) != last {
@@ -52,6 +50,30 @@ impl EventLedger {
         };
         Err(violation(session, tick, wrong))
     }
+
+    /// What is left of [`EventLedger::check_saved`] if the rules may have reset the state's events.
+    pub fn check_last(
+        &self,
+        layout: EventsLayout,
+        (session, tick): (SessionId, Tick),
+        state: &[u8],
+    ) -> Result<(), Violation> {
+        let given = self.given_up_to(session, tick);
+        match last_event(layout, state).is_none_or(|last| given.iter().any(|it| *it.bytes == *last))
+        {
+            true => Ok(()),
+            false => Err(violation(session, tick, "its last event was never given".into())),
+        }
+    }
+
+    fn given_up_to(&self, session: SessionId, tick: Tick) -> &[Event] {
+        let all = self.0.get(&session).map_or(&[][..], Vec::as_slice);
+        &all[..all.partition_point(|it| it.tick <= tick)]
+    }
+}
+
+fn last_event(layout: EventsLayout, state: &[u8]) -> Option<&[u8]> {
+    layout.since(layout.count(state).saturating_sub(1), state).1.next()
 }
 
 fn violation(session: SessionId, tick: Tick, detail: String) -> Violation {

@@ -1,6 +1,9 @@
 //! A backend that reads the events of players' steps, and the judging of what it is given.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use surefoot_check::{EventLedger, Violation};
 use surefoot_game::{Playtest, Time};
@@ -19,6 +22,8 @@ pub(crate) struct GameEvents {
     ledger: EventLedger,
     cursors: BTreeMap<ShardId, EventCursor>,
     told_of_gaps: BTreeSet<ShardId>,
+    /// Whether the rules have lowered a count of events. A state then no longer says how many led to it.
+    pub are_reset: Arc<AtomicBool>,
 }
 
 impl<G: Playtest> World<G> {
@@ -35,7 +40,7 @@ impl<G: Playtest> World<G> {
         (shard, asked_at): (ShardId, Time),
         page: &EventPage,
     ) -> Result<(), Violation> {
-        let GameEvents { ledger, cursors, told_of_gaps } = &mut self.game_events;
+        let GameEvents { ledger, cursors, told_of_gaps, are_reset } = &mut self.game_events;
         if page.dropped > 0 || page.follows_loss {
             told_of_gaps.insert(shard);
         }
@@ -55,6 +60,10 @@ impl<G: Playtest> World<G> {
             .values()
             .filter(|(it, at)| *at < asked_at && it.tick.era() <= page.next.era);
         let mut ours = read_before.filter(|(it, _)| self.cluster.shard_of(it.session) == shard);
-        ours.try_for_each(|(it, _)| ledger.check_saved(layout, (it.session, it.tick), &it.state))
+        let check = match are_reset.load(Relaxed) {
+            true => EventLedger::check_last,
+            false => EventLedger::check_saved,
+        };
+        ours.try_for_each(|(it, _)| check(ledger, layout, (it.session, it.tick), &it.state))
     }
 }

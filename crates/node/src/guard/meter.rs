@@ -41,6 +41,17 @@ pub trait Clocks: Send {
     fn spent(&self) -> Duration;
 }
 
+/// How a call counts towards the verdict that its session is slow. Only the number of steps is the
+/// player's choice. That of any other call is the backend's or the engine's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Charge {
+    /// It adds to the session's excess, or pays some of that off.
+    Step,
+    /// It adds only what a quick step could not pay off, however few steps come between such calls.
+    BesideStep,
+    Never,
+}
+
 pub(super) struct Meter {
     clocks: Box<dyn Clocks>,
     accounts: BTreeMap<SessionId, Account>,
@@ -87,6 +98,10 @@ impl Meter {
         }
     }
 
+    pub fn spent(&self) -> Duration {
+        self.clocks.spent()
+    }
+
     /// A sample is a call that is timed while the others are not.
     pub fn start(&self, session: SessionId, is_sample: bool) -> Start {
         let needs_spent = is_sample || self.accounts.contains_key(&session);
@@ -98,10 +113,10 @@ impl Meter {
     pub fn finish(
         &mut self,
         session: SessionId,
-        is_step: bool,
+        charge: Charge,
         start: Start,
     ) -> Result<(), String> {
-        let now = self.clocks.wall();
+        let (now, is_step) = (self.clocks.wall(), charge == Charge::Step);
         let took = now.saturating_sub(start.wall);
         let spent = start.spent.map(|before| match took >= LONG_CALL {
             true => self.clocks.spent().saturating_sub(before).min(MOST_CHARGED),
@@ -133,10 +148,10 @@ impl Meter {
             account.has_spent_long_step |= is_step;
         }
         let allowance = (usual * USUAL_STEPS_ALLOWED).clamp(LEAST_ALLOWANCE, TICK);
-        // Only a step pays an excess off, since the other calls come in any number.
-        account.excess = match is_step {
-            true => (account.excess + spent).saturating_sub(allowance),
-            false => account.excess + spent.saturating_sub(allowance),
+        account.excess = match charge {
+            Charge::Step => (account.excess + spent).saturating_sub(allowance),
+            Charge::BesideStep => account.excess + spent.saturating_sub(2 * allowance),
+            Charge::Never => account.excess,
         };
         if account.excess < MOST_EXCESS {
             return Ok(());

@@ -24,15 +24,15 @@ pub(super) struct Player<'a, G: Game> {
 impl<G: Game> Player<'_, G> {
     /// Logs an input, or else a filler, and notes what it changed for the next reply.
     ///
-    /// Returns false, and makes no step, if the session's steps are costly and have had their share
-    /// of this pass. After an error the session must be quarantined.
+    /// Returns false, and makes no step, if the session's steps or commands are costly and have had
+    /// their share of this pass. After an error the session must be quarantined.
     #[inline(always)]
     pub fn step(&mut self, input: Option<&G::Input>) -> Result<bool, Box<Incident>> {
         if !self.cx.env.guard.has_time_for(self.stepper.session.id) {
             return Ok(false);
         }
         let world_updates = self.stepper.world_updates(&self.cx.env.game);
-        let blocks = self.stepper.step(self.cx, input)?;
+        let Some(blocks) = self.stepper.step(self.cx, input)? else { return Ok(false) };
         if self.stepper.world_updates(&self.cx.env.game) != world_updates {
             self.local.hot.note_unpredictable(self.stepper.session.tick);
         }

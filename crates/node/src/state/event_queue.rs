@@ -18,9 +18,10 @@ pub(crate) struct EventQueue {
 
 impl EventQueue {
     pub fn push(&mut self, event: Event) {
-        // A step that emitted more than its state has room for has left only its last events.
+        // A step or a command that emitted more than its state has room for has left only its last events.
         let is_of_its_step = |it: &&Event| (it.session, it.tick) == (event.session, event.tick);
-        let skipped = self.last().filter(is_of_its_step).map_or(event.index, |_| 0);
+        let next = self.last().filter(is_of_its_step).map_or(0, |it| it.index.saturating_add(1));
+        let skipped = event.index.saturating_sub(next);
         let count = self.count() + u64::from(skipped) + 1;
         if self.events.len() == MAX_UNACKNOWLEDGED_EVENTS {
             self.events.pop_front();

@@ -64,6 +64,7 @@ impl<G: Game> Worker<G> {
         }
         cx.budget.copies.end_pass(gap);
         cx.env.guard.end_pass();
+        cx.command_runs.end_pass(now);
         hand_to_carriers(cx, out);
         cx.io.links.flush(now, cx.vitals.load.calm, &cx.env.keys.peers, &mut out.to_peers);
     }

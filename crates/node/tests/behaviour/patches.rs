@@ -50,7 +50,7 @@ fn switch(cluster: &mut Cluster, version: u32) {
     cluster.run(250);
 }
 
-fn patch(cluster: &mut Cluster, version: u32) {
+pub fn patch(cluster: &mut Cluster, version: u32) {
     close_and_settle(cluster);
     switch(cluster, version);
     set_patching(cluster, false);

@@ -27,7 +27,7 @@ thread_local! {
 /// and those for which the thread does not run meanwhile.
 type Cost = fn(u8, u64) -> (u64, u64);
 
-struct ToyClocks;
+pub struct ToyClocks;
 
 impl Clocks for ToyClocks {
     fn wall(&self) -> Duration {
@@ -44,9 +44,13 @@ fn take_time(state: &[u8; 70]) {
     if IS_SERVER.get() {
         STEPS.set(STEPS.get() + 1);
         let (spent, stopped) = COST.get()(state[68], STEPS.get());
-        SPENT.set(SPENT.get() + Duration::from_micros(spent));
-        WALL.set(WALL.get() + Duration::from_micros(spent + stopped));
+        spend(spent, stopped);
     }
+}
+
+pub fn spend(spent_us: u64, stopped_us: u64) {
+    SPENT.set(SPENT.get() + Duration::from_micros(spent_us));
+    WALL.set(WALL.get() + Duration::from_micros(spent_us + stopped_us));
 }
 
 fn playing(cost: Cost) -> Cluster {
@@ -65,7 +69,7 @@ fn playing(cost: Cost) -> Cluster {
 }
 
 /// Returns the longest time that the steps of one pass took.
-fn run(cluster: &mut Cluster, passes: u32) -> Duration {
+pub fn run(cluster: &mut Cluster, passes: u32) -> Duration {
     let pass = |_| {
         let before = WALL.get();
         // As a watchdog does.

@@ -1,10 +1,11 @@
 //! A leader's steps of one session, and how each enters the log.
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{Blocks, EventsLayout, Game, WorldTime};
+use surefoot_game::{Blocks, Game, WorldTime};
 use surefoot_wire::{ShardId, Slot};
 
 use crate::context::{Context, Env};
+use crate::emitted::Emitted;
 use crate::events::Event;
 use crate::incident::{Call, Incident};
 use crate::outbox::ToldStep;
@@ -48,22 +49,32 @@ impl<G: Game> Stepper<'_, G> {
 
     /// Makes a step, with a filler if there is no input, and logs it only if the game's code returns.
     ///
-    /// Returns the blocks that have changed. `cx.before_step` has what they held.
+    /// Returns the blocks that have changed. `cx.before_step` has what they held. `None` means that
+    /// there was no time for all the waiting commands, and that nothing has changed.
     #[inline(always)]
     pub fn step(
         &mut self,
         cx: &mut Context<G>,
         input: Option<&G::Input>,
-    ) -> Result<Blocks, Box<Incident>> {
+    ) -> Result<Option<Blocks>, Box<Incident>> {
         let (clock, world_updates) = (self.clock, self.world_updates(&cx.env.game));
-        let emitted = cx.env.game.events().map(|it| (it, it.count(bytes_of(&self.session.state))));
         let session = &mut *self.session;
         if let Some(input) = input {
             cx.env.guard.note_input(session.id, session.tick + 1, bytes_of(input));
         }
-        let (guard, before) = (&*cx.env.guard, &mut cx.before_step.0);
+        let (game, guard, before) = (&*cx.env.game, &*cx.env.guard, &mut cx.before_step.0);
         let call = if input.is_some() { Call::Step } else { Call::Filler };
-        let mut blocks = Blocks::default();
+        let (mut blocks, mut emitted) = (Blocks::default(), Emitted::default());
+        let (has_commands, is_filler) = (session.has_pending_commands(), input.is_none());
+        if has_commands {
+            let Some(commanded) = cx.command_runs.advance(&cx.env, session, call)? else {
+                return Ok(None);
+            };
+            *before = std::mem::replace(&mut session.state, commanded.state);
+            (blocks, emitted) = (Blocks::ALL, commanded.emitted);
+        }
+        // What `Game::step` is given, if the game has events.
+        let mut briefed = None;
         let stepped = guard.step(
             session.id,
             call,
@@ -71,12 +82,26 @@ impl<G: Game> Stepper<'_, G> {
             || {
                 // Made outside this closure, it would be passed in and tested at run time, even for a game with none.
                 let briefing = briefing(&cx.env, session, clock);
-                // Like a command, news of the world may change what the step goes on to touch.
-                let footprint = if briefing.is_some() { Blocks::ALL } else { session.footprint() };
-                copy_blocks::<G>(footprint, &session.state, before);
-                blocks = footprint;
-                let used = session.step_state(&cx.env.game, briefing, input);
-                session.likely_footprint = G::footprint(&session.state);
+                let state = &mut session.state;
+                if !has_commands {
+                    // Like a command, news of the world may change what the step goes on to touch.
+                    let footprint =
+                        if briefing.is_some() { Blocks::ALL } else { G::footprint(state) };
+                    copy_blocks::<G>(footprint, state, before);
+                    blocks = footprint;
+                }
+                // After the commands, so that a player who is teleported knows where it lands.
+                if let Some(briefing) = &briefing {
+                    briefing.give(game, state);
+                }
+                let used = input.copied().unwrap_or_else(|| game.filler(state));
+                briefed = game.events().map(|_| *state);
+                game.step(state, &used);
+                // Followers need this position for a forecast. If that call crashes, it must end only the leader.
+                if briefing.is_some_and(|it| it.layout.slots > 0) {
+                    std::hint::black_box(game.position(state));
+                }
+                session.likely_footprint = G::footprint(state);
                 used
             },
         );
@@ -87,26 +112,31 @@ impl<G: Game> Stepper<'_, G> {
                 return Err(incident);
             }
         };
-        let (has_commands, is_filler) = (session.has_pending_commands(), input.is_none());
+        if let Some(briefed) = &briefed {
+            let step = |state: &mut _| game.step(state, &used);
+            emitted.collect(&cx.env, (session.id, call), (briefed, &session.state), step);
+        }
         session.count_step(self.clock, is_filler);
         let changed = session.digest.update(blocks, bytes_of(before), bytes_of(&session.state));
-        let step = Step { input: used, digest: session.digest };
-        // Each session has its own moment, so that a crowd which joined together is spread out.
-        let phase = u64::from(self.slot.0) * 37 + u64::from(self.shard.0) * 11;
-        let nth = (session.tick + phase).0;
-        if let Some((layout, count)) = emitted
-            && layout.count(bytes_of(&session.state)) > count
-        {
-            self.log_events(&cx.env, layout, count);
+        if !emitted.events.is_empty() {
+            self.log_events(&cx.env, emitted);
         }
         let has_news = self.world_updates(&cx.env.game) != world_updates;
         if has_news || is_filler {
             self.tell_checker(cx, is_filler, has_news);
         }
-        if has_commands
-            || has_news
-            || nth.is_multiple_of(state_every(&*cx.env.game))
-            || cx.env.guard.wants_state(nth)
+        self.log_step(&cx.env, used, is_filler, has_commands || has_news);
+        Ok(Some(changed))
+    }
+
+    /// Logs the step that the session has just made. It `needs_result` if its input could not replay it.
+    #[inline(always)]
+    fn log_step(&mut self, env: &Env<G>, used: G::Input, is_filler: bool, needs_result: bool) {
+        let step = Step { input: used, digest: self.session.digest };
+        // Each session has its own moment, so that a crowd which joined together is spread out.
+        let phase = u64::from(self.slot.0) * 37 + u64::from(self.shard.0) * 11;
+        let nth = (self.session.tick + phase).0;
+        if needs_result || nth.is_multiple_of(state_every(&*env.game)) || env.guard.wants_state(nth)
         {
             self.log_result(used, is_filler);
         } else if is_filler {
@@ -120,7 +150,6 @@ impl<G: Game> Stepper<'_, G> {
             self.last_inputs.prefetch(self.slot);
             self.log.is_entry_open = true;
         }
-        Ok(changed)
     }
 
     /// Notes the step that the session has just made, if a checker collects such steps.
@@ -134,18 +163,16 @@ impl<G: Game> Stepper<'_, G> {
         }
     }
 
-    /// Logs the events of the step that the session has just made. It had emitted `count` before.
+    /// Logs the events of the step that the session has just made.
     #[cold]
-    fn log_events(&mut self, env: &Env<G>, layout: EventsLayout, count: u64) {
+    fn log_events(&mut self, env: &Env<G>, emitted: Emitted) {
         log_inputs::<G>(self.batch, self.last_inputs, self.log);
         let (session, tick, state) =
             (self.session.id, self.session.tick, bytes_of(&self.session.state));
         let world_time = env.game.surroundings().map(|it| it.time(state)).unwrap_or_default();
-        let ((overwritten, kept), game_version) =
-            (layout.since(count, state), env.cluster.game.version);
-        for (bytes, index) in kept.zip(overwritten.min(1 << 31) as u32..) {
-            let event =
-                Event { session, tick, index, world_time, game_version, bytes: bytes.into() };
+        let game_version = env.cluster.game.version;
+        for (index, bytes) in emitted.events {
+            let event = Event { session, tick, index, world_time, game_version, bytes };
             Entry::<G>::Event(event.clone().into()).write(&mut self.log.tail);
             self.events.push(event);
         }

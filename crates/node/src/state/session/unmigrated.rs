@@ -45,9 +45,17 @@ impl<G: Game> Session<G> {
     pub fn migrated(&self, game: &G, guard: &Guard) -> Result<Option<Migrated<G>>, Box<Incident>> {
         let Some(old) = &self.unmigrated else { return Ok(None) };
         let pending = self.commands().into_iter().flat_map(|log| &log.pending).map(|(_, it)| it);
-        let migrate = || Migrated::from_version(game, old.version, self.id, &old.state, pending);
-        let outcome = guard.run(self.id, Call::Migrate, migrate)?;
-        outcome.map(Some).map_err(|why| Incident::refusal(self.id, &why).into())
+        let (id, call) = (self.id, Call::Migrate);
+        let refusal = |why: String| Incident::refusal(id, &why);
+        let state =
+            guard.run(id, call, || game.migrate(old.version, id, &old.state))?.map_err(refusal)?;
+        guard.run(id, call, || game.validate(&state))?.map_err(refusal)?;
+        let padded = |command: G::Command| {
+            std::array::from_fn(|at| bytes_of(&command).get(at).copied().unwrap_or(0))
+        };
+        let commands = pending
+            .map(|it| guard.run(id, call, || game.migrate_command(old.version, it).map(padded)));
+        Ok(Some(Migrated { state, commands: commands.collect::<Result<_, _>>()? }))
     }
 
     /// Takes the result of its migration.

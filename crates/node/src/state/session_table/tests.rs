@@ -96,7 +96,7 @@ impl Pair {
     fn step(&mut self, slot: Slot, is_filler: bool) {
         let (clock, input) = (self.leader.clock, self.rng.any::<u16>() >> self.rng.between(0, 15));
         let session = self.leader.get_mut(slot).unwrap();
-        session.step_state(&Hasher, None, Some(&input));
+        Hasher.step(&mut session.state, &input);
         session.count_step(clock, is_filler);
         session.digest = StateDigest::of(&session.state.to_ne_bytes());
         let step = Step { input, digest: session.digest };

@@ -1,0 +1,38 @@
+//! The events of one step and its commands. They are taken from the state after each of those
+//! calls, since the next one may reset the player.
+
+use smallvec::SmallVec;
+use surefoot_game::bytemuck::bytes_of;
+use surefoot_game::{Game, SessionId};
+
+use crate::context::Env;
+use crate::incident::Call;
+
+/// A game that spoils its count must leave room for the indexes of the events that it does have.
+const MOST_SKIPPED_TO: u64 = 1 << 31;
+
+#[derive(Default)]
+pub(crate) struct Emitted {
+    /// Each with its index. One that is skipped was overwritten.
+    pub events: Vec<(u32, SmallVec<[u8; 16]>)>,
+}
+
+impl Emitted {
+    /// Adds what `callback` emitted as it made `after` of `before`. It is called again, on copies.
+    pub fn collect<G: Game>(
+        &mut self,
+        env: &Env<G>,
+        (session, call): (SessionId, Call),
+        (before, after): (&G::State, &G::State),
+        callback: impl Fn(&mut G::State),
+    ) {
+        let Some(layout) = env.game.events() else { return };
+        let repeat =
+            |state: &mut _| env.guard.run_uncharged(session, call, || callback(state)).is_ok();
+        let earlier = layout.count_before_emitting(before, after, repeat);
+        let (overwritten, kept) = layout.since(earlier, bytes_of(after));
+        let next = self.events.last().map_or(0, |(index, _)| index + 1);
+        let first = next.max(overwritten.saturating_add(next.into()).min(MOST_SKIPPED_TO) as u32);
+        self.events.extend((first..).zip(kept.map(SmallVec::from)));
+    }
+}

@@ -1,0 +1,117 @@
+//! Steps and commands that put a player back to an earlier state, its events included.
+
+use std::sync::LazyLock;
+
+use surefoot_game::{SessionId, Tick};
+use surefoot_node::admin::{Request, Response};
+use surefoot_node::counters::Count;
+use surefoot_node::events::EventPage;
+use surefoot_wire::ShardId;
+
+use crate::cluster::Cluster;
+use crate::cluster::toy::{EMITS_BY, TOY};
+use crate::damage::answer;
+
+// An input or a command is any of these together. They are done in this order.
+const SAVE: u8 = 0x80;
+const RESPAWN: u8 = 0x40;
+const GO_BACK: u8 = 0x20;
+const GREET_ONCE: u8 = 0x10;
+/// The mask of how many events it then emits. Each is the input itself.
+const EMIT: u8 = 0x07;
+
+/// The first ten bytes are the events, the next ten a checkpoint, and the ten after them a decoy.
+fn act(state: &mut [u8; 70], action: u8) {
+    if action & SAVE != 0 {
+        state.copy_within(0..10, 10);
+    }
+    if action & RESPAWN != 0 {
+        state[..10].fill(0);
+    }
+    if action & GO_BACK != 0 {
+        state.copy_within(10..20, 0);
+    }
+    let greetings = u8::from(action & GREET_ONCE != 0 && state[0] == 0);
+    for _ in 0..(action & EMIT) + greetings {
+        state[8 + usize::from(state[0] % 2)] = action;
+        state[0] += 1;
+    }
+    state[20..30].copy_from_slice(&[1, 0, 0, 0, 0, 0, 0, 0, RESPAWN | 1, 0]);
+}
+
+fn at_rest() -> Cluster {
+    LazyLock::force(&TOY);
+    EMITS_BY.set(Some(act));
+    let mut cluster = Cluster::playing();
+    cluster.players.iter_mut().for_each(|it| it.input = Some([0; 3]));
+    cluster.run(20);
+    cluster
+}
+
+/// Reads the events from an heir, which must find every state as the client has predicted it.
+fn events_after_a_crash(cluster: &mut Cluster) -> EventPage {
+    cluster.run(20);
+    cluster.servers[cluster.leader()].worker = None;
+    cluster.run(200);
+    assert_eq!(cluster.count(Count::FailedReplays), 0);
+    let request = Request::Events { shard: ShardId(0), after: Default::default(), limit: 1_000 };
+    let Response::Events(page) = answer(cluster, request) else { panic!("no events") };
+    page
+}
+
+/// Plays each action for a few ticks. Returns the action of each tick, and what the backend is given.
+fn play(actions: &[u8]) -> (Vec<(Tick, u8)>, EventPage) {
+    let (mut cluster, mut played) = (at_rest(), Vec::new());
+    let predicted = |it: &Cluster| it.players[0].client.predicted().unwrap().0.0;
+    for &action in actions.iter().chain(&[0]) {
+        let before = predicted(&cluster);
+        cluster.players[0].input = Some([action, 0, 0]);
+        cluster.run(3);
+        played.extend((before + 1..=predicted(&cluster)).map(|tick| (Tick(tick), action)));
+    }
+    let page = events_after_a_crash(&mut cluster);
+    assert_eq!(cluster.players[0].corrections, 0);
+    (played, page)
+}
+
+#[test]
+fn each_step_that_resets_its_player_gives_just_the_events_that_it_then_emits() {
+    let scripts: [&[u8]; 6] = [
+        &[RESPAWN | 1, 0, RESPAWN | 1],
+        &[2, RESPAWN, 1, RESPAWN | 1, RESPAWN | 2],
+        &[RESPAWN | 1, SAVE, 1, GO_BACK, 0, GO_BACK | 1, GO_BACK | 2],
+        &[2, SAVE, RESPAWN, GO_BACK, RESPAWN | 1, GO_BACK | 1],
+        &[RESPAWN | 1, SAVE, RESPAWN | 1],
+        &[RESPAWN | 5, SAVE, GO_BACK | 3],
+    ];
+    for script in scripts {
+        let (played, page) = play(script);
+        let (mut kept, mut overwritten) = (Vec::new(), 0);
+        for (tick, action) in played {
+            let count = u32::from(action & EMIT);
+            kept.extend((count.saturating_sub(2)..count).map(|index| (tick, index, action)));
+            overwritten += u64::from(count.saturating_sub(2));
+        }
+        let given = Vec::from_iter(page.events.iter().map(|it| (it.tick, it.index, it.bytes[0])));
+        assert!(kept.len() >= 6);
+        assert_eq!((given, page.dropped), (kept, overwritten), "{script:x?}");
+    }
+}
+
+#[test]
+fn rules_that_go_by_the_count_of_events_have_none_invented() {
+    assert_eq!(play(&[GREET_ONCE; 3]).1.events.len(), 1);
+}
+
+#[test]
+fn a_command_that_resets_its_player_takes_no_event_from_the_others_of_its_step() {
+    let (mut cluster, actions) = (at_rest(), [1, RESPAWN | 1, RESPAWN | 1, 3, RESPAWN]);
+    for (key, action) in (1..).zip(actions) {
+        let bytes = std::array::from_fn(|at| if at == 0 { action } else { 0 });
+        cluster.ask(Request::Command { session: SessionId(0), key, bytes });
+    }
+    let page = events_after_a_crash(&mut cluster);
+    let given = Vec::from_iter(page.events.iter().map(|it| (it.index, it.bytes[0])));
+    assert_eq!(given, [(0, 1), (1, RESPAWN | 1), (2, RESPAWN | 1), (4, 3), (5, 3)]);
+    assert_eq!(page.dropped, 1);
+}
