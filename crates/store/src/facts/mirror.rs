@@ -13,13 +13,19 @@ const DELETIONS_KEPT_US: u64 = 3_600_000_000;
 /// No fact has this name. Its deletion, which is never purged, records that a loss was accepted.
 pub const ACCEPTED_LOSS: &str = "";
 
-/// Give it each page that follows [`Mirror::position`].
+/// Give it each page that follows [`Mirror::position`]. Its facts change only with the page that reaches
+/// the head, so they are always those of one moment.
 #[derive(Default)]
 pub struct Mirror {
     by_name: BTreeMap<String, Held>,
     /// As of the last page.
     head: Head,
     position: u64,
+    /// The records of the pages so far, while those have not reached the head.
+    unapplied: Vec<(u64, Record)>,
+    /// Where the head was when it last began at the log's start. A fact that was deleted by then is in no
+    /// page since, so that deletion cannot be missed.
+    began_at: u64,
     /// Whether it has got to the head, since it last began at the log's start.
     has_read_all: bool,
     /// The records of deletions in the store, by position.
@@ -99,7 +105,9 @@ impl Mirror {
     /// may have missed a deletion of which no record is left.
     pub fn lend_after(&self, position: u64) -> Loan {
         let after = if position < self.extent.purged { 0 } else { position };
-        let records = self.by_name.values().map(|it| &it.record).filter(|it| it.revision > after);
+        // A merge appends records whose revisions are old.
+        let is_later = |it: &&Held| it.record.revision > after || it.position > Some(after);
+        let records = self.by_name.values().filter(is_later).map(|it| &it.record);
         Loan { after, records: records.cloned().collect(), extent: self.extent }
     }
 
@@ -148,17 +156,30 @@ impl Mirror {
     /// Returns the names of the facts that have changed.
     pub fn take(&mut self, Page { head, records }: Page) -> Vec<String> {
         let last = std::mem::replace(&mut self.head, head);
-        if head.run != last.run || head.purged > last.purged.max(self.position) {
-            self.by_name.values_mut().for_each(|held| held.position = None);
-            (self.has_read_all, self.deletions, self.lost) = (false, [].into(), [].into());
+        let may_have_missed = head.purged > last.purged.max(self.position).max(self.began_at);
+        if head.run != last.run || may_have_missed {
+            (self.has_read_all, self.unapplied) = (false, Vec::new());
             if std::mem::take(&mut self.position) > 0 {
                 return Vec::new();
             }
         }
-        self.position = records.get(PAGE_RECORDS - 1).map_or(head.position, |(at, _)| *at);
-        let taken = records.into_iter().filter_map(|(at, record)| self.take_record(at, record));
-        let mut changed = Vec::from_iter(taken);
-        if self.position == head.position && !std::mem::replace(&mut self.has_read_all, true) {
+        if self.position == 0 && !self.has_read_all {
+            self.began_at = head.position;
+        }
+        let last_of_full_page = records.last().filter(|_| records.len() >= PAGE_RECORDS);
+        self.position = last_of_full_page.map_or(head.position, |(at, _)| *at);
+        self.unapplied.extend(records);
+        if self.position != head.position {
+            return Vec::new();
+        }
+        let is_whole_log = !std::mem::replace(&mut self.has_read_all, true);
+        if is_whole_log {
+            self.by_name.values_mut().for_each(|held| held.position = None);
+            (self.deletions, self.lost) = Default::default();
+        }
+        let records = std::mem::take(&mut self.unapplied).into_iter();
+        let mut changed = Vec::from_iter(records.filter_map(|(at, it)| self.take_record(at, it)));
+        if is_whole_log {
             let was_deleted =
                 |it: &Held| it.position.is_none() && it.record.revision <= head.purged;
             let deleted = self.by_name.extract_if(.., |_, it| was_deleted(it));
@@ -166,10 +187,8 @@ impl Mirror {
             let absent = self.by_name.iter().filter(|(_, held)| held.position.is_none());
             self.lost.extend(absent.map(|(name, _)| name.clone()));
         }
-        if self.is_current() {
-            self.extent.position = self.extent.position.max(head.position);
-            self.extent.purged = self.extent.purged.max(head.purged);
-        }
+        self.extent.position = self.extent.position.max(head.position);
+        self.extent.purged = self.extent.purged.max(head.purged);
         // Whoever purges a deletion purges all before it.
         let kept = self.deletions.split_off(&(head.purged + 1));
         for name in std::mem::replace(&mut self.deletions, kept).values() {

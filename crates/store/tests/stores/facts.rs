@@ -126,6 +126,43 @@ fn a_repair_hides_no_later_change_and_a_loan_brings_that() {
     }
 }
 
+/// A store with three pages of lasting facts, and the mirror that wrote them.
+fn large_world() -> (Embedded, FactsPort, Mirror) {
+    let store = Embedded::start();
+    store.client().found();
+    let (mut port, mut writer) = (FactsPort::new(&store.client()), Mirror::default());
+    let names = Vec::from_iter((0..=2 * PAGE_RECORDS).map(|nth| nth.to_string()));
+    write(&mut writer, &mut port, 1, &Vec::from_iter(names.iter().map(|it| (&**it, Some(1)))));
+    (store, port, writer)
+}
+
+#[test]
+fn a_mirror_reads_a_large_world_once_although_every_change_purges_a_deletion() {
+    let (_store, mut port, mut writer) = large_world();
+    for nth in 0..3 {
+        write(&mut writer, &mut port, HOUR_US + 10 * nth, &[(&format!("fire-{nth}"), None)]);
+    }
+    let mut reader = Mirror::default();
+    for nth in 0..3 {
+        write(&mut writer, &mut port, 2 * HOUR_US + 10 * nth + 1, &[(&nth.to_string(), None)]);
+        assert_eq!(writer.head().purged, HOUR_US + 10 * nth);
+        reader.take(port.read(CLUSTER, reader.position()).unwrap());
+    }
+    assert!(reader.is_current() && contents(&reader) == contents(&writer));
+}
+
+#[test]
+fn a_mirror_shows_no_half_of_a_reading_and_misses_no_deletion_that_is_purged_during_it() {
+    let (_store, mut port, mut writer) = large_world();
+    let mut reader = Mirror::default();
+    reader.take(port.read(CLUSTER, 0).unwrap());
+    assert_eq!(contents(&Mirror::borrowed(reader.lend())).len(), 0);
+    write(&mut writer, &mut port, HOUR_US, &[("0", None)]);
+    write(&mut writer, &mut port, 3 * HOUR_US, &[("new", Some(2))]);
+    catch_up(&mut reader, &mut port);
+    assert!(reader.lost() == 0 && contents(&reader) == contents(&writer));
+}
+
 fn keeps_facts(stores: [Client; 2]) {
     let [mut port, mut old] = stores.each_ref().map(FactsPort::new);
     assert_eq!(port.read(CLUSTER, 0).unwrap_err().failure, Failure::Empty);
