@@ -38,6 +38,8 @@ type Table = std::collections::HashMap<Cell, List, FixedState>;
 /// Every fact of the world, as one server knew them at one moment.
 #[derive(Clone)]
 pub struct Facts {
+    /// How far the log of facts had got.
+    pub position: u64,
     tables: Vec<Arc<Table>>,
     counts: [u32; GRIDS],
     /// A bit for each grid whose count is not zero.
@@ -56,7 +58,7 @@ pub enum Crowded {
 impl Default for Facts {
     fn default() -> Facts {
         let tables = std::iter::repeat_n(Arc::default(), TABLES).collect();
-        Facts { tables, counts: [0; GRIDS], grids_in_use: 0 }
+        Facts { position: 0, tables, counts: [0; GRIDS], grids_in_use: 0 }
     }
 }
 

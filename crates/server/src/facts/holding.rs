@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
@@ -25,6 +24,8 @@ pub struct Holding {
     atlas: Atlas,
     /// The names whose facts the mirror has changed, and the atlas has yet to.
     unplaced: Vec<String>,
+    /// Whether the atlas has changed since the workers were given it.
+    has_news: bool,
     /// The indexes that a worker may still use. To free one after a large change takes milliseconds,
     /// so no worker must be the last to hold it.
     published: Vec<Arc<Facts>>,
@@ -38,6 +39,7 @@ impl Holding {
             mirror,
             atlas: Atlas::new(layout),
             unplaced,
+            has_news: false,
             published,
         }
     }
@@ -54,14 +56,26 @@ impl Holding {
         self.unplaced.extend(self.mirror.take_loan(loan));
     }
 
-    /// Gives the workers the facts, which have every change up to `position`.
-    pub fn publish(&mut self, hub: &Hub, position: u64) -> Result<()> {
-        hub.facts.held.fetch_max(position, Relaxed);
-        hub.facts.position.fetch_max(position, Relaxed);
-        self.published.retain(|it| Arc::strong_count(it) > 1);
-        if hub.facts.has_published() && self.unplaced.is_empty() {
-            return Ok(());
+    /// Gives the workers the mirror's facts.
+    pub fn publish(&mut self, hub: &Hub) -> Result<()> {
+        let position = self.mirror.furthest();
+        hub.facts.note_held(position);
+        self.place(hub)?;
+        let has_news = std::mem::take(&mut self.has_news);
+        if has_news || self.published.last().is_none_or(|it| it.position < position) {
+            let mut facts = self.atlas.by_place().clone();
+            facts.position = position;
+            let facts = Arc::new(facts);
+            hub.workers.iter().for_each(|worker| worker.tell(Control::Facts(facts.clone())));
+            self.published.push(facts);
         }
+        self.published.retain(|it| Arc::strong_count(it) > 1);
+        Ok(())
+    }
+
+    /// Brings the atlas up to the mirror, and tells no worker.
+    pub fn place(&mut self, hub: &Hub) -> Result<()> {
+        self.has_news |= !self.unplaced.is_empty();
         for names in self.unplaced.chunks(MAX_BULK) {
             let held = Vec::from_iter(names.iter().map(|name| self.mirror.get(name)));
             for (name, fact) in names.iter().zip(self.as_players_know(hub, &held)?) {
@@ -71,10 +85,6 @@ impl Holding {
             }
         }
         self.unplaced = Vec::new();
-        hub.facts.has_published.store(true, Relaxed);
-        let facts = Arc::new(self.atlas.by_place().clone());
-        hub.workers.iter().for_each(|worker| worker.tell(Control::Facts(facts.clone())));
-        self.published.push(facts);
         Ok(())
     }
 
@@ -98,27 +108,26 @@ impl Holding {
         Ok(values.iter().map(|value| value.map(&mut know).transpose()).collect())
     }
 
-    /// Answers each change that is refused. Returns the values that one transaction is to write, and
-    /// how many of the first `changes` that makes.
+    /// Returns the values that one transaction is to write, and a verdict on each of the first `changes`.
+    /// A refusal may rest on an earlier one of them, so it holds only if that transaction is committed.
     pub fn draft(
         &self,
         hub: &Hub,
-        changes: &mut Vec<Change>,
-    ) -> (BTreeMap<String, Option<Value>>, usize) {
-        let (mut values, mut sketch, mut drafted) = (BTreeMap::new(), self.atlas.sketch(), 0);
+        changes: &[Change],
+    ) -> (BTreeMap<String, Option<Value>>, Vec<Answer<()>>) {
+        let (mut values, mut sketch, mut verdicts) = (BTreeMap::new(), self.atlas.sketch(), vec![]);
         // A change of a fact that the draft has already must wait, so that it gets a revision of its own.
-        while let Some(Change { edits, .. }) = changes.get(drafted)
+        while let Some(Change { edits, .. }) = changes.get(verdicts.len())
             && edits.iter().all(|it| !values.contains_key(&it.name))
         {
-            match self.try_edits(hub, edits, sketch.clone(), values.len()) {
-                Ok(changed) => {
+            verdicts.push(self.try_edits(hub, edits, sketch.clone(), values.len()).map(
+                |changed| {
                     values.extend(edits.iter().map(|it| (it.name.clone(), it.value.clone())));
-                    (sketch, drafted) = (changed, drafted + 1);
-                }
-                Err(refusal) => _ = changes.remove(drafted).reply.send(Err(refusal)),
-            }
+                    sketch = changed;
+                },
+            ));
         }
-        (values, drafted)
+        (values, verdicts)
     }
 
     /// Makes the edits on a sketch that has had so many `earlier` ones. All the old values go first, so

@@ -22,6 +22,13 @@ use crate::hub::Hub;
 pub const POLL_EVERY: Duration = Duration::from_millis(25);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+const HAS_LOST: &str = "the store has lost confirmed changes of facts, which this server lacks too: \
+    unless another puts them back, merge the store's later copy, or give `\"accept_loss\": true` to \
+    POST /v1/facts";
+const MAY_HAVE_LOST: &str = "too many servers have not answered since this one or the store started, \
+    and they may know of later facts: start or retire them, or give `\"accept_loss\": true` to \
+    POST /v1/facts";
+
 pub struct Keeper {
     hub: Arc<Hub>,
     runtime: Handle,
@@ -58,10 +65,6 @@ impl Keeper {
             match job {
                 Job::Change(change) => changes.push(change),
                 Job::Read(read) => reads.push(read),
-                Job::AcceptLoss(reply) => {
-                    let outcome = self.accept_loss().map_err(|why| format!("{why:#}"));
-                    reply.send(outcome.map_err(Refusal::unavailable)).ok();
-                }
             }
         }
         let outcome = self.synchronize(&mut changes);
@@ -84,8 +87,14 @@ impl Keeper {
     /// The `changes` that are left after an error may or may not have been made.
     fn synchronize(&mut self, changes: &mut Vec<Change>) -> Result<()> {
         loop {
-            self.catch_up()?;
+            let doubt = self.catch_up()?;
             changes.retain(|it| !it.reply.is_closed());
+            if let Some(doubt) = doubt {
+                for refused in changes.extract_if(.., |it| !it.accepts_loss) {
+                    refused.reply.send(Err(Refusal::unavailable(doubt))).ok();
+                }
+                ensure!(!changes.is_empty(), doubt);
+            }
             let lost = self.hub.facts.holding().mirror().lost();
             if lost > 0 {
                 let repair = self.hub.facts.holding().mirror().repair(self.hub.cluster.id);
@@ -95,16 +104,18 @@ impl Keeper {
                 continue;
             }
             if !changes.is_empty() {
-                self.try_changes(changes)?;
+                self.try_changes(changes, doubt.is_some())?;
             }
-            if changes.is_empty() {
+            if changes.is_empty() && doubt.is_none() {
                 return Ok(());
             }
         }
     }
 
     /// A server mends an old store if it holds every change that it knows of. Otherwise it can only refuse to believe one.
-    fn catch_up(&mut self) -> Result<()> {
+    ///
+    /// Returns why it does not believe this one, if so.
+    fn catch_up(&mut self) -> Result<Option<&'static str>> {
         let (hub, mut known) = (self.hub.clone(), self.hub.facts.position.load(Relaxed));
         let mut run = self.read_store()?;
         if !hub.facts.is_informed_in(run) {
@@ -113,19 +124,11 @@ impl Keeper {
             run = self.read_store()?;
         }
         let mut holding = hub.facts.holding();
-        let furthest = holding.mirror().furthest();
-        ensure!(
-            furthest >= known,
-            "the store has lost confirmed changes of facts, which this server lacks too: unless another \
-             puts them back, merge the store's later copy, or give `\"accept_loss\": true` to POST /v1/facts"
-        );
-        holding.publish(&hub, furthest)?;
-        ensure!(
-            hub.facts.is_informed_in(run),
-            "too many servers have not answered since this one or the store started, and they may know of \
-             later facts: start or retire them, or give `\"accept_loss\": true` to POST /v1/facts"
-        );
-        Ok(())
+        if holding.mirror().furthest() < known {
+            return Ok(Some(HAS_LOST));
+        }
+        holding.publish(&hub)?;
+        Ok((!hub.facts.is_informed_in(run)).then_some(MAY_HAVE_LOST))
     }
 
     fn read_store(&mut self) -> Result<Run> {
@@ -159,32 +162,41 @@ impl Keeper {
     }
 
     /// Answers each change that is refused, made or to be passed on. The others must be tried again.
-    fn try_changes(&mut self, changes: &mut Vec<Change>) -> Result<()> {
+    fn try_changes(&mut self, changes: &mut Vec<Change>, is_in_doubt: bool) -> Result<()> {
         let stage =
             self.hub.coordinator.cluster_record().filter(|it| it.patches() == self.hub.patches);
         ensure!(
             stage.is_some_and(|it| *it.stage() == Stage::Open),
             "the world is closed for a patch"
         );
-        let holding = self.hub.facts.holding();
-        let (values, drafted) = holding.draft(&self.hub, changes);
+        let mut holding = self.hub.facts.holding();
+        holding.place(&self.hub)?;
+        let (mut values, verdicts) = holding.draft(&self.hub, changes);
+        let accepts_loss = is_in_doubt && verdicts.iter().any(Result::is_ok);
+        // Any new record takes the store beyond all that a server has seen, and so ends every server's doubt.
+        values.extend(accepts_loss.then(|| (ACCEPTED_LOSS.into(), None)));
         let append = self.transaction(holding.mirror(), values);
         drop(holding);
         let revisions = append.records.iter().map(|(_, it)| (it.name.clone(), it.revision));
         let (revisions, run) = (BTreeMap::from_iter(revisions), append.head.run);
         if !self.commit(append)? {
-            for Change { edits, writer, reply } in std::mem::take(changes) {
-                match writer {
-                    Some(writer) => _ = reply.send(Ok(Outcome::PassOn(writer, edits))),
-                    None => changes.push(Change { edits, writer, reply }),
+            for it in std::mem::take(changes) {
+                match it.writer {
+                    Some(writer) => _ = it.reply.send(Ok(Outcome::PassOn(writer, it.edits))),
+                    None => changes.push(it),
                 }
             }
             return Ok(());
         }
-        for Change { edits, reply, .. } in changes.drain(..drafted) {
+        if accepts_loss {
+            *self.hub.facts.informed_in.lock() = Some(run);
+        }
+        for (Change { edits, reply, .. }, verdict) in changes.drain(..verdicts.len()).zip(verdicts)
+        {
             let saved =
                 |it: &Edit| Some(shown(&it.name, (revisions[&it.name], it.value.as_ref()?)));
-            reply.send(Ok(Outcome::Made(edits.iter().filter_map(saved).collect(), run))).ok();
+            let made = |()| Outcome::Made(edits.iter().filter_map(saved).collect(), run);
+            reply.send(verdict.map(made)).ok();
         }
         Ok(())
     }
@@ -208,18 +220,11 @@ impl Keeper {
             (append, self.hub.facts.holding());
         ensure!(holding.mirror().head() == expected, "the store was slow to answer");
         holding.take_page(Page { head, records });
-        holding.publish(&self.hub, head.position).map(|()| true)
-    }
-
-    /// Any new record takes the store beyond all that a server has seen, and so ends every server's doubt.
-    fn accept_loss(&mut self) -> Result<()> {
-        loop {
-            let (run, record) = (self.read_store()?, [(ACCEPTED_LOSS.into(), None)].into());
-            let append = self.transaction(self.hub.facts.holding().mirror(), record);
-            if self.commit(append)? {
-                *self.hub.facts.informed_in.lock() = Some(run);
-                return Ok(());
-            }
+        // Players keep what they know, rather than learn facts that are known to be old.
+        if self.hub.facts.has_published() || head.position >= self.hub.facts.position.load(Relaxed)
+        {
+            holding.publish(&self.hub)?;
         }
+        Ok(true)
     }
 }

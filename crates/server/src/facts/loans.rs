@@ -57,7 +57,7 @@ pub async fn borrow_from_best(hub: Arc<Hub>, peers: Vec<ServerId>) -> Option<()>
     let take = move || {
         let (loan, mut holding) = (postcard::from_bytes(&bytes).ok()?, hub.facts.holding());
         holding.take_loan(loan);
-        holding.publish(&hub, theirs).ok()
+        holding.publish(&hub).ok()
     };
     runtime.spawn_blocking(take).await.ok()?
 }

@@ -43,6 +43,8 @@ pub struct Edit {
 /// Edits that are made together or not at all, and who waits for the facts that they put.
 pub struct Change {
     edits: Vec<Edit>,
+    /// Whether an operator gives up, with these edits, any changes that the store has lost.
+    accepts_loss: bool,
     /// Who is to make them if they lose a race here.
     writer: Option<ServerId>,
     reply: oneshot::Sender<Answer<Outcome>>,
@@ -59,8 +61,6 @@ type Read = Box<dyn FnOnce(Result<&Mirror, &anyhow::Error>) + Send>;
 
 pub enum Job {
     Change(Change),
-    /// An operator gives up any changes that the store has lost.
-    AcceptLoss(oneshot::Sender<Answer<()>>),
     Read(Read),
 }
 
@@ -69,8 +69,6 @@ pub struct Handle {
     jobs: mpsc::SyncSender<Job>,
     /// It is set if the game has facts.
     holding: OnceLock<Mutex<Holding>>,
-    /// Whether the workers have been given the facts at least once.
-    has_published: AtomicBool,
     /// How far the store's log is known to have got.
     position: AtomicU64,
     /// What this server's disk says of that.
@@ -79,8 +77,8 @@ pub struct Handle {
     saver: OnceLock<std::thread::Thread>,
     /// What this server last told its peers of that.
     announced: tokio::sync::Mutex<u64>,
-    /// The position up to which it holds the facts themselves.
-    held: AtomicU64,
+    /// The position up to which it holds the facts themselves, once it has any for its workers.
+    held: watch::Sender<Option<u64>>,
     /// See [`seen::get_informed`].
     informed_in: Mutex<Option<Run>>,
     /// Whether the keeper's last attempt to catch up with the store has failed.
@@ -90,12 +88,11 @@ pub struct Handle {
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
-    let (holding, has_published, position, saved, saver, announced, held) = Default::default();
+    let (holding, position, saved, saver, announced, held) = Default::default();
     let (informed_in, lacks_store, borrowing) = Default::default();
     let handle = Handle {
         jobs: sender,
         holding,
-        has_published,
         position,
         saved,
         saver,
@@ -130,20 +127,23 @@ pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
 
 /// Returns once the store has the edits, and the servers' disks would show it if the store lost them.
 pub async fn change(hub: &Hub, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
-    change_or_pass_on(hub, edits, writer::find(hub).await).await
+    let writer = writer::find(hub).await;
+    submit(hub, |reply| Change { edits, accepts_loss: false, writer, reply }).await
 }
 
-/// With no `writer`, it tries here until it wins.
-pub async fn change_or_pass_on(
+/// The same, but it tries here until it wins. A loss is accepted only if the edits are made.
+pub async fn change_here(hub: &Hub, edits: Vec<Edit>, accepts_loss: bool) -> Answer<Vec<Fact>> {
+    submit(hub, |reply| Change { edits, accepts_loss, writer: None, reply }).await
+}
+
+async fn submit(
     hub: &Hub,
-    edits: Vec<Edit>,
-    writer: Option<ServerId>,
+    change: impl FnOnce(oneshot::Sender<Answer<Outcome>>) -> Change,
 ) -> Answer<Vec<Fact>> {
-    let (saved, run) =
-        match hub.facts.ask(|reply| Job::Change(Change { edits, writer, reply })).await? {
-            Outcome::Made(saved, run) => (saved, run),
-            Outcome::PassOn(writer, edits) => return writer::pass_on(hub, writer, &edits).await,
-        };
+    let (saved, run) = match hub.facts.ask(|reply| Job::Change(change(reply))).await? {
+        Outcome::Made(saved, run) => (saved, run),
+        Outcome::PassOn(writer, edits) => return writer::pass_on(hub, writer, &edits).await,
+    };
     seen::announce(hub).await.map_err(|why| Refusal::unavailable(format!("{why:#}")))?;
     // A server that met a later run of the store may have asked the witnesses before they knew.
     match hub.facts.read(|mirror| mirror.head().run).await? == run {
@@ -170,10 +170,6 @@ impl Handle {
         .await
     }
 
-    pub async fn accept_loss(&self) -> Answer<()> {
-        self.ask(Job::AcceptLoss).await
-    }
-
     fn holding(&self) -> MutexGuard<'_, Holding> {
         self.holding.get().expect("the game has facts").lock()
     }
@@ -185,12 +181,17 @@ impl Handle {
     fn seen(&self) -> seen::Seen {
         // The position is read last, so that it takes in all that the other two say.
         let informed_in = *self.informed_in.lock();
-        let held = self.has_published().then(|| self.held.load(Relaxed));
+        let held = *self.held.borrow();
         seen::Seen { position: self.position.load(Relaxed), held, informed_in }
     }
 
     fn has_published(&self) -> bool {
-        self.has_published.load(Relaxed)
+        self.held.borrow().is_some()
+    }
+
+    fn note_held(&self, position: u64) {
+        self.position.fetch_max(position, Relaxed);
+        self.held.send_replace(Some(position));
     }
 
     async fn ask<T>(&self, job: impl FnOnce(oneshot::Sender<Answer<T>>) -> Job) -> Answer<T> {

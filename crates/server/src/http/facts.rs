@@ -56,12 +56,13 @@ pub async fn change_facts(
     if let Some(name) = delete.iter().find(|it| put.contains_key(*it)) {
         return Err(Refusal::bad_request(format!("fact `{name}` is both put and deleted")));
     }
-    if accept_loss {
-        check_game(&hub)?;
-        hub.facts.accept_loss().await?;
-    }
     let put = put.into_iter().map(|(name, value)| (name, Some(value)));
-    change(&hub, put.chain(delete.into_iter().map(|name| (name, None))).collect()).await.map(Json)
+    let edits =
+        edits(&hub, put.chain(delete.into_iter().map(|name| (name, None))).collect()).await?;
+    Ok(Json(match accept_loss {
+        true => facts::change_here(&hub, edits, true).await?,
+        false => facts::change(&hub, edits).await?,
+    }))
 }
 
 /// One fact.
@@ -84,7 +85,8 @@ pub async fn put_fact(
     Path(name): Path<String>,
     Json(asked): Json<FactRequest>,
 ) -> Answer<Json<Fact>> {
-    Ok(Json(change(&hub, [(name, Some(asked))].into()).await?.remove(0)))
+    let edits = edits(&hub, [(name, Some(asked))].into()).await?;
+    Ok(Json(facts::change(&hub, edits).await?.remove(0)))
 }
 
 /// Delete a fact, if there is one.
@@ -114,7 +116,7 @@ pub async fn passed_on(
     if !edits.is_sorted_by(|first, next| first.name < next.name) {
         return Err(Refusal::bad_request("the edits must name each fact once, in order"));
     }
-    facts::change_or_pass_on(&hub, edits, None).await.map(Json)
+    facts::change_here(&hub, edits, false).await.map(Json)
 }
 
 pub async fn lend(State(hub): Shared, Json(after): Json<u64>) -> Answer<Vec<u8>> {
@@ -133,7 +135,7 @@ fn check_name(name: &str) -> Result<(), String> {
     is_good.then_some(()).ok_or_else(refusal)
 }
 
-async fn change(hub: &Hub, asked: BTreeMap<String, Option<FactRequest>>) -> Answer<Vec<Fact>> {
+async fn edits(hub: &Hub, asked: BTreeMap<String, Option<FactRequest>>) -> Answer<Vec<Edit>> {
     check_game(hub)?;
     let version = hub.cluster.game.version;
     let edits = hub.translator.run(move |game| {
@@ -149,8 +151,7 @@ async fn change(hub: &Hub, asked: BTreeMap<String, Option<FactRequest>>) -> Answ
         };
         asked.into_iter().map(edit).collect::<Result<Vec<_>, String>>()
     });
-    let edits = edits.await.ok_or_else(Refusal::game_is_stuck)?;
-    facts::change(hub, edits.map_err(Refusal::bad_request)?).await
+    edits.await.ok_or_else(Refusal::game_is_stuck)?.map_err(Refusal::bad_request)
 }
 
 fn parse(game: &Calls, version: u32, asked: FactRequest) -> Result<Value, String> {

@@ -4,6 +4,9 @@
 #[expect(dead_code, reason = "these tests compile no C, and run no trial")]
 mod studio;
 
+#[path = "world/refusals.rs"]
+mod refusals;
+
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
