@@ -1,13 +1,10 @@
 //! How a game tells the engine what a step usually does, so that a reply need carry only what was
 //! not to be expected.
 
-use std::panic::catch_unwind;
+use bytemuck::{bytes_of, bytes_of_mut};
 
 use crate::Game;
-use crate::fixed::{Rng, mix};
-
-/// How many made-up steps go into a fingerprint.
-const FINGERPRINT_STEPS: u64 = 1_024;
+use crate::fixed::mix;
 
 /// An integer in a state. It is always read as signed, and a guess wraps to its width.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,9 +36,11 @@ pub trait Coder {
     }
 }
 
-/// Hashes what it is asked, and answers at random.
-struct Fingerprinter {
-    rng: Rng,
+/// Hashes the guesses at one step, and answers as a server's coder would. An extrapolation may rely
+/// on what its game's states can hold, so it must never be told anything else.
+struct Fingerprinter<'a> {
+    state: &'a mut [u8],
+    after: &'a [u8],
     hash: u64,
 }
 
@@ -69,24 +68,40 @@ impl Field {
     pub fn wrap(self, value: i64) -> i64 {
         value << (64 - self.bits()) >> (64 - self.bits())
     }
+
+    /// Its value in a state, or 0 if it lies outside.
+    #[inline(always)]
+    pub fn read(self, state: &[u8]) -> i64 {
+        let Some(bytes) = state.get(self.range()) else { return 0 };
+        let mut word = [0; 8];
+        word[..bytes.len()].copy_from_slice(bytes);
+        self.wrap(i64::from_le_bytes(word))
+    }
+
+    /// Sets it in a state, unless it lies outside.
+    #[inline(always)]
+    pub fn write(self, state: &mut [u8], value: i64) {
+        if let Some(bytes) = state.get_mut(self.range()) {
+            bytes.copy_from_slice(&value.to_le_bytes()[..bytes.len()]);
+        }
+    }
 }
 
-/// Tells one [`Game::extrapolate`] from another, so that a server uses its own only with clients
-/// that have the same. It is 0 for a game that has none, or one that panics.
-pub fn extrapolation_fingerprint<G: Game>() -> u32 {
-    let run = || {
-        let mut coder = Fingerprinter { rng: Rng::new(0), hash: 0 };
-        (0..FINGERPRINT_STEPS).for_each(|_| G::extrapolate(&mut coder));
-        if coder.hash == 0 { 0 } else { coder.hash as u32 | 1 }
-    };
-    catch_unwind(run).unwrap_or(0)
+/// Tells one [`Game::extrapolate`] from another by its guesses at some real steps, so that a server
+/// uses its own only with clients that have the same. It is 0 for a game that has none.
+pub(crate) fn fingerprint<'a, G: Game>(steps: impl Iterator<Item = &'a [G::State; 2]>) -> u32 {
+    let hash = steps.fold(0, |hash, &[mut state, ref after]| {
+        let (state, after) = (bytes_of_mut(&mut state), bytes_of(after));
+        let mut coder = Fingerprinter { state, after, hash };
+        G::extrapolate(&mut coder);
+        coder.hash
+    });
+    if hash == 0 { 0 } else { hash as u32 | 1 }
 }
 
-impl Coder for Fingerprinter {
-    /// Modes and flags are small numbers, so half of the answers are.
+impl Coder for Fingerprinter<'_> {
     fn get(&mut self, field: Field) -> i64 {
-        let roll = self.rng.roll();
-        field.wrap(if roll >> 63 == 0 { roll % 8 } else { roll }.cast_signed())
+        field.read(self.state)
     }
 
     fn update(&mut self, field: Field, guess: i64, bits: u32) -> i64 {
@@ -94,6 +109,8 @@ impl Coder for Fingerprinter {
         for word in [field.offset as u64, field.bytes as u64, guess.cast_unsigned(), bits.into()] {
             self.hash = mix(self.hash.wrapping_add(word).wrapping_add(1));
         }
-        if bits == 0 { guess } else { self.get(field) }
+        let value = if bits == 0 { guess } else { field.read(self.after) };
+        field.write(self.state, value);
+        value
     }
 }

@@ -3,6 +3,9 @@
 //! The run gives the rules inputs that no player has sent, so a bug that it meets must not keep a
 //! program from starting. It goes on after a panic. It has a thread of its own, so that it can end
 //! at a call that never returns, with the hash of the states so far.
+//!
+//! The extrapolation is then tried on the same steps. It comes last, because it is no part of the
+//! identity, which its bugs must therefore not change.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -13,7 +16,7 @@ use bytemuck::bytes_of;
 
 use crate::fixed::Rng;
 use crate::surroundings::{MISUSED, spawn_in_made_up_world};
-use crate::{Digest, Game, SessionId, SurroundingsLayout};
+use crate::{Digest, Game, SessionId, SurroundingsLayout, extrapolation};
 
 // Every saved identity depends on these numbers, and on `Rng`.
 const PLAYERS: u64 = 8;
@@ -61,15 +64,22 @@ struct Progress {
     /// What the game is working on, or was last.
     call: Option<Call>,
     has_misused_surroundings: bool,
+    extrapolation: u32,
 }
 
-/// What the run has found: the fingerprint, and whether the rules can be played at all.
-pub(crate) type Findings = (Digest, Result<(), &'static str>);
+/// What the run has found.
+pub(crate) struct Findings {
+    pub rules: Digest,
+    /// It is 0 if the game has no extrapolation, or if the run did not come to its end.
+    pub extrapolation: u32,
+    /// Whether the rules can be played at all.
+    pub verdict: Result<(), &'static str>,
+}
 
 impl Progress {
     fn findings(&self) -> Findings {
         let verdict = if self.has_misused_surroundings { Err(MISUSED) } else { Ok(()) };
-        (Digest::finish(&self.hasher), verdict)
+        Findings { rules: Digest::finish(&self.hasher), extrapolation: self.extrapolation, verdict }
     }
 }
 
@@ -77,6 +87,7 @@ impl Progress {
 enum Call {
     Spawn { player: u64 },
     Play { player: u64, turn: u32, input: Vec<u8>, command: Option<Vec<u8>> },
+    Extrapolate,
 }
 
 pub(crate) fn fingerprint<G: Game>(game: &Arc<G>, supervisor: Arc<dyn Supervisor>) -> Findings {
@@ -112,6 +123,7 @@ pub(crate) fn fingerprint<G: Game>(game: &Arc<G>, supervisor: Arc<dyn Supervisor
 
 /// Plays a few players, and hashes their states. After a panic it goes on from the state before.
 fn play<G: Game>(game: &G, progress: &Mutex<Progress>) {
+    let mut turns = Vec::new();
     for player in 0..PLAYERS {
         let mut rng = Rng::new(player);
         lock(progress).call = Some(Call::Spawn { player });
@@ -129,14 +141,19 @@ fn play<G: Game>(game: &G, progress: &Mutex<Progress>) {
                 input: bytes_of(&input).into(),
                 command: command.map(|it| bytes_of(&it).into()),
             });
+            let mut states = Vec::with_capacity(STEPS_PER_INPUT as usize + 2);
             let played = attempt(|| {
                 let mut next = state;
+                states.push(next);
                 command.iter().for_each(|command| game.command(&mut next, command));
-                (0..STEPS_PER_INPUT).for_each(|_| game.step(&mut next, &input));
-                let filler = game.filler(&next);
-                game.step(&mut next, &filler);
+                for step in 0..=STEPS_PER_INPUT {
+                    let input = if step < STEPS_PER_INPUT { input } else { game.filler(&next) };
+                    game.step(&mut next, &input);
+                    states.push(next);
+                }
                 next
             });
+            turns.push(states);
             let is_kept = |(layout, next): (SurroundingsLayout, &G::State)| {
                 let steps = u64::from(STEPS_PER_INPUT) + 1;
                 layout.is_only_advanced(bytes_of(&state), bytes_of(next), steps)
@@ -147,6 +164,10 @@ fn play<G: Game>(game: &G, progress: &Mutex<Progress>) {
             lock(progress).hasher.update(&[played.is_some().into()]).update(bytes_of(&state));
         }
     }
+    lock(progress).call = Some(Call::Extrapolate);
+    let steps = turns.iter().flat_map(|states| states.array_windows());
+    let extrapolation = attempt(|| extrapolation::fingerprint::<G>(steps));
+    lock(progress).extrapolation = extrapolation.unwrap_or(0);
 }
 
 fn attempt<T>(work: impl FnOnce() -> T) -> Option<T> {
@@ -161,6 +182,11 @@ fn lock(progress: &Mutex<Progress>) -> MutexGuard<'_, Progress> {
 impl Call {
     fn explain(&self, failure: &str) -> String {
         let work = match self {
+            Call::Extrapolate => {
+                return format!(
+                    "The game's `extrapolate` {failure}, in the run that fingerprints it, and will not be used."
+                );
+            }
             Call::Spawn { player } => format!("spawning player {player}"),
             Call::Play { input, command: None, .. } => format!("the input {}", hex::encode(input)),
             Call::Play { input, command: Some(command), .. } => {
@@ -169,7 +195,8 @@ impl Call {
         };
         format!(
             "The game's code {failure} on {work}, in the run that fingerprints its rules. \
-             The fingerprint covers only the steps before that."
+             The fingerprint covers only the steps before that, and a player who sends the same will be \
+             quarantined."
         )
     }
 }

@@ -3,8 +3,8 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use crate::fingerprint::{Portable, fingerprint};
-use crate::{Game, Identity, Supervisor, extrapolation_fingerprint};
+use crate::fingerprint::{Findings, Portable, fingerprint};
+use crate::{Game, Identity, Supervisor};
 
 /// A [`Game`] that is ready to play, and its [`Identity`].
 ///
@@ -56,9 +56,8 @@ impl<G: Game> Loaded<G> {
         world_file: &[u8],
     ) -> (Self, Result<(), &'static str>) {
         let game = Arc::new(game);
-        let (rules, verdict) = fingerprint(&game, supervisor);
+        let Findings { rules, extrapolation, verdict } = fingerprint(&game, supervisor);
         let identity = Identity::of(&*game, rules, world_seed, world_file);
-        let extrapolation = extrapolation_fingerprint::<G>();
         (Loaded { game, world_seed, identity, extrapolation }, verdict)
     }
 
@@ -77,7 +76,7 @@ impl<G: Game> Loaded<G> {
         self.identity
     }
 
-    /// The fingerprint of its [`Game::extrapolate`], or 0 if it has none.
+    /// The fingerprint of its [`Game::extrapolate`], or 0 if it has none, or one that has failed.
     pub fn extrapolation(&self) -> u32 {
         self.extrapolation
     }

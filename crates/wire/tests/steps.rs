@@ -4,9 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use skyreach::{Input, Skyreach, State};
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
-use surefoot_game::{
-    Blocks, Coder, Field, Game, Movement, Playtest, SessionId, extrapolation_fingerprint,
-};
+use surefoot_game::{Blocks, Coder, Field, Game, Loaded, Movement, Playtest, SessionId};
 use surefoot_wire::digest::StateDigest;
 use surefoot_wire::steps;
 
@@ -102,9 +100,9 @@ proptest! {
 
 #[test]
 fn each_extrapolation_has_its_own_fingerprint() {
-    let wild = extrapolation_fingerprint::<Wild<true>>();
-    assert_eq!(extrapolation_fingerprint::<Wild<false>>(), 0);
-    assert!(![0, extrapolation_fingerprint::<Skyreach>()].contains(&wild));
+    let wild = Loaded::<Wild<true>>::new(0).extrapolation();
+    assert_eq!(Loaded::<Wild<false>>::new(0).extrapolation(), 0);
+    assert!(![0, Loaded::<Skyreach>::new(0).extrapolation()].contains(&wild));
 }
 
 #[test]

@@ -24,6 +24,12 @@ fn runs(places: &[Place]) -> impl Iterator<Item = &[Place]> {
 }
 
 impl<G: Game> Worker<G> {
+    /// Gives it [`Loaded::extrapolation`](surefoot_game::Loaded::extrapolation). Until then it sends no
+    /// step codes, and never calls [`Game::extrapolate`].
+    pub fn set_extrapolation(&mut self, fingerprint: u32) {
+        self.cx.env.extrapolation = fingerprint;
+    }
+
     /// Takes packets from the players' port. It may overwrite them.
     ///
     /// Inputs are handled shard by shard, each shard's in the order in which they came. Joins follow.

@@ -36,7 +36,7 @@ impl Supervisor for FingerprintSupervisor {
     }
 
     fn give_up(&self, why: &str) {
-        tracing::error!("{why} A player who sends the same will be quarantined.");
+        tracing::error!("{why}");
         if let Some(Err(error)) = self.thread.get().map(Watched::sideline) {
             tracing::warn!(
                 "the thread that is stuck in that call keeps its share of time: {error}"
@@ -50,18 +50,27 @@ mod tests {
     use std::hint::black_box;
     use std::sync::Arc;
 
-    use surefoot_game::{Game, Loaded, SessionId};
+    use surefoot_game::{Coder, Field, Game, Loaded, SessionId};
 
     use super::*;
 
     /// Adds up its inputs. On one in eight it crashes if its seed is 1, and loops if that is 2.
-    struct Fragile(u64);
+    /// Its extrapolation does the same by `GUESSES`.
+    struct Fragile<const GUESSES: u64 = 0>(u64);
 
     fn overflow_stack(depth: u64) -> u64 {
         if black_box(true) { black_box(overflow_stack(depth + 1)) + 1 } else { depth }
     }
 
-    impl Game for Fragile {
+    fn fail(how: u64) {
+        match how {
+            1 => _ = overflow_stack(0),
+            2 => while black_box(true) {},
+            _ => {}
+        }
+    }
+
+    impl<const GUESSES: u64> Game for Fragile<GUESSES> {
         const NAME: &'static str = "fragile";
         const VERSION: u32 = 1;
         type State = u32;
@@ -75,11 +84,12 @@ mod tests {
             0
         }
         fn step(&self, sum: &mut u32, input: &u8) {
-            match (self.0, input % 8) {
-                (1, 7) => _ = overflow_stack(0),
-                (2, 7) => while black_box(true) {},
-                _ => *sum += u32::from(*input),
-            }
+            fail(if input % 8 == 7 { self.0 } else { 0 });
+            *sum += u32::from(*input);
+        }
+        fn extrapolate(coder: &mut impl Coder) {
+            coder.keep(Field::at::<u32>(0), 8);
+            fail(GUESSES);
         }
         fn filler(&self, _: &u32) -> u8 {
             0
@@ -99,5 +109,17 @@ mod tests {
         });
         assert_eq!(crashing, looping);
         assert_ne!(sound, looping);
+    }
+
+    #[test]
+    fn an_extrapolation_that_crashes_or_loops_is_not_used_and_leaves_the_identity_alone() {
+        fn load<const GUESSES: u64>() -> (surefoot_game::Identity, bool) {
+            let supervisor = Arc::new(FingerprintSupervisor::default());
+            let game = Loaded::<Fragile<GUESSES>>::load_under(supervisor, 0, &[]).unwrap();
+            (game.identity(), game.extrapolation() != 0)
+        }
+        let (identity, is_used) = load::<0>();
+        assert!(is_used);
+        assert_eq!([load::<1>(), load::<2>()], [(identity, false); 2]);
     }
 }
