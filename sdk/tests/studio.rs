@@ -16,6 +16,8 @@ const PLAYER: SessionId = SessionId(7);
 
 /// A directory, and one cluster, whose addresses come from the test's process ID.
 pub struct Studio {
+    /// What servers start with, as `--set` takes it. It names their coordinator and their store.
+    pub settings: Vec<String>,
     servers: Vec<Child>,
     store: Option<Child>,
     view: Option<Child>,
@@ -47,7 +49,13 @@ pub fn trial(studio: &Studio, mut lab: Command) {
 
 impl Studio {
     pub fn new() -> Studio {
-        Studio { servers: Vec::new(), store: None, view: None, directory: TempDir::new().unwrap() }
+        let settings = vec![
+            "coordinator.dir=coordinator".into(),
+            format!("store.url=surefoot://{}", at(SERVERS, 27_800)),
+            "cluster.shards=32".into(),
+        ];
+        let directory = TempDir::new().unwrap();
+        Studio { settings, servers: Vec::new(), store: None, view: None, directory }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -108,17 +116,18 @@ impl Studio {
     }
 
     fn spawn_server(&self, id: u8, mut command: Command) -> Child {
-        let store = at(SERVERS, 27_800);
         let arguments = format!(
             "serve --stop-with-parent --id {id} --data data-{id} --secrets secrets.toml \
-                 --set coordinator.dir=coordinator --set cluster.shards=32 --set log.filter=warn \
-                 --set node.founding_servers={SERVERS} --set store.url=surefoot://{store} \
+                 --set log.filter=warn --set node.founding_servers={SERVERS} \
                  --set players.bind={} --set peers.bind={} --set admin.bind={}",
             at(id, 27_000),
             at(id, 27_300),
             at(id, 27_600)
         );
-        command.args(arguments.split(' ')).current_dir(self.directory.path()).spawn().unwrap()
+        command
+            .args(arguments.split(' '))
+            .args(self.settings.iter().map(|it| format!("--set={it}")));
+        command.current_dir(self.directory.path()).spawn().unwrap()
     }
 
     /// Kills one server and starts it again.

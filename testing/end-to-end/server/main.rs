@@ -28,6 +28,7 @@ mod relays;
 mod returning;
 mod rig;
 mod routing;
+mod samples;
 mod signals;
 mod stopping;
 mod store;

@@ -3,24 +3,18 @@
 //! `samples/make.py` has a build write such samples. Add a pair whenever a format changes.
 
 use std::fs;
-use std::path::Path;
-use std::process::Command;
 
 use serde::Deserialize;
 use surefoot_client::Status;
-use surefoot_coordinator::{Kv, Write};
 use surefoot_game::SessionId;
 use surefoot_server::api::{self, CommandOutcome, Commands, ConfirmedCommand, hash_key};
 
 use crate::api::teleport;
-use crate::database::{Database, PASSWORD};
-use crate::etcd_cluster::EtcdCluster;
+use crate::database::PASSWORD;
 use crate::player::Player;
-use crate::rig::{Rig, run};
-use crate::wait_until;
+use crate::rig::Rig;
+use crate::{samples, wait_until};
 
-const SAMPLES: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../testing/end-to-end/server/samples");
 const DELETED: SessionId = SessionId(100);
 const KICKED: SessionId = SessionId(200);
 
@@ -31,21 +25,12 @@ struct Expected {
     commands: Vec<ConfirmedCommand>,
 }
 
-#[derive(Deserialize)]
-struct EtcdKey {
-    key: String,
-    value: String,
-    version: u32,
-}
-
 /// A cluster that is not started, with the sample's files in place of its own.
 fn unpacked(sample: &str) -> Rig {
     let mut rig = Rig::new(3);
     rig.kill_store();
     _ = fs::remove_dir_all(rig.file("store"));
-    let archive = Path::new(SAMPLES).join(format!("{sample}.tar.gz"));
-    let mut tar = Command::new("tar");
-    run(tar.args(["--no-same-owner", "-xzf"]).arg(archive).arg("-C").arg(rig.file(""))).unwrap();
+    samples::unpack(sample, &rig.file(""));
     let build = rig.cli(&["build"]).unwrap();
     for config in &mut rig.configs {
         (config.cluster.shards, config.admit_build) = (Some(4), Some(build.trim().into()));
@@ -117,22 +102,7 @@ fn disks_and_embedded_stores_open(build: &str) {
 
 fn etcd_and_postgres_open(build: &str) {
     let mut rig = unpacked(&format!("{build}-etcd-postgres"));
-    let (etcd, database) = (EtcdCluster::start(1), Database::start());
-    let keys: Vec<EtcdKey> =
-        serde_json::from_slice(&fs::read(rig.file("etcd.json")).unwrap()).unwrap();
-    let kv = Kv::connect(&etcd.config(0), None).unwrap();
-    for EtcdKey { key, value, version } in keys {
-        // A key's version counts its writes, and the disks remember it.
-        for expected in 0..version {
-            let key = key.strip_prefix("surefoot/").unwrap().into();
-            kv.settle(&Write { key, expected, value: value.clone() }).unwrap();
-        }
-    }
-    drop(kv);
-    let mut psql = database.connected("psql");
-    psql.args(["-Xq", "-v", "ON_ERROR_STOP=1", "-d", "surefoot", "-c", "set role surefoot", "-f-"]);
-    run(psql.stdin(fs::File::open(rig.file("store.sql")).unwrap())).unwrap();
-
+    let (etcd, database) = samples::load_etcd_and_postgres(&rig.file(""));
     for config in &mut rig.configs {
         (config.coordinator, config.store) = (etcd.config(0), database.config(&[&database]));
     }
@@ -164,6 +134,11 @@ fn the_disks_and_embedded_stores_of_f130a716_open() {
 }
 
 #[test]
+fn the_disks_and_embedded_stores_of_9f52cbd2_open() {
+    disks_and_embedded_stores_open("9f52cbd2");
+}
+
+#[test]
 fn the_etcd_and_postgres_of_9de5545_open() {
     etcd_and_postgres_open("9de5545");
 }
@@ -174,6 +149,11 @@ fn the_etcd_and_postgres_of_f130a716_open() {
 }
 
 #[test]
+fn the_etcd_and_postgres_of_9f52cbd2_open() {
+    etcd_and_postgres_open("9f52cbd2");
+}
+
+#[test]
 fn a_backup_of_9de5545_restores() {
     backup_restores("9de5545");
 }
@@ -181,4 +161,9 @@ fn a_backup_of_9de5545_restores() {
 #[test]
 fn a_backup_of_f130a716_restores() {
     backup_restores("f130a716");
+}
+
+#[test]
+fn a_backup_of_9f52cbd2_restores() {
+    backup_restores("9f52cbd2");
 }

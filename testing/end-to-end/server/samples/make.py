@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Has a build of Surefoot write the stored data that `stored_data.rs` opens.
 
-Usage, as root: make.py FOLDER_WITH_SUREFOOT_AND_SUREFOOT_LAB NAME
-It writes NAME-embedded.tar.gz and NAME-etcd-postgres.tar.gz beside itself.
+Usage, as root: make.py FOLDER_WITH_THE_PROGRAMS NAME
+It writes NAME-embedded.tar.gz and NAME-etcd-postgres.tar.gz beside itself. Skyreach has no facts
+or events, so Puck writes a second pair, NAME-puck-*.tar.gz, for its own `stored_data.rs`.
 """
 
 import base64
@@ -16,6 +17,7 @@ import time
 import tomllib
 import urllib.request
 from contextlib import ExitStack
+from itertools import product
 from pathlib import Path
 from subprocess import DEVNULL
 from typing import Any
@@ -42,8 +44,13 @@ id_start = {}
 class World:
     """Three servers of one build, and the commands that they have confirmed."""
 
+    program = "surefoot"
+
     def __init__(self, programs: Path, folder: Path, cleanup: ExitStack) -> None:
-        self.surefoot, self.lab = str(programs / "surefoot"), str(programs / "surefoot-lab")
+        self.surefoot, self.lab = str(programs / self.program), f"{programs / self.program}-lab"
+        self.flags: list[list[str]] = []
+        self.level: list[str] = []
+        self.expected: dict[str, Any] = {}
         self.folder, self.cleanup = folder, cleanup
         self.servers: list[subprocess.Popen[bytes]] = []
         self.commands: list[dict[str, Any]] = []
@@ -66,7 +73,8 @@ class World:
             ports = {"players": 27000, "peers": 27300, "admin": 27600}
             binds = [f"{name}.bind=127.0.118.{server + 1}:{port}" for name, port in ports.items()]
             flags = [f"--set={it}" for it in [*binds, f"cluster.shards={SHARDS}", *settings]]
-            flags += [f"--id={server}", f"--data=data-{server}", "--secrets=secrets.toml"]
+            flags += [f"--set=id={server}", f"--set=data=data-{server}", "--set=secrets=secrets.toml"]
+            self.flags.append(flags)
             self.servers.append(self.start(self.surefoot, "serve", "--workers=2", *flags))
         time.sleep(6)
 
@@ -77,9 +85,12 @@ class World:
         with urllib.request.urlopen(urllib.request.Request(url, data, headers, method=method)) as it:
             return json.loads(it.read() or "null")
 
+    def command_for(self, session: int) -> object:
+        return {"teleport": {"x": session, "y": 300, "z": 0}}
+
     def teleport(self, sessions: list[int], key: str) -> None:
         for session in sessions:
-            body = {"key": key, "command": {"teleport": {"x": session, "y": 300, "z": 0}}}
+            body = {"key": key, "command": self.command_for(session)}
             receipt = self.call("POST", f"players/{session}/commands", body)
             self.commands.append({"session": str(session), "key": key, "receipt": receipt})
 
@@ -87,7 +98,7 @@ class World:
         """The lab's verdict is of no use here: it did not send the commands that its players see."""
         (self.folder / "visit.toml").write_text(SCENARIO.format(sessions[0]))
         flags = [f"--sessions={len(sessions)}", "--rigour=safety", "--quiet", *self.access]
-        return self.start(self.lab, "load", "visit.toml", *flags)
+        return self.start(self.lab, "load", "visit.toml", *flags, *self.level)
 
     def read(self, sessions: list[int]) -> dict[str, Any]:
         return {it["session"]: it for it in self.call("POST", "read", {"sessions": sessions})}
@@ -111,7 +122,51 @@ class World:
         for server in self.servers:
             server.wait()
         expected = {"players": list(players.values()), "commands": self.commands}
-        (self.folder / "expected.json").write_text(json.dumps(expected))
+        (self.folder / "expected.json").write_text(json.dumps(expected | self.expected))
+
+
+class LivingWorld(World):
+    """Puck, with facts, events that nobody has acknowledged, a barred token, and a patch."""
+
+    program = "puck"
+
+    def live(self) -> dict[str, Any]:
+        def put(*names: int) -> None:
+            door = {"from": 1, "until": 2 + len(names)}
+            facts = {
+                f"door {it}": {"min_mm": [it * 10, 0, 0], "max_mm": [it * 10 + 5, 0, 0], "fact": door}
+                for it in names
+            }
+            self.call("POST", "facts", {"put": facts})
+
+        put(0, 1, 2, 3, 4)
+        self.run(self.surefoot, "backup", "backup.jsonl", *self.access)
+        self.run(self.surefoot, "restore", "backup.jsonl", *self.access)
+        self.visit(EARLY).wait()
+        self.call("POST", "facts", {"delete": ["door 1"]})
+        (self.folder / "rink").write_text("40000")
+        self.level = ["--world=rink"]
+        for flags in self.flags:
+            self.run(self.surefoot, "stage", *self.level, *flags)
+        self.run(self.surefoot, "patch", *self.level, *self.flags[0])
+        time.sleep(3)
+        put(2, 5)
+        token = self.call("POST", "tokens", {"session": KICKED, "valid_s": 2**32 - 1})["token"]
+        self.call("POST", f"players/{KICKED}/kick")
+        self.visit(LATE).wait()
+        time.sleep(8)
+        self.expected = {"facts": self.call("GET", "facts"), "barred_token": token}
+        self.expected["secrets"] = (self.folder / "secrets.toml").read_text()
+        return self.read([*EARLY, *LATE])
+
+    def command_for(self, session: int) -> object:
+        return {"at": [session, 0]}
+
+    def stop(self, players: dict[str, Any]) -> None:
+        self.expected["events"] = self.call("POST", "events", {})["events"]
+        super().stop(players)
+        for server in SERVERS:
+            shutil.rmtree(self.folder / f"data-{server}/releases")
 
 
 def embedded(world: World) -> list[str]:
@@ -139,7 +194,7 @@ def etcd_postgres(world: World) -> list[str]:
     world.run(*AS_POSTGRES, str(POSTGRES / "initdb"), "--auth=trust", "--username=surefoot", "pg")
     world.start(*AS_POSTGRES, str(POSTGRES / "postgres"), "-D", "pg", "-h", HOST, "-k", "")
     url = f"postgres://surefoot@{HOST}/postgres?sslmode=disable"
-    world.serve(f'coordinator.etcd=["{etcd}"]', f"store.url={url}")
+    world.serve(f'coordinator.etcd=["{etcd}"]', f"store.url={url}", "store.allow_unsafe_commits=true")
     world.stop(world.live())
     world.run(str(POSTGRES / "pg_dump"), "--no-owner", "--file=store.sql", url)
     found = world.run("etcdctl", f"--endpoints={etcd}", "get", "--prefix", "", "--write-out=json")
@@ -153,10 +208,11 @@ def etcd_postgres(world: World) -> list[str]:
 
 
 def main() -> None:
-    programs, name = Path(sys.argv[1]).resolve(), sys.argv[2]
-    for kind, make in [("embedded", embedded), ("etcd-postgres", etcd_postgres)]:
+    programs, build = Path(sys.argv[1]).resolve(), sys.argv[2]
+    kinds = [("embedded", embedded), ("etcd-postgres", etcd_postgres)]
+    for (name, world), (kind, make) in product([(build, World), (f"{build}-puck", LivingWorld)], kinds):
         with tempfile.TemporaryDirectory() as folder, ExitStack() as cleanup:
-            parts = make(World(programs, Path(folder), cleanup))
+            parts = make(world(programs, Path(folder), cleanup))
             with tarfile.open(Path(__file__).with_name(f"{name}-{kind}.tar.gz"), "w:gz") as sample:
                 for part in [*parts, *(f"data-{it}" for it in SERVERS), "expected.json"]:
                     sample.add(Path(folder) / part, part)

@@ -1,0 +1,156 @@
+//! What an earlier build stored of a living, patched world opens whole: its facts, unread events and kicks.
+//!
+//! `testing/end-to-end/server/samples/make.py` has a build write such samples.
+
+#[path = "../../../../crates/store/tests/stores/database.rs"]
+#[expect(dead_code, reason = "the store's own tests use the rest")]
+mod database;
+#[path = "../../../../crates/coordinator/tests/kv/etcd_cluster.rs"]
+#[expect(dead_code, reason = "the coordinator's own tests use the rest")]
+mod etcd_cluster;
+#[path = "../../../../testing/end-to-end/server/samples/mod.rs"]
+mod samples;
+#[path = "../../../../sdk/tests/studio.rs"]
+#[expect(dead_code, reason = "these tests compile no C, and run no trial")]
+mod studio;
+
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use puck::{Input, Puck};
+use serde::Deserialize;
+use studio::{Studio, run, token, wait_until};
+use surefoot::client::{Refusal, Status, Token};
+use surefoot::player::{Ticket, UdpPlayer};
+use surefoot::server::api::{Event, EventsRequest, Fact, Player};
+use surefoot::server::{AdminClient, Secrets};
+use surefoot::{Loaded, SessionId};
+
+const SERVERS: u8 = 3;
+
+/// What the earlier build's API said last.
+#[derive(Deserialize)]
+struct Expected {
+    players: Vec<Player>,
+    facts: Vec<Fact>,
+    events: Vec<Event>,
+    barred_token: String,
+    secrets: String,
+}
+
+/// What `database.rs` takes from the store's tests.
+mod subject {
+    pub fn wait_for(what: &str, look: impl Fn() -> Option<()>) {
+        crate::wait_until(what, || look().is_some());
+    }
+}
+
+fn server() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_puck"))
+}
+
+fn unpacked(sample: &str) -> (Studio, Expected) {
+    let mut studio = Studio::new();
+    samples::unpack(sample, &studio.path(""));
+    let expected: Expected =
+        serde_json::from_slice(&fs::read(studio.path("expected.json")).unwrap()).unwrap();
+    fs::write(studio.path("secrets.toml"), &expected.secrets).unwrap();
+    fs::write(studio.path("rink"), "40000").unwrap();
+    let admit = format!("admit_build={}", run(server().arg("build"), 0).trim());
+    studio.settings.extend([admit, "cluster.shards=4".into(), "world=rink".into()]);
+    (studio, expected)
+}
+
+fn last_status(token: Token) -> Status {
+    let game = Loaded::load(token.world_seed, b"40000").unwrap();
+    let mut player = UdpPlayer::<Puck>::connect(&game, Ticket { token, views: vec![] }).unwrap();
+    let began = Instant::now();
+    while player.status() == Status::Joining && began.elapsed().as_secs() < 20 {
+        player.frame(|_| Input::push(0, 0)).unwrap();
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    player.status()
+}
+
+fn assert_has_players(admin: &AdminClient, players: &[Player]) {
+    assert_eq!(players.len(), 18);
+    for stored in players {
+        let found = admin.player(stored.session).unwrap().expect("the player is there");
+        assert!(found.state == stored.state && found.tick >= stored.tick, "{}", stored.session);
+    }
+}
+
+/// The second start opens what the new build has made of it.
+fn assert_opens_whole(mut studio: Studio, mut expected: Expected) {
+    let in_order = |it: &Event| (it.session, it.tick, it.index);
+    expected.events.sort_by_key(in_order);
+    assert!(expected.facts.len() == 5 && expected.events.len() >= 12);
+    for _ in 0..2 {
+        let admin = studio.start(server, SERVERS);
+        wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+        assert_eq!(admin.status().unwrap().patches, 1);
+        assert_has_players(&admin, &expected.players);
+        wait_until("the facts are read", || admin.facts().is_ok());
+        assert_eq!(admin.facts().unwrap(), expected.facts);
+        let whole = || {
+            let page = admin.events(&EventsRequest::default()).ok()?;
+            page.missing_shards.is_empty().then_some(page.events)
+        };
+        wait_until("every unread event is given", || {
+            whole().is_some_and(|mut events| {
+                events.sort_by_key(in_order);
+                events == expected.events
+            })
+        });
+
+        let fresh: Token = token(&admin, SessionId(1)).parse().unwrap();
+        let endpoints = fresh.endpoints.clone();
+        let barred = Token { endpoints, ..expected.barred_token.parse().unwrap() };
+        assert_eq!(last_status(barred), Status::Refused(Refusal::Superseded));
+        assert_eq!(last_status(fresh), Status::Playing);
+        studio.stop();
+    }
+}
+
+#[test]
+fn the_disks_and_embedded_stores_of_9f52cbd2_open() {
+    let (studio, expected) = unpacked("9f52cbd2-puck-embedded");
+    assert_opens_whole(studio, expected);
+}
+
+#[test]
+fn the_etcd_and_postgres_of_9f52cbd2_open() {
+    let (mut studio, expected) = unpacked("9f52cbd2-puck-etcd-postgres");
+    let (etcd, database) = samples::load_etcd_and_postgres(&studio.path(""));
+    let store = database.config(&[&database]);
+    studio.settings.retain(|it| !it.starts_with("coordinator."));
+    studio.settings.extend([
+        format!("coordinator.etcd={:?}", etcd.config(0).etcd),
+        format!("store.url={}", store.url),
+        format!("store.ca={}", store.ca.unwrap().display()),
+        "store.allow_unsafe_commits=true".into(),
+    ]);
+    let file = studio.path("secrets.toml");
+    let mut secrets = Secrets::load(Some(&file)).unwrap();
+    secrets.store_password = Some(database::PASSWORD.into());
+    fs::write(file, secrets.reveal()).unwrap();
+    assert_opens_whole(studio, expected);
+}
+
+#[test]
+fn a_backup_of_9f52cbd2_restores_with_its_facts() {
+    let (mut studio, expected) = unpacked("9f52cbd2-puck-embedded");
+    for dir in ["coordinator", "store", "data-0", "data-1", "data-2"] {
+        fs::remove_dir_all(studio.path(dir)).unwrap();
+    }
+    let admin = studio.serve(server);
+    run(studio.pointed(&mut server()).arg("restore").arg(studio.path("backup.jsonl")), 0);
+    let backup = fs::read_to_string(studio.path("backup.jsonl")).unwrap();
+    let players =
+        backup.lines().filter_map(|it| it.strip_prefix(r#"{"player":"#)?.strip_suffix('}'));
+    let players = Vec::from_iter(players.map(|it| serde_json::from_str(it).unwrap()));
+    assert_has_players(&admin, &players);
+    let values = |facts: Vec<Fact>| facts.into_iter().map(|it| Fact { revision: 0, ..it });
+    assert!(values(admin.facts().unwrap()).eq(values(expected.facts)));
+}
