@@ -64,11 +64,14 @@ impl Forecasts {
         if !self.are_due(now, is_leaderless) {
             return;
         }
-        let sessions = &mut replica.sessions;
+        let (facts_read, sessions) = (replica.sessions.facts_read, &mut replica.sessions);
         for slot in (0..sessions.slot_count()).map(|it| Slot(it as u16)) {
             if sessions.get(slot).is_some_and(|it| it.playing && !sessions.quarantine.holds(it.id))
             {
-                sessions.get_mut(slot).into_iter().for_each(|it| forecast(cx, layout, it, out));
+                sessions
+                    .get_mut(slot)
+                    .into_iter()
+                    .for_each(|it| forecast(cx, layout, facts_read, it, out));
             }
         }
     }
@@ -78,12 +81,13 @@ impl Forecasts {
 fn forecast<G: Game>(
     cx: &mut Context<G>,
     layout: SurroundingsLayout,
+    facts_read: u64,
     session: &Session<G>,
     out: &mut Outbox,
 ) {
     let Some(connection) = session.connection else { return };
     let (env, tick, mut state) = (&cx.env, session.tick + 1, session.state);
-    let (time, facts) = (layout.time(bytes_of(&state)), env.facts.as_deref());
+    let (time, facts) = (layout.time(bytes_of(&state)), env.facts_as_of(facts_read));
     let briefing = Briefing { layout, tick, time, facts, is_arriving: false };
     let briefed =
         env.guard.run(session.id, Call::Position, || briefing.give(&*env.game, &mut state));

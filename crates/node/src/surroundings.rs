@@ -1,7 +1,7 @@
 //! What a leader tells a player of the world, just before each step.
 //!
 //! It compares the state with the world as this worker knows it, and remembers nothing between steps.
-//! So a new leader has nothing to take over, and no client can outrun a fact.
+//! So a new leader takes over only how far the facts were read, and no client can outrun a fact.
 
 use surefoot_game::bytemuck::{bytes_of, bytes_of_mut};
 use surefoot_game::{Game, SurroundingsLayout, Tick, WorldTime, WorldUpdate, ones};

@@ -27,6 +27,7 @@ pub(crate) struct Stepper<'a, G: Game> {
     pub(super) batch: &'a mut InputBatch<G::Input>,
     pub(super) last_inputs: &'a mut LastInputs<G::Input>,
     pub(super) events: &'a mut EventQueue,
+    pub(super) facts_read: &'a mut u64,
 }
 
 impl<G: Game> Stepper<'_, G> {
@@ -58,6 +59,7 @@ impl<G: Game> Stepper<'_, G> {
         input: Option<&G::Input>,
     ) -> Result<Option<Blocks>, Box<Incident>> {
         let (clock, world_updates) = (self.clock, self.world_updates(&cx.env.game));
+        let facts_read = self.read_facts(&cx.env);
         let session = &mut *self.session;
         if let Some(input) = input {
             cx.env.guard.note_input(session.id, session.tick + 1, bytes_of(input));
@@ -81,7 +83,7 @@ impl<G: Game> Stepper<'_, G> {
             #[inline(always)]
             || {
                 // Made outside this closure, it would be passed in and tested at run time, even for a game with none.
-                let briefing = briefing(&cx.env, session, clock);
+                let briefing = briefing(&cx.env, session, clock, facts_read);
                 let state = &mut session.state;
                 if !has_commands {
                     // Like a command, news of the world may change what the step goes on to touch.
@@ -152,6 +154,20 @@ impl<G: Game> Stepper<'_, G> {
         }
     }
 
+    /// Logs the position of this worker's facts, if no step has gone by such late ones. Returns the shard's.
+    #[inline(always)]
+    fn read_facts(&mut self, env: &Env<G>) -> u64 {
+        if env.game.surroundings().is_some()
+            && let Some(facts) = env.facts.as_ref().filter(|it| it.position > *self.facts_read)
+        {
+            std::hint::cold_path();
+            log_inputs::<G>(self.batch, self.last_inputs, self.log);
+            Entry::<G>::FactsRead(facts.position).write(&mut self.log.tail);
+            *self.facts_read = facts.position;
+        }
+        *self.facts_read
+    }
+
     /// Notes the step that the session has just made, if a checker collects such steps.
     #[inline(always)]
     fn tell_checker(&self, cx: &mut Context<G>, is_filler: bool, has_news: bool) {
@@ -205,6 +221,7 @@ fn briefing<'a, G: Game>(
     env: &'a Env<G>,
     session: &Session<G>,
     clock: u64,
+    facts_read: u64,
 ) -> Option<Briefing<'a>> {
     let layout = env.game.surroundings()?;
     // The present tick has begun, so it counts.
@@ -216,7 +233,7 @@ fn briefing<'a, G: Game>(
         layout,
         tick: session.tick + 1,
         time: WorldTime(time.0.saturating_sub(credit)),
-        facts: env.facts.as_deref(),
+        facts: env.facts_as_of(facts_read),
         is_arriving,
     })
 }
