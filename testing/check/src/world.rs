@@ -34,6 +34,8 @@ pub(crate) struct PutFact {
     pub due: Time,
     /// When a step may first know that it is gone, and when every step must.
     pub ends: Option<(Time, Time)>,
+    /// The revision of the change that replaced or deleted it.
+    pub ended_by: Option<u64>,
 }
 
 impl World {
@@ -78,6 +80,38 @@ impl World {
                 put.is_some_and(|it| bytes.starts_with(&it.bytes))
             }
             WorldUpdate::Forget { .. } => true,
+        })
+    }
+
+    /// Whether a state has gone back to earlier facts than `seen`, the latest change that the session's
+    /// states so far have shown. `step` is the state before it, if only one step with no command lies between.
+    pub fn check_order<G: Game>(
+        &self,
+        game: &G,
+        seen: &mut u64,
+        (step, state): (Option<&G::State>, &G::State),
+    ) -> Verdict {
+        let (Some(layout), Some(facts)) = (game.surroundings(), &self.facts) else { return Ok(()) };
+        let known_in = |state: &G::State| {
+            let heads = (0..layout.slots).map(|slot| layout.slot(bytes_of(state), slot).0);
+            let known = heads.filter(|it| it.is_known());
+            BTreeMap::from_iter(known.filter_map(|it| facts.get_key_value(&it.revision)))
+        };
+        let known = known_in(state);
+        for (revision, fact) in step.map(known_in).unwrap_or_default() {
+            if !known.contains_key(revision)
+                && step.is_some_and(|it| fact.region.holds(game.position(it)))
+            {
+                let Some(end) = fact.ended_by else {
+                    return broken(Promise::W1, format!("it forgot fact {revision}, which stands"));
+                };
+                *seen = end.max(*seen);
+            }
+        }
+        *seen = known.keys().fold(*seen, |seen, revision| seen.max(**revision));
+        let gone = known.iter().find(|(_, fact)| fact.ended_by.is_some_and(|end| end <= *seen));
+        gone.map_or(Ok(()), |(revision, _)| {
+            broken(Promise::W1, format!("it went back to fact {revision}, after change {seen}"))
         })
     }
 

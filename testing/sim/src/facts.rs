@@ -17,7 +17,6 @@ const DATED_AHEAD: u64 = 50;
 /// What the store holds.
 #[derive(Default)]
 pub(crate) struct StoredFacts {
-    revision: u64,
     list: Vec<Fact>,
     pub by_place: Arc<Facts>,
 }
@@ -27,12 +26,13 @@ impl<G: Playtest> World<G> {
     pub fn change_facts(&mut self) {
         let Some(layout) = self.game.surroundings().filter(|it| it.slots > 0) else { return };
         let mut facts = Facts::clone(&self.facts.by_place);
-        self.facts.revision += 1;
+        facts.position += 1;
+        let revision = facts.position;
         if !self.facts.list.is_empty() && self.rng.chance(0.6) {
             let old = self.facts.list.remove(self.rng.within(0..self.facts.list.len()));
             facts.remove(&old);
             self.with_crowd(|_, it, now| {
-                it.audit().fact_ended(old.revision, now, now + READ_WITHIN)
+                it.audit().fact_ended(old.revision, revision, now, now + READ_WITHIN)
             });
         }
         let date = WorldTime::from_unix_ms(self.unix_ms()) + DATED_AHEAD;
@@ -40,7 +40,7 @@ impl<G: Playtest> World<G> {
             && facts.check_room(&region, layout.slots).is_ok()
         {
             let padded = std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
-            let fact = Fact { revision: self.facts.revision, region, bytes: padded };
+            let fact = Fact { revision, region, bytes: padded };
             facts.insert(fact.into());
             self.facts.list.push(fact);
             self.with_crowd(|_, crowd, now| {

@@ -38,7 +38,7 @@ impl<G: Playtest> Checker<G> {
     /// A reply with this `account` has been replayed. If it answers a login, that began at the first of `times`.
     #[inline(always)]
     pub(super) fn judge_world(
-        &self,
+        &mut self,
         audit: &mut Audit<G>,
         times: (Option<Time>, Time),
         old_head: Option<Head<G::State>>,
@@ -52,7 +52,7 @@ impl<G: Playtest> Checker<G> {
     }
 
     fn check_world(
-        &self,
+        &mut self,
         Audit { game, world, .. }: &Audit<G>,
         (started_at, now): (Option<Time>, Time),
         old_head: Head<G::State>,
@@ -61,13 +61,14 @@ impl<G: Playtest> Checker<G> {
         let (game, tick, state) = (&**game, self.chain.tick, &self.chain.state);
         world.check(game, (started_at.max(self.chain.newest_applied), now), account, state)?;
         let Some((from, before)) = old_head.filter(|(at, _)| at.era() == tick.era()) else {
+            self.facts_seen = 0;
             return Ok(());
         };
         check_advance(game, (&before, state), tick.since(from))?;
+        let is_one_step = tick == from + 1 && self.chain.commands_in(from..tick).is_empty();
+        world.check_order(game, &mut self.facts_seen, (is_one_step.then_some(&before), state))?;
         match self.chain.newest_applied {
-            Some(asked) if tick == from + 1 && self.chain.commands_in(from..tick).is_empty() => {
-                world.check_facts(game, (asked, now), (&before, state))
-            }
+            Some(asked) if is_one_step => world.check_facts(game, (asked, now), (&before, state)),
             _ => Ok(()),
         }
     }
