@@ -153,7 +153,7 @@ impl<G: Game> Candidate<G> {
         let secrets = Secrets::load(config.secrets.as_deref())?;
         let fleet = Fleet::connect(config, &secrets).context("nothing was done")?;
         let try_players = |with_online| {
-            facts::try_all(&*self.game, &fleet)?;
+            facts::try_all(&self.game, &fleet)?;
             dry_run::run(&self.game, &fleet, with_online)
         };
         stages::run(&fleet, &self.release, choices, &try_players)

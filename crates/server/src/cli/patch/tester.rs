@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use surefoot_game::Game;
+use surefoot_game::{Game, SessionId};
 use surefoot_net::thread::{Watched, trap_exits};
 use surefoot_node::dry_run::SavedPlayer;
 use surefoot_node::guard::{CallId, Guard};
@@ -17,27 +17,47 @@ use crate::serve::process::catch_panics_under;
 /// Each may spin until the process ends.
 const MAX_ABANDONED_THREADS: usize = 16;
 
-/// How many commands a player would lose, or why it cannot be migrated.
-type Outcome = Result<usize, Box<Incident>>;
-/// Some players, and the place of the first to try.
-type Job<G> = (Arc<Vec<SavedPlayer<G>>>, usize);
+/// What a new build is tried on.
+pub trait Subject<G>: Send + Sync + 'static {
+    type Output: Send;
+    /// Its calls are guarded under this ID, which no other subject of the same trial has.
+    fn id(&self) -> SessionId;
+    fn try_with(&self, game: &G, guard: &Guard) -> Outcome<Self::Output>;
+}
 
-pub struct Tester<G: Game> {
+impl<G: Game> Subject<G> for SavedPlayer<G> {
+    /// How many commands it would lose.
+    type Output = usize;
+
+    fn id(&self) -> SessionId {
+        SavedPlayer::id(self)
+    }
+
+    fn try_with(&self, game: &G, guard: &Guard) -> Outcome<usize> {
+        SavedPlayer::try_with(self, game, guard)
+    }
+}
+
+pub type Outcome<T> = Result<T, Box<Incident>>;
+/// Some subjects, and the place of the first to try.
+type Job<S> = (Arc<Vec<S>>, usize);
+
+pub struct Tester<G: Game, S: Subject<G> = SavedPlayer<G>> {
     game: Arc<G>,
     guard: Arc<Guard>,
     lookout: Lookout<CallId>,
-    jobs: Sender<Job<G>>,
-    outcomes: Arc<Mutex<Vec<Outcome>>>,
+    jobs: Sender<Job<S>>,
+    outcomes: Arc<Mutex<Vec<Outcome<S::Output>>>>,
     finished: Receiver<()>,
     abandoned_threads: usize,
 }
 
-impl<G: Game> Tester<G> {
+impl<G: Game, S: Subject<G>> Tester<G, S> {
     pub fn start(game: Arc<G>) -> Result<Self> {
         let (guard, outcomes) =
             (Arc::new(Guard::new(size_of::<G::Input>())), Arc::<Mutex<Vec<_>>>::default());
         let ((jobs, queue), (finish, finished), (watch, watched)) =
-            (channel::<Job<G>>(), channel(), channel());
+            (channel::<Job<S>>(), channel(), channel());
         let shared = (game.clone(), guard.clone(), outcomes.clone());
         std::thread::Builder::new().name("dry-run".into()).spawn(move || {
             let (game, guard, outcomes) = shared;
@@ -45,9 +65,9 @@ impl<G: Game> Tester<G> {
             catch_panics_under(guard.clone());
             // Without the filter, a call that exits only ends the dry run.
             trap_exits().ok();
-            for (players, first) in queue {
-                for player in &players[first..] {
-                    let outcome = player.try_with(&game, &guard);
+            for (subjects, first) in queue {
+                for subject in &subjects[first..] {
+                    let outcome = subject.try_with(&game, &guard);
                     outcomes.lock().push(outcome);
                 }
                 finish.send(()).ok();
@@ -57,16 +77,16 @@ impl<G: Game> Tester<G> {
         Ok(Tester { game, guard, lookout, jobs, outcomes, finished, abandoned_threads: 0 })
     }
 
-    /// Gives each player's outcome, in order.
-    pub fn try_all(&mut self, players: Vec<SavedPlayer<G>>) -> Result<Vec<Outcome>> {
-        let (players, mut all) = (Arc::new(players), Vec::new());
-        while all.len() < players.len() {
-            self.jobs.send((players.clone(), all.len())).ok();
+    /// Gives each subject's outcome, in order.
+    pub fn try_all(&mut self, subjects: Vec<S>) -> Result<Vec<Outcome<S::Output>>> {
+        let (subjects, mut all) = (Arc::new(subjects), Vec::new());
+        while all.len() < subjects.len() {
+            self.jobs.send((subjects.clone(), all.len())).ok();
             let failure = self.wait()?;
             all.append(&mut self.outcomes.lock());
             if let Some(incident) = failure {
                 // A call that was only very slow may have returned meanwhile.
-                all.truncate(players.iter().take_while(|it| it.id() != incident.session).count());
+                all.truncate(subjects.iter().take_while(|it| it.id() != incident.session).count());
                 all.push(Err(incident.clone().into()));
                 self.replace_thread(&incident)?;
             }
@@ -99,7 +119,7 @@ impl<G: Game> Tester<G> {
         let abandoned_threads = self.abandoned_threads + 1;
         ensure!(
             abandoned_threads <= MAX_ABANDONED_THREADS,
-            "this build loops or crashes on too many players to list them. The last was {session}: {message}"
+            "this build loops or crashes on too many players or facts to list them. The last was {session}: {message}"
         );
         *self = Tester { abandoned_threads, ..Tester::start(self.game.clone())? };
         Ok(())
