@@ -13,6 +13,7 @@ use surefoot_wire::ShardId;
 use crate::cluster::{Cluster, SERVERS};
 use crate::damage::answer;
 use crate::disks::{assert_stalled, crash_onto_older_disks, saving_to_disk};
+use crate::lasting_faults::members;
 use crate::losses::{accept_loss, import};
 use crate::store::{OFFLINE, command, commands};
 
@@ -346,5 +347,35 @@ fn a_resume_needs_the_leaders_disk_or_those_of_all_its_followers() {
         } else {
             assert_stalled(&mut cluster);
         }
+    }
+}
+
+#[test]
+fn the_best_copy_is_set_aside_after_a_mistaken_resume_whatever_kept_its_server_away() {
+    for absence in ["stopped", "paused", "crashed twice"] {
+        let mut cluster = saving_to_disk();
+        let [leader, follower, absent] = members(&cluster);
+        let old_disks = [leader, follower].map(|it| (it, cluster.servers[it].disk.clone()));
+        cluster.run(100);
+        match absence {
+            "stopped" => cluster.stop(absent),
+            "crashed twice" => cluster.start(absent),
+            _ => {}
+        }
+        let paused = cluster.servers[absent].worker.take();
+        for (server, disk) in old_disks {
+            cluster.servers[server].disk = disk;
+            cluster.start(server);
+        }
+        cluster.to_peers.clear();
+        resume(&mut cluster);
+        play_in_next_era(&mut cluster);
+        match absence {
+            "paused" => cluster.servers[absent].worker = paused,
+            _ => cluster.start(absent),
+        }
+        cluster.tell_of_members(None);
+        (0..5).for_each(|_| cluster.run(200));
+        assert_eq!(cluster.servers[absent].disk.set_aside.len(), 1, "{absence}");
     }
 }
