@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use surefoot_game::{Era, Game, SessionId};
+use surefoot_game::{Era, Game, SessionId, Tick};
 use surefoot_wire::codec::Reader;
 use surefoot_wire::{Rejected, ShardId};
 
@@ -21,7 +21,7 @@ use crate::state::session::stored::{note_rescued_version, read_rescued_version};
 use crate::state::session_table::SessionTable;
 use crate::state::snapshot::Snapshot;
 use crate::state::thinning;
-use crate::store::{Row, Serial};
+use crate::store::{Row, Serial, Term};
 
 /// The best replica of each shard, among those that it has been given.
 pub struct Rescue<G: Game>(BTreeMap<ShardId, (Position, SessionTable<G>)>);
@@ -32,7 +32,8 @@ pub struct Rescued {
     pub shard: ShardId,
     /// As they were at the end of the log.
     pub rows: Vec<Row>,
-    /// Those whose last steps this build does not replay, as they were before those steps.
+    /// Those whose last steps this build does not replay, as they were before those steps. Each notes
+    /// the version that it had after them.
     pub rewound: Vec<Row>,
     /// The last write that any of the disks saw the store confirm.
     pub stored: Serial,
@@ -87,7 +88,7 @@ impl<G: Game> Rescue<G> {
                     false if would_end_us => None,
                     false => replay_with(game, &guard, session).ok(),
                 };
-                let tick = session.tick;
+                let version @ (tick, _) = session.version();
                 session.change_commands(|log| log.carry_recent(tick));
                 if replayed.is_none() {
                     session.tick = session.state_tick();
@@ -99,9 +100,14 @@ impl<G: Game> Rescue<G> {
                 let may_ask =
                     !is_quarantined && !session.is_deleted && session.earlier_version().is_none();
                 let position = may_ask.then(|| locate(game, &guard, id, &session.state)).flatten();
-                let row =
+                let mut row =
                     session.to_row(cluster, sessions.last_term_of(session.tick.era()), position);
-                if replayed.is_some() { &mut rescued.rows } else { &mut rescued.rewound }.push(row);
+                if replayed.is_some() {
+                    rescued.rows.push(row);
+                } else {
+                    note_rescued_version(&mut row, version);
+                    rescued.rewound.push(row);
+                }
             }
             rescued
         };
@@ -119,27 +125,45 @@ pub fn lift<G: Game>(
     cluster: &Cluster,
     era: Era,
 ) -> Result<Option<Row>, Rejected> {
-    let mut session = Session::<G>::from_row(row, cluster)?;
-    session.lift(era, era);
+    let (mut row, held_at) = (row.clone(), held.map(|it| it.tick));
     if let Some(held) = held {
-        let rescued = read_rescued_version(&mut Reader::new(&held.rest))?;
-        let (tick, revision) = rescued.unwrap_or(held.version());
-        if !row.supersedes(&Row { tick, revision, ..held.clone() }) {
+        let (tick, revision) = version_on_disk(held)?;
+        let held = Row { tick, revision, ..held.clone() };
+        // The store has a later state than a rewound one, but none of the commands and kicks since.
+        if held.tick > row.tick && held.precedes(version_on_disk(&row)?, row.term) {
+            (row.tick, row.state, row.position) = (held.tick, held.state.clone(), held.position);
+        }
+        // A worse disk may have more steps than an earlier run has kept of a better one, but fewer changes.
+        let lacks_changes = row.term == held.term && row.revision < held.revision;
+        if !row.supersedes(&held) || lacks_changes {
             return Ok(None);
         }
-        // The table has shown that tick already, and perhaps without the commands that moved to it.
-        if held.tick.era() == era {
-            let (first, tick) = (session.tick, held.tick + 1);
-            session.tick = tick;
-            session.change_commands(|log| {
-                let moved = log.applied.iter_mut().filter(|(_, it)| it.tick == first);
-                moved.for_each(|(_, receipt)| receipt.tick = tick);
-            });
-        }
+    }
+    let mut session = Session::<G>::from_row(&row, cluster)?;
+    session.lift(era, era);
+    // The table has shown that tick already, and perhaps without the commands that moved to it.
+    if let Some(shown) = held_at.filter(|it| it.era() == era) {
+        let (first, tick) = (session.tick, shown + 1);
+        session.tick = tick;
+        session.change_commands(|log| {
+            let moved = log.applied.iter_mut().filter(|(_, it)| it.tick == first);
+            moved.for_each(|(_, receipt)| receipt.tick = tick);
+        });
     }
     let mut lifted = session.to_row(cluster, row.term, row.position);
     note_rescued_version(&mut lifted, row.version());
     Ok(Some(lifted))
+}
+
+impl Row {
+    /// Whether a history that has reached `version` in `term` has passed through this state.
+    pub(crate) fn precedes(&self, version: (Tick, u32), term: Term) -> bool {
+        self.version() <= version && self.term <= term
+    }
+}
+
+fn version_on_disk(row: &Row) -> Result<(Tick, u32), Rejected> {
+    Ok(read_rescued_version(&mut Reader::new(&row.rest))?.unwrap_or(row.version()))
 }
 
 fn locate<G: Game>(game: &G, guard: &Guard, id: SessionId, state: &G::State) -> Option<[i64; 3]> {

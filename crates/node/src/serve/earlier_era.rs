@@ -50,7 +50,11 @@ pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Opt
     if is_held(serving) {
         return false;
     }
-    let session = serving.session(slot);
+    // A stranded player's row is read only for a request that gives its steps up.
+    if !serving.session(slot).is_current() {
+        quarantine::give_up_steps(serving, slot, held);
+    }
+    let (session, sessions) = (serving.session(slot), &serving.replica.sessions);
     let ours =
         session.to_row(&serving.cx.env.cluster, sessions.last_term_of(session.tick.era()), None);
     // The log may lack the write that brought this row, so no eviction can rely on it.

@@ -10,14 +10,16 @@ use surefoot_node::admin::{Failure, Request, RequestId, Response};
 use surefoot_node::counters::Count;
 use surefoot_node::incident::{Call, Cause};
 use surefoot_node::outbox::Outbox;
+use surefoot_node::rescue::{Rescue, lift};
 use surefoot_node::status::{Condition, Load};
 use surefoot_wire::{Epoch, ShardId};
 
 use crate::cluster::toy::{DRIFTS, PANICS, Toy};
-use crate::cluster::{Cluster, SERVERS, ports};
+use crate::cluster::{Cluster, SERVERS, ports, record};
 use crate::damage::answer;
 use crate::losses::import;
-use crate::store::begin_era;
+use crate::restores::read;
+use crate::store::{begin_era, salvage};
 
 const ALICE: SessionId = SessionId(0);
 const BOB: SessionId = SessionId(1);
@@ -306,4 +308,63 @@ fn a_restore_or_a_deletion_gives_up_the_steps_of_only_the_player_whom_it_names()
         let read = answer(&mut cluster, Request::Read { session: BOB });
         assert_eq!(read, Response::Failed(Failure::Unreplayed(BOB)));
     }
+}
+
+/// The store has Alice from among the steps that nobody can replay. In her quarantine, she has been
+/// sent a command and kicked. Returns the state in that row too.
+fn changed_in_quarantine() -> (Cluster, Vec<u8>) {
+    let mut cluster = Cluster::playing();
+    cluster.run(20);
+    cluster.players[0].client.leave();
+    cluster.run_until(|it| it.store.contents.clone().rows().any(|row| row.tick.0 > 0));
+    cluster.run(5);
+    let leader = cluster.leader();
+    cluster.servers.iter_mut().for_each(|server| server.quirk = Some(&DRIFTS));
+    cluster.servers[leader].worker = None;
+    cluster.run(150);
+    let unreplayed = Response::Failed(Failure::Unreplayed(ALICE));
+    assert_eq!(answer(&mut cluster, Request::Read { session: ALICE }), unreplayed);
+    let command = Request::Command { session: ALICE, key: 7, bytes: [1; _] };
+    assert!(matches!(answer(&mut cluster, command), Response::Commanded(..)));
+    assert_eq!(answer(&mut cluster, Request::Kick { session: ALICE }), Response::Done);
+    cluster.run(150);
+    let stored = cluster.store.contents.rows().next().unwrap().state.clone().unwrap();
+    (cluster, stored)
+}
+
+fn assert_only_steps_are_lost(cluster: &mut Cluster, stored: &[u8]) {
+    let alice = read(cluster, ALICE).unwrap();
+    assert_eq!(alice.state, stored);
+    assert_eq!(alice.commands.unwrap_or_default().pending, [(7, [1; _])]);
+    cluster.players[0].log_in_again(cluster.now);
+    cluster.run(100);
+    assert_eq!(cluster.confirmed(0), None, "her token is from before the kick");
+}
+
+#[test]
+fn giving_up_steps_keeps_what_was_confirmed_in_the_quarantine() {
+    let (mut cluster, stored) = changed_in_quarantine();
+    begin_era(&mut cluster);
+    cluster.run(100);
+    assert_eq!(repeat_once(&mut cluster, Request::GiveUpSteps { session: ALICE }), Response::Done);
+    answer(&mut cluster, Request::Release { session: ALICE, drop_commands: false });
+    assert_only_steps_are_lost(&mut cluster, &stored);
+}
+
+#[test]
+fn a_rescue_that_gives_up_steps_keeps_what_was_confirmed_in_the_quarantine() {
+    let (mut cluster, stored) = changed_in_quarantine();
+    let mut rescue = Rescue::<Toy>::default();
+    rescue.add(&cluster.servers[cluster.leader()].disk.recovered()[0], 1).unwrap();
+    DRIFTS.set(true);
+    let rescued = rescue.finish(&Toy, &record()).remove(0);
+    DRIFTS.set(false);
+    let held = cluster.store.contents.rows().next().unwrap();
+    let lifted =
+        |held: &_| lift::<Toy>(&rescued.rewound[0], Some(held), &record(), Era(1)).unwrap();
+    *held = lifted(held).expect("the store lacks her command");
+    assert_eq!(lifted(held), None, "a second run changes nothing");
+    cluster.players.truncate(1);
+    salvage(&mut cluster, Default::default());
+    assert_only_steps_are_lost(&mut cluster, &stored);
 }
