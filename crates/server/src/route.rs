@@ -2,12 +2,16 @@
 //! changes hands. Every request is safe to repeat: commands carry their idempotency keys.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::future::join_all;
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use surefoot_node::admin::{Failure, Request, Response};
+use surefoot_node::commands::REPEAT_WITHIN;
 use surefoot_node::map::{Peer, ServerId, Version};
 use surefoot_wire::ShardId;
 use tokio::sync::oneshot::error::TryRecvError::Empty;
@@ -16,10 +20,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::hub::Hub;
 
 /// Where servers take [`ForwardedRequest`]s from each other. It is not part of the public API.
+/// The answer is one COBS frame for each request, with its place in the list and its [`Outcome`].
 pub const FORWARDED_REQUESTS_PATH: &str = "/internal/v1/forwarded_requests";
-/// Precedes the responses once for each second in which some of them were made. No list that has
-/// any begins with it.
-pub const PROGRESS: u8 = 0;
 /// Where a server without the coordinator asks the others for their [`Leaders`]. Nor is this.
 pub const LEADERS_PATH: &str = "/internal/v1/leaders";
 /// Several failovers long.
@@ -27,7 +29,7 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 /// What a byte takes on a link of 1 Mbit/s. Nothing tells how far requests have got on their way.
 pub const SLOWEST_BYTE: Duration = Duration::from_micros(8);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
-const NOTE_PROGRESS_EVERY: Duration = Duration::from_millis(250);
+const GATHER_ANSWERS_FOR: Duration = Duration::from_millis(250);
 const ASK_FOR_LEADERS_EVERY: Duration = Duration::from_millis(500);
 
 /// Each shard's leader, with the version of the placement that names it.
@@ -35,6 +37,31 @@ pub type Leaders = BTreeMap<ShardId, (Version, Peer)>;
 
 /// A request, and the index of the worker that it is for.
 pub type ForwardedRequest = (u8, Request);
+
+/// What came of one request. It is never `Ok` with a [`Response::Failed`].
+pub type Outcome = Result<Response, Failure>;
+
+/// How far one request has got.
+#[derive(Clone)]
+struct Progress {
+    outcome: Outcome,
+    /// When it was first sent to a leader that may have taken it, and did not say.
+    in_doubt_since: Option<Instant>,
+}
+
+impl Progress {
+    const UNSENT: Progress = Progress { outcome: Err(Failure::NotLeader), in_doubt_since: None };
+
+    /// A command that is repeated after its key may have been forgotten could be applied twice.
+    fn is_due(&self, request: &Request) -> bool {
+        let has_key = matches!(
+            request,
+            Request::Command { .. } | Request::ExpiringCommand { .. } | Request::Delete { .. }
+        );
+        needs_repeating(&self.outcome)
+            && !(has_key && self.in_doubt_since.is_some_and(|it| it.elapsed() > REPEAT_WITHIN))
+    }
+}
 
 /// A request's place in the caller's list, its shard, and that shard's leader.
 type Addressed = (usize, ShardId, Peer);
@@ -67,100 +94,112 @@ impl Deadline {
 }
 
 impl Hub {
-    /// One response for each request. Those that no leader took in time are `NotLeader` or `Busy`.
-    pub async fn ask(&self, requests: &[Request], patience: Duration) -> Vec<Response> {
+    /// One outcome for each request. Those that no leader took in time are `NotLeader` or `Busy`.
+    pub async fn ask(&self, requests: &[Request], patience: Duration) -> Vec<Outcome> {
         self.keep_asking(requests, &Deadline::new(patience, Duration::ZERO)).await
     }
 
+    /// [`Hub::ask`], for one request and with the usual patience.
+    pub async fn ask_one(&self, request: Request) -> Outcome {
+        self.ask(&[request], PATIENCE).await.remove(0)
+    }
+
     /// Counts [`PATIENCE`] from the last request that was answered, since large players come slowly.
-    pub async fn ask_while_answered(&self, requests: &[Request]) -> Vec<Response> {
+    pub async fn ask_while_answered(&self, requests: &[Request]) -> Vec<Outcome> {
         let bytes = postcard::experimental::serialized_size(requests).unwrap_or(0);
         let on_their_way = SLOWEST_BYTE * bytes as u32;
         self.keep_asking(requests, &Deadline::new(PATIENCE + on_their_way, PATIENCE)).await
     }
 
-    async fn keep_asking(&self, requests: &[Request], deadline: &Deadline) -> Vec<Response> {
-        let mut responses = vec![Response::Failed(Failure::NotLeader); requests.len()];
+    async fn keep_asking(&self, requests: &[Request], deadline: &Deadline) -> Vec<Outcome> {
+        let mut progress = vec![Progress::UNSENT; requests.len()];
         loop {
-            self.attempt(requests, &mut responses, deadline).await;
-            if !responses.iter().any(needs_repeating)
+            self.attempt(requests, &mut progress, deadline).await;
+            if !progress.iter().zip(requests).any(|(it, request)| it.is_due(request))
                 || Instant::now() + RETRY_AFTER > deadline.at()
             {
-                return responses;
+                return progress.into_iter().map(|it| it.outcome).collect();
             }
             sleep(RETRY_AFTER).await;
         }
     }
 
     /// For a request that may end the leader which takes it, and so must not follow the shard.
-    pub async fn ask_once(&self, request: Request) -> Response {
+    pub async fn ask_once(&self, request: Request) -> Outcome {
         self.ask_each_once(&[request], PATIENCE).await.remove(0)
     }
 
     /// [`Hub::ask`], without any repeat.
-    pub async fn ask_each_once(&self, requests: &[Request], patience: Duration) -> Vec<Response> {
-        let mut responses = vec![Response::Failed(Failure::NotLeader); requests.len()];
-        self.attempt(requests, &mut responses, &Deadline::new(patience, Duration::ZERO)).await;
-        responses
+    pub async fn ask_each_once(&self, requests: &[Request], patience: Duration) -> Vec<Outcome> {
+        let mut progress = vec![Progress::UNSENT; requests.len()];
+        self.attempt(requests, &mut progress, &Deadline::new(patience, Duration::ZERO)).await;
+        progress.into_iter().map(|it| it.outcome).collect()
     }
 
-    /// Sends each request that needs repeating to its present leader.
-    async fn attempt(&self, requests: &[Request], responses: &mut [Response], deadline: &Deadline) {
-        let groups = self.address(requests, responses);
+    /// Sends each request that is due to its present leader. An answer counts even if others never come.
+    async fn attempt(&self, requests: &[Request], progress: &mut [Progress], deadline: &Deadline) {
+        let (sent_at, groups) = (Instant::now(), self.address(requests, progress));
         let attempts = groups.iter().map(|(&server, group)| async move {
             let forwarded_requests =
                 group.iter().map(|(at, _, to)| (to.worker.index, requests[*at].clone()));
+            let mut outcomes = vec![None; group.len()];
             let delivery =
-                self.deliver(server, forwarded_requests.collect(), || deadline.put_off());
+                self.deliver(server, forwarded_requests.collect(), &mut outcomes, || {
+                    deadline.put_off()
+                });
             tokio::select! {
-                answers = delivery => answers,
-                () = self.until_any_moves(group) => None,
-                () = deadline.passed() => None,
+                () = delivery => {}
+                () = self.until_any_moves(group) => {}
+                () = deadline.passed() => {}
             }
+            outcomes
         });
-        for (group, answers) in groups.values().zip(join_all(attempts).await) {
-            for (&(at, ..), answer) in group.iter().zip(answers.unwrap_or_default()) {
-                responses[at] = answer;
+        for (group, outcomes) in groups.values().zip(join_all(attempts).await) {
+            for (&(at, ..), outcome) in group.iter().zip(outcomes) {
+                if !matches!(outcome, Some(Err(Failure::Busy))) {
+                    progress[at].in_doubt_since.get_or_insert(sent_at);
+                }
+                if let Some(outcome) = outcome {
+                    progress[at].outcome = outcome;
+                }
             }
         }
     }
 
-    /// Asks this server's own workers, once. Calls `on_progress` for each answer that is final.
-    pub async fn run_forwarded_requests(
+    /// Asks this server's own workers, once. Gives the outcomes in batches, each with its request's place.
+    pub fn run_forwarded_requests(
         &self,
         forwarded_requests: Vec<ForwardedRequest>,
-        on_progress: impl Fn(),
-    ) -> Vec<Response> {
-        let mut responses = vec![Response::Failed(Failure::NotLeader); forwarded_requests.len()];
+    ) -> impl Stream<Item = Vec<(usize, Outcome)>> + use<> {
         let submit = |(at, (index, request)): (usize, ForwardedRequest)| {
             Some((at, self.workers.get(usize::from(index))?.submit(request)))
         };
-        let mut waiting =
-            Vec::from_iter(forwarded_requests.into_iter().enumerate().filter_map(submit));
-        let mut take = |at: usize, response: Response| {
-            if !needs_repeating(&response) {
-                on_progress();
-            }
-            responses[at] = response;
-        };
-        // Only the last answer wakes this thread. Each wake takes the core from a worker that shares it.
-        while let Some((at, last)) = waiting.last_mut() {
-            if let Ok(response) = timeout(NOTE_PROGRESS_EVERY, last).await {
-                response.into_iter().for_each(|it| take(*at, it));
+        let waiting = Vec::from_iter(forwarded_requests.into_iter().enumerate().filter_map(submit));
+        stream::unfold(waiting, async |mut waiting| {
+            let (mut batch, (at, last)) = (Vec::new(), waiting.last_mut()?);
+            // Only the last answer wakes this thread. Each wake takes the core from a worker that shares it.
+            if let Ok(response) = timeout(GATHER_ANSWERS_FOR, last).await {
+                batch.push((*at, outcome(response.ok())));
                 waiting.pop();
             }
-            waiting.retain_mut(|(at, it)| it.try_recv().map(|it| take(*at, it)) == Err(Empty));
-        }
-        responses
+            waiting.retain_mut(|(at, it)| match it.try_recv() {
+                Err(Empty) => true,
+                response => {
+                    batch.push((*at, outcome(response.ok())));
+                    false
+                }
+            });
+            Some((batch, waiting))
+        })
     }
 
     fn address(
         &self,
         requests: &[Request],
-        responses: &[Response],
+        progress: &[Progress],
     ) -> BTreeMap<ServerId, Vec<Addressed>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for at in (0..requests.len()).filter(|&at| needs_repeating(&responses[at])) {
+        for at in (0..requests.len()).filter(|&at| progress[at].is_due(&requests[at])) {
             let shard = requests[at].shard(&self.cluster);
             if let Some(leader) = self.leader(shard) {
                 groups.entry(leader.worker.server).or_default().push((at, shard, leader));
@@ -200,47 +239,52 @@ impl Hub {
         Some(())
     }
 
-    /// Asks one server's workers, once. `None` if it cannot be reached.
+    /// Asks one server's workers, once, and fills `outcomes` in as they come. Calls `on_progress` for
+    /// each that is final.
     pub async fn deliver(
         &self,
         server: ServerId,
         forwarded_requests: Vec<ForwardedRequest>,
+        outcomes: &mut [Option<Outcome>],
         on_progress: impl Fn(),
-    ) -> Option<Vec<Response>> {
-        if server == self.me.id {
-            return Some(self.run_forwarded_requests(forwarded_requests, on_progress).await);
-        }
-        let call = self
-            .call(reqwest::Method::POST, server, FORWARDED_REQUESTS_PATH)?
-            .body(postcard::to_stdvec(&forwarded_requests).ok()?);
-        // An answer that is longer than this holds more than requests to ask again.
-        let busy = vec![Response::Failed(Failure::Busy); forwarded_requests.len()];
-        let fruitless_bytes = postcard::to_stdvec(&busy).ok()?.len();
-        let receive = async {
-            let (mut answer, mut body) = (call.send().await?.error_for_status()?, Vec::new());
-            while let Some(chunk) = answer.chunk().await? {
-                body.extend_from_slice(&chunk);
-                if body.first() == Some(&PROGRESS) || body.len() > fruitless_bytes {
-                    on_progress();
-                }
+    ) {
+        let mut take = move |(at, outcome): (usize, Outcome)| {
+            if !needs_repeating(&outcome) {
+                on_progress();
             }
-            reqwest::Result::Ok(body)
+            if let Some(place) = outcomes.get_mut(at) {
+                *place = Some(outcome);
+            }
         };
-        match receive.await {
-            Ok(body) => {
-                // An empty list is one byte, which is the same.
-                let start = body.iter().position(|byte| *byte != PROGRESS).unwrap_or(0);
-                let responses: Vec<Response> = postcard::from_bytes(&body[start..]).ok()?;
-                if !responses.iter().all(needs_repeating) {
-                    on_progress();
-                }
-                Some(responses)
+        if server == self.me.id {
+            let mut batches = pin!(self.run_forwarded_requests(forwarded_requests));
+            while let Some(batch) = batches.next().await {
+                batch.into_iter().for_each(&mut take);
             }
-            Err(error) => {
-                tracing::debug!(server = server.0, "cannot forward a request: {error:?}");
-                None
+        } else if let Err(error) = self.forward(server, &forwarded_requests, take).await {
+            tracing::debug!(server = server.0, "cannot forward a request: {error:#}");
+        }
+    }
+
+    async fn forward(
+        &self,
+        server: ServerId,
+        forwarded_requests: &[ForwardedRequest],
+        mut take: impl FnMut((usize, Outcome)),
+    ) -> anyhow::Result<()> {
+        let call = self.call(reqwest::Method::POST, server, FORWARDED_REQUESTS_PATH);
+        let call = call.context("it is no member")?.body(postcard::to_stdvec(forwarded_requests)?);
+        let (mut answer, mut frame) = (call.send().await?.error_for_status()?, Vec::new());
+        while let Some(chunk) = answer.chunk().await? {
+            for piece in chunk.split_inclusive(|byte| *byte == 0) {
+                frame.extend_from_slice(piece);
+                if frame.ends_with(&[0]) {
+                    take(postcard::from_bytes_cobs(&mut frame)?);
+                    frame.clear();
+                }
             }
         }
+        Ok(())
     }
 
     /// A frozen leader never answers, so this is what ends the wait for it.
@@ -272,6 +316,14 @@ pub async fn keep_leaders_known(hub: Arc<Hub>) {
     }
 }
 
-pub fn needs_repeating(response: &Response) -> bool {
-    matches!(response, Response::Failed(Failure::NotLeader | Failure::Busy))
+/// A worker that stops gives no response.
+fn outcome(response: Option<Response>) -> Outcome {
+    match response.ok_or(Failure::NotLeader)? {
+        Response::Failed(failure) => Err(failure),
+        response => Ok(response),
+    }
+}
+
+pub fn needs_repeating(outcome: &Outcome) -> bool {
+    matches!(outcome, Err(Failure::NotLeader | Failure::Busy))
 }

@@ -2,12 +2,11 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
 use serde_json::value::{RawValue, to_raw_value};
 use surefoot_game::{CommandBytes, MAX_COMMAND_BYTES, SessionId};
 use surefoot_node::admin::{Failure, Request, Response};
 
-use super::players::{answered, check_bulk};
+use super::players::check_bulk;
 use super::{Answer, Refusal, Shared};
 use crate::api::{BatchedCommand, CommandAnswer, CommandRequest, Commanded, hash_key};
 use crate::hub::Hub;
@@ -26,7 +25,7 @@ type Prepared = (Request, Option<String>);
 #[utoipa::path(post, path = "/v1/players/{session}/commands", tag = "play",
     params(("session" = String, Path)), request_body = CommandRequest,
     responses((status = 200, body = Commanded),
-        (status = 409, description = "4,096 commands already wait for the player's next step")))]
+        (status = 409, description = "The player has too many commands that wait, or that have just been applied")))]
 pub async fn command(
     State(hub): Shared,
     Path(session): Path<SessionId>,
@@ -70,18 +69,13 @@ async fn send(hub: &Hub, asked: Vec<Unread>) -> Answer<Vec<Answer<Commanded>>> {
         prepared.push(verdict.and_then(|verdict| prepare(hub, command, verdict)));
     }
     let requests = Vec::from_iter(prepared.iter().flatten().map(|(request, _)| request.clone()));
-    let mut responses = hub.ask_while_answered(&requests).await.into_iter();
+    let mut outcomes = hub.ask_while_answered(&requests).await.into_iter();
     let mut conclude =
-        |(_, unread): Prepared| match answered(Vec::from_iter(responses.next()))?.pop() {
-            Some(Response::Commanded(receipt, lineage)) => Ok((receipt, lineage).into()),
-            Some(Response::Failed(why @ (Failure::TooManyCommands | Failure::Quarantined))) => {
-                Err(Refusal::new(StatusCode::CONFLICT, why))
-            }
-            Some(Response::Failed(Failure::UnknownKey)) => Err(match unread {
-                Some(why) => Refusal::bad_request(why),
-                None => Refusal::new(StatusCode::GONE, "it has expired, or the player is offline"),
-            }),
-            other => Err(Refusal::unavailable(format!("the leader answered {other:?}"))),
+        |(_, unread): Prepared| match (outcomes.next().expect("each request has one"), unread) {
+            (Ok(Response::Commanded(receipt, lineage)), _) => Ok((receipt, lineage).into()),
+            (Ok(other), _) => Err(Refusal::unexpected(&other)),
+            (Err(Failure::UnknownKey), Some(why)) => Err(Refusal::bad_request(why)),
+            (Err(failure), _) => Err(failure.into()),
         };
     Ok(prepared.into_iter().map(|it| it.and_then(&mut conclude)).collect())
 }

@@ -120,7 +120,7 @@ async fn enter_era(hub: &Hub, shards: &[ShardId], era: Era) -> Answer<()> {
         // The map is not enough: a leader that has yet to see it would import into the old era.
         let entered = |it: &&Response| matches!(it, Response::Era(entered) if *entered >= era);
         let answers = hub.ask(&requests, 10 * CHECK_EVERY).await;
-        let waiting = shards.len() - answers.iter().filter(entered).count();
+        let waiting = shards.len() - answers.iter().flatten().filter(entered).count();
         if waiting == 0 {
             return Ok(());
         } else if Instant::now() > deadline {

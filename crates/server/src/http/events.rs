@@ -84,8 +84,8 @@ async fn poll(hub: &Hub, shards: &[ShardId], cursor: &mut Cursor) -> (Vec<events
     let (mut found, mut answer) = (Vec::new(), Events::default());
     for (&shard, response) in shards.iter().zip(responses) {
         match response {
-            Response::Events(page) if page.is_empty() => {}
-            Response::Events(EventPage { events, dropped, follows_loss, next }) => {
+            Ok(Response::Events(page)) if page.is_empty() => {}
+            Ok(Response::Events(EventPage { events, dropped, follows_loss, next })) => {
                 let gap = Gap { shard, dropped, follows_loss };
                 answer.gaps.extend((dropped > 0 || follows_loss).then_some(gap));
                 found.extend(events);

@@ -96,11 +96,11 @@ impl Subscriber {
         let responses = self.hub.ask(&requests, PATIENCE).await;
         for (shard, response) in shards.into_iter().zip(responses) {
             match response {
-                Response::Players(players) => match self.sightings(players).await {
+                Ok(Response::Players(players)) => match self.sightings(players).await {
                     Some(sightings) => frame.players.extend(sightings),
                     None => frame.missing_shards.push(shard),
                 },
-                Response::Positions(seen) => {
+                Ok(Response::Positions(seen)) => {
                     frame.players.extend(seen.into_iter().map(|(session, tick, position_mm)| {
                         Sighting { session, tick, position_mm, view: None, state: None }
                     }));

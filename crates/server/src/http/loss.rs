@@ -113,5 +113,7 @@ async fn ask_server(
     server: ServerId,
     requests: Vec<ForwardedRequest>,
 ) -> Option<Vec<Response>> {
-    timeout(ANSWER_WITHIN, hub.deliver(server, requests, || ())).await.ok()?
+    let mut outcomes = vec![None; requests.len()];
+    timeout(ANSWER_WITHIN, hub.deliver(server, requests, &mut outcomes, || ())).await.ok()?;
+    outcomes.into_iter().map(|it| Some(it?.unwrap_or_else(Response::Failed))).collect()
 }

@@ -21,7 +21,6 @@ mod vouching;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -33,12 +32,11 @@ use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{get, post};
-use futures::stream;
+use futures::StreamExt;
 use surefoot_http::{Limits, Listener};
 use surefoot_service::file::decode_text;
 use surefoot_service::tls::{self, Authorities, Identity};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
@@ -196,21 +194,9 @@ pub async fn decode_json(request: Request) -> Answer<Request> {
 
 async fn forwarded_requests(State(hub): Shared, body: Bytes) -> Answer<Body> {
     let forwarded_requests = postcard::from_bytes(&body).map_err(Refusal::bad_request)?;
-    let has_news = Arc::new(AtomicBool::new(false));
-    let news = has_news.clone();
-    let run = Box::pin(async move {
-        let note = || news.store(true, Relaxed);
-        postcard::to_stdvec(&hub.run_forwarded_requests(forwarded_requests, note).await)
-    });
-    let pieces = stream::unfold(Some((run, has_news)), async |running| {
-        let (mut run, has_news) = running?;
-        loop {
-            if let Ok(responses) = timeout(Duration::from_secs(1), &mut run).await {
-                return Some((responses, None));
-            } else if has_news.swap(false, Relaxed) {
-                return Some((Ok(vec![route::PROGRESS]), Some((run, has_news))));
-            }
-        }
+    let pieces = hub.run_forwarded_requests(forwarded_requests).map(|batch| {
+        let frames: postcard::Result<Vec<_>> = batch.iter().map(postcard::to_stdvec_cobs).collect();
+        frames.map(|it| it.concat())
     });
     Ok(Body::from_stream(pieces))
 }

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use surefoot_node::admin::{self, Failure};
 
 use crate::api::Problem;
 
@@ -35,6 +36,32 @@ impl Refusal {
 
     pub fn worker_is_silent() -> Refusal {
         Refusal::unavailable("a worker does not answer")
+    }
+
+    /// For a response that is not of the kind which its request gives.
+    pub fn unexpected(response: &admin::Response) -> Refusal {
+        Refusal::unavailable(format!("the leader answered {response:?}"))
+    }
+}
+
+impl From<Failure> for Refusal {
+    fn from(failure: Failure) -> Refusal {
+        match failure {
+            Failure::NotLeader => {
+                Refusal::unavailable("no leader answered in time: see the status")
+            }
+            Failure::Busy => Refusal::unavailable(failure),
+            Failure::BadImport => Refusal::bad_request(failure),
+            Failure::UnknownKey => {
+                Refusal::new(StatusCode::GONE, "it has expired, or the player is offline")
+            }
+            Failure::Quarantined
+            | Failure::NotImportable
+            | Failure::TooManyCommands
+            | Failure::Unreadable(_)
+            | Failure::Unreplayed(_)
+            | Failure::Unmigrated(_) => Refusal::new(StatusCode::CONFLICT, failure),
+        }
     }
 }
 

@@ -46,7 +46,7 @@ pub(super) async fn assess(hub: &Arc<Hub>) -> Answer<(StoreLoss, Description)> {
     for ((shard, answer), (last, mark)) in
         shards().zip(answers).zip(store.serials.iter().zip(&store.marks))
     {
-        let Response::LastWrite(after) = answer else {
+        let Ok(Response::LastWrite(after)) = answer else {
             loss.unanswered.push(shard);
             continue;
         };
