@@ -51,6 +51,7 @@ fn act_on(signal: i32) {
     } else if IS_SERVICE.load(SeqCst) {
         exit(0);
     } else {
+        crate::file::discard_drafts();
         if std::process::id() != 1 {
             emulate_default_handler(signal).ok();
         }

@@ -7,6 +7,7 @@ mod brittle_game;
 mod builds;
 mod carrying;
 mod commands;
+mod copies;
 mod crowd;
 #[path = "../../../crates/store/tests/stores/database.rs"]
 #[allow(dead_code, reason = "the store's own tests use the rest")]

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
 use surefoot_game::Era;
-use surefoot_node::map::{Cluster, Placement, Proposal, ServerId};
+use surefoot_node::map::{Cluster, Placement, Proposal, WorkerId};
 use surefoot_node::rescue::{Rescue, Rescued, lift};
 use surefoot_node::store::{Description, Failure, ListedRun, Op, Request, Row, Serial, take_page};
 use surefoot_store::Port;
@@ -26,8 +26,8 @@ use surefoot_wire::{Epoch, ShardId};
 
 use super::say;
 use crate::founding::load_game;
-use crate::serve::devices::{cluster_id, is_of_cluster, of_cluster, server_id};
-use crate::serve::versions_file;
+use crate::serve::devices::{cluster_id, is_of_cluster, of_cluster, worker_id};
+use crate::serve::versions_file::{self, KnownMember};
 use crate::{Config, Secrets, Served};
 
 const ROWS_PER_WRITE: usize = 256;
@@ -188,8 +188,8 @@ fn note_salvage(
 fn read_disks<G: Served>(
     disks: &[PathBuf],
     new: &Cluster,
-) -> Result<(Rescue<G>, Cluster, BTreeSet<ServerId>)> {
-    let (mut rescue, mut old, mut servers) = (Rescue::default(), None, BTreeSet::new());
+) -> Result<(Rescue<G>, Cluster, BTreeSet<WorkerId>)> {
+    let (mut rescue, mut old, mut workers) = (Rescue::default(), None, BTreeSet::new());
     for dir in disks.iter().map(|data| workers_of(data)).collect::<Result<Vec<_>>>()?.concat() {
         let (name, (identity, held)) = (dir.display(), surefoot_disk::read(&dir)?);
         let id = cluster_id(&identity).with_context(|| format!("{name} is no server's disk"))?;
@@ -199,7 +199,7 @@ fn read_disks<G: Served>(
             "{name} belongs to \"{identity}\", and not to a worker{}",
             of_cluster(old)
         );
-        servers.extend(server_id(&identity));
+        workers.extend(worker_id(&identity));
         for held in held {
             let shard = held.shard.0;
             rescue
@@ -207,29 +207,51 @@ fn read_disks<G: Served>(
                 .map_err(|_| anyhow!("cannot read shard {shard} in {name}"))?;
         }
     }
-    Ok((rescue, old.context("no disk was given")?, servers))
+    Ok((rescue, old.context("no disk was given")?, workers))
 }
 
-/// Fails if `disks`, which are those of the `given` servers, know of another that is not retired,
+/// Fails if `disks`, which are those of the `given` workers, know of another that is not retired,
 /// or lack shards.
 fn check_complete(
     disks: &[PathBuf],
     cluster: u64,
-    given: &BTreeSet<ServerId>,
+    given: &BTreeSet<WorkerId>,
     missing_shards: usize,
 ) -> Result<()> {
     const REMEDY: &str = "Give every disk that is left in one run, and if that is all, add \
         --others-are-lost";
-    let (mut members, mut retired) = (BTreeSet::new(), BTreeSet::new());
+    let mut members = BTreeMap::<_, KnownMember>::new();
     for data in disks {
-        members.extend(versions_file::members(data, cluster)?);
-        retired.extend(versions_file::retired(data, cluster)?);
+        for (id, known) in versions_file::members(data, cluster)? {
+            let latest = members.entry(id).or_default();
+            *latest = known.max(*latest);
+        }
     }
-    members.retain(|it| !retired.contains(it));
-    let absent = Vec::from_iter(members.difference(given).map(|it| it.0.to_string()));
+    ensure!(
+        !members.is_empty(),
+        "nothing was done: no directory has a sound `coordinator-*.json`, which names the other \
+         servers. {REMEDY}"
+    );
+    members.retain(|_, it| !it.is_retired);
+    let absent = members.keys().filter(|id| given.iter().all(|it| it.server != **id));
+    let absent = Vec::from_iter(absent.map(|it| it.0.to_string()));
     ensure!(
         absent.is_empty(),
         "nothing was done: the disks of servers {} are missing, and may have later states. {REMEDY}",
+        absent.join(", ")
+    );
+    let most = given.iter().map(|it| usize::from(it.index) + 1).max().unwrap_or_default();
+    let workers = members.iter().flat_map(|(&server, known)| {
+        (0..=u8::MAX)
+            .take(known.workers.unwrap_or(most))
+            .map(move |index| WorkerId { server, index })
+    });
+    let absent = workers.filter(|it| !given.contains(it));
+    let absent =
+        Vec::from_iter(absent.map(|it| format!("worker-{} of server {}", it.index, it.server.0)));
+    ensure!(
+        absent.is_empty(),
+        "nothing was done: these directories are missing, and may have later states: {}. {REMEDY}",
         absent.join(", ")
     );
     ensure!(

@@ -4,6 +4,7 @@
 //! Either then objects there, so that it is not vouched for. The file trails by a moment, so only one
 //! that its process sealed as it ended can show that nothing is lost.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -27,6 +28,7 @@ use crate::founding::{OLD_COORDINATOR, forgotten_epoch};
 use crate::hub::Hub;
 
 const RETIRED: &str = "retired/";
+const WORKER: &str = "worker/";
 const SAVE_EVERY: Duration = Duration::from_millis(250);
 const BOOKMARK_EVERY: Duration = Duration::from_secs(1);
 
@@ -163,8 +165,12 @@ impl VersionsFile {
         let mut saved = self.saved.lock();
         let (mut versions, seals) = look();
         // The coordinator has no such keys, and version 0 claims no write.
-        let retired = self.coordinator.read(|map| map.retired.clone());
-        versions.extend(retired.iter().map(|it| (format!("{RETIRED}{}", it.0), 0)));
+        self.coordinator.read(|map| {
+            versions.extend(map.retired.iter().map(|it| (format!("{RETIRED}{}", it.0), 0)));
+            for Member { id, workers, .. } in map.members.values() {
+                versions.extend((0..workers.len()).map(|it| (format!("{WORKER}{}.{it}", id.0), 0)));
+            }
+        });
         if !self.coordinator.was_ever_vouched_for() {
             versions = saved.versions.clone();
         }
@@ -177,19 +183,26 @@ impl VersionsFile {
     }
 }
 
+/// What a disk knows of a member. Of two such, the greater is the later.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KnownMember {
+    pub is_retired: bool,
+    version: u32,
+    /// Earlier releases did not note it.
+    pub workers: Option<usize>,
+}
+
 /// The members of `cluster` that the server with this `data` directory had heard of.
-pub fn members(data: &Path, cluster: u64) -> Result<Vec<ServerId>> {
-    servers_under("member/", data, cluster)
-}
-
-/// Those of them that it knew to be retired.
-pub fn retired(data: &Path, cluster: u64) -> Result<Vec<ServerId>> {
-    servers_under(RETIRED, data, cluster)
-}
-
-fn servers_under(prefix: &str, data: &Path, cluster: u64) -> Result<Vec<ServerId>> {
-    let keys = read(&file_in(data, cluster), unsealed)?.versions.into_keys();
-    Ok(keys.filter_map(|key| key.strip_prefix(prefix)?.parse().ok()).map(ServerId).collect())
+pub fn members(data: &Path, cluster: u64) -> Result<BTreeMap<ServerId, KnownMember>> {
+    let versions = read(&file_in(data, cluster), unsealed)?.versions;
+    let member = |(key, &version): (&String, &u32)| {
+        let id: u16 = key.strip_prefix("member/")?.parse().ok()?;
+        let is_retired = versions.contains_key(&format!("{RETIRED}{id}"));
+        let has_worker = |index: &usize| versions.contains_key(&format!("{WORKER}{id}.{index}"));
+        let workers = (0..).take_while(has_worker).last().map(|last| last + 1);
+        Some((ServerId(id), KnownMember { is_retired, version, workers }))
+    };
+    Ok(versions.iter().filter_map(member).collect())
 }
 
 fn unsealed(versions: Versions) -> Contents {

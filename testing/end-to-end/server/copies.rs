@@ -1,0 +1,64 @@
+//! Copies that an operator takes, which must be whole or refused: those of disks, and backups.
+
+use std::fs;
+use std::os::unix::fs::{FileTypeExt, symlink};
+use std::process::Command;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::rig::{Rig, run};
+use crate::stopping::lose_the_coordinator;
+use crate::store::{VOUCHED, adopt};
+use crate::wait_until;
+
+#[test]
+fn copies_of_disks_that_lack_a_workers_directory_are_refused() {
+    let mut rig = Rig::new(3);
+    rig.configs[2].workers = 1;
+    rig.start_all();
+    rig.kill(2);
+    (0..2).for_each(|server| rig.signal(server, Signal::TERM));
+    (0..2).for_each(|server| _ = rig.wait(server));
+    let disks = lose_the_coordinator(&rig);
+    adopt(&rig, 0, VOUCHED).unwrap();
+    let save =
+        |flags| rig.cli(&[&["save-disks", "--config=server-0.toml"][..], &disks, flags].concat());
+    save(&[]).unwrap();
+
+    // What is left looks like three servers of one worker each, and the third has every shard.
+    (0..2).for_each(|it| fs::remove_dir_all(rig.file(disks[it]).join("worker-1")).unwrap());
+    let refusal = save(&[]).unwrap_err();
+    assert!(refusal.contains(": worker-1 of server 0, worker-1 of server 1."), "{refusal}");
+    save(&["--others-are-lost"]).unwrap();
+}
+
+#[test]
+fn a_backup_goes_through_a_link_and_replaces_no_pipe() {
+    let rig = Rig::started(2);
+    fs::create_dir(rig.file("vault")).unwrap();
+    fs::write(rig.file("vault/world"), "last year's").unwrap();
+    symlink("vault/world", rig.file("link")).unwrap();
+    rig.cli(&["backup", "link"]).unwrap();
+    assert!(fs::read_to_string(rig.file("vault/world")).unwrap().contains("blake3"));
+
+    run(Command::new("mkfifo").arg(rig.file("pipe"))).unwrap();
+    symlink("unmounted/world", rig.file("dangling")).unwrap();
+    assert!(rig.cli(&["backup", "pipe"]).unwrap_err().contains("not a plain file"));
+    assert!(rig.cli(&["backup", "dangling"]).unwrap_err().contains("leads to no file"));
+    assert!(rig.file("link").is_symlink() && rig.file("dangling").is_symlink());
+    assert!(fs::metadata(rig.file("pipe")).unwrap().file_type().is_fifo());
+}
+
+#[test]
+fn a_backup_that_is_interrupted_leaves_no_file() {
+    let mut rig = Rig::started(2);
+    fs::create_dir(rig.file("vault")).unwrap();
+    // So that the backup waits.
+    rig.kill_store();
+    let files = || fs::read_dir(rig.file("vault")).unwrap().count();
+    let mut backup = rig.command(&["backup", "vault/world"]).spawn().unwrap();
+    wait_until("it has begun to write", || files() == 1);
+    kill_process(Pid::from_child(&backup), Signal::INT).unwrap();
+    assert!(!backup.wait().unwrap().success());
+    assert_eq!(files(), 0);
+}
