@@ -155,6 +155,23 @@ tests:
         eval_time: 15m
         exp_samples: [{ value: 0 }]
 
+  - name: SurefootFactsInDoubt fires
+    interval: 15s
+    input_series:
+      - { series: surefoot_facts_in_doubt, values: 1x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootFactsInDoubt", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 1 }]
+  - name: SurefootFactsInDoubt is quiet
+    interval: 15s
+    input_series:
+      - { series: surefoot_facts_in_doubt, values: 0x60 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SurefootFactsInDoubt", alertstate="firing"}) or vector(0)
+        eval_time: 15m
+        exp_samples: [{ value: 0 }]
+
   - name: SurefootWorkerUnfit fires
     interval: 15s
     input_series:

@@ -88,6 +88,15 @@ groups:
           description: It will not be used until an operator acts. `surefoot status` names the remedy.
           runbook: docs/runbook.md#surefootstorerefused
 
+      - alert: SurefootFactsInDoubt
+        expr: surefoot_facts_in_doubt == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: A server can neither list nor change the world's facts.
+          description: The player store is away, or may have lost changes of facts. `surefoot status` says which.
+          runbook: docs/runbook.md#surefootfactsindoubt
+
       - alert: SurefootWorkerUnfit
         expr: surefoot_worker_condition{condition!~"fit|draining"} == 1
         for: 1m

@@ -1,5 +1,6 @@
 //! A blocking client for the HTTP API, for the command line, the lab and tests.
 
+mod backup;
 mod figures;
 mod views;
 mod world;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
+use surefoot_game::Identity;
 use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request};
 use tokio::runtime::{Builder, Handle};
 
@@ -78,6 +79,14 @@ impl Client {
         let connector = self.connector.clone();
         self.wait_for(
             async move { within(READ_LIMIT, connector.connect().await?.describe()).await },
+        )
+    }
+
+    /// The games that the store's players had before patches. It blocks for 2 s at most.
+    pub fn former_games(&self) -> Result<Vec<Identity>, Error> {
+        let connector = self.connector.clone();
+        self.wait_for(
+            async move { within(READ_LIMIT, connector.connect().await?.former_games()).await },
         )
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use surefoot_game::Identity;
 use surefoot_node::store::{Assignment, Description, Failure, Request};
 use tokio::time::timeout;
 
@@ -96,6 +97,13 @@ impl Connection {
         match self {
             Connection::Embedded(it) => it.describe().await,
             Connection::Postgres(it) => it.describe().await,
+        }
+    }
+
+    pub async fn former_games(&mut self) -> Result<Vec<Identity>> {
+        match self {
+            Connection::Embedded(it) => it.former_games().await,
+            Connection::Postgres(it) => it.former_games().await,
         }
     }
 

@@ -5,7 +5,9 @@ use std::os::unix::fs::{FileTypeExt, symlink};
 use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
+use surefoot_game::{Era, SessionId};
 
+use crate::player::Player;
 use crate::rig::{Rig, run};
 use crate::stopping::lose_the_coordinator;
 use crate::store::{VOUCHED, adopt};
@@ -61,4 +63,16 @@ fn a_backup_that_is_interrupted_leaves_no_file() {
     kill_process(Pid::from_child(&backup), Signal::INT).unwrap();
     assert!(!backup.wait().unwrap().success());
     assert_eq!(files(), 0);
+}
+
+#[test]
+fn a_restore_logs_nobody_out_while_the_store_is_away() {
+    let mut rig = Rig::started(2);
+    let player = Player::playing(&rig.admin(0), SessionId(1));
+    rig.cli(&["backup", "saved"]).unwrap();
+    rig.kill_store();
+    let refusal = rig.cli(&["restore", "saved", "--while-online"]).unwrap_err();
+    assert!(rig.admin(0).status().unwrap().shards.iter().all(|it| it.era == Era(0)));
+    assert!(refusal.contains("nothing was done"), "{refusal}");
+    player.plays_on();
 }

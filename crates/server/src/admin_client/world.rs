@@ -8,7 +8,7 @@ use surefoot_game::WorldTime;
 
 use super::{AdminClient, AdminError, QUICK};
 use crate::api::{BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Events, EventsRequest};
-use crate::api::{Fact, FactChanges, FactRequest, FactsAfter, Now};
+use crate::api::{Fact, FactChanges, FactRequest, Now};
 
 /// A live server answers within this after the wait. While a reader waits for a dead one, shards drop events.
 const EVENTS_WITHIN: Duration = Duration::from_secs(4);
@@ -41,16 +41,9 @@ impl AdminClient {
         self.post::<Vec<Fact>>("/v1/facts", &body).map(drop)
     }
 
-    /// Every fact, in order of name.
+    /// Every fact, in order of name, as they all were at one moment.
     pub fn facts(&self) -> Result<Vec<Fact>, AdminError> {
-        let mut all: Vec<Fact> = Vec::new();
-        loop {
-            let after = FactsAfter { after: all.last().map(|it| it.name.clone()) };
-            match self.send(Method::GET, "/v1/facts", |it| it.query(&after))?.json::<Vec<_>>()? {
-                page if page.is_empty() => return Ok(all),
-                page => all.extend(page),
-            }
-        }
+        Ok(self.export_facts()?.facts)
     }
 
     /// Acknowledges the last events, and waits for the next.

@@ -22,21 +22,35 @@ pub struct StoreStatus {
     pub advice: Option<String>,
     /// How many players wait in memory to be written to it.
     pub unsaved: u64,
+    /// Why the server that answers can neither list nor change the world's facts, if it cannot.
+    /// `health` speaks only of players.
+    #[serde(default)]
+    pub facts_trouble: Option<String>,
 }
 
-/// The shards of which the player store has lost writes.
+/// What the player store has lost writes of.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StoreLoss {
-    /// Those that rely on a write which the store lacks, or have lost the replicas that could tell.
+    /// The shards that rely on a write which the store lacks, or have lost the replicas that could tell.
     #[schema(value_type = Vec<u16>)]
     pub behind: Vec<ShardId>,
     /// Those that could not be judged, because no leader answered.
     #[schema(value_type = Vec<u16>)]
     pub unanswered: Vec<ShardId>,
+    /// Whether it lacks changes of the world's facts that a server has seen.
+    #[serde(default)]
+    pub lacks_facts: bool,
+    /// Why the facts are not served, if they are not. The store may then lack some, whatever `lacks_facts` says.
+    #[serde(default)]
+    pub facts_trouble: Option<String>,
 }
 
 impl StoreStatus {
-    pub(crate) fn new(embedded: bool, servers: &[ServerStatus]) -> StoreStatus {
+    pub(crate) fn new(
+        embedded: bool,
+        servers: &[ServerStatus],
+        facts_trouble: Option<String>,
+    ) -> StoreStatus {
         let loads = || servers.iter().flat_map(|server| &server.loads);
         let health = loads().map(|load| load.store).max().unwrap_or_default();
         let advice = health.advice().map(String::from);
@@ -44,6 +58,6 @@ impl StoreStatus {
         let found_by = servers.iter().filter(|it| advice.is_some() && finds_it(it));
         let found_by = found_by.map(|server| server.member.id).collect();
         let unsaved = loads().map(|load| u64::from(load.unsaved)).sum();
-        StoreStatus { embedded, health, found_by, advice, unsaved }
+        StoreStatus { embedded, health, found_by, advice, unsaved, facts_trouble }
     }
 }

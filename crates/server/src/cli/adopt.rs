@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::{Coordinator, Map};
 use surefoot_node::map::Cluster;
+use surefoot_node::store::writes::LastWrites;
 use surefoot_node::store::{Assignment, Description};
 use surefoot_wire::ShardId;
 
@@ -112,7 +113,7 @@ impl Adopt {
             std::thread::sleep(Duration::from_millis(100));
         }
         if let Some(found) = &found {
-            coordinator.note_adoption(found.cluster.id, era, &found.serials)?;
+            coordinator.note_adoption(found.cluster.id, era, LastWrites::of(found))?;
         }
         let from = found.map(|found| found.cluster.id);
         let assigned = store.assign(&Assignment { from, to, shards, era });

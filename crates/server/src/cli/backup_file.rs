@@ -48,22 +48,34 @@ impl From<&ClusterStatus> for World {
 
 impl World {
     /// Checks that states of these sizes, from this world, mean the same in the running cluster, or
-    /// can be migrated there.
-    pub fn check(&self, state_sizes: &BTreeSet<usize>, status: &ClusterStatus) -> Result<()> {
+    /// can be migrated there. If a patch could have led from this world to the cluster's,
+    /// `is_ours` says whether one has.
+    pub fn check(
+        &self,
+        state_sizes: &BTreeSet<usize>,
+        status: &ClusterStatus,
+        is_ours: impl FnOnce(&Identity) -> Result<bool>,
+    ) -> Result<()> {
         let ours = (&self.game, self.version, self.seed);
         let theirs = (&status.game, status.game_version, status.world_seed);
-        let is_same_world = (ours.0, ours.2) == (theirs.0, theirs.2);
-        // A patch need not raise the version to change a level or a rule.
-        let has_same_layout =
-            self.identity.is_some_and(|it| it.layout.state == status.identity.layout.state);
-        let may_be_patched =
-            self.version == status.game_version && status.patches > 0 && has_same_layout;
-        if is_same_world && (self.version < status.game_version || may_be_patched) {
-            return Ok(());
-        }
-        ensure!(ours == theirs, "its game, version and seed are {ours:?}, not {theirs:?}");
+        let is_earlier = (ours.0, ours.2) == (theirs.0, theirs.2) && ours.1 < theirs.1;
+        ensure!(
+            is_earlier || ours == theirs,
+            "its game, version and seed are {ours:?}, not {theirs:?}"
+        );
         if let Some(identity) = self.identity {
-            return Ok(identity.check(&status.identity)?);
+            let Err(mismatch) = identity.check(&status.identity) else { return Ok(()) };
+            // A patch need not raise the version to change a level or a rule.
+            let saved = |it: Identity| (it.layout.state, it.layout.command);
+            ensure!(is_earlier || saved(identity) == saved(status.identity), mismatch);
+            ensure!(
+                is_ours(&identity)?,
+                "{mismatch}. The cluster has no record of that world. If you are sure that this \
+                 is the right file, add --earlier-world"
+            );
+            return Ok(());
+        } else if is_earlier {
+            return Ok(());
         }
         let wanted = status.state_bytes;
         if let Some(size) = state_sizes.iter().find(|size| **size != wanted) {

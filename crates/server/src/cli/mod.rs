@@ -6,6 +6,7 @@ mod backup_file;
 mod merge;
 mod patch;
 mod remote;
+mod restore_facts;
 mod save_disks;
 mod store;
 mod summary;
@@ -110,6 +111,9 @@ enum Command {
     AcceptLoss(remote::Word),
     /// Go on with a player store that has lost writes. Some offline players go back in time
     AcceptStoreLoss {
+        /// Give up the changes of the world's facts that it has lost, too
+        #[arg(long)]
+        facts: bool,
         /// Do it. Without this, only list the shards
         #[arg(long)]
         yes: bool,
@@ -132,13 +136,12 @@ enum Command {
         #[command(flatten)]
         remote: Remote,
     },
-    /// Put every player of a backup back as it was
+    /// Put every player and fact of a backup back as it was
     Restore {
         /// What `backup` wrote
         file: PathBuf,
-        /// Go ahead although players are online. They keep their present states
-        #[arg(long)]
-        while_online: bool,
+        #[command(flatten)]
+        choices: backup::Choices,
         #[command(flatten)]
         remote: Remote,
     },
@@ -219,6 +222,11 @@ impl NotSaving {
     const EXIT_CODE: u8 = 5;
 }
 
+/// `status` found nothing else amiss. It exits as for [`NotSaving`].
+#[derive(Debug, thiserror::Error)]
+#[error("the world's facts can be neither listed nor changed")]
+struct FactsInDoubt;
+
 /// The whole of a game's server program: `fn main() -> ExitCode { surefoot_server::main::<G>() }`.
 pub fn main<G: Served>() -> ExitCode {
     match signals::handle().map_err(Into::into).and_then(|()| run::<G>(Command::parse())) {
@@ -227,7 +235,9 @@ pub fn main<G: Served>() -> ExitCode {
             eprintln!("error: {error:#}");
             match error {
                 _ if error.is::<Unserved>() => Unserved::EXIT_CODE.into(),
-                _ if error.is::<NotSaving>() => NotSaving::EXIT_CODE.into(),
+                _ if error.is::<NotSaving>() || error.is::<FactsInDoubt>() => {
+                    NotSaving::EXIT_CODE.into()
+                }
                 _ if error.is::<PlayersLeftBehind>() => PlayersLeftBehind::EXIT_CODE.into(),
                 _ if error.is::<Switched>() => Switched::EXIT_CODE.into(),
                 _ => ExitCode::FAILURE,
@@ -269,8 +279,8 @@ fn run<G: Served>(command: Command) -> Result<()> {
         }
         Command::Resume(word) => remote::resume(word),
         Command::AcceptLoss(word) => remote::accept_loss(word),
-        Command::AcceptStoreLoss { yes, remote } => {
-            remote::accept_store_loss(&remote.client()?, yes)
+        Command::AcceptStoreLoss { facts, yes, remote } => {
+            remote::accept_store_loss(&remote.client()?, facts, yes)
         }
         Command::MergeStore(merge) => merge.run::<G>(),
         Command::AdoptStore(adopt) => adopt.run::<G>(),
@@ -278,8 +288,8 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::Backup { file, skip_unreadable, remote } => {
             backup::backup(&remote.client()?, &file, skip_unreadable)
         }
-        Command::Restore { file, while_online, remote } => {
-            backup::restore(&remote.client()?, &file, while_online)
+        Command::Restore { file, choices, remote } => {
+            backup::restore(&remote.client()?, &file, choices)
         }
         Command::Stage(stage) => stage.run::<G>(),
         Command::Patch(patch) => patch.run::<G>(),
@@ -301,6 +311,7 @@ fn status(remote: Remote, json: bool, versions: bool) -> Result<()> {
     }
     match status.store.health {
         _ if !is_served || status.patching => Err(Unserved.into()),
+        StoreHealth::Ready if status.store.facts_trouble.is_some() => Err(FactsInDoubt.into()),
         StoreHealth::Ready => Ok(()),
         _ => Err(NotSaving.into()),
     }

@@ -20,11 +20,13 @@ use surefoot_coordinator::Coordinator;
 use surefoot_game::Era;
 use surefoot_node::map::{Cluster, Placement, Proposal, WorkerId};
 use surefoot_node::rescue::{Rescue, Rescued, lift};
+use surefoot_node::store::writes::{LastWrites, LostWrites};
 use surefoot_node::store::{Description, Failure, ListedRun, Op, Request, Row, Serial, take_page};
 use surefoot_store::Port;
 use surefoot_wire::{Epoch, ShardId};
 
 use super::say;
+use crate::facts::seen;
 use crate::founding::load_game;
 use crate::serve::devices::{cluster_id, is_of_cluster, of_cluster, worker_id};
 use crate::serve::versions_file::{self, KnownMember};
@@ -34,6 +36,7 @@ const ROWS_PER_WRITE: usize = 256;
 const ANSWERED_WITHIN: Duration = Duration::from_secs(30);
 const TOO_LATE: &str = "a cluster has served from this store since `adopt-store` last ran. Stop its \
     servers, run `adopt-store` with an empty coordinator, and then run this again";
+const ANOTHER_STORE: &str = "these disks are of a cluster that had another store";
 
 const UNCOMPARED: &str = "nothing was done: the player store may be an old copy. `adopt-store` did \
     not last take this copy from these disks' cluster, so they cannot check it. If a later copy \
@@ -75,9 +78,10 @@ impl SaveDisks {
 
         let (rescue, old, given) = read_disks::<G>(&self.disks, &found.cluster)?;
         let shards = rescue.finish(&game.shared(), &old);
+        let confirmed = || confirmed_writes(&self.disks, &old, &shards);
         if old.id == found.cluster.id {
             let remedy = "If a later copy exists, give it to `merge-store` before `adopt-store`";
-            check_latest(&shards, &found.serials, remedy)?;
+            check_latest(&LastWrites::of(&found), &confirmed()?, remedy)?;
             bail!(
                 "the store has every write that these disks know of, but still belongs to their \
                  cluster. Start that again, or if its coordinator's data is lost, run \
@@ -94,10 +98,10 @@ impl SaveDisks {
         );
         if !self.accept_store_loss {
             let adopted =
-                coordinator.adopted_serials(old.id, found.highest_era())?.context(UNCOMPARED)?;
+                coordinator.adopted_writes(old.id, found.highest_era())?.context(UNCOMPARED)?;
             let remedy = "If a later copy exists, dump this one, restore that, and begin again with \
                 `adopt-store` and an empty coordinator. Otherwise add --accept-store-loss";
-            check_latest(&shards, &adopted, remedy)?;
+            check_latest(&adopted, &confirmed()?, remedy)?;
         }
         let missing = usize::from(old.shards) - shards.len();
         if !self.others_are_lost {
@@ -268,15 +272,35 @@ fn workers_of(data: &Path) -> Result<Vec<PathBuf>> {
     Ok(found)
 }
 
-/// Fails if a store whose shards had these `serials` lacked a write that it had confirmed.
-fn check_latest(shards: &[Rescued], serials: &[Serial], remedy: &str) -> Result<()> {
-    let is_behind = |it: &&Rescued| serials.get(usize::from(it.shard.0)) < Some(&it.stored);
-    let behind = Vec::from_iter(shards.iter().filter(is_behind).map(|it| it.shard.0.to_string()));
+/// The last writes that the `disks` of the `old` cluster, which hold these `shards`, know of.
+fn confirmed_writes(disks: &[PathBuf], old: &Cluster, shards: &[Rescued]) -> Result<LastWrites> {
+    let (mut serials, mut facts_position) = (vec![Serial::default(); old.shards.into()], 0);
+    for Rescued { shard, stored, .. } in shards {
+        *serials.get_mut(usize::from(shard.0)).context(ANOTHER_STORE)? = *stored;
+    }
+    for data in disks {
+        let noted = seen::noted_in(data, old.id).with_context(|| {
+            format!(
+                "nothing was done: {} cannot tell whether the store has every fact. Copy its \
+                 `facts-*.json` again, or move that aside to go by the other disks",
+                data.display()
+            )
+        });
+        facts_position = facts_position.max(noted?);
+    }
+    Ok(LastWrites { serials, facts_position })
+}
+
+/// Fails if a store with the `held` writes lacked one that it had confirmed.
+fn check_latest(held: &LastWrites, confirmed: &LastWrites, remedy: &str) -> Result<()> {
+    let LostWrites { shards, facts } = held.lack(confirmed);
+    let shards = Vec::from_iter(shards.iter().map(|it| it.0.to_string())).join(" ");
+    let players = (!shards.is_empty()).then(|| format!("offline players of shards {shards}"));
+    let lost = Vec::from_iter(players.into_iter().chain(facts.then(|| "the world's facts".into())));
     ensure!(
-        behind.is_empty(),
-        "nothing was done: the player store is an old copy, and offline players of shards {} would \
-         go back. {remedy}",
-        behind.join(" ")
+        lost.is_empty(),
+        "nothing was done: the player store is an old copy, and {} would go back. {remedy}",
+        lost.join(" and ")
     );
     Ok(())
 }
@@ -287,7 +311,7 @@ fn check_fit(shards: &[Rescued], store: &Description) -> Result<()> {
         let rows = || rows.iter().chain(rewound);
         let is_here = rows().all(|row| store.cluster.shard_of(row.session) == *shard);
         let serial = store.serials.get(usize::from(shard.0)).filter(|_| is_here);
-        let serial = serial.context("these disks are of a cluster that had another store")?;
+        let serial = serial.context(ANOTHER_STORE)?;
         let era = rows().map(|row| row.tick.era()).max().unwrap_or(Era(0));
         ensure!(serial.epoch == Epoch(0), TOO_LATE);
         ensure!(

@@ -79,6 +79,9 @@ pub fn by_version(counts: &BTreeMap<u32, u64>) -> String {
 
 fn store(store: &StoreStatus) -> Vec<String> {
     let mut lines = vec![match &store.advice {
+        None if store.facts_trouble.is_some() => {
+            format!("The player store serves players. {} wait to be saved.", store.unsaved)
+        }
         None => format!("The player store is ready. {} players wait to be saved.", store.unsaved),
         Some(advice) => {
             let servers: Vec<_> = store.found_by.iter().map(|it| it.0.to_string()).collect();
@@ -86,6 +89,8 @@ fn store(store: &StoreStatus) -> Vec<String> {
             format!("For servers {servers}, {advice}. {unsaved} players wait to be saved.")
         }
     }];
+    let facts = store.facts_trouble.iter();
+    lines.extend(facts.map(|why| format!("The world's facts are in doubt: {why}.")));
     if store.embedded {
         lines.push("It is the embedded store, which is one copy and not for production.".into());
     }

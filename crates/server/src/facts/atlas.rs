@@ -68,6 +68,10 @@ impl Atlas {
 }
 
 impl Sketch {
+    pub fn empty(slots: usize) -> Sketch {
+        Sketch { slots, count: 0, by_place: Facts::default() }
+    }
+
     /// Removes a fact that it has.
     pub fn remove(&mut self, fact: &Fact) {
         self.by_place.remove(fact);
@@ -77,9 +81,14 @@ impl Sketch {
     /// Adds a fact, or says why there is no room for it.
     pub fn add(&mut self, fact: Arc<Fact>) -> Result<(), String> {
         self.check_room(&fact.region)?;
+        self.insert(fact);
+        Ok(())
+    }
+
+    /// Adds a fact, whether or not there is room.
+    pub fn insert(&mut self, fact: Arc<Fact>) {
         self.by_place.insert(fact);
         self.count += 1;
-        Ok(())
     }
 
     fn check_room(&self, region: &Region) -> Result<(), String> {

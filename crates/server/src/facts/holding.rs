@@ -88,6 +88,12 @@ impl Holding {
         Ok(())
     }
 
+    /// For each value, why no player could know it, if none could.
+    pub fn faults_of(&self, hub: &Hub, values: &[Value]) -> Result<Vec<Option<String>>> {
+        let values = Vec::from_iter(values.iter().map(|it| Some((0, it))));
+        Ok(self.as_players_know(hub, &values)?.into_iter().map(Known::err).collect())
+    }
+
     /// Each value with its revision, in the cluster's version of the game.
     fn as_players_know(&self, hub: &Hub, values: &[Option<(u64, &Value)>]) -> Result<Vec<Known>> {
         let ours = hub.cluster.game.version;
@@ -153,9 +159,14 @@ impl Holding {
             edits.iter().zip(unused_revisions).map(|(it, at)| Some((at, it.value.as_ref()?)));
         let facts =
             self.as_players_know(hub, &Vec::from_iter(values)).map_err(Refusal::unavailable)?;
-        for (Edit { name, .. }, fact) in edits.iter().zip(facts) {
+        for (Edit { name, may_crowd, .. }, fact) in edits.iter().zip(facts) {
             if let Some(fact) = fact.map_err(|why| refusal(StatusCode::BAD_REQUEST, name, why))? {
-                sketch.add(fact).map_err(|why| refusal(StatusCode::CONFLICT, name, why))?;
+                match may_crowd {
+                    true => sketch.insert(fact),
+                    false => {
+                        sketch.add(fact).map_err(|why| refusal(StatusCode::CONFLICT, name, why))?
+                    }
+                }
             }
         }
         Ok(sketch)

@@ -68,7 +68,7 @@ impl Keeper {
             }
         }
         let outcome = self.synchronize(&mut changes);
-        self.hub.facts.lacks_store.store(outcome.is_err(), Relaxed);
+        *self.hub.facts.trouble.lock() = outcome.as_ref().err().map(|why| format!("{why:#}"));
         match &outcome {
             Ok(()) => _ = self.failures.clear(),
             Err(why) => {

@@ -28,7 +28,7 @@ const NEWS_WITHIN: Duration = Duration::from_secs(2);
 pub async fn keep_borrowing(hub: Arc<Hub>, silence: Silence) {
     loop {
         tokio::time::sleep(POLL_EVERY).await;
-        if !hub.facts.lacks_store.load(Relaxed) && silence.length() < STORE_IS_LATE_AFTER {
+        if hub.facts.trouble().is_none() && silence.length() < STORE_IS_LATE_AFTER {
             continue;
         }
         let mut peers = seen::peers_that_are_up(&hub).await.unwrap_or_default();

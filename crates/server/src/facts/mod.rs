@@ -7,7 +7,7 @@ pub mod loans;
 pub mod seen;
 pub mod writer;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use surefoot_store::FactsPort;
 use surefoot_store::facts::{Mirror, Value};
 use tokio::sync::{oneshot, watch};
 
-pub use self::atlas::{Atlas, shown};
+pub use self::atlas::{Atlas, Sketch, shown};
 use self::holding::Holding;
 use self::keeper::Keeper;
 use crate::api::Fact;
@@ -38,6 +38,9 @@ pub struct Edit {
     /// `None` deletes it.
     pub value: Option<Value>,
     pub if_revision: Option<u64>,
+    /// Whether it is put even where there is no room for it.
+    #[serde(default)]
+    pub may_crowd: bool,
 }
 
 /// Edits that are made together or not at all, and who waits for the facts that they put.
@@ -81,15 +84,15 @@ pub struct Handle {
     held: watch::Sender<Option<u64>>,
     /// See [`seen::get_informed`].
     informed_in: Mutex<Option<Run>>,
-    /// Whether the keeper's last attempt to catch up with the store has failed.
-    lacks_store: AtomicBool,
+    /// Why the keeper's last attempt to catch up with the store has failed, if it has.
+    trouble: Mutex<Option<String>>,
     borrowing: tokio::sync::Mutex<()>,
 }
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
     let (holding, position, saved, saver, announced, held) = Default::default();
-    let (informed_in, lacks_store, borrowing) = Default::default();
+    let (informed_in, trouble, borrowing) = Default::default();
     let handle = Handle {
         jobs: sender,
         holding,
@@ -99,7 +102,7 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         announced,
         held,
         informed_in,
-        lacks_store,
+        trouble,
         borrowing,
     };
     (handle, jobs)
@@ -152,7 +155,21 @@ async fn submit(
     }
 }
 
+/// For each value, why no player could know it, if none could.
+pub async fn faults_of(hub: Arc<Hub>, values: Vec<Value>) -> Answer<Vec<Option<String>>> {
+    if hub.rules.facts().is_none() {
+        return Ok(vec![Some("this game's state has no room for facts".into()); values.len()]);
+    }
+    let faults = tokio::task::spawn_blocking(move || hub.facts.holding().faults_of(&hub, &values));
+    faults.await.map_err(Refusal::unavailable)?.map_err(Refusal::unavailable)
+}
+
 impl Handle {
+    /// Why this server can neither list nor change facts, if it cannot.
+    pub fn trouble(&self) -> Option<String> {
+        self.trouble.lock().clone()
+    }
+
     /// Looks at the facts, with every change that has been confirmed so far.
     pub async fn read<T: Send + 'static>(
         &self,

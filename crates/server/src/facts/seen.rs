@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -98,6 +98,12 @@ pub async fn exchange(hub: &Hub, peers: Vec<ServerId>) -> BTreeMap<ServerId, See
     join_all(peers.into_iter().map(swap)).await.into_iter().flatten().collect()
 }
 
+/// The furthest position that this server, or any that answers, knows of.
+pub async fn furthest_known(hub: &Hub) -> u64 {
+    exchange(hub, peers(hub)).await;
+    hub.facts.position.load(Relaxed)
+}
+
 /// The other end of an exchange.
 pub async fn hear(hub: &Hub, position: u64) -> Seen {
     hub.facts.position.fetch_max(position, Relaxed);
@@ -113,17 +119,25 @@ async fn save_soon(hub: &Hub) {
 }
 
 fn file(hub: &Hub) -> PathBuf {
-    hub.config.data.join(format!("facts-{:016x}.json", hub.cluster.id))
+    file_in(&hub.config.data, hub.cluster.id)
+}
+
+fn file_in(data: &Path, cluster: u64) -> PathBuf {
+    data.join(format!("facts-{cluster:016x}.json"))
+}
+
+/// The position that a server of `cluster` has noted in its `data` directory, or 0 if none.
+pub fn noted_in(data: &Path, cluster: u64) -> std::io::Result<u64> {
+    match std::fs::read(file_in(data, cluster)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
+        read => Ok(serde_json::from_slice(&read?)?),
+    }
 }
 
 /// The position on this server's disk, or 0 if that has none.
 pub fn load(hub: &Hub) -> u64 {
-    let position = match std::fs::read(file(hub)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
-        read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
-    };
     // A damaged disk is as good as an empty one, and the peers are asked in either case.
-    position
+    noted_in(&hub.config.data, hub.cluster.id)
         .inspect_err(|why| tracing::warn!("cannot read {}: {why}", file(hub).display()))
         .unwrap_or(0)
 }

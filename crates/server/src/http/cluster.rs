@@ -65,7 +65,7 @@ pub async fn status(State(hub): Shared) -> Answer<Json<ClusterStatus>> {
         coordinator_reachable: hub.coordinator.is_reachable(),
         coordinator_trouble: hub.coordinator.trouble(),
         coordinator_in_doubt: hub.coordinator.doubt().is_some(),
-        store: StoreStatus::new(hub.store.is_embedded(), &seen.servers),
+        store: StoreStatus::new(hub.store.is_embedded(), &seen.servers, hub.facts.trouble()),
         servers: seen.servers,
         shards: seen.shards,
         failovers: hub.failovers.recent(),

@@ -80,6 +80,7 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
     } else if let Some(stall) = crate::stalls::headline(&status(hub).await?.shards) {
         return Err(Refusal::new(StatusCode::CONFLICT, stall));
     }
+    store_loss::refuse_unless_store_is_ready(hub).await?;
     let era = hub.coordinator.read(Map::highest_era).max(after).next(hub.median_unix_s().await);
     tracing::warn!(era = era.0, "an operator is starting a new era, for a restore");
     let shards: Vec<_> = (0..hub.cluster.shards).map(ShardId).collect();
@@ -89,6 +90,7 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
 
 /// Steps can be given up only in a later era than their own, or their ticks would be used again.
 pub(super) async fn leave_era(hub: &Hub, shard: ShardId) -> Answer<()> {
+    store_loss::refuse_unless_store_is_ready(hub).await?;
     let era = hub.coordinator.read(Map::highest_era).next(hub.median_unix_s().await);
     tracing::warn!(era = era.0, shard = shard.0, "an operator is giving up unreplayed steps");
     enter_era(hub, &[shard], era).await

@@ -100,7 +100,7 @@ pub async fn delete_fact(
     Query(FactCondition { if_revision }): Query<FactCondition>,
 ) -> Answer<StatusCode> {
     check_game(&hub).and(check_name(&name).map_err(Refusal::bad_request))?;
-    facts::change(&hub, vec![Edit { name, value: None, if_revision }]).await?;
+    facts::change(&hub, vec![Edit { name, value: None, if_revision, may_crowd: false }]).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -135,7 +135,10 @@ fn check_name(name: &str) -> Result<(), String> {
     is_good.then_some(()).ok_or_else(refusal)
 }
 
-async fn edits(hub: &Hub, asked: BTreeMap<String, Option<FactRequest>>) -> Answer<Vec<Edit>> {
+pub(super) async fn edits(
+    hub: &Hub,
+    asked: BTreeMap<String, Option<FactRequest>>,
+) -> Answer<Vec<Edit>> {
     check_game(hub)?;
     let version = hub.cluster.game.version;
     let edits = hub.translator.run(move |game| {
@@ -147,6 +150,7 @@ async fn edits(hub: &Hub, asked: BTreeMap<String, Option<FactRequest>>) -> Answe
                 value: value.map_err(|why| format!("fact `{name}`: {why}"))?,
                 name,
                 if_revision,
+                may_crowd: false,
             })
         };
         asked.into_iter().map(edit).collect::<Result<Vec<_>, String>>()

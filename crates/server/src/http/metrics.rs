@@ -24,6 +24,13 @@ pub async fn metrics(State(hub): Shared) -> Answer<impl IntoResponse> {
     let mut scrape = Scrape::default();
     let up = f64::from(hub.coordinator.is_reachable());
     scrape.add("coordinator_reachable", "Whether the coordinator answered lately.", &[], up);
+    let in_doubt = f64::from(hub.facts.trouble().is_some());
+    scrape.add(
+        "facts_in_doubt",
+        "Whether this server can neither list nor change facts.",
+        &[],
+        in_doubt,
+    );
     for health in HEALTH_NAMES {
         let count = status.shards.iter().filter(|it| health_name(&it.health) == health).count();
         scrape.add("shards", "The cluster's shards.", &[("health", health)], count as f64);

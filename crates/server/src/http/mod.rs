@@ -1,5 +1,6 @@
 //! The HTTP API: its routes, who may use them, and how it fails.
 
+mod backup;
 mod cluster;
 mod commands;
 pub mod dashboard;
@@ -104,6 +105,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(quarantine::release))
         .routes(routes!(players::export))
         .routes(routes!(players::import))
+        .routes(routes!(backup::former_games))
         .routes(routes!(feed::feed))
         .route(dashboard::FIGURES_PATH, get(dashboard::figures))
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
@@ -119,6 +121,9 @@ fn batch_routes() -> OpenApiRouter<Arc<Hub>> {
     OpenApiRouter::new()
         .routes(routes!(commands::commands))
         .routes(routes!(events::events))
+        .routes(routes!(backup::export_facts))
+        .routes(routes!(backup::try_facts))
+        .routes(routes!(backup::import_facts))
         .routes(routes!(facts::list_facts, facts::change_facts))
         .route(writer::EDITS_PATH, post(facts::passed_on))
 }

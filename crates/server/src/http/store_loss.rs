@@ -1,4 +1,4 @@
-//! Finding the shards of which the player store has lost writes.
+//! Finding what the player store has lost writes of, and whether it bars an operator's word.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,14 +8,16 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use surefoot_coordinator::Map;
 use surefoot_node::admin::{Request, Response};
-use surefoot_node::status::{Condition, ServerStatus};
-use surefoot_node::store::{self, Description, Failure};
+use surefoot_node::status::{Condition, ServerStatus, StoreHealth};
+use surefoot_node::store::writes::LastWrites;
+use surefoot_node::store::{self, Description, Failure, Serial};
 use surefoot_wire::ShardId;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Refusal, Shared};
 use crate::api::StoreLoss;
+use crate::facts::seen;
 use crate::founding::check_owner;
 use crate::hub::Hub;
 
@@ -24,7 +26,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// The store notices the end of a connection within this, unless its machine has vanished.
 const DISCONNECTED_WITHIN: Duration = Duration::from_secs(2);
 
-/// The shards of which the player store has lost writes. It changes nothing.
+/// The shards of which the player store has lost writes, and whether it has lost facts. It changes nothing.
 #[utoipa::path(get, path = "/v1/store-loss", tag = "operate", operation_id = "preview_store_loss",
     responses((status = 200, body = StoreLoss),
         (status = 409, description = "The store is empty, or another cluster's")))]
@@ -32,32 +34,75 @@ pub async fn preview(State(hub): Shared) -> Answer<Json<StoreLoss>> {
     Ok(Json(assess(&hub).await?.0))
 }
 
-/// The leaders are asked first. A store's serials only rise, so no sound shard then seems behind.
+/// The servers are asked first. A store's writes only go forward, so no sound one then seems behind.
 pub(super) async fn assess(hub: &Arc<Hub>) -> Answer<(StoreLoss, Description)> {
     let shards = || (0..hub.cluster.shards).map(ShardId);
     let requests: Vec<_> = shards().map(|shard| Request::LastWrite { shard }).collect();
-    let answers = hub.ask(&requests, ANSWER_WITHIN).await;
+    let (answers, (facts_position, facts_trouble)) =
+        tokio::join!(hub.ask(&requests, ANSWER_WITHIN), known_of_facts(hub));
     let found = with_store(hub, |hub| {
         Ok(check_owner(&hub.coordinator, hub.me.id, hub.store.describe()?, &hub.cluster))
     });
     let store = found.await?.map_err(|why| Refusal::new(StatusCode::CONFLICT, why))?;
-    let (mut loss, map) = (StoreLoss::default(), hub.coordinator.read(Map::clone));
-    let listed = map.store_runs.last().copied().unwrap_or_default();
-    for ((shard, answer), (last, mark)) in
-        shards().zip(answers).zip(store.serials.iter().zip(&store.marks))
-    {
-        let Ok(Response::LastWrite(after)) = answer else {
-            loss.unanswered.push(shard);
-            continue;
-        };
-        let salvaged_in = map.placements.get(&shard).map(|it| it.1.salvaged_in).unwrap_or_default();
-        let probe = store::Request::probe(hub.cluster.id, shard, listed);
-        let probe = store::Request { after, salvaged_in, ..probe };
-        if probe.check(store.run, *last, *mark) == Err(Failure::Behind) {
-            loss.behind.push(shard);
+    let (mut serials, mut unanswered) = (Vec::new(), Vec::new());
+    for (shard, answer) in shards().zip(answers) {
+        serials.push(match answer {
+            Ok(Response::LastWrite(serial)) => serial,
+            _ => {
+                unanswered.push(shard);
+                Serial::default()
+            }
+        });
+    }
+    let lost = LastWrites::of(&store).lack(&LastWrites { serials, facts_position });
+    let map = hub.coordinator.read(Map::clone);
+    let behind = shards().filter(|it| {
+        lost.shards.binary_search(it).is_ok()
+            || (unanswered.binary_search(it).is_err() && cannot_tell(&map, &store, *it))
+    });
+    let behind = behind.collect();
+    Ok((StoreLoss { behind, unanswered, lacks_facts: lost.facts, facts_trouble }, store))
+}
+
+/// Whether a shard was salvaged, and so may have forgotten a write that the store lacks.
+fn cannot_tell(map: &Map, store: &Description, shard: ShardId) -> bool {
+    let (listed, at) = (map.store_runs.last().copied().unwrap_or_default(), usize::from(shard.0));
+    let salvaged_in = map.placements.get(&shard).map(|it| it.1.salvaged_in).unwrap_or_default();
+    let probe =
+        store::Request { salvaged_in, ..store::Request::probe(store.cluster.id, shard, listed) };
+    probe.check(store.run, store.serials[at], store.marks[at]) == Err(Failure::Behind)
+}
+
+/// How far any server has seen the log of facts get, and why this one does not serve them, if it does not.
+async fn known_of_facts(hub: &Hub) -> (u64, Option<String>) {
+    if hub.rules.facts().is_none() {
+        return (0, None);
+    }
+    let position = seen::furthest_known(hub).await;
+    (position, hub.facts.read(|_| ()).await.err().map(|Refusal(_, why)| why))
+}
+
+/// A new era logs a shard's players out, and without the store they could not log in again. A
+/// store that has just come back gets a moment to be noticed.
+pub(super) async fn refuse_unless_store_is_ready(hub: &Hub) -> Answer<()> {
+    let refusal = |why: &str| Refusal::unavailable(format!("nothing was done: {why}"));
+    let deadline = Instant::now() + ANSWER_WITHIN;
+    loop {
+        // The workers take most of a second to miss it.
+        let store = hub.store.clone();
+        let found = spawn_blocking(move || store.describe()).await.map_err(Refusal::unavailable)?;
+        let found = found.map_err(|why| refusal(&why.to_string()))?;
+        let listed = hub.coordinator.read(|map| map.store_runs.last().map(|it| it.run));
+        let unlisted = (found.map(|it| it.run) != listed).then_some(StoreHealth::Unlisted);
+        let status = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
+        let loads = status.servers.iter().flat_map(|it| &it.loads);
+        let leaders = loads.filter(|it| it.shards > 0 && it.condition != Condition::Down);
+        match leaders.map(|it| it.store).chain(unlisted).max().and_then(StoreHealth::advice) {
+            None => return Ok(()),
+            Some(advice) if Instant::now() > deadline => return Err(refusal(advice)),
+            Some(_) => sleep(ANSWER_WITHIN / 30).await,
         }
     }
-    Ok((loss, store))
 }
 
 /// Refuses the word that absent servers have stopped, if the store shows that some have not. They

@@ -2,8 +2,9 @@
 
 use std::borrow::Cow;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
+use surefoot_game::Identity;
 use surefoot_node::store::{Assignment, Description, Failure, Request};
 use surefoot_wire::Secret;
 
@@ -27,7 +28,16 @@ impl Connection {
     }
 
     pub async fn describe(&mut self) -> Result<Option<Description>> {
-        self.call(Call::Describe).await
+        let Some(found): Option<Description> = self.call(Call::Describe).await? else {
+            return Ok(None);
+        };
+        let page = self.read_facts(found.cluster.id, u64::MAX).await?;
+        let head = page.ok().context("the store has just been adopted")?.head;
+        Ok(Some(Description { facts_position: head.position, ..found }))
+    }
+
+    pub async fn former_games(&mut self) -> Result<Vec<Identity>> {
+        self.call(Call::FormerGames).await
     }
 
     pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {

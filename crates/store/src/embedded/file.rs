@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
-use surefoot_game::Era;
+use surefoot_game::{Era, Identity};
 use surefoot_node::map::Cluster;
 use surefoot_node::store::{
     Assignment, Description, Failure, PAGE_BYTES, Request, Row, Run, RunMark, Serial,
@@ -16,6 +16,7 @@ use surefoot_wire::Epoch;
 
 use super::facts::{self, FactTables};
 use crate::facts::{Append, Page};
+use crate::record::OwnerRecord;
 use crate::rules::{Outcome, Replacement, Span, admit, check_owner, written};
 
 const FILE_NAME: &str = "players.redb";
@@ -132,7 +133,12 @@ impl File {
         let (shards, marks) = (snapshot.open_table(SHARDS)?, snapshot.open_table(MARKS)?);
         let read = |shard| read_shard(&shards, &marks, shard)?.context("a shard has no serial");
         let (serials, marks) = (0..cluster.shards).map(read).collect::<Result<_>>()?;
-        Ok(Some(Description { cluster, serials, marks, run: self.run }))
+        Ok(Some(Description { cluster, serials, marks, facts_position: 0, run: self.run }))
+    }
+
+    pub fn former_games(&self) -> Result<Vec<Identity>> {
+        let record = read_record(&self.database.begin_read()?.open_table(CLUSTER)?)?;
+        Ok(record.map(|it| it.former_games).unwrap_or_default())
     }
 }
 
@@ -186,7 +192,8 @@ impl<'a> Changes<'a> {
         if let Err(failure) = check_owner(*from, owner) {
             return Ok(Err(failure));
         }
-        self.cluster.insert(FORMAT, &*serde_json::to_string(to)?)?;
+        let record = OwnerRecord::following(read_record(&self.cluster)?, to);
+        self.cluster.insert(FORMAT, &*serde_json::to_string(&record)?)?;
         if from.is_none() {
             (0..to.shards).try_for_each(|shard| self.set_serial(shard, Serial::default()))?;
         }
@@ -225,6 +232,10 @@ impl<'a> Changes<'a> {
 }
 
 fn read_cluster(table: &impl ReadableTable<u32, &'static str>) -> Result<Option<Cluster>> {
+    Ok(read_record(table)?.map(|it| it.cluster))
+}
+
+fn read_record(table: &impl ReadableTable<u32, &'static str>) -> Result<Option<OwnerRecord>> {
     let Some((format, record)) = table.first()? else { return Ok(None) };
     let format = format.value();
     ensure!(format == FORMAT, "it has format {format}, and this build reads only {FORMAT}");

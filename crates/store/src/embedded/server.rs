@@ -164,6 +164,9 @@ impl Server {
             Call::AppendFacts(it) => {
                 channel.send(&commit(changes, move |to| to.append_facts(&it)).await?).await
             }
+            Call::FormerGames => {
+                channel.send(&spawn_blocking(move || self.file.former_games()).await??).await
+            }
             Call::Describe => {
                 channel.send(&spawn_blocking(move || self.file.describe()).await??).await
             }

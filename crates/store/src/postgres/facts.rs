@@ -40,6 +40,13 @@ const APPEND: &str = concat!(
 );
 
 impl Connection {
+    /// 0 if the store has no tables for facts.
+    pub async fn facts_position(&mut self) -> Result<u64> {
+        let found = self.query("select position from surefoot.facts_head", &[]).await?;
+        let Some(head) = found.unwrap_or_default().pop() else { return Ok(0) };
+        Ok(head.try_get::<_, i64>(0)?.cast_unsigned())
+    }
+
     pub async fn read_facts(&mut self, cluster: u64, after: u64) -> Result<Result<Page, Failure>> {
         let asked: [&(dyn ToSql + Sync); 2] = [&after.cast_signed(), &(PAGE_RECORDS as i64)];
         let mut rows = self.query(READ, &asked).await?;

@@ -1,7 +1,7 @@
 //! The statements that a server sends to PostgreSQL. Each is a whole transaction.
 
 use anyhow::{Context, Result, bail, ensure};
-use surefoot_game::{Era, SessionId, Tick};
+use surefoot_game::{Era, Identity, SessionId, Tick};
 use surefoot_node::map::Cluster;
 use surefoot_node::store::{
     Assignment, Description, Failure, PAGE_BYTES, Request, Row, Run, RunMark, Serial, Term,
@@ -12,6 +12,7 @@ use tokio_postgres::{Row as Record, Statement};
 
 use super::primary::{Session, unless_missing};
 use super::schema::{self, run};
+use crate::record::OwnerRecord;
 use crate::rules::{Outcome, Replacement, Span, admit, written};
 
 /// One statement has one snapshot, so each row is as new as the serial that it is checked by.
@@ -193,7 +194,18 @@ impl Connection {
         ensure!(found == needed, "surefoot.shards has {found} rows, and should have {needed}");
         let marks = column(&part(4)?, |it| RunMark(it.cast_unsigned()));
         let run = Run(record.try_get::<_, i64>(5)?.cast_unsigned());
-        Ok(Some(Description { cluster, serials, marks, run }))
+        let facts_position = self.facts_position().await?;
+        Ok(Some(Description { cluster, serials, marks, run, facts_position }))
+    }
+
+    pub async fn former_games(&mut self) -> Result<Vec<Identity>> {
+        Ok(self.owner_record().await?.map(|it| it.former_games).unwrap_or_default())
+    }
+
+    async fn owner_record(&mut self) -> Result<Option<OwnerRecord>> {
+        let found = self.query("select record::text from surefoot.cluster", &[]).await?;
+        let Some(found) = found.unwrap_or_default().pop() else { return Ok(None) };
+        serde_json::from_str(found.try_get(0)?).context("bad surefoot.cluster")
     }
 
     pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {
@@ -214,10 +226,11 @@ impl Connection {
         if from.is_none() {
             schema::create(&self.session).await?;
         }
+        let record = OwnerRecord::following(self.owner_record().await?, to);
         let parameters: [&(dyn ToSql + Sync); 6] = [
             &from.map(u64::cast_signed),
             &to.id.cast_signed(),
-            &serde_json::to_string(to)?,
+            &serde_json::to_string(&record)?,
             &i32::from(to.shards),
             &column(shards, |it| i32::from(it.0)),
             &i64::from(era.0),

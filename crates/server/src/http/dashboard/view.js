@@ -98,6 +98,7 @@ function verdict(status, { fit, servers }) {
   if (count('stalled')) return [`${plural(count('stalled'), 'shard')} stalled: players there cannot move`, 'bad'];
   if (!status.coordinator_reachable) return ['The coordinator is out of reach: no shard can fail over', 'bad'];
   if (status.store.advice) return [`The player store is ${status.store.health.replace('_', ' ')}: logins may wait`, 'bad'];
+  if (status.store.facts_trouble) return ["The world's facts are in doubt: see `surefoot status`", 'bad'];
   if (count('unprotected')) return [`${plural(count('unprotected'), 'shard')} unprotected: another crash could stall play`, 'warn'];
   if (count('moving')) return [`${plural(count('moving'), 'shard')} not served at the moment`, 'info'];
   if (fit < servers.length) return [`Every shard is protected, with ${plural(servers.length - fit, 'server')} out`, 'warn'];

@@ -1,0 +1,31 @@
+//! The client's calls for a backup and a restore, beside the export and the import of players.
+
+use std::collections::BTreeMap;
+
+use reqwest::Method;
+use surefoot_game::Identity;
+
+use super::{AdminClient, AdminError};
+use crate::api::{ExportedFacts, Fact, FactsImport};
+
+impl AdminClient {
+    /// Every fact, as they all were at one moment.
+    pub fn export_facts(&self) -> Result<ExportedFacts, AdminError> {
+        self.get("/v1/export-facts")
+    }
+
+    /// Which of up to 4,096 exported facts the cluster's game cannot read, and why.
+    pub fn try_facts(&self, facts: &[&Fact]) -> Result<BTreeMap<String, String>, AdminError> {
+        self.post("/v1/try-facts", &facts)
+    }
+
+    /// Puts up to 4,096 exported facts back, all together.
+    pub fn import_facts(&self, facts: &[&Fact], how: FactsImport) -> Result<(), AdminError> {
+        self.send(Method::POST, "/v1/import-facts", |it| it.query(&how).json(facts)).map(drop)
+    }
+
+    /// The identities that the cluster's game had before patches.
+    pub fn former_games(&self) -> Result<Vec<Identity>, AdminError> {
+        self.get("/v1/former-games")
+    }
+}

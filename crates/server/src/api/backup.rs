@@ -1,0 +1,25 @@
+//! What a backup and a restore exchange with the cluster, beside players.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Fact;
+
+/// The world's facts, as they were at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ExportedFacts {
+    /// In the regions of how many facts a point may lie.
+    pub slots: usize,
+    /// In order of name.
+    pub facts: Vec<Fact>,
+}
+
+/// How to put exported facts back.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct FactsImport {
+    /// Put them even where there is no room, because a later request moves others out of their way.
+    /// Until then, players in such a place do not know all of its facts.
+    pub may_crowd: bool,
+}

@@ -1,0 +1,90 @@
+//! The routes that a backup and a restore need, beside the export and the import of players.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use surefoot_game::{Identity, Region};
+use surefoot_store::FactsPort;
+use surefoot_store::facts::{Mirror, Value};
+
+use super::facts::edits;
+use super::players::check_bulk;
+use super::store_loss::with_store;
+use super::{Answer, Shared};
+use crate::api::{ExportedFacts, Fact, FactsImport};
+use crate::facts::{self, shown};
+use crate::hub::Hub;
+
+/// Every fact, as they all were at one moment.
+///
+/// If a patch has left the game with no room for facts, these are the ones that the store still keeps.
+#[utoipa::path(get, path = "/v1/export-facts", tag = "backup",
+    responses((status = 200, body = ExportedFacts)))]
+pub async fn export_facts(State(hub): Shared) -> Answer<Json<ExportedFacts>> {
+    if let Some(layout) = hub.rules.facts() {
+        return Ok(Json(ExportedFacts { slots: layout.slots, facts: hub.facts.read(list).await? }));
+    }
+    let mirror = with_store(&hub, read_unused_facts).await?;
+    Ok(Json(ExportedFacts { slots: 0, facts: list(&mirror) }))
+}
+
+fn list(mirror: &Mirror) -> Vec<Fact> {
+    let all = mirror.after("");
+    all.filter_map(|it| Some(shown(&it.name, (it.revision, it.value.as_ref()?)))).collect()
+}
+
+/// A read would create the tables for facts, which a game that has never had any must not get.
+fn read_unused_facts(hub: &Hub) -> Result<Mirror, surefoot_store::Error> {
+    let mut mirror = Mirror::default();
+    if hub.store.describe()?.is_some_and(|it| it.facts_position > 0) {
+        FactsPort::new(&hub.store).catch_up(hub.cluster.id, &mut mirror)?;
+    }
+    Ok(mirror)
+}
+
+/// Which of up to 4,096 exported facts this version of the game cannot read, and why.
+///
+/// It changes nothing, and does not ask whether there is room for them.
+#[utoipa::path(post, path = "/v1/try-facts", tag = "backup", request_body = Vec<Fact>,
+    responses((status = 200, body = BTreeMap<String, String>)))]
+pub async fn try_facts(
+    State(hub): Shared,
+    Json(facts): Json<Vec<Fact>>,
+) -> Answer<Json<BTreeMap<String, String>>> {
+    check_bulk(facts.len())?;
+    let split = |Fact { name, min_mm, max_mm, hex, game_version, .. }| {
+        (name, Value { region: Region { min_mm, max_mm }, game_version, bytes: hex })
+    };
+    let (names, values): (Vec<_>, Vec<_>) = facts.into_iter().map(split).unzip();
+    let faults = facts::faults_of(hub, values).await?;
+    Ok(Json(names.into_iter().zip(faults).filter_map(|(name, why)| Some((name, why?))).collect()))
+}
+
+/// Put up to 4,096 exported facts back: all of them, or none.
+#[utoipa::path(post, path = "/v1/import-facts", tag = "backup", params(FactsImport),
+    request_body = Vec<Fact>,
+    responses((status = 204), (status = 409, description = "Too many facts would be in one place")))]
+pub async fn import_facts(
+    State(hub): Shared,
+    Query(FactsImport { may_crowd }): Query<FactsImport>,
+    Json(facts): Json<Vec<Fact>>,
+) -> Answer<StatusCode> {
+    check_bulk(facts.len())?;
+    let asked = facts.iter().map(|it| (it.name.clone(), Some(it.into()))).collect();
+    let mut edits = edits(&hub, asked).await?;
+    edits.iter_mut().for_each(|it| it.may_crowd = may_crowd);
+    facts::change(&hub, edits).await.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// The identities that the game had before patches, in the form of the status's `identity`.
+#[utoipa::path(get, path = "/v1/former-games", tag = "backup",
+    responses((status = 200, body = Vec<Object>)))]
+pub async fn former_games(State(hub): Shared) -> Answer<Json<Vec<Identity>>> {
+    let mut games = with_store(&hub, |hub| hub.store.former_games()).await?;
+    // The store's record lacks it if an earlier release made the first patch.
+    let first = hub.coordinator.cluster_record().map(|it| it.as_founded().game);
+    games.extend(first.filter(|it| *it != hub.cluster.game && !games.contains(it)));
+    Ok(Json(games))
+}
