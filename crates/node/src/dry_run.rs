@@ -3,7 +3,7 @@
 use surefoot_game::{Game, SessionId};
 
 use crate::guard::Guard;
-use crate::incident::{Call, Incident};
+use crate::incident::Incident;
 use crate::map::Cluster;
 use crate::state::session::Session;
 use crate::store::Row;
@@ -39,7 +39,6 @@ impl<G: Game> SavedPlayer<G> {
         if let Some(migrated) = self.0.migrated(game, guard)? {
             return Ok(migrated.commands.iter().filter(|it| it.is_none()).count());
         }
-        let verdict = guard.run(self.id(), Call::Migrate, || game.validate(&self.0.state))?;
-        verdict.map(|()| 0).map_err(|why| Incident::refusal(self.id(), &why).into())
+        self.0.validate(game, guard).map(|()| 0)
     }
 }

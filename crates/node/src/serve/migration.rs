@@ -1,17 +1,20 @@
 //! The one place where a player of an earlier version of the game is migrated.
 //!
 //! It happens when the state is needed, and not before. The result is logged only if the player then
-//! comes into memory. Otherwise the old bytes stay, and give the same result again.
+//! comes into memory, or loses a command. Otherwise the old bytes stay, and give the same result again.
 
+use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Migrated};
 use surefoot_wire::Slot;
 
 use super::quarantine;
 use super::reads::Found;
 use super::serving::Serving;
-use crate::incident::Call;
+use crate::admin::Request;
+use crate::incident::{Call, Incident};
 use crate::state::entry::Change;
 use crate::state::packing::pack_state;
+use crate::state::session::Session;
 
 /// The player keeps its old state, and is in quarantine.
 pub(super) struct Failed;
@@ -21,16 +24,78 @@ pub(super) fn attempt<G: Game>(
     serving: &mut Serving<G>,
     found: &Found<G>,
 ) -> Result<Option<Migrated<G>>, Failed> {
+    let outcome = run(serving, serving.session_of(found))?;
+    outcome.map_err(|incident| fail(serving, *incident))
+}
+
+/// [`attempt`], for a player who is about to play. A patch that keeps the version migrates nobody, and
+/// its dry run has seen neither a player's last steps nor any backup. Each patch and each restore
+/// begins an era, so a state that has been played in this one needs no check.
+pub(super) fn attempt_for_login<G: Game>(
+    serving: &mut Serving<G>,
+    found: &Found<G>,
+) -> Result<Option<Migrated<G>>, Failed> {
     let (session, env) = (serving.session_of(found), &serving.cx.env);
+    let may_predate_patch =
+        env.patches > 0 && session.last_login_era < serving.replica.sessions.era;
+    if may_predate_patch && session.earlier_version().is_none() && !session.is_deleted {
+        session.validate(&env.game, &env.guard).map_err(|incident| fail(serving, *incident))?;
+    }
+    attempt(serving, found)
+}
+
+/// An import as it would be from a backup of the cluster's version, if the player needs that.
+///
+/// A player's state and pending commands are all of one version, and those commands outlive a restore.
+pub(super) fn of_import<G: Game>(
+    serving: &mut Serving<G>,
+    request: &Request,
+    found: &Found<G>,
+) -> Option<Request> {
+    let &Request::Import { session: id, tick, ref state, ref commands, after, earlier_version } =
+        request
+    else {
+        return None;
+    };
+    let session = serving.session_of(found);
+    if earlier_version? >= serving.cx.env.cluster.game.version
+        || earlier_version == session.earlier_version()
+        || session.commands().is_none()
+        || state.is_empty()
+        || !commands.is_plausible()
+    {
+        return None;
+    }
+    let (mut backup, mut commands) = (Session::tombstone(id), commands.clone());
+    backup.set_state_bytes(earlier_version, state).ok()?;
+    backup.change_commands(|log| log.pending.clone_from(&commands.pending));
+    // After a failure the old bytes are imported, and whoever next needs them meets that failure.
+    let migrated = run(serving, &backup).ok()?.ok()??;
+    let state = bytes_of(&migrated.state).to_vec();
+    // A repeat must find nothing to change, even if the first has left no command pending.
+    let is_repeat = session.earlier_version().is_none() && session.state_bytes() == state;
+    // This notes the receipts that the backend has, before a loss renumbers those that stay.
+    commands.leave_era(tick);
+    commands.migrate_pending(tick, &migrated.commands);
+    let import =
+        Request::Import { session: id, tick, state, commands, after, earlier_version: None };
+    (session.has_pending_commands() || is_repeat).then_some(import)
+}
+
+type Outcome<G> = Result<Option<Migrated<G>>, Box<Incident>>;
+
+fn run<G: Game>(serving: &Serving<G>, session: &Session<G>) -> Result<Outcome<G>, Failed> {
     let incident = serving.replica.sessions.quarantine.incidents.get(&session.id);
     // Its migration may have ended a server.
     if session.earlier_version().is_some() && incident.is_some_and(|it| it.call == Call::Migrate) {
         return Err(Failed);
     }
-    session.migrated(&env.game, &env.guard).map_err(|incident| {
-        quarantine::quarantine(serving, *incident);
-        Failed
-    })
+    Ok(session.migrated(&serving.cx.env.game, &serving.cx.env.guard))
+}
+
+fn fail<G: Game>(serving: &mut Serving<G>, incident: Incident) -> Failed {
+    quarantine::quarantine(serving, incident);
+    Failed
 }
 
 /// [`Serving::enter`], with what [`attempt`] has made of the player.
@@ -41,6 +106,11 @@ pub(super) fn enter<G: Game>(
 ) -> Option<Slot> {
     let slot = serving.enter(found)?;
     if let Some(Migrated { state, commands }) = migrated {
+        // A migration alone does not have the row rewritten, and a later version could then apply
+        // a command that the backend was told is lost. This only raises the revision.
+        if commands.contains(&None) {
+            serving.change(slot, Change::Rest);
+        }
         let mut packed = Vec::new();
         pack_state(&state, &mut packed);
         serving.change(slot, Change::Migrate { state: &packed, commands });

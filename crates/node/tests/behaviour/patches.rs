@@ -57,19 +57,19 @@ pub fn patch(cluster: &mut Cluster, version: u32) {
     cluster.run(100);
 }
 
-fn export(cluster: &mut Cluster) -> Vec<Player> {
+pub fn export(cluster: &mut Cluster) -> Vec<Player> {
     match answer(cluster, Request::Export { shard: ShardId(0), after: None }) {
         Response::Players(players) => players,
         other => panic!("the export failed: {other:?}"),
     }
 }
 
-fn command(cluster: &mut Cluster, key: u128, byte: u8) -> Response {
+pub fn command(cluster: &mut Cluster, key: u128, byte: u8) -> Response {
     let bytes = std::array::from_fn(|at| if at == 0 { byte } else { 0 });
     answer(cluster, Request::Command { session: OFFLINE, key, bytes })
 }
 
-fn migrated(from: u32, old: &[u8]) -> Vec<u8> {
+pub fn migrated(from: u32, old: &[u8]) -> Vec<u8> {
     Toy.migrate(from, SessionId(u64::MAX), old).unwrap().into()
 }
 
@@ -226,10 +226,10 @@ fn a_backup_of_an_earlier_version_is_migrated_once_however_often_it_is_imported(
     let import = Request::Import { session, tick, state, commands, after, earlier_version };
     for _ in 0..2 {
         let imported = answer(&mut cluster, import.clone());
-        assert!(matches!(&imported, Response::Imported(lost) if matches!(lost[..], [(2, _)])));
+        assert_eq!(imported, Response::Imported(Vec::new()));
         let player = read(&mut cluster, OFFLINE);
-        let pending = player.commands.unwrap().pending;
-        assert_eq!((player.state, pending.len(), pending[0].1[0]), (expected.clone(), 1, 6));
+        let pending = Vec::from_iter(player.commands.unwrap().pending.iter().map(|it| it.1[0]));
+        assert_eq!((player.state, pending), (expected.clone(), vec![6, 7]));
         cluster.run(250);
     }
 }

@@ -58,6 +58,12 @@ impl<G: Game> Session<G> {
         Ok(Some(Migrated { state, commands: commands.collect::<Result<_, _>>()? }))
     }
 
+    /// Has the game judge a state of the cluster's version.
+    pub fn validate(&self, game: &G, guard: &Guard) -> Result<(), Box<Incident>> {
+        let verdict = guard.run(self.id, Call::Migrate, || game.validate(&self.state))?;
+        verdict.map_err(|why| Incident::refusal(self.id, &why).into())
+    }
+
     /// Takes the result of its migration.
     pub fn migrate(&mut self, state: G::State, commands: &[Option<CommandBytes>]) {
         let tick = self.tick;

@@ -1,0 +1,99 @@
+//! What a patch means for pending commands, and for states that it does not migrate.
+
+use surefoot_client::{Ending, Status};
+use surefoot_game::SessionId;
+use surefoot_node::admin::{Failure, Player, Request, Response};
+
+use crate::cluster::Cluster;
+use crate::cluster::toy::{FORBIDDEN_PLAYER, KEEPS_COMMANDS};
+use crate::damage::answer;
+use crate::offline::read;
+use crate::patches::{command, export, migrated, patch};
+use crate::restores::enter_new_era;
+use crate::store::OFFLINE;
+
+/// No migration can double it.
+const DOOMED: u8 = 200;
+
+/// The keys and bytes of the pending commands, and the keys of the lost ones.
+fn commands(cluster: &mut Cluster) -> (Vec<(u128, u8)>, Vec<u128>) {
+    let Response::Commands(log) = answer(cluster, Request::Commands { session: OFFLINE }) else {
+        panic!("no commands");
+    };
+    let pending = log.pending.iter().map(|(key, bytes)| (*key, bytes[0]));
+    (pending.collect(), log.lost.iter().map(|(key, _)| *key).collect())
+}
+
+fn begin_restore(cluster: &mut Cluster, backup: Player) -> Request {
+    let Player { session, tick, state, commands, earlier_version, .. } = backup;
+    let (after, commands) = (Some(cluster.placement.1.era), commands.unwrap_or_default().into());
+    enter_new_era(cluster);
+    cluster.run(250);
+    Request::Import { session, tick, state, commands, after, earlier_version }
+}
+
+#[test]
+fn a_command_that_the_migration_drops_is_lost_for_good_as_soon_as_anybody_asks() {
+    let session = OFFLINE;
+    let receipt = Request::Receipt { session, key: 1 };
+    for request in [Request::Commands { session }, receipt, Request::Read { session }] {
+        let mut cluster = Cluster::playing();
+        command(&mut cluster, 1, DOOMED);
+        command(&mut cluster, 2, 3);
+        KEEPS_COMMANDS.set(false);
+        patch(&mut cluster, 2);
+        match answer(&mut cluster, request) {
+            Response::Commands(log) => assert_eq!(log.lost.len(), 1),
+            Response::Players(all) => assert_eq!(all[0].commands.as_ref().unwrap().lost.len(), 1),
+            other => assert_eq!(other, Response::Failed(Failure::UnknownKey)),
+        }
+        (0..4).for_each(|_| cluster.run(250));
+        KEEPS_COMMANDS.set(true);
+        patch(&mut cluster, 3);
+        assert_eq!(commands(&mut cluster), (vec![(2, 6)], vec![1]));
+    }
+}
+
+#[test]
+fn a_restore_keeps_the_pending_commands_of_any_later_version() {
+    for (last_version, pending) in [(2, [(2, 6), (3, 7)]), (3, [(2, 6), (3, 14)])] {
+        let mut cluster = Cluster::playing();
+        command(&mut cluster, 1, DOOMED);
+        command(&mut cluster, 2, 3);
+        patch(&mut cluster, 2);
+        let backup = export(&mut cluster).into_iter().find(|it| it.session == OFFLINE).unwrap();
+        command(&mut cluster, 3, 7);
+        patch(&mut cluster, last_version);
+        let (state, import) = (migrated(1, &backup.state), begin_restore(&mut cluster, backup));
+        for _ in 0..2 {
+            let imported = answer(&mut cluster, import.clone());
+            let is_right =
+                matches!(&imported, Response::Imported(it) if matches!(it[..], [(1, _)]));
+            assert!(is_right, "{imported:?}");
+            assert_eq!(commands(&mut cluster), (pending.into(), vec![1]));
+            assert_eq!(read(&mut cluster, OFFLINE).state, state);
+            cluster.run(250);
+        }
+    }
+}
+
+#[test]
+fn nobody_plays_from_a_saved_or_restored_state_that_the_patched_level_forbids() {
+    for is_restored in [false, true] {
+        let mut cluster = Cluster::playing();
+        cluster.players.iter_mut().for_each(|it| it.client.leave());
+        cluster.run(250);
+        let mut backup = read(&mut cluster, SessionId(0));
+        backup.state[68] ^= if is_restored { 0x80 } else { 0 };
+        FORBIDDEN_PLAYER.set(Some(backup.state[68]));
+        patch(&mut cluster, 1);
+        if is_restored {
+            let import = begin_restore(&mut cluster, backup);
+            assert_eq!(answer(&mut cluster, import), Response::Imported(Vec::new()));
+        }
+        cluster.players.iter_mut().for_each(|it| it.log_in_again(cluster.now));
+        cluster.run(200);
+        let statuses = [0, 1].map(|it| cluster.players[it].client.status(cluster.now));
+        assert_eq!(statuses, [Status::Ended(Ending::Quarantined), Status::Playing]);
+    }
+}
