@@ -120,7 +120,8 @@ fn backup_restores(build: &str) {
     rig.cli(&["restore", "backup.jsonl"]).unwrap();
     let players =
         backup.lines().filter_map(|it| it.strip_prefix(r#"{"player":"#)?.strip_suffix('}'));
-    assert_has(&rig, &Vec::from_iter(players.map(|it| serde_json::from_str(it).unwrap())));
+    let players = players.map(|it| serde_json::from_str::<api::Player>(it).unwrap());
+    assert_has(&rig, &Vec::from_iter(players.filter(|it| it.session != DELETED)));
 }
 
 #[test]

@@ -58,7 +58,12 @@ fn unpacked(sample: &str) -> (Studio, Expected) {
     fs::write(studio.path("secrets.toml"), &expected.secrets).unwrap();
     fs::write(studio.path("rink"), "40000").unwrap();
     let admit = format!("admit_build={}", run(server().arg("build"), 0).trim());
-    studio.settings.extend([admit, "cluster.shards=4".into(), "world=rink".into()]);
+    studio.settings.extend([
+        admit,
+        "cluster.shards=4".into(),
+        "workers=2".into(),
+        "world=rink".into(),
+    ]);
     (studio, expected)
 }
 
