@@ -100,6 +100,7 @@ impl Patroni {
                     "synchronous_mode": true,
                     "synchronous_mode_strict": true,
                     "synchronous_node_count": 2,
+                    "maximum_lag_on_failover": i64::MAX,
                     // Patroni ignores this limit among a member's own parameters.
                     "postgresql": { "use_pg_rewind": true, "parameters": { "max_connections": 400 } },
                 },
