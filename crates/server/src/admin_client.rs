@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use reqwest::blocking::{Client, ClientBuilder, RequestBuilder, Response};
@@ -25,6 +25,7 @@ use surefoot_wire::{Secret, ShardId};
 pub use self::figures::FigureSource;
 pub use self::views::ViewClient;
 use crate::api::*;
+use crate::origin::Origin;
 
 /// For answers that one server gives from its own memory.
 const QUICK: Duration = Duration::from_secs(1);
@@ -42,6 +43,8 @@ pub struct AdminClient {
     token: Secret,
     preferred: Arc<AtomicUsize>,
     command_patience: Duration,
+    /// If the client keeps to one origin, that of its first answer.
+    origin: Option<Arc<OnceLock<Origin>>>,
 }
 
 /// Why a call failed.
@@ -119,6 +122,7 @@ impl AdminClient {
             token,
             preferred,
             command_patience: PATIENT,
+            origin: None,
         })
     }
 
@@ -126,6 +130,12 @@ impl AdminClient {
     /// machine that dies closes no connection, so only a time-out moves the call on to another.
     pub fn with_command_patience(self, command_patience: Duration) -> AdminClient {
         AdminClient { command_patience, ..self }
+    }
+
+    /// For work whose calls must all mean the same game. After the first answer, a server of another
+    /// cluster refuses the client and its clones, and so does one on the other side of a patch.
+    pub(crate) fn keeping_to_one_origin(self) -> AdminClient {
+        AdminClient { origin: Some(Arc::default()), ..self }
     }
 
     /// Clients that each begin with another of the servers, and share their connections.
@@ -359,9 +369,16 @@ impl AdminClient {
         let mut last_error = None;
         for index in (first..self.urls.len()).chain(0..first) {
             let request = self.http.request(method.clone(), format!("{}{path}", self.urls[index]));
+            let origin = self.origin.as_ref().and_then(|it| it.get());
+            let request = request.headers(origin.map(|it| it.headers()).unwrap_or_default());
             let sent = finish(request.bearer_auth(self.token.reveal())).send();
             match sent.map_err(AdminError::from).and_then(accepted) {
                 Ok(response) => {
+                    if let Some((kept, told)) =
+                        self.origin.as_ref().zip(Origin::of(response.headers()))
+                    {
+                        kept.get_or_init(|| told);
+                    }
                     self.preferred.store(index, Relaxed);
                     return Ok(response);
                 }

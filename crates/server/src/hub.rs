@@ -131,6 +131,7 @@ impl Hub {
         let address = self.coordinator.read(|map| Some(map.members.get(&server)?.admin))?;
         let scheme = if self.config.tls.is_some() { "https" } else { "http" };
         let token = self.secrets.read().admin[0].reveal();
-        Some(self.http.request(method, format!("{scheme}://{address}{path}")).bearer_auth(token))
+        let request = self.http.request(method, format!("{scheme}://{address}{path}"));
+        Some(request.headers(self.origin().headers_for(server)).bearer_auth(token))
     }
 }

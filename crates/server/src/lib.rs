@@ -21,6 +21,7 @@ mod http;
 mod hub;
 mod lookout;
 mod members;
+mod origin;
 mod parser;
 mod relay;
 mod route;

@@ -118,7 +118,7 @@ fn bad_requests_get_a_reason_and_only_health_is_open() {
         ("/v1/status", "", None, 401, "admin token"),
         ("/v1/status", &*other, None, 401, "admin token"),
         ("/internal/v1/forwarded_requests", "", Some(""), 401, "admin token"),
-        ("/internal/v1/forwarded_requests", &*good, Some("\x7f"), 400, "end of buffer"),
+        ("/internal/v1/forwarded_requests", &*good, Some("\x7f"), 503, "its origin"),
         ("/v1/nothing", &*good, None, 404, "Not Found"),
         ("/v1/players/-1", &*good, None, 400, "-1"),
         ("/v1/tokens", &*good, Some("{"), 400, "JSON"),

@@ -21,6 +21,7 @@ mod going_back;
 mod lifecycle;
 mod mistakes;
 mod operators_files;
+mod origins;
 mod patches;
 mod player;
 mod poor_links;

@@ -17,13 +17,13 @@ use crate::stopping::lose_the_coordinator;
 use crate::wait_until;
 
 const OLD: &str = env!("CARGO_BIN_EXE_surefoot");
-const NEXT: &str = env!("CARGO_BIN_EXE_surefoot-next");
+pub const NEXT: &str = env!("CARGO_BIN_EXE_surefoot-next");
 /// Another build of the same game.
 const UPGRADED: &str = env!("CARGO_BIN_EXE_surefoot-buggy");
 const PLAYER: SessionId = SessionId(7);
 
 /// Runs a command of `program` with the settings of one server.
-fn as_server(rig: &Rig, server: usize, program: &str, words: &str) -> Result<String, String> {
+pub fn as_server(rig: &Rig, server: usize, program: &str, words: &str) -> Result<String, String> {
     let config = rig.file(&format!("server-{server}.toml"));
     let mut command = Command::new(program);
     run(command
@@ -34,7 +34,7 @@ fn as_server(rig: &Rig, server: usize, program: &str, words: &str) -> Result<Str
         .arg(config))
 }
 
-fn stage(rig: &Rig, program: &str) {
+pub fn stage(rig: &Rig, program: &str) {
     (0..rig.configs.len()).for_each(|server| _ = as_server(rig, server, program, "stage").unwrap());
 }
 

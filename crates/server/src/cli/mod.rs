@@ -286,10 +286,10 @@ fn run<G: Served>(command: Command) -> Result<()> {
         Command::AdoptStore(adopt) => adopt.run::<G>(),
         Command::SaveDisks(save) => save.run::<G>(),
         Command::Backup { file, skip_unreadable, remote } => {
-            backup::backup(&remote.client()?, &file, skip_unreadable)
+            backup::backup(&remote.client()?.keeping_to_one_origin(), &file, skip_unreadable)
         }
         Command::Restore { file, choices, remote } => {
-            backup::restore(&remote.client()?, &file, choices)
+            backup::restore(&remote.client()?.keeping_to_one_origin(), &file, choices)
         }
         Command::Stage(stage) => stage.run::<G>(),
         Command::Patch(patch) => patch.run::<G>(),

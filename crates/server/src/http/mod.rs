@@ -48,7 +48,7 @@ pub use self::metrics::Scrape;
 use self::problem::{Answer, Refusal};
 use crate::facts::{loans, seen, writer};
 use crate::hub::Hub;
-use crate::{Config, api, route};
+use crate::{Config, api, origin, route};
 
 /// Room for an import of [`api::MAX_BULK`] of the largest states.
 const MAX_BODY_BYTES: usize = 16 << 20;
@@ -224,6 +224,7 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
     let guarded = guarded_routes()
         .route_layer(map_request(decode_json))
         .merge(batches)
+        .route_layer(map_request(origin::require_between_servers))
         .route_layer(from_fn_with_state(hub.clone(), authorize));
     let for_sources =
         figure_routes().route_layer(from_fn_with_state(hub.clone(), figures::authorize));
@@ -236,6 +237,7 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
         .merge(for_views)
         .merge(dashboard::page())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(from_fn_with_state(hub.clone(), origin::check))
         .layer(map_response(problem::as_json))
         .with_state(hub);
     listener.serve(app, Limits::default()).await.context("the HTTP API failed")

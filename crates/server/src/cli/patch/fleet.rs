@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 
 use crate::http::patch::{PROGRESS_PATH, Progress};
 use crate::serve::process;
-use crate::{AdminClient, Config, Secrets, http};
+use crate::{AdminClient, Config, Secrets, http, origin};
 
 /// A dead machine closes no connection, and players are waiting.
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
@@ -75,6 +75,8 @@ impl<'a> Fleet<'a> {
     async fn ask(&self, member: &Member) -> Result<Progress> {
         let scheme = if self.config.tls.is_some() { "https" } else { "http" };
         let request = self.http.post(format!("{scheme}://{}{PROGRESS_PATH}", member.admin));
+        // A patch asks servers on both sides of its switch, so it names only their cluster.
+        let request = request.header(origin::CLUSTER, self.record()?.cluster.id);
         let response = request.bearer_auth(self.secrets.admin[0].reveal()).send().await?;
         Ok(response.error_for_status()?.json().await?)
     }
