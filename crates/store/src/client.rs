@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
 use surefoot_game::Identity;
-use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request};
+use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request, Run};
 use tokio::runtime::{Builder, Handle};
 
 use crate::connection::{Connector, within};
@@ -46,8 +46,13 @@ impl Client {
         let [(reads, read_lane), (writes, write_lane)] = Lane::pair(&connector);
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
-        let run =
-            move || runtime.block_on(async { _ = tokio::join!(read_lane.run(), write_lane.run()) });
+        let (lanes, watcher) =
+            (async { tokio::join!(read_lane.run(), write_lane.run()) }, connector.clone());
+        let run = move || {
+            runtime.block_on(async {
+                tokio::select! { _ = lanes => {}, () = watcher.watch() => {} }
+            })
+        };
         let thread = std::thread::Builder::new().name("store".into());
         thread.spawn(run).context("cannot start the store's client")?;
         Ok(Client { connector, runtime: handle, reads, writes, is_disowned: Arc::default() })
@@ -69,6 +74,11 @@ impl Client {
         self.is_disowned.store(is_disowned, Relaxed);
     }
 
+    /// Takes each run that the coordinator lists, in order. Connections to the earlier ones end.
+    pub fn note_listed(&self, run: Run) {
+        self.connector.note_listed(run);
+    }
+
     /// A new port, for one worker.
     pub fn port(&self) -> Port {
         Port { client: self.clone(), answers: mpsc::channel() }
@@ -88,6 +98,17 @@ impl Client {
         self.wait_for(
             async move { within(READ_LIMIT, connector.connect().await?.former_games()).await },
         )
+    }
+
+    /// [`Client::describe`], but it fails unless all that the store shows would survive the loss of its primary.
+    /// A command that may find its work done asks this, since its last try may have reached no standby.
+    pub fn describe_saved(&self) -> Result<Option<Description>, Error> {
+        let connector = self.connector.clone();
+        self.wait_for(async move {
+            let mut connection = connector.connect().await?;
+            let found = within(READ_LIMIT, connection.describe()).await?;
+            connection.confirm_reads().await.map(|()| found)
+        })
     }
 
     /// Why the store could lose a commit, if it could and the configuration does not allow that.

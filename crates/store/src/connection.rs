@@ -5,11 +5,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use surefoot_game::Identity;
-use surefoot_node::store::{Assignment, Description, Failure, Request};
+use surefoot_node::store::{Assignment, Description, Failure, Request, Run};
 use tokio::time::timeout;
 
 use crate::facts::{Append, Page};
-use crate::lane::READ_LIMIT;
+use crate::lane::{READ_LIMIT, WRITE_LIMIT};
 use crate::postgres::UnsafeCommits;
 use crate::rules::{Outcome, Replacement};
 use crate::{Config, Credentials, embedded, postgres};
@@ -58,6 +58,20 @@ impl Connector {
         matches!(self.target, Target::Embedded(_))
     }
 
+    pub fn note_listed(&self, run: Run) {
+        if let Target::Postgres(hosts) = &self.target {
+            hosts.note_listed(run);
+        }
+    }
+
+    /// Ends the connections to a primary whenever a standby is promoted. It never returns.
+    pub async fn watch(&self) {
+        if let Target::Postgres(hosts) = &self.target {
+            hosts.watch(|| self.credentials.lock().password.clone()).await;
+        }
+        std::future::pending().await
+    }
+
     pub async fn connect(&self) -> Result<Connection> {
         let Credentials { peers, password } = self.credentials.lock().clone();
         match &self.target {
@@ -66,7 +80,7 @@ impl Connector {
                 Ok(Connection::Embedded(opening.await.with_context(|| address.clone())?))
             }
             Target::Postgres(hosts) => {
-                let primary = hosts.find_primary(password.as_deref()).await?;
+                let primary = hosts.connect(password.as_deref()).await?;
                 Ok(Connection::Postgres(
                     within(READ_LIMIT, postgres::Connection::open(primary)).await?.into(),
                 ))
@@ -91,6 +105,19 @@ impl Connection {
             Connection::Embedded(it) => it.write(requests).await,
             Connection::Postgres(it) => it.write(requests).await,
         }
+    }
+
+    /// Returns once all that has been read here would survive the loss of the primary.
+    pub async fn confirm_reads(&mut self) -> Result<()> {
+        match self {
+            // It shows a commit only once that is synced.
+            Connection::Embedded(_) => Ok(()),
+            Connection::Postgres(it) => within(WRITE_LIMIT, it.session.confirm_reads()).await,
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        matches!(self, Connection::Postgres(it) if it.session.client.is_closed())
     }
 
     pub async fn describe(&mut self) -> Result<Option<Description>> {

@@ -12,7 +12,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use surefoot_node::store::{Answer, Failure, PAGE_BYTES, Request, Row, Serial};
+use surefoot_node::store::{Answer, Failure, Op, PAGE_BYTES, Request, Row, Serial};
 use surefoot_service::Failures;
 use surefoot_wire::ShardId;
 use tokio::sync::{mpsc as queue, watch};
@@ -197,7 +197,11 @@ impl Lane {
     async fn read(&mut self, requests: &[Request]) -> Result<Vec<Outcome>> {
         let mut is_fresh = self.is_fresh();
         loop {
-            let outcomes = within(READ_LIMIT, self.connected().await?.read(requests)).await?;
+            let connection = self.connected().await?;
+            let outcomes = within(READ_LIMIT, connection.read(requests)).await?;
+            if requests.iter().zip(&outcomes).any(calls_a_row_saved) {
+                connection.confirm_reads().await?;
+            }
             let fits = (1..=requests.len()).contains(&outcomes.len());
             ensure!(fits, "the answer does not fit the question");
             if is_fresh || !may_be_deposed(&outcomes) {
@@ -234,7 +238,7 @@ impl Lane {
     }
 
     async fn connected(&mut self) -> Result<&mut Connection> {
-        let connection = match self.connection.take() {
+        let connection = match self.connection.take().filter(|it| !it.1.has_ended()) {
             Some(connection) => connection,
             None => self.connector.connect().await.map(|it| (Instant::now(), it))?,
         };
@@ -257,6 +261,10 @@ impl Lane {
 /// has confirmed. That is no loss, so the primary is looked for again.
 fn may_be_deposed(outcomes: &[Outcome]) -> bool {
     outcomes.iter().any(|it| matches!(it, Err(Failure::Behind | Failure::Unlisted)))
+}
+
+fn calls_a_row_saved((request, outcome): (&Request, &Outcome)) -> bool {
+    matches!(request.op, Op::FetchSaved(_)) && outcome.as_ref().is_ok_and(|it| !it.is_empty())
 }
 
 /// How many rows like these would fill a page. A read that found none counts as an empty one.

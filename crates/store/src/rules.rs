@@ -37,7 +37,9 @@ impl Span {
     pub fn of(op: &Op) -> Span {
         let nothing = Span { first: 0, last: 0, limit: 0 };
         match *op {
-            Op::Fetch(session) => Span { first: session.0, last: session.0, limit: 1 },
+            Op::Fetch(session) | Op::FetchSaved(session) => {
+                Span { first: session.0, last: session.0, limit: 1 }
+            }
             Op::Scan { after, limit } => {
                 let first = after.map_or(Some(0), |after| after.0.checked_add(1));
                 first.map_or(nothing, |first| Span { first, last: u64::MAX, limit })

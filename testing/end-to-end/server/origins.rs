@@ -71,7 +71,7 @@ fn a_server_that_has_a_stopped_ones_address_does_not_call_itself_to_drain_that()
     let mut rig = Rig::started(4);
     rig.kill(3);
     rig.kill(0);
-    rig.configs[0].admin = rig.configs[3].admin.clone();
+    rig.configs[0].admin = rig.configs[3].admin;
     rig.start(0);
     wait_until("it is up", || rig.admin(0).status().is_ok());
     let refusal = rig.admin(0).drain(ServerId(3)).unwrap_err().to_string();

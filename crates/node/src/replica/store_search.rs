@@ -62,7 +62,13 @@ impl StoreSearch {
         for id in &self.asked {
             self.last_request += 1;
             let serial = Serial { number: self.last_request, ..probe.serial };
-            out.to_store.push(Request { serial, after, salvaged_in, op: Op::Fetch(*id), ..probe });
+            out.to_store.push(Request {
+                serial,
+                after,
+                salvaged_in,
+                op: Op::FetchSaved(*id),
+                ..probe
+            });
         }
     }
 

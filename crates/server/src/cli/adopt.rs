@@ -57,7 +57,7 @@ impl Adopt {
         let password = secrets.etcd_password.as_deref();
         let coordinator = Coordinator::connect(&config.coordinator, password)?;
         let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
-        let found = store.describe()?;
+        let found = store.describe_saved()?;
         ensure!(
             coordinator.objectors().is_empty(),
             "this coordinator has lost writes: use an empty one, or another `coordinator.prefix`"

@@ -54,7 +54,7 @@ impl Merge {
         let other = StoreConfig { url: self.from, ca, ..StoreConfig::default() };
         let other = Client::new(&other, secrets.for_store()).context("bad --from")?;
         let ours =
-            store.describe()?.context("the player store is empty: restore a copy into it")?;
+            store.describe_saved()?.context("the player store is empty: restore a copy into it")?;
         let theirs = other.describe().context("cannot read the other copy")?;
         let theirs = theirs.context("the other copy is empty")?;
         ensure!(ours.cluster == theirs.cluster, "the two copies belong to different clusters");

@@ -73,7 +73,8 @@ impl SaveDisks {
         let config = Config::load(self.config.as_deref(), &self.set)?;
         let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
         let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
-        let found = store.describe()?.context("the player store is empty: correct `store.url`")?;
+        let found =
+            store.describe_saved()?.context("the player store is empty: correct `store.url`")?;
         let game = load_game::<G>(&config, &found.cluster)?;
 
         let (rescue, old, given) = read_disks::<G>(&self.disks, &found.cluster)?;

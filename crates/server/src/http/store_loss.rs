@@ -41,7 +41,7 @@ pub(super) async fn assess(hub: &Arc<Hub>) -> Answer<(StoreLoss, Description)> {
     let (answers, (facts_position, facts_trouble)) =
         tokio::join!(hub.ask(&requests, ANSWER_WITHIN), known_of_facts(hub));
     let found = with_store(hub, |hub| {
-        Ok(check_owner(&hub.coordinator, hub.me.id, hub.store.describe()?, &hub.cluster))
+        Ok(check_owner(&hub.coordinator, hub.me.id, hub.store.describe_saved()?, &hub.cluster))
     });
     let store = found.await?.map_err(|why| Refusal::new(StatusCode::CONFLICT, why))?;
     let (mut serials, mut unanswered) = (Vec::new(), Vec::new());

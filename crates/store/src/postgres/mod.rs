@@ -3,9 +3,12 @@
 mod facts;
 mod primary;
 mod schema;
+mod session;
 mod statements;
+mod succession;
 mod tls;
 mod url;
 
-pub use primary::{Hosts, UnsafeCommits};
+pub use primary::Hosts;
+pub use session::UnsafeCommits;
 pub use statements::Connection;

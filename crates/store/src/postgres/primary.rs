@@ -3,30 +3,32 @@
 //! The driver would try the hosts in turn, and wait for a frozen one each time. Here all are asked
 //! at once.
 
-use std::future::poll_fn;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::task::AbortHandle;
+use surefoot_node::store::Run;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
+use tokio_postgres::NoTls;
 use tokio_postgres::config::SslMode;
-use tokio_postgres::error::SqlState;
-use tokio_postgres::{AsyncMessage, Client, Connection, NoTls, Socket};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::session::Session;
+use super::succession::{Primary, Succession, Timeline};
 use super::tls::{self, Verify};
 use super::url::Url;
 use crate::Config;
-use crate::connection::CONNECT_LIMIT;
+use crate::connection::{CONNECT_LIMIT, within};
+use crate::lane::READ_LIMIT;
 
 const ASK_STANDBY_EVERY: Duration = Duration::from_millis(50);
-/// Once one host says that it is the primary, the others have this long to say so too.
-const WAIT_FOR_RIVALS: Duration = Duration::from_millis(30);
+/// How often the other hosts are asked while a primary is in use.
+const WATCH_EVERY: Duration = Duration::from_millis(250);
+const WATCH_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// These override whatever the database is set to, for our sessions alone.
 const SETTINGS: [&str; 12] = [
@@ -49,45 +51,13 @@ const SETTINGS: [&str; 12] = [
     "tcp_user_timeout=10000",
 ];
 
-/// The first eight digits of the name of a WAL file are its timeline, which each promotion raises.
-const ASK_ROLE: &str = "select
-    case when not pg_is_in_recovery() then left(pg_walfile_name(pg_current_wal_lsn()), 8) end";
-
-const ASK_DURABILITY: &str =
-    "select current_setting('fsync')::boolean, current_setting('synchronous_standby_names') <> ''";
-
-/// The file of PostgreSQL's source that warns of a commit which the standbys may lack. The warning
-/// has no code of its own, and its text is translated.
-const SYNCHRONOUS_REPLICATION: &str = "syncrep.c";
-
-/// PostgreSQL is set up so that one failure could lose a commit.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "PostgreSQL {0}, so one failure could lose saved players. Correct that, or set \
-     `store.allow_unsafe_commits = true`"
-)]
-pub struct UnsafeCommits(&'static str);
-
 /// The hosts of `store.url`, each with its name and the way to connect to it.
 pub struct Hosts {
     hosts: Vec<(String, tokio_postgres::Config)>,
     tls: Option<MakeRustlsConnect>,
     connect_limit: Duration,
     allows_unsafe_commits: bool,
-}
-
-/// An open session. Dropping it closes the socket, even if a statement is under way.
-pub struct Session {
-    pub client: Client,
-    /// Counts the commits that stopped waiting for the standbys.
-    unreplicated: Arc<AtomicU64>,
-    allows_unsafe_commits: bool,
-    driver: AbortHandle,
-}
-
-struct Primary {
-    timeline: String,
-    session: Session,
+    succession: watch::Sender<Succession>,
 }
 
 impl Hosts {
@@ -120,114 +90,127 @@ impl Hosts {
             tls,
             connect_limit: url.connect_timeout.unwrap_or(CONNECT_LIMIT),
             allows_unsafe_commits: config.allow_unsafe_commits,
+            succession: watch::Sender::default(),
         })
     }
 
-    /// Waits for a host to be the primary. A deposed primary may not know yet that it is, so of
-    /// two, this takes the one that was promoted later.
-    pub async fn find_primary(&self, password: Option<&str>) -> Result<Session> {
-        let ask = |index| async move { (index, self.until_primary(index, password).await) };
-        let mut asking: FuturesUnordered<_> = (0..self.hosts.len()).map(ask).collect();
-        let mut reasons = vec!["it is silent, or a standby".to_owned(); self.hosts.len()];
-        let (mut deadline, mut primaries) = (Instant::now() + self.connect_limit, Vec::new());
-        while let Ok(Some((index, outcome))) = timeout_at(deadline, asking.next()).await {
-            match outcome {
-                Ok(primary) => {
-                    deadline = deadline.min(Instant::now() + WAIT_FOR_RIVALS);
-                    primaries.push(primary);
+    pub fn note_listed(&self, run: Run) {
+        self.succession.send_modify(|it| it.listed.push(run));
+    }
+
+    /// A session on the primary, which ends once another is known to have taken over.
+    pub async fn connect(&self, password: Option<&str>) -> Result<Session> {
+        let (primary, mut session) = self.find_primary(password).await?;
+        let run = within(READ_LIMIT, session.run()).await?;
+        let mut succession = self.succession.subscribe();
+        let listed = succession.borrow().listed.len();
+        // An operator may have gone back to this database. Only then can it still commit.
+        if succession.borrow().has_left(run) {
+            let commit = within(READ_LIMIT, session.confirm_reads()).await;
+            commit
+                .with_context(|| format!("{} seems to be deposed", self.hosts[primary.host].0))?;
+        }
+        let is_deposed = move |it: &Succession| {
+            it.has_passed(primary.timeline) || (it.listed.len() > listed && it.has_left(run))
+        };
+        session.end_after(async move { _ = succession.wait_for(is_deposed).await });
+        Ok(session)
+    }
+
+    /// Waits for a host to be the primary. A deposed one may not know that it is, and may be the
+    /// quickest to answer. So every host is waited for, unless one is as late as the latest known.
+    async fn find_primary(&self, password: Option<&str>) -> Result<(Primary, Session)> {
+        let ask =
+            |host, standby| async move { (host, self.ask_role(host, password, standby).await) };
+        let mut asking: FuturesUnordered<_> =
+            (0..self.hosts.len()).map(|it| ask(it, None)).collect();
+        let mut answers = vec![None; self.hosts.len()];
+        let (deadline, mut best) =
+            (Instant::now() + self.connect_limit, None::<(Primary, Session)>);
+        while let Ok(Some((host, outcome))) = timeout_at(deadline, asking.next()).await {
+            answers[host] = Some(match outcome {
+                Ok((session, Some(timeline))) => {
+                    let found = [(Primary { host, timeline }, session)];
+                    best = found.into_iter().chain(best).max_by_key(|it| it.0.timeline);
+                    "it is a primary".into()
                 }
-                Err(error) => reasons[index] = format!("{error:#}"),
+                Ok((session, None)) => {
+                    asking.push(ask(host, Some(session)));
+                    "it is a standby".into()
+                }
+                Err(error) => format!("{error:#}"),
+            });
+            let latest = self.succession.borrow().latest;
+            if let Some((best, _)) = &best
+                && (latest.is_some_and(|it| best.timeline >= it.timeline)
+                    || !answers.contains(&None))
+            {
+                break;
             }
         }
-        let Some(primary) = primaries.into_iter().max_by(|a, b| a.timeline.cmp(&b.timeline)) else {
+        let Some((primary, session)) = best else {
+            let answers = answers.into_iter().map(|it| it.unwrap_or("it is silent".into()));
             let reasons =
-                self.hosts.iter().zip(reasons).map(|(it, why)| format!("{}: {why}", it.0));
+                self.hosts.iter().zip(answers).map(|(it, why)| format!("{}: {why}", it.0));
             bail!("no primary was found ({})", reasons.collect::<Vec<_>>().join("; "));
         };
-        Ok(primary.session)
+        self.succession.send_if_modified(|it| it.latest.replace(primary) != Some(primary));
+        Ok((primary, session))
     }
 
     /// A session outlives its standby's promotion, so it is used the moment that happens.
-    async fn until_primary(&self, index: usize, password: Option<&str>) -> Result<Primary> {
-        let mut config = self.hosts[index].1.clone();
+    async fn ask_role(
+        &self,
+        host: usize,
+        password: Option<&str>,
+        standby: Option<Session>,
+    ) -> Result<(Session, Option<Timeline>)> {
+        let session = match standby {
+            Some(session) => {
+                sleep(ASK_STANDBY_EVERY).await;
+                session
+            }
+            None => self.open(host, password).await?,
+        };
+        let timeline = session.timeline().await?;
+        Ok((session, timeline))
+    }
+
+    async fn open(&self, host: usize, password: Option<&str>) -> Result<Session> {
+        let mut config = self.hosts[host].1.clone();
         password.map(|password| config.password(password));
-        let session = match self.tls.clone() {
+        Ok(match self.tls.clone() {
             Some(tls) => Session::new(config.connect(tls).await?, self.allows_unsafe_commits),
             None => Session::new(config.connect(NoTls).await?, self.allows_unsafe_commits),
-        };
-        loop {
-            let role = session.client.query_typed_one(ASK_ROLE, &[]).await?;
-            if let Some(timeline) = role.try_get(0)? {
-                return Ok(Primary { timeline, session });
-            }
-            sleep(ASK_STANDBY_EVERY).await;
-        }
+        })
     }
-}
 
-impl Session {
-    fn new<T: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
-        (client, mut connection): (Client, Connection<Socket, T>),
-        allows_unsafe_commits: bool,
-    ) -> Session {
-        let unreplicated = Arc::new(AtomicU64::new(0));
-        let counter = unreplicated.clone();
-        let drive = async move {
-            while let Some(Ok(message)) = poll_fn(|cx| connection.poll_message(cx)).await {
-                if let AsyncMessage::Notice(notice) = message {
-                    tracing::warn!("PostgreSQL says: {}", notice.message());
-                    counter
-                        .fetch_add((notice.file() == Some(SYNCHRONOUS_REPLICATION)).into(), SeqCst);
+    /// Watches every host but the primary for a promotion, without end.
+    pub async fn watch(&self, password: impl Fn() -> Option<String>) {
+        let watch_host = async |host| {
+            let mut succession = self.succession.subscribe();
+            let is_another = |it: &Succession| it.latest.is_some_and(|it| it.host != host);
+            while succession.wait_for(is_another).await.is_ok() {
+                tokio::select! {
+                    _ = self.report_promotions(host, password()) => sleep(WATCH_AGAIN_AFTER).await,
+                    () = async { _ = succession.wait_for(|it| !is_another(it)).await } => {}
                 }
             }
         };
-        let driver = tokio::spawn(drive).abort_handle();
-        Session { client, unreplicated, allows_unsafe_commits, driver }
+        join_all((0..self.hosts.len()).map(watch_host)).await;
     }
 
-    /// Runs a statement that commits, and fails unless that commit is as safe as it must be.
-    ///
-    /// A commit stops waiting for the standbys, and reports success, in two cases. If the wait is
-    /// cancelled or times out, PostgreSQL warns. If the last synchronous standby is taken out of
-    /// the settings, it says nothing, so the settings are read afterwards too.
-    pub async fn commit<T>(&self, statement: impl Future<Output = Result<T>>) -> Result<T> {
-        self.unsafe_commits().await?.map_or(Ok(()), Err)?;
-        let before = self.unreplicated.load(SeqCst);
-        let outcome = statement.await?;
-        ensure!(self.unreplicated.load(SeqCst) == before, "the standbys may not have the commit");
-        self.unsafe_commits().await?.map_or(Ok(outcome), |why| Err(why.into()))
-    }
-
-    pub async fn unsafe_commits(&self) -> Result<Option<UnsafeCommits>> {
-        if self.allows_unsafe_commits {
-            return Ok(None);
+    async fn report_promotions(&self, host: usize, password: Option<String>) -> Result<Infallible> {
+        let session = within(self.connect_limit, self.open(host, password.as_deref())).await?;
+        loop {
+            if let Some(timeline) = within(READ_LIMIT, session.timeline()).await? {
+                self.succession.send_if_modified(|it| {
+                    let earlier = it.latest.as_mut().filter(|it| it.timeline < timeline);
+                    earlier.map(|it| *it = Primary { host, timeline }).is_some()
+                });
+            }
+            sleep(WATCH_EVERY).await;
         }
-        let found = self.client.query_typed_one(ASK_DURABILITY, &[]).await?;
-        Ok(match (found.try_get(0)?, found.try_get(1)?) {
-            (false, _) => Some(UnsafeCommits("has `fsync` off")),
-            (_, false) => Some(UnsafeCommits("has no synchronous standby")),
-            (true, true) => None,
-        })
-    }
-}
-
-impl Drop for Session {
-    fn drop(&mut self) {
-        self.driver.abort();
-    }
-}
-
-/// `None` if the statement failed for want of our schema, or of a part of it.
-pub fn unless_missing<T>(outcome: Result<T, tokio_postgres::Error>) -> Result<Option<T>> {
-    const MISSING: [SqlState; 4] = [
-        SqlState::INVALID_SCHEMA_NAME,
-        SqlState::UNDEFINED_TABLE,
-        SqlState::UNDEFINED_FUNCTION,
-        SqlState::UNDEFINED_OBJECT,
-    ];
-    match outcome {
-        Err(error) if error.code().is_some_and(|code| MISSING.contains(code)) => Ok(None),
-        outcome => Ok(Some(outcome?)),
     }
 }
 

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use tokio_postgres::error::SqlState;
 
-use super::primary::{Session, unless_missing};
+use super::session::{Session, unless_missing};
 
 const VERSION: i32 = 3;
 const EARLIER_VERSION: i32 = 2;

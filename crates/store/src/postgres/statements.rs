@@ -10,8 +10,8 @@ use surefoot_wire::Epoch;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Row as Record, Statement};
 
-use super::primary::{Session, unless_missing};
 use super::schema::{self, run};
+use super::session::{Session, unless_missing};
 use crate::record::OwnerRecord;
 use crate::rules::{Outcome, Replacement, Span, admit, written};
 

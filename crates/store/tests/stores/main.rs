@@ -4,6 +4,7 @@ mod contract;
 mod database;
 mod embedded;
 mod facts;
+mod failovers;
 mod operator;
 mod postgres;
 mod subject;

@@ -192,7 +192,7 @@ impl Run<'_> {
     fn tell_store(&self) -> Result<()> {
         let (Fleet { config, secrets, coordinator, .. }, ours) = (self.fleet, &self.record.cluster);
         let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
-        if check_owner(coordinator, config.id, store.describe()?, ours)?.cluster != *ours {
+        if check_owner(coordinator, config.id, store.describe_saved()?, ours)?.cluster != *ours {
             let (from, to) = (Some(ours.id), ours.clone());
             store.assign(&Assignment { from, to, shards: Vec::new(), era: Era(0) })?;
         }
