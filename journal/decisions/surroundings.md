@@ -53,7 +53,7 @@ Views had no room for a second tick: forty neighbours fill exactly 1,200 bytes. 
 
 ## Late gossip
 
-This is the open bug [`late-gossip`](../bugs/late-gossip.md). It broke W1 in one of 34,000 of Puck's seeds: in 9503069, a state's time was 59 ticks behind the sending of its input.
+This was the bug [`late-gossip`](../bugs/late-gossip.md), which [the agreed date](agreed-date.md) has mended. It broke W1 in one of 34,000 of Puck's seeds: in 9503069, a state's time was 59 ticks behind the sending of its input.
 
 Both of the leader's peers had been frozen. When one woke, the only date that the leader had of any peer was 1,199 ms old. `WallClock::compare` gives a tie to the earlier date, and takes a fall of over a second for a clock that was set, not for a delay.
 So the leader's world time fell by 1.2 s. It then froze too, and a worker compares no clocks for 1.5 s after a freeze. A player's own time never fell, but after a long outage it was set too little forward.

@@ -19,8 +19,8 @@ pub(crate) struct Briefing<'a> {
     pub layout: SurroundingsLayout,
     /// The step's.
     pub tick: Tick,
-    /// The least that the player's time may be before it.
-    pub time: WorldTime,
+    /// The least that the player's time may be before it. `None` while there is no date.
+    pub time: Option<WorldTime>,
     /// `None` until the server has read them.
     pub facts: Option<&'a Facts>,
     /// Whether the player was offline until now. Only then may its time be put back.
@@ -31,12 +31,10 @@ impl Briefing<'_> {
     #[inline]
     pub fn give<G: Game>(&self, game: &G, state: &mut G::State) {
         let known = self.layout.time(bytes_of(state));
-        if known < self.time || self.is_arriving && known > self.time + WRONGLY_AHEAD {
-            self.layout.apply(
-                bytes_of_mut(state),
-                self.tick,
-                &WorldUpdate::SetTime(self.time + SLACK),
-            );
+        if let Some(time) = self.time
+            && (known < time || self.is_arriving && known > time + WRONGLY_AHEAD)
+        {
+            self.layout.apply(bytes_of_mut(state), self.tick, &WorldUpdate::SetTime(time + SLACK));
         }
         if let Some(facts) = self.facts.filter(|_| self.layout.slots > 0) {
             self.compare(facts, game.position(state), bytes_of_mut(state));

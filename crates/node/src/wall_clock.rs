@@ -1,5 +1,10 @@
-//! The date, by which tokens are judged, and the world's time.
+//! The date that the servers agree on. Tokens, eras, facts and the world's time all go by it.
+//!
+//! One machine alone cannot tell a clock that has gone wrong from one that was set right. So the
+//! date runs on the worker's own time, which nobody sets, and only a vote of the servers' wall
+//! clocks moves it. Before the first vote there is no date, and whatever needs one waits.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use surefoot_game::{Era, Time, WorldTime};
@@ -7,147 +12,226 @@ use surefoot_wire::Claims;
 use surefoot_wire::join::Refusal;
 
 use crate::admin::CLOCK_SKEW;
+use crate::map::ServerId;
 
 const SKEW_MS: u64 = CLOCK_SKEW.as_millis() as u64;
 /// An era that is further ahead of the calendar was named by a wrong clock, and is not waited for.
 const MOST_ERA_LEAD_S: u64 = 3;
-/// Gossip that has waited in a queue has been replaced by news after this long.
-const GOSSIP_RENEWED_WITHIN: Duration = Duration::from_millis(1_500);
+/// An answer that took longer says too little about the moment at which the clock was read.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A leader renews its lease as often.
+const ASK_EVERY: Duration = Duration::from_millis(550);
+const ASK_URGENTLY_EVERY: Duration = Duration::from_millis(20);
+/// A reading outlasts one lost round of questions.
+const VOTES_FOR: Duration = Duration::from_millis(1_500);
+/// A wall clock that gains this much on the worker's time may be making up for a hypervisor's pause.
+const LEAST_JUMP_MS: u64 = 600;
 
-/// The machine's wall clock, unless most servers disagree with it.
-///
-/// One machine alone cannot tell a clock that has gone wrong from one that was set right. So the
-/// servers gossip their dates, and one that is far from the median goes by the median.
+/// What a worker tells a peer of the time, in Unix milliseconds.
+#[derive(Clone, Copy)]
+pub(crate) struct Clocks {
+    /// Its machine's wall clock.
+    pub own: u64,
+    /// Its date, if most members have agreed on that.
+    pub firm: Option<u64>,
+}
+
+/// How many servers could vote, this one among them.
+#[derive(Clone, Copy)]
+pub(crate) struct Electorate {
+    pub members: usize,
+    pub up: usize,
+    /// A majority of the most that have been in service at once.
+    pub quorum: usize,
+}
+
+/// A peer's clocks, as they were at some moment between two of this worker's.
+struct Reading {
+    clocks: Clocks,
+    asked_at: Time,
+    answered_at: Time,
+}
+
+impl Reading {
+    /// The least and the most that the offset of a clock which showed `unix_ms` can be, with a
+    /// millisecond for rounding.
+    fn bounds(&self, unix_ms: u64) -> (u64, u64) {
+        let least = unix_ms.saturating_sub(self.answered_at.millis() + 1);
+        (least, unix_ms.saturating_add(1).saturating_sub(self.asked_at.millis()))
+    }
+}
+
+/// Each clock is held as an *offset*: its Unix time, in milliseconds, at the worker's time zero.
 pub(crate) struct WallClock {
-    /// Each is the Unix time at the worker's time zero.
-    own_ms: u64,
-    median_ms: Option<u64>,
-    world_ms: u64,
-    /// Until then, the other servers' dates may be as old as a freeze of ours was long.
-    compares_from: Time,
+    own: u64,
+    agreed: Option<u64>,
+    /// Whether most members have agreed on it. If only those that were up have, a tie ends it.
+    is_firm: bool,
+    readings: BTreeMap<ServerId, Reading>,
+    /// The start, or the last jump. The worker's time may have stood still before that.
+    began_at: Time,
+    /// When the machine's clock was last set back, as the others' may have been too.
+    fell_at: Option<Time>,
 }
 
 impl WallClock {
     pub fn new(now: Time, unix_ms: u64) -> WallClock {
-        let own_ms = unix_ms.saturating_sub(now.millis());
-        WallClock { own_ms, median_ms: None, world_ms: own_ms, compares_from: now }
-    }
-
-    /// Returns how far it has jumped forward.
-    pub fn set(&mut self, now: Time, unix_ms: u64) -> Duration {
-        let before = std::mem::replace(&mut self.own_ms, unix_ms.saturating_sub(now.millis()));
-        Duration::from_millis(self.own_ms.saturating_sub(before))
-    }
-
-    /// This worker did not run for `gap`, and the gossip that it reads next has waited meanwhile.
-    pub fn excuse(&mut self, now: Time, gap: Duration) {
-        if gap > Duration::from_millis(SKEW_MS / 2) {
-            self.compares_from = now + GOSSIP_RENEWED_WITHIN;
+        let own = unix_ms.saturating_sub(now.millis());
+        WallClock {
+            own,
+            agreed: None,
+            is_firm: false,
+            readings: BTreeMap::new(),
+            began_at: now,
+            fell_at: None,
         }
     }
 
-    /// The date by this machine's clock alone.
-    pub fn own_unix_ms(&self, now: Time) -> u64 {
-        self.own_ms + now.millis()
+    /// Takes the machine's wall clock, and returns how far that has jumped forward.
+    pub fn set(&mut self, now: Time, unix_ms: u64) -> Duration {
+        let before = std::mem::replace(&mut self.own, unix_ms.saturating_sub(now.millis()));
+        let gained_ms = self.own.saturating_sub(before);
+        if gained_ms >= LEAST_JUMP_MS {
+            *self = WallClock::new(now, unix_ms);
+        } else if before.saturating_sub(self.own) >= LEAST_JUMP_MS {
+            self.fell_at = Some(now);
+        }
+        Duration::from_millis(gained_ms)
     }
 
-    /// The date to go by.
-    pub fn unix_ms(&self, now: Time) -> u64 {
-        self.median_ms.unwrap_or(self.own_ms).saturating_add(now.millis())
+    pub fn tell(&self, now: Time) -> Clocks {
+        let own = self.own.saturating_add(now.millis());
+        Clocks { own, firm: self.unix_ms(now).filter(|_| self.is_firm) }
     }
 
-    /// The world's time always goes by the median, since a player's can never be put back. A step of
-    /// this machine's clock does not reach it before the others have had their say.
+    /// Takes another server's answer to a question of `asked_at`.
+    pub fn hear(&mut self, now: Time, from: ServerId, asked_at: Time, clocks: Clocks) {
+        if (self.began_at..=now).contains(&asked_at) && now - asked_at <= LONGEST_ROUND_TRIP {
+            self.readings.insert(from, Reading { clocks, asked_at, answered_at: now });
+        }
+    }
+
+    /// Moves the date to the median of the clocks, if enough of them are within a second of that.
+    pub fn vote(&mut self, now: Time, electorate: Electorate) {
+        self.readings.retain(|_, it| now - it.asked_at <= VOTES_FOR);
+        let was_outvoted = self.is_outvoted();
+        let theirs = self.readings.values().map(|it| self.offset_of(it, it.clocks.own));
+        let mut votes = Vec::from_iter(theirs.chain([self.own]));
+        votes.sort_unstable();
+        // Any date between the two middle votes is a median. The earlier is the safer to begin
+        // with, since a player's time can never be put back.
+        let (earlier, later) = (votes[(votes.len() - 1) / 2], votes[votes.len() / 2]);
+        let median = self.agreed.map_or(earlier, |it| it.clamp(earlier, later));
+        let ayes = votes.iter().filter(|it| it.abs_diff(median) <= SKEW_MS).count();
+        let Electorate { members, up, quorum } = electorate;
+        let needed = match self.is_firm {
+            true => quorum,
+            false if now - self.began_at <= LONGEST_ROUND_TRIP => members / 2 + 1,
+            // Two must be able to begin, or no operator could recover from the loss of the rest.
+            false => (up / 2 + 1).max(members.min(2)),
+        };
+        let is_carried = members > 0 && ayes >= needed && 2 * ayes > votes.len();
+        let is_firm = is_carried && (self.is_firm || ayes > (members / 2).max(1));
+        match self.latest_firm().filter(|_| !is_firm) {
+            Some(standing) => (self.agreed, self.is_firm) = (Some(standing), true),
+            None => (self.agreed, self.is_firm) = (is_carried.then(|| self.slew(median)), is_firm),
+        }
+        if self.is_outvoted() && !was_outvoted {
+            let (own, agreed) = (self.tell(now).own, self.unix_ms(now));
+            tracing::warn!(own, agreed, "most servers disagree with this one's wall clock");
+        }
+    }
+
+    /// How often the other servers must be asked for their clocks.
+    pub fn ask_every(&self, now: Time) -> Duration {
+        let has_fallen = self.fell_at.is_some_and(|at| now - at < ASK_EVERY);
+        if self.agreed.is_none() || has_fallen { ASK_URGENTLY_EVERY } else { ASK_EVERY }
+    }
+
+    /// Whether there is no date, although the others have had time to answer.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.agreed.is_none() && now - self.began_at > VOTES_FOR
+    }
+
+    fn is_outvoted(&self) -> bool {
+        self.agreed.is_some_and(|it| it.abs_diff(self.own) > SKEW_MS)
+    }
+
+    /// A peer's clock differs from ours only by what the round trip cannot explain. So no delay
+    /// moves the date.
+    fn offset_of(&self, reading: &Reading, unix_ms: u64) -> u64 {
+        let (least, most) = reading.bounds(unix_ms);
+        match self.agreed {
+            Some(agreed) => agreed.clamp(least, most),
+            None if (least..=most).contains(&self.own) => self.own,
+            None => least,
+        }
+    }
+
+    /// What most members last agreed on, as this worker or a peer remembers it. Two memories differ
+    /// if a hypervisor has paused one machine, and then the later is right.
+    fn latest_firm(&self) -> Option<u64> {
+        let theirs =
+            self.readings.values().filter_map(|it| Some(self.offset_of(it, it.clocks.firm?)));
+        theirs.chain(self.agreed.filter(|_| self.is_firm)).max()
+    }
+
+    /// A small fall is followed by a millisecond a vote, so that no later token seems the older.
+    fn slew(&self, median: u64) -> u64 {
+        match self.agreed {
+            Some(it) if self.is_firm && (1..=SKEW_MS).contains(&it.saturating_sub(median)) => {
+                it - 1
+            }
+            _ => median,
+        }
+    }
+
+    /// The date, if there is one.
     #[inline]
-    pub fn world_time(&self, now: Time) -> WorldTime {
-        WorldTime::from_unix_ms(self.world_ms.saturating_add(now.millis()))
+    pub fn unix_ms(&self, now: Time) -> Option<u64> {
+        self.agreed.map(|offset| offset.saturating_add(now.millis()))
     }
 
-    /// Whether the calendar has yet to pass `era`. Until then no tick of it may be used, since a
-    /// cluster that was put back and started again could pick the same era.
+    #[inline]
+    pub fn world_time(&self, now: Time) -> Option<WorldTime> {
+        self.unix_ms(now).map(WorldTime::from_unix_ms)
+    }
+
+    /// The era that would begin now, after `era`.
+    pub fn era_after(&self, now: Time, era: Era) -> Option<Era> {
+        Some(era.next(self.unix_ms(now)? / 1_000))
+    }
+
+    /// Whether the calendar may have yet to pass `era`. Until then no tick of it may be used, since
+    /// a cluster that was put back and started again could pick the same era.
     pub fn is_too_early_for(&self, now: Time, era: Era) -> bool {
-        let calendar_in = |seconds| Era(0).next(self.unix_ms(now) / 1_000 + seconds);
+        let Some(unix_ms) = self.unix_ms(now) else { return era > Era(0) };
+        let calendar_in = |seconds| Era(0).next(unix_ms / 1_000 + seconds);
         (calendar_in(0)..calendar_in(MOST_ERA_LEAD_S)).contains(&era)
     }
 
-    /// Takes the other servers' dates. A tie goes to the later date, which admits no expired token.
-    pub fn compare(&mut self, now: Time, others_unix_ms: impl Iterator<Item = u64>) {
-        if now < self.compares_from {
-            return;
-        }
-        let own = self.own_unix_ms(now);
-        let mut dates: Vec<u64> = others_unix_ms.chain([own]).collect();
-        dates.sort_unstable();
-        if dates.len() > 1 {
-            // Here a tie goes to the earlier date, which a later one can still put right.
-            self.follow_median(dates[(dates.len() - 1) / 2].saturating_sub(now.millis()));
-        }
-        let median = dates[dates.len() / 2];
-        let is_outvoted = median.abs_diff(own) > SKEW_MS;
-        if is_outvoted && self.median_ms.is_none() {
-            tracing::warn!(own, median, "most servers disagree with this one's wall clock");
-        }
-        self.median_ms = is_outvoted.then(|| median.saturating_sub(now.millis()));
-    }
-
-    /// Gossip that has waited in a queue makes the others' clocks look slow, and never fast. So the
-    /// world's clock follows a small fall only by a millisecond a round. Otherwise a fact that a backend
-    /// dates by a busy server's clock would come with too little notice.
-    fn follow_median(&mut self, median_ms: u64) {
-        let may_be_delayed = (1..=SKEW_MS).contains(&self.world_ms.saturating_sub(median_ms));
-        self.world_ms = if may_be_delayed { self.world_ms - 1 } else { median_ms };
-    }
-
-    /// A token from the future must wait, because using it would bar every token that is issued
-    /// until then.
-    pub fn check(&self, now: Time, claims: &Claims) -> Result<(), Refusal> {
-        match self.unix_ms(now) {
+    /// Judges a token's dates, unless there is no date to judge them by. A token from the future
+    /// must wait, because using it would bar every token that is issued until then.
+    pub fn check(&self, now: Time, claims: &Claims) -> Option<Result<(), Refusal>> {
+        Some(match self.unix_ms(now)? {
             date if date > claims.expires_unix_ms => Err(Refusal::Expired),
             date if date.saturating_add(SKEW_MS) < claims.issued_unix_ms => {
                 Err(Refusal::NotYetValid)
             }
             _ => Ok(()),
-        }
+        })
     }
 
-    /// The earliest date that no token can have yet, even from a clock that is ahead.
-    pub fn unissued_unix_ms(&self, now: Time) -> u64 {
-        self.unix_ms(now).saturating_add(SKEW_MS + 1)
+    /// Whether tokens can have been barred up to this date only while most clocks were ahead.
+    pub fn is_far_ahead(&self, now: Time, bar_unix_ms: u64) -> bool {
+        self.unix_ms(now).is_some_and(|date| bar_unix_ms > date.saturating_add(2 * SKEW_MS))
     }
+}
 
-    /// Whether a token is older than the oldest that its session takes. A bar in the future counts
-    /// for nothing: it was set while most clocks were wrong, and it would outlast the repair.
-    pub fn is_superseded(&self, now: Time, claims: &Claims, oldest_unix_ms: u64) -> bool {
-        let is_void = oldest_unix_ms > self.unix_ms(now).saturating_add(2 * SKEW_MS);
-        claims.issued_unix_ms < oldest_unix_ms && !is_void
-    }
+/// The earliest date that no token can have at `unix_ms`, even from a clock that is ahead.
+pub(crate) fn unissued_at(unix_ms: u64) -> u64 {
+    unix_ms.saturating_add(SKEW_MS + 1)
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_world_time_follows_most_clocks_and_neither_a_wrong_one_nor_late_gossip() {
-        let (date, hour) = (1_800_000_000_000, 3_600_000);
-        let mut clock = WallClock::new(Time(0), date + hour);
-        let mut after_hearing = |others: &[u64]| {
-            clock.compare(Time(0), others.iter().copied());
-            clock.world_time(Time(0))
-        };
-        for others in [&[date + 5, date + 5][..], &[], &[date + 5], &[date - 300, date - 300]] {
-            assert_eq!(after_hearing(others), WorldTime::from_unix_ms(date));
-        }
-        assert_eq!(after_hearing(&[date - hour; 2]), WorldTime::from_unix_ms(date - hour));
-    }
-
-    #[test]
-    #[should_panic(expected = "late-gossip")]
-    fn one_peers_late_gossip_does_not_put_an_agreed_world_time_back() {
-        let date = 1_800_000_000_005;
-        let mut clock = WallClock::new(Time(0), date);
-        clock.compare(Time(0), [date; 2].into_iter());
-        clock.compare(Time(0), [date - 1_200].into_iter());
-        assert_eq!(clock.world_time(Time(0)), WorldTime::from_unix_ms(date), "late-gossip");
-    }
-}
+mod tests;

@@ -8,7 +8,6 @@ use futures::future::join_all;
 use parking_lot::RwLock;
 use reqwest::Method;
 use surefoot_coordinator::{Coordinator, OpenDoubt};
-use surefoot_net::thread::BootInstant;
 use surefoot_node::map::{Cluster, Member, ServerId};
 use surefoot_node::status::{ServerStatus, ShardHealth, Status};
 use tokio::sync::Mutex;
@@ -22,8 +21,11 @@ use crate::view_servers::ViewServers;
 use crate::worker::{Control, Handle, Report};
 use crate::{Config, Secrets};
 
-/// Where a server tells the others the date by its own clock. It is not part of the public API.
-pub const DATE_PATH: &str = "/internal/v1/date";
+/// A server that has just started has its date within this, unless the clocks disagree.
+const DATED_WITHIN: Duration = Duration::from_secs(1);
+const LOOK_FOR_DATE_EVERY: Duration = Duration::from_millis(5);
+pub const NO_DATE: &str =
+    "too few servers agree on the date: set their clocks right, or start those that are down";
 
 pub struct Hub {
     pub config: Config,
@@ -45,8 +47,6 @@ pub struct Hub {
     pub views: ViewServers,
     pub draining: AtomicBool,
     pub recent_servers: Mutex<Option<(Instant, Arc<[ServerStatus]>)>>,
-    /// The date by the first worker, and when it said so.
-    pub recent_date: Mutex<Option<(BootInstant, u64)>>,
     /// For calls to the other servers.
     pub http: reqwest::Client,
     /// Where batches of commands, events and facts are read, passed on and answered.
@@ -78,35 +78,13 @@ impl Hub {
         recent.as_ref().map(|(_, servers)| servers.clone())
     }
 
-    /// The date for a new era: the median of the clocks of the servers that answer. An operator's
-    /// word can come right after a start, before gossip has shown that this machine's is wrong.
-    pub async fn median_unix_s(&self) -> u64 {
-        let date_of = async |server: ServerId| {
-            let call =
-                self.call(Method::GET, server, DATE_PATH)?.timeout(Duration::from_millis(500));
-            call.send().await.ok()?.json::<u64>().await.ok()
-        };
-        let members = self.coordinator.read(|map| Vec::from_iter(map.members.keys().copied()));
-        let others = members.into_iter().filter(|it| *it != self.me.id).map(date_of);
-        let mut dates = vec![crate::unix_ms()];
-        let asked_at = BootInstant::now();
-        dates.extend(join_all(others).await.into_iter().flatten());
-        dates.sort_unstable();
-        (dates[dates.len() / 2] + asked_at.elapsed().as_millis() as u64) / 1_000
-    }
-
-    /// The date for a new token: this machine's, unless the other servers have outvoted it.
-    pub async fn unix_ms(&self) -> u64 {
-        let mut recent = self.recent_date.lock().await;
-        if recent.is_none_or(|(at, _)| at.elapsed() > Duration::from_secs(1))
-            && let Some(report) = self.workers[0].report().await
-        {
-            *recent = Some((BootInstant::now(), report.unix_ms));
+    /// The date that the servers agree on, unless they [do not](NO_DATE).
+    pub async fn unix_ms(&self) -> Option<u64> {
+        let (date, deadline) = (&self.workers[0].date, Instant::now() + DATED_WITHIN);
+        while date.unix_ms().is_none() && Instant::now() < deadline {
+            tokio::time::sleep(LOOK_FOR_DATE_EVERY).await;
         }
-        let agreed = recent.map(|(at, unix_ms)| unix_ms + at.elapsed().as_millis() as u64);
-        // The agreed date wavers with the network's delay, and a later token must not seem older.
-        let own = crate::unix_ms();
-        agreed.filter(|agreed| agreed.abs_diff(own) > 1_000).unwrap_or(own)
+        date.unix_ms()
     }
 
     /// Every worker's figures, unless one is stuck or has stopped.

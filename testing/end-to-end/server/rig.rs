@@ -110,10 +110,11 @@ impl Rig {
         self.spawn(server, command);
     }
 
-    pub fn start_with_its_clock_a_day_ahead(&mut self, server: usize) {
+    /// The offset is in libfaketime's form, such as `+1d`.
+    pub fn start_with_its_clock_off_by(&mut self, server: usize, offset: &str) {
         let mut command = self.serve(server);
         command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
-        command.envs([("FAKETIME", "+1d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        command.envs([("FAKETIME", offset), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
         self.spawn(server, command);
     }
 

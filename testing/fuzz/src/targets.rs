@@ -40,7 +40,7 @@ impl Upset {
             Upset::Command(key) => {
                 cluster.ask(Request::Command { session, key: key.into(), bytes: [key; _] })
             }
-            Upset::Kick => cluster.ask(Request::Kick { session }),
+            Upset::Kick => cluster.ask(Request::Kick { session, asked_unix_ms: u64::MAX }),
             Upset::Export => cluster.ask(Request::Export { shard: ShardId(0), after: None }),
             Upset::DrainLeader => {
                 cluster.servers[leader].worker.iter_mut().for_each(|it| it.drain())

@@ -22,8 +22,6 @@ pub(super) struct Rumour {
     pub latest_round: u64,
     /// When that came, moved on by the time for which this worker has not run since.
     pub heard_at: Time,
-    /// Its wall clock, less this worker's time. Only a server's first worker tells it.
-    pub clock_offset_ms: Option<u64>,
     /// The first and the last round in which it is known to have reported the next two fields.
     pub reported_in: u64,
     pub round: u64,
@@ -38,7 +36,7 @@ pub(super) struct Rumour {
 /// What a message of gossip says of one worker.
 pub(super) enum Told {
     Down { lease_quorum: u16 },
-    Up { round: u64, reported_in: u64, unix_ms: Option<u64>, report: Option<(Load, u64)> },
+    Up { round: u64, reported_in: u64, report: Option<(Load, u64)> },
 }
 
 impl Rumour {
@@ -47,17 +45,12 @@ impl Rumour {
             peer,
             latest_round: 0,
             heard_at: now,
-            clock_offset_ms: None,
             reported_in: 0,
             round: 0,
             load: Load::default(),
             era_sum: 0,
             is_news: false,
         }
-    }
-
-    pub fn unix_ms(&self, now: Time) -> Option<u64> {
-        self.clock_offset_ms.map(|offset| offset.saturating_add(now.millis()))
     }
 
     pub fn is_down(&self) -> bool {
@@ -91,10 +84,9 @@ impl Rumour {
                 false
             }
             Told::Up { round, .. } if round <= self.round => false,
-            Told::Up { round, reported_in, unix_ms, report } => {
+            Told::Up { round, reported_in, report } => {
                 if round > self.latest_round {
                     (self.latest_round, self.heard_at) = (round, now);
-                    self.clock_offset_ms = unix_ms.map(|it| it.saturating_sub(now.millis()));
                 }
                 if let Some(report) = report.filter(|_| reported_in != self.reported_in) {
                     (self.load, self.era_sum) = report;
@@ -109,7 +101,7 @@ impl Rumour {
     }
 
     /// The peer is named only if it is not the worker after the `last`.
-    fn write(&self, now: Time, last: Option<Peer>, has_report: bool, out: &mut Vec<u8>) {
+    fn write(&self, last: Option<Peer>, has_report: bool, out: &mut Vec<u8>) {
         let is_named = last.and_then(next_worker) != Some(self.peer);
         let round = if self.is_down() { 0 } else { self.round };
         out.put_varint(round << 1 | u64::from(is_named));
@@ -119,9 +111,7 @@ impl Rumour {
         if self.is_down() {
             return out.put_varint(self.load.lease_quorum);
         }
-        let (age, unix_ms) = (round - self.reported_in, self.unix_ms(now));
-        out.put_varint(age << 2 | u64::from(unix_ms.is_some()) << 1 | u64::from(has_report));
-        unix_ms.into_iter().for_each(|it| out.put_varint(it));
+        out.put_varint((round - self.reported_in) << 1 | u64::from(has_report));
         if has_report {
             write_load(&self.load, out);
             out.put_varint(self.era_sum);
@@ -152,7 +142,6 @@ fn next_worker(peer: Peer) -> Option<Peer> {
 
 /// Makes messages of these rumours, each with its report or without.
 pub(super) fn pack<'a>(
-    now: Time,
     rumours: impl Iterator<Item = (&'a Rumour, bool)>,
     max_bytes: usize,
 ) -> Vec<Vec<u8>> {
@@ -163,7 +152,7 @@ pub(super) fn pack<'a>(
         let has_room = |message: &mut Vec<u8>| message.len() + MAX_TOLD_BYTES <= max_bytes;
         let mut out = messages.pop_if(has_room).unwrap_or_default();
         let last = last.replace(rumour.peer).filter(|_| !out.is_empty());
-        rumour.write(now, last, has_report, &mut out);
+        rumour.write(last, has_report, &mut out);
         messages.push(out);
     }
     messages
@@ -181,10 +170,9 @@ pub(super) fn read(reader: &mut Reader, last: Option<Peer>) -> Result<(Peer, Tol
         return Ok((peer, Told::Down { lease_quorum: reader.varint()? }));
     }
     let flags: u64 = reader.varint()?;
-    let reported_in = round.checked_sub(flags >> 2).ok_or(Rejected::Malformed)?;
-    let unix_ms = if flags & 2 != 0 { Some(reader.varint()?) } else { None };
+    let reported_in = round.checked_sub(flags >> 1).ok_or(Rejected::Malformed)?;
     let report = if flags & 1 != 0 { Some((read_load(reader)?, reader.varint()?)) } else { None };
-    Ok((peer, Told::Up { round, reported_in, unix_ms, report }))
+    Ok((peer, Told::Up { round, reported_in, report }))
 }
 
 fn write_load(load: &Load, out: &mut Vec<u8>) {
@@ -206,6 +194,7 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_u8(load.outvoted.into());
     out.put_u8(load.followers);
     out.put_u8(load.lacks_coordinator.into());
+    out.put_u8(load.lacks_date.into());
     out.put_varint(load.unserved.0);
     out.put_varint(load.unheard.0);
 }
@@ -230,6 +219,7 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         outvoted: reader.bool()?,
         followers: reader.u8()?,
         lacks_coordinator: reader.bool()?,
+        lacks_date: reader.bool()?,
         unserved: IdFilter(reader.varint()?),
         unheard: IdFilter(reader.varint()?),
     })

@@ -62,7 +62,7 @@ impl<G: Game> Worker<G> {
                     }
                 }
                 Frame::AskReports(wanted) => {
-                    cx.gossip.answer(cx.env.now, (from, wanted), &mut cx.io.links)?;
+                    cx.gossip.answer((from, wanted), &mut cx.io.links)?;
                 }
                 Frame::AskMember(server) => {
                     if let Some(member) = cx.gossip.view().members().find(|it| it.id == server) {
@@ -71,9 +71,13 @@ impl<G: Game> Worker<G> {
                 }
                 Frame::Member(member) => from_coordinator::admit(cx, &member),
                 Frame::AskEras { asked_at } => {
-                    cx.io.links.send(from, &Frame::Eras { asked_at, sum: self.shards.era_sum() });
+                    let (sum, clocks) = (self.shards.era_sum(), cx.env.wall_clock.tell(cx.env.now));
+                    cx.io.links.send(from, &Frame::Eras { asked_at, sum, clocks });
                 }
-                Frame::Eras { asked_at, sum } => {
+                Frame::Eras { asked_at, sum, clocks } => {
+                    if from.worker.server != cx.env.me.worker.server {
+                        cx.env.wall_clock.hear(cx.env.now, from.worker.server, asked_at, clocks);
+                    }
                     let is_ahead = sum > self.shards.era_sum();
                     cx.lease_check.handle_eras(from.worker, asked_at, is_ahead);
                     if !is_ahead {

@@ -91,7 +91,6 @@ impl<G: Game> Worker<G> {
         let cx = &mut self.cx;
         cx.io.links.excuse(cx.env.now, gap);
         cx.gossip.excuse(cx.env.now, gap);
-        cx.env.wall_clock.excuse(cx.env.now, gap);
         cx.io.disk.excuse(cx.env.now, gap);
         cx.vitals.store.excuse(cx.env.now, gap);
         cx.vitals.hold_fillers(cx.env.now);

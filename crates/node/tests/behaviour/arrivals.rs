@@ -19,7 +19,8 @@ fn a_log_that_is_cut_within_a_login_shows_nobody_an_old_world() {
     for mtu in (612..812).step_by(20) {
         let mut cluster = Cluster::playing_with(Settings { mtu, ..Settings::default() });
         let (now, leader, logins) = (cluster.now, cluster.leader(), cluster.count(Count::Logins));
-        let asked = cluster.servers[leader].worker.as_ref().unwrap().world_time(now);
+        let date = cluster.servers[leader].worker.as_ref().unwrap().unix_ms(now);
+        let asked = surefoot_game::WorldTime::from_unix_ms(date.unwrap());
         cluster.players = Vec::from_iter((2..14).map(|number| Player::new(now, number)));
         cluster.run_until(|it| it.count(Count::Logins) > logins);
         cluster.run(1);

@@ -58,7 +58,8 @@ impl Distant {
         let (now, mut facts) = (self.cluster.now, Facts::default());
         let worker = self.cluster.servers.iter().find_map(|it| it.worker.as_ref()).unwrap();
         let mut fact = Fact { revision: 1, region: Region::EVERYWHERE, bytes: [0; _] };
-        fact.bytes[..8].copy_from_slice(&(worker.world_time(now) + ticks_ahead).0.to_le_bytes());
+        let time = surefoot_game::WorldTime::from_unix_ms(worker.unix_ms(now).unwrap());
+        fact.bytes[..8].copy_from_slice(&(time + ticks_ahead).0.to_le_bytes());
         facts.insert(fact.into());
         self.set_facts(facts);
     }

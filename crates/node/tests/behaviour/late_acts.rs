@@ -17,7 +17,7 @@ fn what_waited_for_a_row_changes_nothing_after_the_last_count() {
     cluster.store.holds_fetches = true;
     cluster.players.push(Player::new(cluster.now, OFFLINE.0 as u8));
     cluster.ask(Request::Command { session, key: 1, bytes: [0; _] });
-    cluster.ask(Request::Kick { session });
+    cluster.ask(Request::Kick { session, asked_unix_ms: u64::MAX });
     cluster.ask(Request::Delete { session, key: 2 });
     cluster.run(10);
     cluster.servers.iter_mut().flat_map(|it| &mut it.worker).for_each(|it| it.close());

@@ -89,7 +89,9 @@ fn a_client_is_told_of_its_replacement_after_a_failover_and_an_eviction() {
 #[test]
 fn a_client_that_missed_its_kick_or_deletion_ends() {
     let session = SessionId(0);
-    for request in [Request::Kick { session }, Request::Delete { session, key: 1 }] {
+    for request in
+        [Request::Kick { session, asked_unix_ms: u64::MAX }, Request::Delete { session, key: 1 }]
+    {
         for seconds in [1, LONG_S] {
             let status = status_after_sleeping(seconds, |it| it.ask(request.clone()));
             assert_eq!(status, Status::Ended(Ending::Kicked), "{request:?}, {seconds} s");
@@ -107,7 +109,7 @@ fn a_client_that_missed_its_kick_ends_although_its_token_has_expired() {
     let (keys, entropy) = (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([5; 32]));
     let expired = claims.issue(&keys, entropy, 0, sleeper.token.endpoints.clone(), false);
     sleeper.client.set_token(cluster.now, expired);
-    cluster.ask(Request::Kick { session });
+    cluster.ask(Request::Kick { session, asked_unix_ms: u64::MAX });
     cluster.run(20);
     cluster.players.insert(0, sleeper);
     run_s(&mut cluster, 3);
@@ -118,7 +120,8 @@ fn a_client_that_missed_its_kick_ends_although_its_token_has_expired() {
 #[test]
 fn a_client_that_slept_through_a_loss_and_then_its_dismissal_ends() {
     let session = SessionId(0);
-    let kicks = [Request::Kick { session }, Request::Delete { session, key: 1 }];
+    let kicks =
+        [Request::Kick { session, asked_unix_ms: u64::MAX }, Request::Delete { session, key: 1 }];
     for kick in [None].into_iter().chain(kicks.map(Some)) {
         let ending = if kick.is_some() { Ending::Kicked } else { Ending::Replaced };
         let status = status_after_sleeping(1, |cluster| {
@@ -240,7 +243,9 @@ fn a_flood_of_kicks_bars_the_tokens_from_before_it_and_none_from_after_it() {
         let mut cluster = Cluster::playing();
         let mut player = cluster.players.remove(0);
         for _ in 0..30 {
-            (0..100).for_each(|_| cluster.ask(Request::Kick { session: SessionId(0) }));
+            (0..100).for_each(|_| {
+                cluster.ask(Request::Kick { session: SessionId(0), asked_unix_ms: u64::MAX })
+            });
             cluster.run(1);
         }
         // The API answers only then.

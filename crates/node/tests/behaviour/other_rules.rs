@@ -326,7 +326,10 @@ fn changed_in_quarantine() -> (Cluster, Vec<u8>) {
     assert_eq!(answer(&mut cluster, Request::Read { session: ALICE }), unreplayed);
     let command = Request::Command { session: ALICE, key: 7, bytes: [1; _] };
     assert!(matches!(answer(&mut cluster, command), Response::Commanded(..)));
-    assert_eq!(answer(&mut cluster, Request::Kick { session: ALICE }), Response::Done);
+    assert_eq!(
+        answer(&mut cluster, Request::Kick { session: ALICE, asked_unix_ms: u64::MAX }),
+        Response::Done
+    );
     cluster.run(150);
     let stored = cluster.store.contents.rows().next().unwrap().state.clone().unwrap();
     (cluster, stored)

@@ -197,7 +197,10 @@ fn a_failed_migration_quarantines_that_player_alone_with_its_old_state() {
     assert_eq!(answer(&mut cluster, Request::Read { session: victim }), refused);
     let command = Request::Command { session: victim, key: 1, bytes: [0; _] };
     assert_eq!(answer(&mut cluster, command), refused);
-    assert_eq!(answer(&mut cluster, Request::Kick { session: victim }), Response::Done);
+    assert_eq!(
+        answer(&mut cluster, Request::Kick { session: victim, asked_unix_ms: u64::MAX }),
+        Response::Done
+    );
     cluster.run(250);
     let incidents = answer(&mut cluster, Request::Quarantined { shard: ShardId(0) });
     assert!(matches!(&incidents, Response::Incidents(all)

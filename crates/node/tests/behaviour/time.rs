@@ -1,5 +1,7 @@
 //! Stopping a player's time, tokens and servers whose clocks are wrong, and long silences.
 
+mod dates;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -130,7 +132,7 @@ fn a_token_from_the_future_is_refused_and_bars_nobody() {
     let refused = Status::Refused(Refusal::NotYetValid);
     assert_eq!(log_in_dated(&mut cluster, UNIX_MS + YEAR_MS), refused);
     assert_eq!(log_in_dated(&mut cluster, UNIX_MS + 1), Status::Playing);
-    cluster.ask(Request::Kick { session: SessionId(0) });
+    cluster.ask(Request::Kick { session: SessionId(0), asked_unix_ms: u64::MAX });
     assert_eq!(log_in_dated(&mut cluster, UNIX_MS + 1), Status::Refused(Refusal::Superseded));
 }
 
@@ -144,7 +146,8 @@ fn one_wrong_clock_locks_nobody_out_and_admits_no_token_of_its_own_date() {
         assert_eq!(log_in_dated(&mut cluster, wrong), Status::Refused(refusal));
         let right = UNIX_MS + cluster.now.millis() - 1_000;
         assert_eq!(log_in_dated(&mut cluster, right), Status::Playing);
-        let own_token = cluster.servers[leader].worker.as_ref().unwrap().unix_ms();
+        let own_token =
+            cluster.servers[leader].worker.as_ref().unwrap().unix_ms(cluster.now).unwrap();
         assert_eq!(log_in_dated(&mut cluster, own_token), Status::Playing);
     }
 }
@@ -171,7 +174,9 @@ fn a_server_that_thaws_does_not_go_by_the_dates_in_the_gossip_that_has_waited() 
     (cluster.servers[frozen].worker, cluster.to_peers) = (worker, queued);
     for _ in 0..300 {
         cluster.run(1);
-        let date = |server: usize| cluster.servers[server].worker.as_ref().unwrap().unix_ms();
+        let date = |server: usize| {
+            cluster.servers[server].worker.as_ref().unwrap().unix_ms(cluster.now).unwrap()
+        };
         assert_eq!(date(frozen), date((frozen + 1) % SERVERS));
     }
 }
@@ -191,10 +196,13 @@ fn a_server_that_is_slow_to_start_does_not_go_by_the_dates_in_the_gossip_that_ha
     cluster.servers[slow].starts -= 1;
     cluster.start(slow);
     cluster.to_peers = queued;
-    for _ in 0..300 {
+    for pass in 0..300 {
         cluster.run(1);
-        let time = |at: usize| cluster.servers[at].worker.as_ref().unwrap().world_time(cluster.now);
-        assert!(time(slow).0.abs_diff(time((slow + 1) % SERVERS).0) <= 1);
+        let date = |at: usize| cluster.servers[at].worker.as_ref().unwrap().unix_ms(cluster.now);
+        match date(slow) {
+            Some(its) => assert!(its.abs_diff(date((slow + 1) % SERVERS).unwrap()) <= 10),
+            None => assert!(pass < 10, "it has no date"),
+        }
     }
 }
 
@@ -202,7 +210,7 @@ fn a_server_that_is_slow_to_start_does_not_go_by_the_dates_in_the_gossip_that_ha
 fn a_clock_that_is_behind_undoes_no_kick() {
     let mut cluster = alone();
     assert_eq!(log_in_dated(&mut cluster, UNIX_MS), Status::Playing);
-    cluster.ask(Request::Kick { session: SessionId(0) });
+    cluster.ask(Request::Kick { session: SessionId(0), asked_unix_ms: u64::MAX });
     let leader = cluster.leader();
     set_wall_clocks(&mut cluster, [leader], UNIX_MS - 30_000);
     assert_eq!(log_in_dated(&mut cluster, UNIX_MS - 40_000), Status::Refused(Refusal::Superseded));

@@ -32,7 +32,7 @@ fn only_a_login_or_a_command_runs_spawn() {
         Request::Read { session },
         Request::Commands { session },
         Request::Receipt { session, key: 1 },
-        Request::Kick { session },
+        Request::Kick { session, asked_unix_ms: u64::MAX },
         Request::Delete { session, key: 1 },
         Request::GiveUpSteps { session },
         import(session, vec![9; 70]),
@@ -49,7 +49,10 @@ fn only_a_login_or_a_command_runs_spawn() {
 
 #[test]
 fn a_kick_or_a_deletion_bars_the_tokens_of_a_player_who_could_not_be_spawned() {
-    for ban in [Request::Kick { session: OFFLINE }, Request::Delete { session: OFFLINE, key: 2 }] {
+    for ban in [
+        Request::Kick { session: OFFLINE, asked_unix_ms: u64::MAX },
+        Request::Delete { session: OFFLINE, key: 2 },
+    ] {
         let mut cluster = with_unspawned_player();
         for request in [ban, RELEASE] {
             assert_eq!(answer(&mut cluster, request), Response::Done);
@@ -68,7 +71,9 @@ fn a_kick_or_a_deletion_bars_the_tokens_of_a_player_who_could_not_be_spawned() {
 fn a_restore_brings_back_a_quarantined_player_who_has_no_state() {
     for has_tombstone in [false, true] {
         let mut cluster = with_unspawned_player();
-        has_tombstone.then(|| answer(&mut cluster, Request::Kick { session: OFFLINE }));
+        has_tombstone.then(|| {
+            answer(&mut cluster, Request::Kick { session: OFFLINE, asked_unix_ms: u64::MAX })
+        });
         enter_new_era(&mut cluster);
         let imported = answer(&mut cluster, import(OFFLINE, vec![9; 70]));
         assert_eq!(imported, Response::Imported(Vec::new()));

@@ -7,6 +7,7 @@ use comfy_table::{CellAlignment, Table};
 use surefoot_node::status::{Condition, Exposure, Load, ServerStatus};
 
 use crate::api::{ClusterStatus, HEALTH_NAMES, StoreStatus, condition_name, health_name};
+use crate::hub::NO_DATE;
 use crate::{members, stalls, unix_ms};
 
 const FAILOVERS_SHOWN: usize = 5;
@@ -26,6 +27,7 @@ pub fn describe(status: &ClusterStatus) -> String {
         lines.push("The coordinator is out of reach: no shard can move, and play goes on only while most servers are up.".into());
     }
     lines.extend(status.coordinator_trouble.iter().map(|why| format!("Because {why}.")));
+    lines.extend(undated(&status.servers));
     lines.extend(store(&status.store));
     if !status.is_served() {
         lines.push("Shards that are not served may hold more players whom the store lacks.".into());
@@ -51,6 +53,13 @@ pub fn describe(status: &ClusterStatus) -> String {
         ));
     }
     lines.join("\n")
+}
+
+fn undated(servers: &[ServerStatus]) -> Option<String> {
+    let undated = servers.iter().filter(|it| it.loads.iter().any(|load| load.lacks_date));
+    let ids = Vec::from_iter(undated.map(|it| it.member.id.0.to_string())).join(", ");
+    (!ids.is_empty())
+        .then(|| format!("Servers {ids} admit nobody and begin no era, because {NO_DATE}."))
 }
 
 fn too_few_shards(shards: usize, workers: usize) -> Option<String> {

@@ -74,6 +74,12 @@ pub async fn accept_loss(
     Ok(Json(LossAccepted { shards }))
 }
 
+/// An era of the present date, which is later than `after` and than any in the map.
+pub(super) async fn next_era(hub: &Hub, after: Era) -> Answer<Era> {
+    let unix_s = hub.unix_ms().await.ok_or_else(Refusal::no_date)? / 1_000;
+    Ok(hub.coordinator.read(Map::highest_era).max(after).next(unix_s))
+}
+
 async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
     if after > HIGHEST_PLAUSIBLE_ERA {
         return Err(Refusal::bad_request(format!("no cluster has reached era {}", after.0)));
@@ -81,7 +87,7 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
         return Err(Refusal::new(StatusCode::CONFLICT, stall));
     }
     store_loss::refuse_unless_store_is_ready(hub).await?;
-    let era = hub.coordinator.read(Map::highest_era).max(after).next(hub.median_unix_s().await);
+    let era = next_era(hub, after).await?;
     tracing::warn!(era = era.0, "an operator is starting a new era, for a restore");
     let shards: Vec<_> = (0..hub.cluster.shards).map(ShardId).collect();
     enter_era(hub, &shards, era).await?;
@@ -91,7 +97,7 @@ async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
 /// Steps can be given up only in a later era than their own, or their ticks would be used again.
 pub(super) async fn leave_era(hub: &Hub, shard: ShardId) -> Answer<()> {
     store_loss::refuse_unless_store_is_ready(hub).await?;
-    let era = hub.coordinator.read(Map::highest_era).next(hub.median_unix_s().await);
+    let era = next_era(hub, Era(0)).await?;
     tracing::warn!(era = era.0, shard = shard.0, "an operator is giving up unreplayed steps");
     enter_era(hub, &[shard], era).await
 }
@@ -103,8 +109,7 @@ async fn give_up_writes(hub: &Arc<Hub>) -> Answer<Vec<ShardId>> {
     if shards.is_empty() {
         return Ok(shards);
     }
-    let highest = hub.coordinator.read(Map::highest_era).max(store.highest_era());
-    let era = highest.next(hub.median_unix_s().await);
+    let era = next_era(hub, store.highest_era()).await?;
     tracing::warn!(era = era.0, shards = shards.len(), "an operator is accepting the store's loss");
     enter_era(hub, &shards, era).await?;
     let (from, to) = (Some(hub.cluster.id), hub.cluster.clone());
@@ -169,7 +174,7 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         old_eras.extend(resuming.map(|(&shard, _)| (shard, Era(0))));
     });
     loop {
-        let unix_s = hub.median_unix_s().await;
+        let unix_s = hub.unix_ms().await.ok_or_else(Refusal::no_date)? / 1_000;
         // Versions first: a shard that recovers after it was judged must fail its compare.
         let map = hub.coordinator.read(Map::clone);
         let status = status(hub).await?;

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use surefoot_game::Region;
+use surefoot_game::WorldTime;
 use surefoot_store::facts::Value;
 
 use super::players::check_bulk;
@@ -21,8 +22,8 @@ const MAX_NAME_BYTES: usize = 128;
 /// The world's time.
 #[utoipa::path(get, path = "/v1/time", tag = "world", responses((status = 200, body = Now)))]
 pub async fn time(State(hub): Shared) -> Answer<Json<Now>> {
-    let report = hub.workers[0].report().await.ok_or_else(Refusal::worker_is_silent)?;
-    Ok(Json(Now { world_time: report.world_time }))
+    let world_time = WorldTime::from_unix_ms(hub.unix_ms().await.ok_or_else(Refusal::no_date)?);
+    Ok(Json(Now { world_time }))
 }
 
 /// The next 4,096 facts, in order of name. An empty page is the end.

@@ -31,7 +31,7 @@ pub async fn put_figures(State(hub): Shared, body: Bytes) -> Answer<Json<Now>> {
         visibility,
     };
     let list = FigureList { source, time, figures: figures.into_iter().map(presence).collect() };
-    let world_time = WorldTime::from_unix_ms(hub.unix_ms().await);
+    let world_time = WorldTime::from_unix_ms(hub.unix_ms().await.ok_or_else(Refusal::no_date)?);
     hub.views.figures.lock().put(hub.views.now(), world_time, list).map_err(refusal)?;
     Ok(Json(Now { world_time }))
 }

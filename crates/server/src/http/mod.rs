@@ -113,7 +113,6 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(seen::SEEN_PATH, post(facts::exchange_positions))
         .route(loans::LOAN_PATH, post(facts::lend))
         .route(route::LEADERS_PATH, get(leaders))
-        .route(crate::hub::DATE_PATH, get(async || Json(crate::unix_ms())))
 }
 
 /// These are guarded too, and [yield to the workers](yield_to_workers).

@@ -34,6 +34,10 @@ impl Refusal {
         Refusal::unavailable("the game's code is stuck")
     }
 
+    pub fn no_date() -> Refusal {
+        Refusal::unavailable(crate::hub::NO_DATE)
+    }
+
     pub fn worker_is_silent() -> Refusal {
         Refusal::unavailable("a worker does not answer")
     }

@@ -66,7 +66,7 @@ pub async fn vouch(
         return Err(Refusal::new(StatusCode::CONFLICT, why));
     }
     let highest = stored.map(|it| it.highest_era()).unwrap_or_default();
-    let era = hub.coordinator.read(Map::highest_era).max(highest).next(hub.median_unix_s().await);
+    let era = super::eras::next_era(hub, highest).await?;
     tracing::warn!(era = era.0, accepts_loss, "an operator is vouching, though {}", open.doubt);
     let deadline = Instant::now() + PATIENCE;
     let mut written = None;

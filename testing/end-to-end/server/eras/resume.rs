@@ -69,7 +69,7 @@ fn the_wrong_clock_of_the_server_that_takes_the_word_does_not_name_the_era() {
     let mut rig = started(3, Saved::Disk);
     let player = commanded_player(&rig);
     crash_all(&mut rig);
-    rig.start_with_its_clock_a_day_ahead(0);
+    rig.start_with_its_clock_off_by(0, "+1d");
     (1..3).for_each(|server| rig.start(server));
     wait_for_stall(&rig);
     rig.cli(&["resume", "--yes"]).unwrap();

@@ -225,14 +225,14 @@ fn briefing<'a, G: Game>(
 ) -> Option<Briefing<'a>> {
     let layout = env.game.surroundings()?;
     // The present tick has begun, so it counts.
-    let time = env.wall_clock.world_time(env.now) + 1 + HEAD_START;
+    let time = env.wall_clock.world_time(env.now).map(|it| it + 1 + HEAD_START);
     // A player who is not playing is about to log in, which leaves it no more credit than the head start.
     let is_arriving = !session.playing;
     let credit = session.credit(clock).min(if is_arriving { HEAD_START + 1 } else { MAX_CREDIT });
     Some(Briefing {
         layout,
         tick: session.tick + 1,
-        time: WorldTime(time.0.saturating_sub(credit)),
+        time: time.map(|it| WorldTime(it.0.saturating_sub(credit))),
         facts: env.facts_as_of(facts_read),
         is_arriving,
     })

@@ -27,6 +27,7 @@ const HAS_UNTOLD_LOSS: u64 = 1 << 32;
 const HAS_DISMISSED: u64 = 1 << 33;
 const IS_NEWCOMER: u64 = 1 << 34;
 const HAS_CONTINUES_FROM: u64 = 1 << 35;
+const HAS_BAR: u64 = 1 << 36;
 /// In the place of the flag that says whether a session is deleted: its state's format follows.
 const IS_UNMIGRATED: u8 = 2;
 
@@ -140,7 +141,8 @@ impl<G: Game> Session<G> {
         let flags = HAS_UNTOLD_LOSS * u64::from(self.has_untold_loss)
             + HAS_DISMISSED * u64::from(self.dismissed.is_some())
             + IS_NEWCOMER * u64::from(self.is_newcomer)
-            + HAS_CONTINUES_FROM * u64::from(self.continues_from > Tick(0));
+            + HAS_CONTINUES_FROM * u64::from(self.continues_from > Tick(0))
+            + HAS_BAR * u64::from(self.barred_before_unix_ms > 0);
         out.put_varint(u64::from(self.last_login_era.0) | flags);
         if let Some((stamp, why)) = self.dismissed {
             stamp.write(out);
@@ -148,6 +150,9 @@ impl<G: Game> Session<G> {
         }
         if self.continues_from > Tick(0) {
             out.put_varint(self.continues_from.0);
+        }
+        if self.barred_before_unix_ms > 0 {
+            out.put_varint(self.barred_before_unix_ms);
         }
         out.put_varint(self.oldest_token_unix_ms);
         out.put_list(&self.marks, |out, mark| mark.write(self.tick, out));
@@ -171,6 +176,9 @@ impl<G: Game> Session<G> {
         }
         if era_and_flags & HAS_CONTINUES_FROM != 0 {
             self.continues_from = Tick(reader.varint()?);
+        }
+        if era_and_flags & HAS_BAR != 0 {
+            self.barred_before_unix_ms = reader.varint()?;
         }
         self.oldest_token_unix_ms = reader.varint()?;
         self.marks = reader.list(|reader| Mark::read(self.tick, reader))?;

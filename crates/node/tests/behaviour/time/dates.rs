@@ -1,0 +1,136 @@
+//! One clock that is wrong or steps, at the moments when it is hardest to outvote.
+
+use std::time::Duration;
+
+use surefoot_client::{Refusal, Status};
+use surefoot_game::{Era, SessionId};
+use surefoot_node::admin::{Request, Response};
+
+use super::{alone, log_in_dated, set_wall_clocks};
+use crate::cluster::{Cluster, SERVERS};
+use crate::damage::answer;
+
+const MINUTE_MS: u64 = 60_000;
+const DAY_MS: u64 = 86_400_000;
+const BARRED: Status = Status::Refused(Refusal::Superseded);
+
+fn kick(cluster: &mut Cluster) {
+    let kick = Request::Kick { session: SessionId(0), asked_unix_ms: cluster.unix_ms() };
+    assert_eq!(answer(cluster, kick), Response::Done);
+}
+
+/// No time passes, so the others have yet to have their say.
+fn step_clock(cluster: &mut Cluster, server: usize, by_ms: i64) {
+    let unix_ms = cluster.unix_ms().saturating_add_signed(by_ms);
+    cluster.servers[server].worker.as_mut().unwrap().set_wall_clock(cluster.now, unix_ms);
+}
+
+#[test]
+fn a_clock_that_steps_back_admits_no_kicked_or_expired_token_even_for_a_moment() {
+    // Servers compare their clocks once in ten passes.
+    for (phase, is_kicked) in (0..10).flat_map(|phase| [(phase, true), (phase, false)]) {
+        let mut cluster = alone();
+        let (issued, leader) = (cluster.unix_ms(), cluster.leader());
+        if is_kicked {
+            kick(&mut cluster);
+        }
+        (0..if is_kicked { 2 } else { 31 }).for_each(|_| cluster.run(200));
+        cluster.run(phase);
+        let back_to_issue = issued as i64 - cluster.unix_ms() as i64;
+        step_clock(&mut cluster, leader, back_to_issue - 2_000);
+        let refused = if is_kicked { BARRED } else { Status::Refused(Refusal::Expired) };
+        assert_eq!(log_in_dated(&mut cluster, issued - 2_000), refused);
+    }
+}
+
+#[test]
+fn a_kick_holds_that_was_made_while_one_clock_of_two_was_ahead() {
+    for wrong in 0..2 {
+        let mut cluster = alone();
+        let (issued, leader) = (cluster.unix_ms(), cluster.leader());
+        let absent = (leader + 2) % SERVERS;
+        set_wall_clocks(&mut cluster, [(leader + wrong) % SERVERS], issued + MINUTE_MS / 2);
+        cluster.stop(absent);
+        cluster.run(250);
+        kick(&mut cluster);
+        cluster.start(absent);
+        cluster.run(250);
+        assert_eq!(log_in_dated(&mut cluster, issued), BARRED);
+        let today = cluster.unix_ms();
+        assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
+    }
+}
+
+#[test]
+fn a_bar_that_most_clocks_set_too_far_ahead_stands_until_the_next_kick() {
+    let mut cluster = alone();
+    let issued = cluster.unix_ms();
+    set_wall_clocks(&mut cluster, 0..SERVERS, issued + DAY_MS);
+    cluster.run(100);
+    kick(&mut cluster);
+    let today = cluster.unix_ms();
+    set_wall_clocks(&mut cluster, 0..SERVERS, today);
+    // By now the player is only in the store.
+    (0..5).for_each(|_| cluster.run(200));
+    assert_eq!(log_in_dated(&mut cluster, issued), BARRED);
+    kick(&mut cluster);
+    assert_eq!(log_in_dated(&mut cluster, issued), BARRED);
+    cluster.run(100);
+    let today = cluster.unix_ms();
+    assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
+}
+
+#[test]
+fn a_late_copy_of_a_kick_spares_a_player_who_has_come_back() {
+    let mut cluster = alone();
+    let late = Request::Kick { session: SessionId(0), asked_unix_ms: cluster.unix_ms() };
+    cluster.run(10);
+    kick(&mut cluster);
+    cluster.run(200);
+    let today = cluster.unix_ms();
+    assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
+    assert_eq!(answer(&mut cluster, late), Response::Done);
+    cluster.run(10);
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+    kick(&mut cluster);
+    assert_eq!(log_in_dated(&mut cluster, today), BARRED);
+}
+
+#[test]
+fn the_wrong_clock_of_the_last_server_to_start_names_no_era_or_epoch() {
+    for wrong in 0..SERVERS {
+        let mut cluster = alone();
+        cluster.players.clear();
+        (0..SERVERS).for_each(|server| cluster.stop(server));
+        cluster.to_peers.clear();
+        // The coordinator takes no claim until every server has answered its roll call.
+        cluster.coordinator_is_down = true;
+        (0..SERVERS).filter(|it| *it != wrong).for_each(|server| cluster.start(server));
+        cluster.run(100);
+        cluster.start(wrong);
+        step_clock(&mut cluster, wrong, DAY_MS as i64);
+        cluster.coordinator_is_down = false;
+        cluster.proposes_in_vain = std::array::from_fn(|server| server != wrong);
+        cluster.run_spaced(250, Duration::from_millis(1));
+        cluster.run_until(|it| it.placement.1.era > Era(0));
+        let placement = &cluster.placement.1;
+        for named in [placement.era, Era(placement.active.as_ref().unwrap().epoch.0)] {
+            assert!(named.began_before(cluster.unix_ms() + MINUTE_MS), "{placement:?}");
+        }
+    }
+}
+
+#[test]
+fn two_servers_that_start_alone_and_disagree_begin_no_era_until_a_third_decides() {
+    let mut cluster = alone();
+    cluster.players.clear();
+    (0..SERVERS).for_each(|server| cluster.stop(server));
+    (0..2).for_each(|server| cluster.start(server));
+    step_clock(&mut cluster, 1, DAY_MS as i64);
+    (0..3).for_each(|_| cluster.run(200));
+    assert_eq!(cluster.placement.1.era, Era(0));
+    assert!(cluster.servers[0].worker.as_ref().unwrap().status().servers[1].loads[0].lacks_date);
+    cluster.start(2);
+    cluster.run_until(|it| it.placement.1.era > Era(0));
+    assert!(cluster.placement.1.era.began_before(cluster.unix_ms() + MINUTE_MS));
+}

@@ -1,0 +1,50 @@
+//! A worker's date, as the other threads read it.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use surefoot_game::Time;
+use surefoot_net::thread::BootInstant;
+use surefoot_node::admin::CLOCK_SKEW;
+
+const FREEZE_MS: u64 = CLOCK_SKEW.as_millis() as u64;
+/// So long after a freeze, the requests that came during it have been read.
+const BACKLOG_READ_MS: u64 = 1_000;
+
+/// It holds the date of the worker's start, and not the present one, which would grow old in a freeze.
+#[derive(Default)]
+pub struct SharedDate {
+    origin: OnceLock<BootInstant>,
+    /// It is 0 while the worker has no date.
+    origin_unix_ms: AtomicU64,
+    /// The worker's time at its last pass, and at its first after a freeze. The latter is 0 if it has had none.
+    passed_ms: AtomicU64,
+    thawed_ms: AtomicU64,
+}
+
+impl SharedDate {
+    pub(super) fn publish(&self, origin: BootInstant, now: Time, origin_unix_ms: Option<u64>) {
+        self.origin.get_or_init(|| origin);
+        self.origin_unix_ms.store(origin_unix_ms.unwrap_or(0), Relaxed);
+        if now.millis() > self.passed_ms.load(Relaxed) + FREEZE_MS
+            && self.passed_ms.load(Relaxed) > 0
+        {
+            self.thawed_ms.store(now.millis(), Relaxed);
+        }
+        self.passed_ms.store(now.millis(), Release);
+    }
+
+    /// Whether a request that is read now may have waited in its socket for a second or more.
+    pub fn has_just_thawed(&self) -> bool {
+        let (passed_ms, thawed_ms) = (self.passed_ms.load(Acquire), self.thawed_ms.load(Relaxed));
+        let now_ms = self.origin.get().map_or(0, |it| it.elapsed().as_millis() as u64);
+        now_ms > passed_ms + FREEZE_MS || (thawed_ms > 0 && now_ms < thawed_ms + BACKLOG_READ_MS)
+    }
+
+    /// See [`surefoot_node::Worker::unix_ms`].
+    pub fn unix_ms(&self) -> Option<u64> {
+        let origin_unix_ms = Some(self.origin_unix_ms.load(Relaxed)).filter(|it| *it > 0)?;
+        Some(origin_unix_ms + self.origin.get()?.elapsed().as_millis() as u64)
+    }
+}

@@ -1,0 +1,142 @@
+//! Real servers whose clocks are wrong, and ones that have been frozen.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::process::Signal;
+use serde_json::json;
+use surefoot_client::{Refusal, Status};
+use surefoot_game::{Era, SessionId, WorldTime};
+use surefoot_server::api::AcceptLoss;
+use surefoot_wire::{Claims, Entropy, Key, Keyring};
+
+use crate::player::{Player, token};
+use crate::rig::Rig;
+use crate::wait_until;
+
+const ALICE: SessionId = SessionId(1);
+
+fn unix_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+/// Sends a request, and does not wait for its answer.
+fn post(rig: &Rig, server: usize, path: &str, body: &str) -> TcpStream {
+    let mut link = TcpStream::connect(rig.configs[server].admin.bind).unwrap();
+    let (secret, length) = (rig.secrets.admin[0].reveal(), body.len());
+    let request = format!(
+        "POST {path} HTTP/1.1\r\nHost: surefoot\r\nConnection: close\r\nAuthorization: Bearer {secret}\r\n\
+         Content-Type: application/json\r\nContent-Length: {length}\r\n\r\n{body}"
+    );
+    link.write_all(request.as_bytes()).unwrap();
+    link
+}
+
+#[test]
+fn a_server_that_starts_with_a_wrong_clock_never_tells_that_time() {
+    let mut rig = Rig::started(3);
+    for offset in ["+0.9", "+1h"] {
+        rig.kill(2);
+        rig.start_with_its_clock_off_by(2, offset);
+        let (admin, mut answers) = (rig.admin(2), 0);
+        wait_until("it has told the time often", || {
+            let Ok(told) = admin.world_time() else { return false };
+            assert!(told <= WorldTime::from_unix_ms(unix_ms() + 100), "it is ahead");
+            answers += 1;
+            answers == 50
+        });
+    }
+}
+
+#[test]
+fn two_clocks_that_disagree_name_no_era_of_their_own() {
+    let mut rig = Rig::started(3);
+    let admin = rig.admin(0);
+    rig.kill(1);
+    rig.start_with_its_clock_off_by(1, "+1d");
+    wait_until("it is back", || rig.admin(1).status().is_ok_and(|it| it.is_protected()));
+    rig.signal(2, Signal::TERM);
+    rig.wait(2);
+    wait_until("an era begins", || admin.accept_loss(AcceptLoss::All { after: Era(0) }).is_ok());
+    let shards = admin.status().unwrap().shards;
+    assert!(shards.iter().all(|it| it.era.began_before(unix_ms() + 60_000)), "{shards:?}");
+}
+
+#[test]
+fn the_status_says_when_there_is_no_date() {
+    let mut rig = Rig::new(2);
+    rig.start(0);
+    rig.start_with_its_clock_off_by(1, "+1d");
+    wait_until("the status says so", || {
+        let said = rig.command(&["status"]).output().unwrap().stdout;
+        String::from_utf8_lossy(&said).contains("Servers 0, 1 admit nobody")
+    });
+    assert!(rig.admin(0).world_time().is_err());
+}
+
+#[test]
+fn a_token_from_after_a_kicks_answer_is_good_even_by_a_slow_clock() {
+    let rig = Rig::started(3);
+    let (admin, keys) = (rig.admin(0), Keyring::for_tokens(&rig.secrets.tokens).unwrap());
+    let usual = token(&admin, ALICE);
+    wait_until("she is kicked", || admin.kick(ALICE).is_ok());
+    let claims = Claims {
+        session: ALICE,
+        issued_unix_ms: unix_ms() - 950,
+        expires_unix_ms: u64::MAX,
+        key: Key([7; 16]),
+        is_new_account: false,
+    };
+    let entropy = &mut Entropy::new([7; 32]);
+    let alice =
+        Player::knocking(claims.issue(&keys, entropy, usual.world_seed, usual.endpoints, false));
+    let is_refused = || alice.seen().status == Status::Refused(Refusal::Superseded);
+    wait_until("she is answered", || is_refused() || alice.seen().logins > 0);
+    assert!(!is_refused());
+}
+
+#[test]
+fn a_kick_that_has_waited_at_a_frozen_server_spares_a_player_who_has_come_back() {
+    let rig = Rig::started(3);
+    let owner = rig.owner(ALICE);
+    let (admin, frozen) = (rig.admin(owner), (owner + 1) % 3);
+    rig.signal(frozen, Signal::STOP);
+    let mut first_try = post(&rig, frozen, &format!("/v1/players/{ALICE}/kick"), "");
+    wait_until("she is kicked", || admin.kick(ALICE).is_ok());
+    let alice = Player::playing(&admin, ALICE);
+
+    rig.signal(frozen, Signal::CONT);
+    first_try.read_to_end(&mut Vec::new()).unwrap();
+    alice.plays_on();
+}
+
+#[test]
+fn a_server_that_thaws_does_not_go_by_the_date_of_its_freeze() {
+    let rig = Rig::started(3);
+    let now = || WorldTime::from_unix_ms(unix_ms());
+    let sources = Vec::from_iter((0..4).map(|it| rig.admin(0).figure_source(format!("zone-{it}"))));
+    for _ in 0..8 {
+        rig.signal(0, Signal::STOP);
+        // These wait in the server's sockets, and ask for the date as it wakes.
+        let waiting = [(); 8].map(|()| {
+            let list = json!({ "source": "late", "world_time": now(), "figures": [] });
+            post(&rig, 0, "/v1/figures", &list.to_string())
+        });
+        sleep(Duration::from_millis(1_500));
+        let thawed = now();
+        rig.signal(0, Signal::CONT);
+        waiting.into_iter().for_each(|mut it| _ = it.read_to_end(&mut Vec::new()));
+        for source in &sources {
+            let (asked, told) = (now(), source.show(now(), Vec::new()));
+            match told {
+                Ok(time) => assert!(time + 50 > thawed),
+                Err(why) => assert!(
+                    now() > asked + 50 || !why.to_string().contains("must be within"),
+                    "{why}"
+                ),
+            }
+        }
+    }
+}
