@@ -52,7 +52,7 @@ impl<G: Playtest> World<G> {
             let delay = self.rng.within(Duration::ZERO..=READ_WITHIN);
             self.after(delay, Event::ReadFacts(server));
         }
-        let delay = self.rng.any_scale_millis(20..=4_000);
+        let delay = self.rng.any_scale_millis(20..=if self.plan.busy_facts { 100 } else { 4_000 });
         self.after(delay, Event::ChangeFacts);
     }
 

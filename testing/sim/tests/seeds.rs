@@ -252,6 +252,13 @@ fn a_game_with_a_world_time_facts_and_events_keeps_every_promise() {
     assert!(summary.rewound_states > 100_000);
 }
 
+#[test]
+fn no_player_goes_back_to_an_earlier_fact_although_heirs_are_often_behind() {
+    let fixed = Fixed { busy_facts: true, ..Fixed::default() };
+    let summary = Simulator::<puck::Puck>::new(fixed).sweep(0..200, 1);
+    assert_eq!(summary.failures.values().next().map(ToString::to_string), None);
+}
+
 /// See journal/bugs/covered-updates.md.
 #[test]
 fn a_seed_with_stamps_that_fit_two_eras_is_judged_whole() {
