@@ -20,6 +20,38 @@ func changeWorlds(change func(w, first *World)) func(*Record) {
 	}
 }
 
+// takeBack finds a change of facts that a steady player has just learnt, and undoes it for one state, with sound stamps.
+func takeBack(fits func(old, w *World) bool) func(*Record) {
+	return func(r *Record) {
+		session, worlds := steadyState(r, anyState).Session, map[uint64]World{}
+		eachOf(r, "state", func(e *Event) {
+			if e.Session == session && e.World.Version != 0 {
+				worlds[e.Tick] = *e.World
+			}
+		})
+		ticks := slices.Sorted(maps.Keys(worlds))
+		old, first := worlds[ticks[0]], worlds[ticks[1]]
+		for !fits(&old, &first) || ticks[2] > ticks[0]+4 {
+			ticks = ticks[1:]
+			old, first = first, worlds[ticks[1]]
+		}
+		eachOf(r, "state", func(e *Event) {
+			if e.Session != session || e.Tick < ticks[2] {
+				return
+			}
+			for i, it := range first.Slots {
+				if slot := &e.World.Slots[i]; it != old.Slots[i] && slot.LearnedAt == it.LearnedAt {
+					if e.Tick == ticks[2] {
+						*slot = old.Slots[i]
+					}
+					slot.LearnedAt = 1<<31 | uint32(min(e.Tick, ticks[2]+1))
+				}
+			}
+			e.World.Updates += 8 * uint32(min(e.Tick-ticks[2]+1, 2))
+		})
+	}
+}
+
 // shiftTime gives a made-up player one state, whose time is so many ticks from the clock's.
 func shiftTime(ticks float64) func(*Record) {
 	return func(r *Record) {
@@ -52,6 +84,8 @@ func init() {
 		"time-jumps":   changeWorlds(func(w, _ *World) { w.Now++ }),
 		"unheard-fact": changeWorlds(func(w, first *World) { w.Slots = first.Slots }),
 		"unfelt-fact":  changeWorlds(func(w, _ *World) { w.Wind++ }),
+		"earlier-fact": takeBack(func(old, w *World) bool { return old.known(wind).ID != 0 && old.known(wind).ID != w.known(wind).ID }),
+		"revived-fact": takeBack(func(old, w *World) bool { return old.known(door).ID != 0 && w.known(door).ID == 0 }),
 		"two-worlds": func(r *Record) {
 			twin := *steadyState(r, anyState)
 			world := *twin.World
