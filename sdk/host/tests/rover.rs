@@ -3,6 +3,9 @@
 #[path = "../../tests/studio.rs"]
 mod studio;
 
+#[path = "rover/facts_in_a_patch.rs"]
+mod facts_in_a_patch;
+
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -292,6 +295,8 @@ fn rules_in_c_have_a_time_facts_and_events_through_a_kill_and_a_patch() {
     let began = admin.world_time().unwrap();
     studio.play_through_a_kill(&admin, &client);
 
+    // Its last fillers would rightly feel the gale.
+    studio::wait_until("the player's time has stopped", || admin.online().is_ok_and(|it| it == 0));
     admin.change_facts([("gale".into(), wind("00000001"))]).unwrap();
     let refusal = studio.try_patch(|| hosting(SERVER, &next), &[], 1);
     assert!(refusal.contains("cannot take the fact `gale`: too strong"), "{refusal}");

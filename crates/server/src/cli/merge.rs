@@ -12,11 +12,12 @@ use surefoot_store::{Client, FactsPort, LaterShard, later_shards};
 use super::say;
 use crate::config::StoreConfig;
 use crate::founding::{forgotten_epoch, load_game};
-use crate::rules::Rules;
 use crate::{Config, Secrets, Served};
 
 const UNVOUCHED: &str = "nothing was done: the coordinator cannot vouch for the other copy. If no \
     clone of this cluster has written to that, add --same-history";
+const OTHER_WAY: &str = "nothing was done: the other copy has given up changes of facts, which this \
+    merge could bring back. Let the servers use that copy, and merge the player store into it";
 
 #[derive(Args)]
 pub struct Merge {
@@ -60,7 +61,8 @@ impl Merge {
         ensure!(ours.cluster == theirs.cluster, "the two copies belong to different clusters");
 
         let later = later_shards(&ours, &theirs);
-        let has_facts = load_game::<G>(&config, &ours.cluster)?.shared().facts().is_some();
+        load_game::<G>(&config, &ours.cluster)?;
+        let has_facts = theirs.facts_position > 0;
         let facts = has_facts.then(|| LaterFacts::find(&store, &other, ours.cluster.id));
         let facts = facts.transpose()?.filter(|it| it.mirror.lost() > 0);
         if later.is_empty() && facts.is_none() {
@@ -106,7 +108,7 @@ impl LaterFacts {
         let read = FactsPort::new(other).catch_up(cluster, &mut theirs);
         read.context("cannot read the other copy's facts")?;
         port.catch_up(cluster, &mut ours)?;
-        let mut mirror = Mirror::borrowed(ours.without_accepted_loss(theirs.lend()));
+        let mut mirror = Mirror::borrowed(ours.may_take_from(&theirs).context(OTHER_WAY)?);
         port.catch_up(cluster, &mut mirror)?;
         Ok(LaterFacts { port, cluster, mirror })
     }

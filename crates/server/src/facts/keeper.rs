@@ -6,13 +6,13 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use surefoot_coordinator::Stage;
 use surefoot_node::store::{Failure, Run};
 use surefoot_service::Failures;
 use surefoot_store::FactsPort;
 use surefoot_store::facts::{ACCEPTED_LOSS, Append, Mirror, Page, Value};
 use tokio::runtime::Handle;
 
+use super::fence::Gate;
 use super::{Change, Edit, Job, Outcome, seen, shown};
 use crate::api::MAX_BULK;
 use crate::http::problem::Refusal;
@@ -33,12 +33,19 @@ pub struct Keeper {
     hub: Arc<Hub>,
     runtime: Handle,
     port: FactsPort,
+    gate: Gate,
     failures: Failures,
 }
 
 impl Keeper {
     pub fn new(hub: Arc<Hub>, port: FactsPort) -> Keeper {
-        Keeper { runtime: Handle::current(), port, failures: Failures::default(), hub }
+        Keeper {
+            runtime: Handle::current(),
+            port,
+            gate: Gate::default(),
+            failures: Failures::default(),
+            hub,
+        }
     }
 
     pub fn run(&mut self, queue: &mpsc::Receiver<Job>) {
@@ -103,6 +110,11 @@ impl Keeper {
                 }
                 continue;
             }
+            let renewal = self.hub.facts.holding().mirror().renewal(self.hub.cluster.id);
+            if let Some(renewal) = renewal.filter(|_| doubt.is_none()) {
+                self.commit(renewal)?;
+                continue;
+            }
             if !changes.is_empty() {
                 self.try_changes(changes, doubt.is_some())?;
             }
@@ -163,13 +175,8 @@ impl Keeper {
 
     /// Answers each change that is refused, made or to be passed on. The others must be tried again.
     fn try_changes(&mut self, changes: &mut Vec<Change>, is_in_doubt: bool) -> Result<()> {
-        let stage =
-            self.hub.coordinator.cluster_record().filter(|it| it.patches() == self.hub.patches);
-        ensure!(
-            stage.is_some_and(|it| *it.stage() == Stage::Open),
-            "the world is closed for a patch"
-        );
         let mut holding = self.hub.facts.holding();
+        self.gate.check(&self.hub, &self.runtime, holding.mirror().fence(self.hub.cluster.id))?;
         holding.place(&self.hub)?;
         let (mut values, verdicts) = holding.draft(&self.hub, changes);
         let accepts_loss = is_in_doubt && verdicts.iter().any(Result::is_ok);
@@ -178,7 +185,7 @@ impl Keeper {
         let append = self.transaction(holding.mirror(), values);
         drop(holding);
         let revisions = append.records.iter().map(|(_, it)| (it.name.clone(), it.revision));
-        let (revisions, run) = (BTreeMap::from_iter(revisions), append.head.run);
+        let (revisions, head) = (BTreeMap::from_iter(revisions), append.head);
         if !self.commit(append)? {
             for it in std::mem::take(changes) {
                 match it.writer {
@@ -189,13 +196,13 @@ impl Keeper {
             return Ok(());
         }
         if accepts_loss {
-            *self.hub.facts.informed_in.lock() = Some(run);
+            *self.hub.facts.informed_in.lock() = Some(head.run);
         }
         for (Change { edits, reply, .. }, verdict) in changes.drain(..verdicts.len()).zip(verdicts)
         {
             let saved =
                 |it: &Edit| Some(shown(&it.name, (revisions[&it.name], it.value.as_ref()?)));
-            let made = |()| Outcome::Made(edits.iter().filter_map(saved).collect(), run);
+            let made = |()| Outcome::Made(edits.iter().filter_map(saved).collect(), head);
             reply.send(verdict.map(made)).ok();
         }
         Ok(())

@@ -1,10 +1,12 @@
 //! The thread that keeps this server's copy of the world's facts, changes them, and tells the workers.
 
 mod atlas;
+mod fence;
 mod holding;
 mod keeper;
 pub mod loans;
 pub mod seen;
+pub mod witnesses;
 pub mod writer;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -17,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
 use surefoot_node::store::Run;
 use surefoot_store::FactsPort;
-use surefoot_store::facts::{Mirror, Value};
+use surefoot_store::facts::{Head, Mirror, Value};
 use tokio::sync::{oneshot, watch};
 
 pub use self::atlas::{Atlas, Sketch, shown};
@@ -54,8 +56,8 @@ pub struct Change {
 }
 
 enum Outcome {
-    /// In that run of the store.
-    Made(Vec<Fact>, Run),
+    /// With the head that it left.
+    Made(Vec<Fact>, Head),
     PassOn(ServerId, Vec<Edit>),
 }
 
@@ -78,8 +80,8 @@ pub struct Handle {
     saved: watch::Sender<u64>,
     /// The thread that writes it there.
     saver: OnceLock<std::thread::Thread>,
-    /// What this server last told its peers of that.
-    announced: tokio::sync::Mutex<u64>,
+    /// The position up to which this server has found witnesses.
+    witnessed: tokio::sync::Mutex<u64>,
     /// The position up to which it holds the facts themselves, once it has any for its workers.
     held: watch::Sender<Option<u64>>,
     /// See [`seen::get_informed`].
@@ -91,7 +93,7 @@ pub struct Handle {
 
 pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
     let (sender, jobs) = mpsc::sync_channel(QUEUED_JOBS);
-    let (holding, position, saved, saver, announced, held) = Default::default();
+    let (holding, position, saved, saver, witnessed, held) = Default::default();
     let (informed_in, trouble, borrowing) = Default::default();
     let handle = Handle {
         jobs: sender,
@@ -99,7 +101,7 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         position,
         saved,
         saver,
-        announced,
+        witnessed,
         held,
         informed_in,
         trouble,
@@ -122,6 +124,14 @@ pub fn start(hub: &Arc<Hub>, jobs: mpsc::Receiver<Job>) -> Result<()> {
         tokio::runtime::Handle::current().block_on(loan);
     }
     tokio::spawn(loans::keep_borrowing(hub.clone(), silence));
+    for worker in &hub.workers {
+        let (hub, mut needed) = (hub.clone(), worker.needs_facts.subscribe());
+        tokio::spawn(async move {
+            while needed.changed().await.is_ok() {
+                hub.facts.hurry_to(*needed.borrow());
+            }
+        });
+    }
     let (hub, saver) = (hub.clone(), std::thread::Builder::new().name("facts-seen".into()));
     saver.spawn(move || seen::keep_saved(&hub)).context("cannot start a thread")?;
     let thread = std::thread::Builder::new().name("facts".into());
@@ -143,13 +153,13 @@ async fn submit(
     hub: &Hub,
     change: impl FnOnce(oneshot::Sender<Answer<Outcome>>) -> Change,
 ) -> Answer<Vec<Fact>> {
-    let (saved, run) = match hub.facts.ask(|reply| Job::Change(change(reply))).await? {
-        Outcome::Made(saved, run) => (saved, run),
+    let (saved, head) = match hub.facts.ask(|reply| Job::Change(change(reply))).await? {
+        Outcome::Made(saved, head) => (saved, head),
         Outcome::PassOn(writer, edits) => return writer::pass_on(hub, writer, &edits).await,
     };
-    seen::announce(hub).await.map_err(|why| Refusal::unavailable(format!("{why:#}")))?;
+    witnesses::gather(hub, head.position).await?;
     // A server that met a later run of the store may have asked the witnesses before they knew.
-    match hub.facts.read(|mirror| mirror.head().run).await? == run {
+    match hub.facts.read(|mirror| mirror.head().run).await? == head.run {
         true => Ok(saved),
         false => Err(Refusal::unavailable("the store has restarted meanwhile")),
     }
@@ -204,6 +214,14 @@ impl Handle {
 
     fn has_published(&self) -> bool {
         self.held.borrow().is_some()
+    }
+
+    /// The log is known to have got this far. The keeper reads it at once, and doubts a store that has not.
+    fn hurry_to(&self, position: u64) {
+        self.position.fetch_max(position, Relaxed);
+        if *self.held.borrow() < Some(position) {
+            self.jobs.try_send(Job::Read(Box::new(|_| {}))).ok();
+        }
     }
 
     fn note_held(&self, position: u64) {

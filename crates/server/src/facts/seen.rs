@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::Context;
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
@@ -25,10 +24,10 @@ use crate::hub::Hub;
 pub const SEEN_PATH: &str = "/internal/v1/facts/seen";
 
 /// A peer that is starting too does not answer, and the whole cluster may be waiting.
-const SEEN_WITHIN: Duration = Duration::from_millis(300);
+pub(super) const SEEN_WITHIN: Duration = Duration::from_millis(300);
 /// So many peers note a change before it is confirmed, beside the server that has made it.
-const WITNESSES: usize = 2;
-const SAVED_WITHIN: Duration = Duration::from_millis(200);
+pub(super) const WITNESSES: usize = 2;
+pub(super) const SAVED_WITHIN: Duration = Duration::from_millis(200);
 /// For the changes of which a server is no witness.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 
@@ -71,21 +70,6 @@ pub async fn get_informed(hub: &Hub, run: Run) {
     }
 }
 
-/// Gets the position onto this server's disk and its witnesses'. Changes that wait together share one round.
-pub async fn announce(hub: &Hub) -> anyhow::Result<()> {
-    let needed = hub.facts.position.load(Relaxed);
-    let mut announced = hub.facts.announced.lock().await;
-    if *announced < needed {
-        let mut witnesses =
-            peers_that_are_up(hub).await.context("this server's worker is stuck")?;
-        witnesses.truncate(WITNESSES);
-        let position = hub.facts.position.load(Relaxed);
-        join(save_soon(hub), exchange(hub, witnesses)).await;
-        *announced = position;
-    }
-    Ok(())
-}
-
 /// Swaps positions with those peers.
 pub async fn exchange(hub: &Hub, peers: Vec<ServerId>) -> BTreeMap<ServerId, Seen> {
     let swap = async |server| {
@@ -107,15 +91,14 @@ pub async fn furthest_known(hub: &Hub) -> u64 {
 /// The other end of an exchange.
 pub async fn hear(hub: &Hub, position: u64) -> Seen {
     hub.facts.position.fetch_max(position, Relaxed);
-    save_soon(hub).await;
+    save_soon(hub, position).await;
     hub.facts.seen()
 }
 
-/// A disk that is stalled or broken is one witness fewer, and must stop no door. [`keep_saved`] reports it.
-async fn save_soon(hub: &Hub) {
-    let position = hub.facts.position.load(Relaxed);
+/// Returns whether the disk has noted that position in time. [`keep_saved`] reports one that is broken.
+pub(super) async fn save_soon(hub: &Hub, position: u64) -> bool {
     hub.facts.saver.get().inspect(|it| it.unpark());
-    timeout(SAVED_WITHIN, hub.facts.saved.subscribe().wait_for(|it| *it >= position)).await.ok();
+    timeout(SAVED_WITHIN, hub.facts.saved.subscribe().wait_for(|it| *it >= position)).await.is_ok()
 }
 
 fn file(hub: &Hub) -> PathBuf {

@@ -109,6 +109,10 @@ pub async fn exchange_positions(State(hub): Shared, Json(theirs): Json<u64>) -> 
     Json(seen::hear(&hub, theirs).await)
 }
 
+pub async fn witness(State(hub): Shared, Json(position): Json<u64>) -> Answer<()> {
+    facts::witnesses::witness(&hub, position).await
+}
+
 pub async fn passed_on(
     State(hub): Shared,
     Json(edits): Json<Vec<Edit>>,

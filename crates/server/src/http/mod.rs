@@ -46,7 +46,7 @@ use utoipa_axum::routes;
 pub use self::feed::point;
 pub use self::metrics::Scrape;
 use self::problem::{Answer, Refusal};
-use crate::facts::{loans, seen, writer};
+use crate::facts::{loans, seen, witnesses, writer};
 use crate::hub::Hub;
 use crate::{Config, api, origin, route};
 
@@ -111,6 +111,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
         .route(patch::PROGRESS_PATH, post(patch::progress))
         .route(seen::SEEN_PATH, post(facts::exchange_positions))
+        .route(witnesses::WITNESS_PATH, post(facts::witness))
         .route(loans::LOAN_PATH, post(facts::lend))
         .route(route::LEADERS_PATH, get(leaders))
 }

@@ -6,12 +6,10 @@ use std::ops::Bound::{Excluded, Unbounded};
 use serde::{Deserialize, Serialize};
 
 use super::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
+use super::markers::{ACCEPTED_LOSS, EARLIER_BUILDS_LOSS, Fence, RENEWED, fence_prefix, is_marker};
 
 /// A mirror that has been cut off for longer may have missed deletions, and reads the whole log again.
 const DELETIONS_KEPT_US: u64 = 3_600_000_000;
-
-/// No fact has this name. Its deletion, which is never purged, records that a loss was accepted.
-pub const ACCEPTED_LOSS: &str = "";
 
 /// Give it each page that follows [`Mirror::position`]. Its facts change only with the page that reaches
 /// the head, so they are always those of one moment.
@@ -90,6 +88,25 @@ impl Mirror {
         Some((*revision, value.as_ref()?))
     }
 
+    /// The last that a patch of `cluster` has put in the log.
+    pub fn fence(&self, cluster: u64) -> Option<Fence> {
+        let prefix = fence_prefix(cluster);
+        let fences = self.by_name.range(prefix.clone()..).map_while(|(name, held)| {
+            let version = name.strip_prefix(&prefix)?.parse().ok()?;
+            Some(Fence { revision: held.record.revision, version })
+        });
+        fences.max_by_key(|it| it.revision)
+    }
+
+    /// A marker's revision, or 0.
+    fn marker(&self, name: &str) -> u64 {
+        self.by_name.get(name).map_or(0, |it| it.record.revision)
+    }
+
+    fn last_loss(&self) -> u64 {
+        self.marker(ACCEPTED_LOSS).max(self.marker(EARLIER_BUILDS_LOSS))
+    }
+
     /// The facts that exist, in order of name, from the first that comes `after` this one.
     pub fn after(&self, after: &str) -> impl Iterator<Item = &Record> {
         let held = self.by_name.range::<str, _>((Excluded(after), Unbounded));
@@ -144,20 +161,27 @@ impl Mirror {
     }
 
     /// What this mirror's store may take from a copy of it: nothing that an operator has given up.
-    pub fn without_accepted_loss(&self, mut copy: Loan) -> Loan {
-        let accepted = self.by_name.get(ACCEPTED_LOSS).map(|held| &held.record);
-        if let Some(accepted) = accepted.filter(|it| !copy.records.contains(it)) {
-            copy.records.retain(|it| it.revision > accepted.revision);
-            copy.extent.purged = 0;
+    /// A renewal sees to that by itself, in either copy. `None` if the copy has accepted a loss without
+    /// one, since this store's facts would then outrank those that the operator chose.
+    pub fn may_take_from(&self, copy: &Mirror) -> Option<Loan> {
+        let has_unrenewed_loss = |it: &Mirror, other: &Mirror| {
+            it.last_loss() > it.marker(RENEWED).max(other.last_loss())
+        };
+        let mut loan = copy.lend();
+        if has_unrenewed_loss(self, copy) {
+            let loss = self.last_loss();
+            loan.records.retain(|it| it.revision > loss);
+            loan.extent.purged = 0;
         }
-        copy
+        (!has_unrenewed_loss(copy, self)).then_some(loan)
     }
 
     /// Returns the names of the facts that have changed.
     pub fn take(&mut self, Page { head, records }: Page) -> Vec<String> {
         let last = std::mem::replace(&mut self.head, head);
         let may_have_missed = head.purged > last.purged.max(self.position).max(self.began_at);
-        if head.run != last.run || may_have_missed {
+        let must_give_up = !self.lost.is_empty() && self.new_loss(&records).is_some();
+        if head.run != last.run || may_have_missed || must_give_up && self.has_read_all {
             (self.has_read_all, self.unapplied) = (false, Vec::new());
             if std::mem::take(&mut self.position) > 0 {
                 return Vec::new();
@@ -173,12 +197,19 @@ impl Mirror {
             return Vec::new();
         }
         let is_whole_log = !std::mem::replace(&mut self.has_read_all, true);
+        let mut changed = Vec::new();
         if is_whole_log {
+            // Otherwise it would put back what an operator has given up.
+            if let Some(loss) = self.new_loss(&self.unapplied) {
+                let earlier = self.by_name.extract_if(.., |_, it| it.record.revision < loss);
+                changed.extend(earlier.map(|(name, _)| name));
+                self.extent.purged = 0;
+            }
             self.by_name.values_mut().for_each(|held| held.position = None);
             (self.deletions, self.lost) = Default::default();
         }
         let records = std::mem::take(&mut self.unapplied).into_iter();
-        let mut changed = Vec::from_iter(records.filter_map(|(at, it)| self.take_record(at, it)));
+        changed.extend(records.filter_map(|(at, it)| self.take_record(at, it)));
         if is_whole_log {
             let was_deleted =
                 |it: &Held| it.position.is_none() && it.record.revision <= head.purged;
@@ -197,6 +228,12 @@ impl Mirror {
         changed
     }
 
+    /// The revision of an accepted loss among the records, if the mirror has not heard of it.
+    fn new_loss(&self, records: &[(u64, Record)]) -> Option<u64> {
+        let (_, loss) = records.iter().rfind(|(_, it)| it.name == ACCEPTED_LOSS)?;
+        (loss.revision > self.marker(ACCEPTED_LOSS)).then_some(loss.revision)
+    }
+
     /// Returns its name, if it is news.
     fn take_record(&mut self, position: u64, record: Record) -> Option<String> {
         let name = record.name.clone();
@@ -210,7 +247,7 @@ impl Mirror {
             }
             None => {
                 self.lost.remove(&name);
-                let is_deletion = record.value.is_none() && name != ACCEPTED_LOSS;
+                let is_deletion = record.value.is_none() && !is_marker(&name);
                 self.deletions.extend(is_deletion.then(|| (position, name.clone())));
                 record
             }
@@ -232,7 +269,36 @@ impl Mirror {
     /// mirror has got, and no further. So servers still notice a repair that is half done, or a later
     /// change that this mirror lacks too.
     pub fn repair(&self, cluster: u64) -> Append {
-        self.append(cluster, (self.furthest() + 1).saturating_sub(self.lost() as u64), [])
+        let least = (self.furthest() + 1).saturating_sub(self.lost() as u64);
+        let is_last = self.lost() <= PAGE_RECORDS;
+        self.purging(self.append(cluster, least, []), if is_last { self.extent.purged } else { 0 })
+    }
+
+    /// The next transaction that an accepted loss calls for. Each fact gets a later revision than any that
+    /// was given up, and then all else is purged. So this log outranks the lost one wherever the two meet.
+    pub fn renewal(&self, cluster: u64) -> Option<Append> {
+        let loss = Some(self.marker(ACCEPTED_LOSS)).filter(|it| *it > self.marker(RENEWED))?;
+        let old = self.after("").filter(|it| it.revision < loss).take(PAGE_RECORDS);
+        let old = Vec::from_iter(old.map(|it| (it.name.clone(), it.value.clone())));
+        Some(match old.is_empty() {
+            true => self.purging(self.append(cluster, 0, [(RENEWED.into(), None)]), loss),
+            false => self.append(cluster, 0, old),
+        })
+    }
+
+    /// The transaction that adds a [`Fence`]. It moves the head by the least, and so needs no date.
+    pub fn fencing(&self, cluster: u64, version: u32) -> Append {
+        self.append(cluster, 0, [(format!("{}{version}", fence_prefix(cluster)), None)])
+    }
+
+    /// Has a transaction purge every deletion up to `position`.
+    fn purging(&self, mut append: Append, position: u64) -> Append {
+        append.head.purged = append.head.purged.max(position);
+        append.removed.extend(self.deletions.range(..=position).map(|(at, _)| *at));
+        append
+            .records
+            .retain(|(at, it)| *at > position || it.value.is_some() || is_marker(&it.name));
+        append
     }
 
     /// The transaction that makes these changes, whose records come last in it. The mirror must be current.

@@ -4,7 +4,9 @@
 //! condition that nobody else has meanwhile, so it can judge the change by its own mirror.
 
 mod log;
+mod markers;
 mod mirror;
 
 pub use self::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
-pub use self::mirror::{ACCEPTED_LOSS, Loan, Mirror};
+pub use self::markers::{ACCEPTED_LOSS, Fence};
+pub use self::mirror::{Loan, Mirror};

@@ -9,9 +9,9 @@ use crate::database::Database;
 use crate::embedded::Embedded;
 use crate::subject::{CLUSTER, Subject};
 
-const HOUR_US: u64 = 3_600_000_000;
+pub const HOUR_US: u64 = 3_600_000_000;
 
-fn catch_up(mirror: &mut Mirror, port: &mut FactsPort) -> Vec<String> {
+pub fn catch_up(mirror: &mut Mirror, port: &mut FactsPort) -> Vec<String> {
     port.catch_up(CLUSTER, mirror).unwrap()
 }
 
@@ -20,17 +20,17 @@ fn change(name: &str, byte: Option<u8>) -> (String, Option<Value>) {
     (name.into(), byte.map(value))
 }
 
-fn write(mirror: &mut Mirror, port: &mut FactsPort, at_us: u64, all: &[(&str, Option<u8>)]) {
+pub fn write(mirror: &mut Mirror, port: &mut FactsPort, at_us: u64, all: &[(&str, Option<u8>)]) {
     catch_up(mirror, port);
     port.append(mirror.append(CLUSTER, at_us, all.iter().map(|it| change(it.0, it.1)))).unwrap();
     catch_up(mirror, port);
 }
 
-fn contents(mirror: &Mirror) -> Vec<(&str, u8)> {
+pub fn contents(mirror: &Mirror) -> Vec<(&str, u8)> {
     mirror.after("").map(|it| (&*it.name, it.value.as_ref().unwrap().bytes[0])).collect()
 }
 
-fn fresh_mirror(port: &mut FactsPort) -> Mirror {
+pub fn fresh_mirror(port: &mut FactsPort) -> Mirror {
     let mut mirror = Mirror::default();
     catch_up(&mut mirror, port);
     mirror
@@ -127,7 +127,7 @@ fn a_repair_hides_no_later_change_and_a_loan_brings_that() {
 }
 
 /// A store with three pages of lasting facts, and the mirror that wrote them.
-fn large_world() -> (Embedded, FactsPort, Mirror) {
+pub fn large_world() -> (Embedded, FactsPort, Mirror) {
     let store = Embedded::start();
     store.client().found();
     let (mut port, mut writer) = (FactsPort::new(&store.client()), Mirror::default());

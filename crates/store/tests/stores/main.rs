@@ -4,6 +4,7 @@ mod contract;
 mod database;
 mod embedded;
 mod facts;
+mod facts_given_up;
 mod failovers;
 mod operator;
 mod postgres;

@@ -4,8 +4,12 @@
 #[expect(dead_code, reason = "these tests compile no C, and run no trial")]
 mod studio;
 
+#[path = "world/losses.rs"]
+mod losses;
 #[path = "world/refusals.rs"]
 mod refusals;
+#[path = "world/witnesses.rs"]
+mod witnesses;
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -232,7 +236,7 @@ fn no_server_that_starts_believes_a_store_that_has_lost_facts_until_that_is_acce
     }
     wait_until("the loss is accepted", || studio.client_of(1).accept_loss_of_facts().is_ok());
     wait_until("another server goes on", || {
-        studio.client_of(0).facts().is_ok_and(|it| it == first)
+        studio.client_of(0).facts().is_ok_and(|it| are_renewed(&it, &first))
     });
 }
 
@@ -254,14 +258,27 @@ fn go_back_after_crashes<const N: usize>(
         if nth + 1 == N {
             std::fs::copy(studio.path("copy-0/players.redb"), &file).unwrap();
         }
-        studio.start(server, 4);
-        wait_until("all are up", || (0..4).all(|id| studio.client_of(id).world_time().is_ok()));
-        wait_until("the coordinator is vouched for", || {
-            studio.pointed(&mut server()).args(["accept-loss", "--yes"]).output().unwrap();
-            admin.status().is_ok_and(|it| !it.coordinator_in_doubt)
-        });
+        start_after_crash(studio);
         saved
     })
+}
+
+fn start_after_crash(studio: &mut Studio) {
+    let admin = studio.client_of(0);
+    studio.start(server, 4);
+    wait_until("all are up", || (0..4).all(|id| studio.client_of(id).world_time().is_ok()));
+    wait_until("the coordinator is vouched for", || {
+        studio.pointed(&mut server()).args(["accept-loss", "--yes"]).output().unwrap();
+        admin.status().is_ok_and(|it| !it.coordinator_in_doubt)
+    });
+}
+
+/// Whether those are the `old` facts, each with a later revision.
+fn are_renewed(facts: &[Fact], old: &[Fact]) -> bool {
+    let is_renewed = |(new, old): (&Fact, &Fact)| {
+        new.revision > old.revision && Fact { revision: old.revision, ..new.clone() } == *old
+    };
+    facts.len() == old.len() && facts.iter().zip(old).all(is_renewed)
 }
 
 #[test]
@@ -306,8 +323,10 @@ fn no_merge_undoes_an_accepted_loss_of_facts() {
     let [first, _] = go_back_after_crashes(&mut studio, [at(1), at(2)]);
     let admin = studio.client_of(0);
     wait_until("the loss is accepted", || admin.accept_loss_of_facts().is_ok());
+    let accepted = admin.facts().unwrap();
+    assert!(are_renewed(&accepted, &first));
     assert!(!studio.merge(server, "copy-1").contains("facts"));
-    assert_eq!(admin.facts().unwrap(), first);
+    assert_eq!(admin.facts().unwrap(), accepted);
 }
 
 /// The others may know that the store has lost changes.

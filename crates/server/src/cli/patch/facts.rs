@@ -1,9 +1,12 @@
 //! The dry run's other part: this build is tried on every fact of the world.
+//!
+//! Facts change until the world is closed. So their log is then fenced, and they are tried again.
 
 use anyhow::{Context, Result, anyhow};
 use surefoot_game::{Game, Loaded, SessionId};
 use surefoot_node::guard::Guard;
 use surefoot_node::incident::{Call, Incident};
+use surefoot_node::store::Failure;
 use surefoot_store::facts::Mirror;
 use surefoot_store::{Client, FactsPort};
 
@@ -32,12 +35,39 @@ impl<G: Game> Subject<G> for StoredFact {
     }
 }
 
+/// Returns the facts that it has tried.
+pub fn try_stored<G: Game>(game: &Loaded<G>, fleet: &Fleet) -> Result<Mirror> {
+    let mut mirror = Mirror::default();
+    if game.surroundings().is_some_and(|it| it.slots > 0) {
+        let read = port(fleet)?.catch_up(fleet.record()?.cluster.id, &mut mirror);
+        read.context("cannot read the facts")?;
+    }
+    try_all(game, &mirror).map(|()| mirror)
+}
+
+/// Stops every server from changing facts until it knows the cluster's present record, and brings the
+/// mirror up to that moment. The name of each fact that has `changed` is added there.
+pub fn fence(fleet: &Fleet, mirror: &mut Mirror, changed: &mut Vec<String>) -> Result<()> {
+    if !fleet.has_facts()? {
+        return Ok(());
+    }
+    let (mut port, record) = (port(fleet)?, fleet.record()?);
+    loop {
+        changed.extend(port.catch_up(record.cluster.id, mirror)?);
+        match port.append(mirror.fencing(record.cluster.id, record.version)) {
+            Err(error) if error.failure == Failure::Superseded => {}
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
+fn port(fleet: &Fleet) -> Result<FactsPort> {
+    Ok(FactsPort::new(&Client::new(&fleet.config.store, fleet.secrets.for_store())?))
+}
+
 /// Fails unless every fact migrates, and every player has room for those around it.
-pub fn try_all<G: Game>(game: &Loaded<G>, fleet: &Fleet) -> Result<()> {
+pub fn try_all<G: Game>(game: &Loaded<G>, mirror: &Mirror) -> Result<()> {
     let Some(layout) = game.surroundings().filter(|it| it.slots > 0) else { return Ok(()) };
-    let mut port = FactsPort::new(&Client::new(&fleet.config.store, fleet.secrets.for_store())?);
-    let (cluster, mut mirror) = (fleet.record()?.cluster.id, Mirror::default());
-    port.catch_up(cluster, &mut mirror).context("cannot read the facts")?;
     let atlas = Atlas::new(layout);
     let mut sketch = atlas.sketch();
     let facts = || mirror.after("").filter_map(|it| Some((&it.name, mirror.get(&it.name)?)));

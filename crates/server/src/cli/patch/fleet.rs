@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use futures::future::join_all;
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, select_ok};
+use reqwest::{Method, Response, StatusCode};
 use surefoot_coordinator::{ClusterRecord, Coordinator};
 use surefoot_node::map::{Member, Peer, ReplicaSet, ServerId};
 use tokio::runtime::Runtime;
 
+use crate::api::Problem;
 use crate::http::patch::{PROGRESS_PATH, Progress};
 use crate::serve::process;
 use crate::{AdminClient, Config, Secrets, http, origin};
@@ -72,12 +74,32 @@ impl<'a> Fleet<'a> {
         Round { answers, silent, replica_sets }
     }
 
-    async fn ask(&self, member: &Member) -> Result<Progress> {
+    /// Whether the game that runs has facts. It fails unless some server then believes the store's.
+    pub fn has_facts(&self) -> Result<bool> {
+        let ask = async |member: &Member| {
+            let response = self.call(Method::GET, member, "/v1/facts/any").await?;
+            match response.status() {
+                StatusCode::OK | StatusCode::NOT_FOUND => Ok(true),
+                StatusCode::BAD_REQUEST => Ok(false),
+                _ => bail!(response.json::<Problem>().await?.error),
+            }
+        };
+        let members = self.members();
+        ensure!(!members.is_empty(), "the cluster has no server");
+        let first = self.runtime.block_on(select_ok(members.iter().map(|it| Box::pin(ask(it)))));
+        Ok(first.context("no server gives the facts")?.0)
+    }
+
+    async fn call(&self, method: Method, member: &Member, path: &str) -> Result<Response> {
         let scheme = if self.config.tls.is_some() { "https" } else { "http" };
-        let request = self.http.post(format!("{scheme}://{}{PROGRESS_PATH}", member.admin));
+        let request = self.http.request(method, format!("{scheme}://{}{path}", member.admin));
         // A patch asks servers on both sides of its switch, so it names only their cluster.
         let request = request.header(origin::CLUSTER, self.record()?.cluster.id);
-        let response = request.bearer_auth(self.secrets.admin[0].reveal()).send().await?;
+        Ok(request.bearer_auth(self.secrets.admin[0].reveal()).send().await?)
+    }
+
+    async fn ask(&self, member: &Member) -> Result<Progress> {
+        let response = self.call(Method::POST, member, PROGRESS_PATH).await?;
         Ok(response.error_for_status()?.json().await?)
     }
 }

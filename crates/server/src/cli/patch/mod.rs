@@ -10,6 +10,7 @@ mod fleet;
 mod stages;
 mod tester;
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use surefoot_node::map::ServerId;
 
 use self::fleet::Fleet;
 pub use self::stages::Choices;
+use self::stages::{SERVED_WITHIN, retry};
 use super::{say, up};
 use crate::config::read_world;
 use crate::staging::Release;
@@ -152,10 +154,19 @@ impl<G: Game> Candidate<G> {
     pub fn patch(&self, config: &Config, choices: Choices) -> Result<()> {
         let secrets = Secrets::load(config.secrets.as_deref())?;
         let fleet = Fleet::connect(config, &secrets).context("nothing was done")?;
+        let tried = Cell::default();
+        let close_facts = || {
+            let (mut mirror, mut changed) = (tried.take(), Vec::new());
+            retry(choices.wait, || facts::fence(&fleet, &mut mirror, &mut changed))?;
+            if changed.is_empty() { Ok(()) } else { facts::try_all(&self.game, &mirror) }
+        };
         let try_players = |with_online| {
-            facts::try_all(&self.game, &fleet)?;
+            if with_online {
+                retry(SERVED_WITHIN, || fleet.has_facts())?;
+            }
+            tried.set(facts::try_stored(&self.game, &fleet)?);
             dry_run::run(&self.game, &fleet, with_online)
         };
-        stages::run(&fleet, &self.release, choices, &try_players)
+        stages::run(&fleet, &self.release, choices, &try_players, &close_facts)
     }
 }

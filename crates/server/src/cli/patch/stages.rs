@@ -16,9 +16,9 @@ use crate::staging::Release;
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
-const RETRY_STORE_AFTER: Duration = Duration::from_millis(100);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// No failover takes this long.
-const SERVED_WITHIN: Duration = Duration::from_secs(5);
+pub const SERVED_WITHIN: Duration = Duration::from_secs(5);
 /// A crash report stays in the coordinator for good.
 const MAX_REPORTS: usize = 256;
 const RUN_AGAIN: &str = "the world may be closed. Run `patch` again: from this build to go on, or \
@@ -44,12 +44,14 @@ struct Run<'a> {
     closed_at: Instant,
 }
 
-/// `try_players` makes the dry run, and is told whether any may be online.
+/// `try_players` makes the dry run, and is told whether any may be online. `close_facts` is called once
+/// the world is closed, and fails if this build cannot take the facts as they then are.
 pub fn run(
     fleet: &Fleet,
     ours: &Release,
     choices: Choices,
     try_players: &dyn Fn(bool) -> Result<Findings>,
+    close_facts: &dyn Fn() -> Result<()>,
 ) -> Result<()> {
     let record = fleet.record()?;
     let mut run = Run { fleet, ours, choices, record, witness: None, closed_at: Instant::now() };
@@ -66,7 +68,7 @@ pub fn run(
         return say("This build could take every player. Nothing was done.");
     }
     if !is_running {
-        run.switch()?;
+        run.switch(close_facts)?;
     }
     run.open().context(RUN_AGAIN)
 }
@@ -147,13 +149,14 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn switch(&mut self) -> Result<()> {
+    fn switch(&mut self, close_facts: &dyn Fn() -> Result<()>) -> Result<()> {
         // A build that has never been open has left the disks as settled as it found them.
         if !matches!(self.record.stage(), Stage::SwitchedFrom(_)) {
             self.closed_at = Instant::now();
             self.write(Stage::ClosedFor(self.ours.name()), false).context(RUN_AGAIN)?;
             self.report("The world is closed, and clients are being told.")?;
-            if let Err(why) = self.settle() {
+            let facts = if self.last_played() == self.ours.game { Ok(()) } else { close_facts() };
+            if let Err(why) = facts.and_then(|()| self.settle()) {
                 self.write(Stage::Open, false).context(RUN_AGAIN)?;
                 bail!("the world is open again, on the old build: {why:#}");
             }
@@ -179,11 +182,7 @@ impl Run<'_> {
             return self
                 .report("This build serves every shard. Run `patch` again to open the world.");
         }
-        let began = Instant::now();
-        while let Err(why) = self.tell_store() {
-            ensure!(began.elapsed() < self.choices.wait, "cannot use the player store: {why:#}");
-            std::thread::sleep(RETRY_STORE_AFTER);
-        }
+        retry(self.choices.wait, || self.tell_store()).context("cannot use the player store")?;
         self.write(Stage::Open, false)?;
         self.report("The world is open.")
     }
@@ -240,6 +239,17 @@ impl Run<'_> {
 
     fn report(&self, text: &str) -> Result<()> {
         say(&format!("{:5.1} s  {text}", self.closed_at.elapsed().as_secs_f64()))
+    }
+}
+
+/// Gives the first success, or the last failure once `limit` has passed.
+pub fn retry<T>(limit: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < limit => std::thread::sleep(RETRY_AFTER),
+            outcome => return outcome,
+        }
     }
 }
 

@@ -1,0 +1,96 @@
+//! A change is confirmed only once several servers hold it, and have noted its position on their disks.
+//!
+//! So it reaches the players whichever machine crashes, and a store that loses it is not believed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use reqwest::Method;
+use surefoot_node::map::ServerId;
+use tokio::time::{sleep, timeout};
+
+use super::keeper::POLL_EVERY;
+use super::seen::{self, SAVED_WITHIN, SEEN_WITHIN, WITNESSES};
+use crate::http::problem::{Answer, Refusal};
+use crate::hub::Hub;
+
+/// Where a server is given a position, and succeeds once it is a witness of that. It is not part of the public API.
+pub const WITNESS_PATH: &str = "/internal/v1/facts/witness";
+
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// Finds witnesses for every change up to `position`. Changes that wait together share one round.
+pub async fn gather(hub: &Hub, position: u64) -> Answer<()> {
+    let gathered = timeout(PATIENCE, async {
+        let mut witnessed = hub.facts.witnessed.lock().await;
+        if *witnessed < position {
+            let latest = hub.facts.held.borrow().unwrap_or(0).max(position);
+            let mut found = BTreeSet::new();
+            while !ask_around(hub, latest, &mut found).await {
+                sleep(POLL_EVERY).await;
+            }
+            *witnessed = latest;
+        }
+    });
+    gathered.await.map_err(|_| {
+        Refusal::unavailable(
+            "the store has the change, but too few servers could note it on their disks: start or \
+             retire those that are down",
+        )
+    })
+}
+
+/// Asks each server that is up in turn, until three are `found`. Returns whether they are enough.
+async fn ask_around(hub: &Hub, position: u64, found: &mut BTreeSet<ServerId>) -> bool {
+    let Some(mut up) = seen::peers_that_are_up(hub).await else { return false };
+    up.insert(0, hub.me.id);
+    let unasked = Vec::from_iter(up.iter().copied().filter(|it| !found.contains(it)));
+    let mut unasked = &unasked[..];
+    while found.len() <= WITNESSES && !unasked.is_empty() {
+        let next;
+        (next, unasked) = unasked.split_at(unasked.len().min(WITNESSES + 1 - found.len()));
+        found
+            .extend(join_all(next.iter().map(|it| ask(hub, *it, position))).await.iter().flatten());
+    }
+    are_enough(found.len(), up.len(), seen::peers(hub).len() + 1)
+}
+
+/// Any servers that satisfy [`seen::get_informed`] must include a witness, or else one that has run on in
+/// touch with this one.
+fn are_enough(witnesses: usize, up: usize, members: usize) -> bool {
+    let half = members.div_ceil(2);
+    up >= half && witnesses >= half.clamp(2, WITNESSES + 1).min(members)
+}
+
+async fn ask(hub: &Hub, server: ServerId, position: u64) -> Option<ServerId> {
+    if server == hub.me.id {
+        return witness(hub, position).await.ok().map(|()| server);
+    }
+    let call = hub.call(Method::POST, server, WITNESS_PATH)?.timeout(SEEN_WITHIN);
+    call.json(&position).send().await.ok()?.status().is_success().then_some(server)
+}
+
+/// Succeeds once this server holds the facts up to `position`, and its disk says so.
+pub async fn witness(hub: &Hub, position: u64) -> Answer<()> {
+    hub.facts.hurry_to(position);
+    let held =
+        async { hub.facts.held.subscribe().wait_for(|it| *it >= Some(position)).await.is_ok() };
+    match join(seen::save_soon(hub, position), timeout(SAVED_WITHIN, held)).await {
+        (true, Ok(true)) => Ok(()),
+        _ => Err(Refusal::unavailable("this server lacks the change, or cannot note it")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::are_enough;
+
+    #[test]
+    fn half_of_a_cluster_confirms_and_no_smaller_part_or_lone_server_does() {
+        for (members, least) in [(2, 2), (3, 2), (4, 2), (5, 3), (6, 3), (8, 4), (9, 5)] {
+            assert_eq!((1..).find(|up| are_enough(3.min(*up), *up, members)), Some(least));
+        }
+        assert!(!are_enough(2, 5, 5));
+    }
+}

@@ -1,0 +1,27 @@
+//! Records that speak of the log itself. Each is the deletion of a name that no fact can have, so every
+//! build can read it. None is ever purged.
+
+/// An operator has given up every earlier change that this log lacks.
+pub const ACCEPTED_LOSS: &str = "\taccepted";
+/// The same, from builds that renewed no fact afterwards.
+pub(super) const EARLIER_BUILDS_LOSS: &str = "";
+/// Every fact has a later revision than the last accepted loss, and all before that is purged.
+pub(super) const RENEWED: &str = "\trenewed";
+
+/// A patch has closed the world. No server may change a fact unless it has heard how that went on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fence {
+    /// Of its record.
+    pub revision: u64,
+    /// The version of the cluster's record that closed the world.
+    pub version: u32,
+}
+
+/// A fence's name is this, and then its version.
+pub(super) fn fence_prefix(cluster: u64) -> String {
+    format!("\tfence {cluster:016x} ")
+}
+
+pub(super) fn is_marker(name: &str) -> bool {
+    name == EARLIER_BUILDS_LOSS || name.starts_with('\t')
+}

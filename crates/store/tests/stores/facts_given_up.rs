@@ -1,0 +1,104 @@
+//! What an accepted loss of facts means when its log meets another copy, or a mirror of one.
+
+use surefoot_store::FactsPort;
+use surefoot_store::facts::{ACCEPTED_LOSS, Mirror};
+
+use crate::embedded::Embedded;
+use crate::facts::{HOUR_US, catch_up, contents, fresh_mirror, large_world, write};
+use crate::subject::{CLUSTER, Subject};
+
+/// A store, and the mirror of a server that uses it.
+struct Copy {
+    _store: Embedded,
+    port: FactsPort,
+    mirror: Mirror,
+}
+
+impl Copy {
+    fn old() -> Copy {
+        let store = Embedded::start();
+        store.client().found();
+        let port = FactsPort::new(&store.client());
+        Copy { _store: store, port, mirror: Mirror::default() }
+            .with(1, &[("bridge", Some(1)), ("gate", Some(1))])
+    }
+
+    fn lost() -> Copy {
+        Copy::old().with(2, &[("bridge", None), ("gate", Some(2))]).with(4, &[("fire", Some(2))])
+    }
+
+    fn with(mut self, hour: u64, changes: &[(&str, Option<u8>)]) -> Copy {
+        write(&mut self.mirror, &mut self.port, hour * HOUR_US, changes);
+        self
+    }
+
+    fn accepting_loss(self, hour: u64) -> Copy {
+        self.with(hour, &[(ACCEPTED_LOSS, None)]).settled()
+    }
+
+    /// Does what a server would by itself.
+    fn settled(mut self) -> Copy {
+        loop {
+            catch_up(&mut self.mirror, &mut self.port);
+            let repair = (self.mirror.lost() > 0).then(|| self.mirror.repair(CLUSTER));
+            match repair.or_else(|| self.mirror.renewal(CLUSTER)) {
+                Some(append) => self.port.append(append).unwrap(),
+                None => return self,
+            }
+        }
+    }
+
+    fn merging(mut self, other: &Copy) -> Option<Copy> {
+        self.mirror = Mirror::borrowed(fresh_mirror(&mut self.port).may_take_from(&other.mirror)?);
+        Some(self.settled())
+    }
+
+    fn must_hold(mut self, facts: &[(&str, u8)]) -> Copy {
+        assert_eq!(contents(&fresh_mirror(&mut self.port)), facts);
+        self
+    }
+}
+
+const OLD: &[(&str, u8)] = &[("bridge", 1), ("gate", 1)];
+
+#[test]
+fn no_merge_in_either_direction_brings_back_what_was_given_up() {
+    let accepted = || Copy::old().accepting_loss(6);
+    accepted().merging(&Copy::lost()).unwrap().must_hold(OLD);
+    let merged = Copy::lost().merging(&accepted()).unwrap().must_hold(OLD);
+    merged.merging(&Copy::lost().with(5, &[("smoke", Some(3))])).unwrap().must_hold(OLD);
+}
+
+#[test]
+fn a_merge_of_a_later_copy_keeps_its_purged_deletions_although_both_have_accepted_losses() {
+    let later = Copy::old().accepting_loss(2).accepting_loss(3).with(4, &[("bridge", None)]);
+    let later = later.with(6, &[("gate", Some(2))]);
+    Copy::old().accepting_loss(2).merging(&later).unwrap().must_hold(&[("gate", 2)]);
+}
+
+#[test]
+fn a_server_that_comes_back_before_the_renewal_puts_back_nothing_that_was_given_up() {
+    let accepted = Copy::old().with(6, &[(ACCEPTED_LOSS, None)]);
+    Copy { mirror: Copy::lost().mirror, ..accepted }.settled().must_hold(OLD);
+}
+
+/// Earlier builds recorded a loss under the empty name.
+#[test]
+fn a_loss_with_no_renewal_is_kept_by_a_merge_into_its_copy_and_bars_one_from_it() {
+    for marker in ["", ACCEPTED_LOSS] {
+        let accepted = Copy::old().with(6, &[(marker, None)]);
+        assert!(Copy::lost().merging(&accepted).is_none());
+        accepted.merging(&Copy::lost()).unwrap().must_hold(OLD);
+    }
+}
+
+#[test]
+fn any_server_finishes_a_renewal_that_was_cut_short() {
+    let (store, port, mirror) = large_world();
+    let count = contents(&mirror).len();
+    let mut copy = Copy { _store: store, port, mirror }.with(1, &[(ACCEPTED_LOSS, None)]);
+    copy.port.append(copy.mirror.renewal(CLUSTER).unwrap()).unwrap();
+    let Copy { mirror, .. } = Copy { mirror: Mirror::default(), ..copy }.settled();
+    let renewed = mirror.after("").filter(|it| it.revision > HOUR_US).count();
+    assert_eq!((renewed, mirror.head().purged), (count, HOUR_US));
+}

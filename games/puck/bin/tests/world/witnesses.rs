@@ -1,0 +1,55 @@
+//! A change of facts is confirmed only once other servers hold it, and their disks have noted it.
+
+use super::*;
+
+fn put(studio: &Studio, from: u64) -> Result<Vec<Fact>, AdminError> {
+    studio.client_of(0).change_facts([door("door", OpenDoor::region(), WorldTime(from))])
+}
+
+#[test]
+fn a_server_that_is_alone_with_the_store_confirms_no_change() {
+    let mut studio = Studio::new();
+    studio.serve(server);
+    wait_until("a change is confirmed", || put(&studio, 1).is_ok());
+    (1..3).for_each(|id| studio.signal(id, "STOP"));
+    wait_until("half of the servers confirm one", || put(&studio, 2).is_ok());
+    studio.signal(3, "STOP");
+    assert!(refusal(put(&studio, 3)).contains("too few servers could note it"));
+}
+
+#[test]
+fn another_server_stands_in_for_a_broken_disk_and_with_none_left_no_change_is_confirmed() {
+    let mut studio = Studio::new();
+    studio.serve(server);
+    wait_until("a change is confirmed", || put(&studio, 1).is_ok());
+    wait_until("all have noted it", || (0..4).all(|id| note_of(&studio, id).is_some()));
+    let notes = [0, 1, 2, 3].map(|id| note_of(&studio, id).unwrap());
+    let spoil = |note: &PathBuf| {
+        std::fs::remove_file(note).and_then(|()| std::fs::create_dir(note)).unwrap();
+    };
+    notes[..2].iter().for_each(spoil);
+    wait_until("the two others confirm one", || put(&studio, 2).is_ok());
+    notes[2..].iter().for_each(spoil);
+    assert!(refusal(put(&studio, 3)).contains("too few servers could note it"));
+}
+
+#[test]
+fn a_change_reaches_every_player_although_its_server_and_the_store_fail_at_once() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    let mut players = Vec::from_iter((1..=8).map(|session| join(&admin, session)));
+    players.iter_mut().for_each(|player| _ = play(player, |_| None, |_| true));
+    // In one round, some other server might happen to poll the store before it dies.
+    for from in 1..=8 {
+        studio.start_store(server);
+        wait_until("all use the store", || (0..4).all(|id| studio.client_of(id).facts().is_ok()));
+        wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+        wait_until("the change is confirmed", || put(&studio, from).is_ok());
+        studio.kill_store();
+        studio.signal(0, "STOP");
+        for player in &mut players {
+            play(player, |_| None, |it| it.world.facts().any(|door| door.from.0 == from));
+        }
+        studio.signal(0, "CONT");
+    }
+}

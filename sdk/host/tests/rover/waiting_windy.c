@@ -1,0 +1,23 @@
+/* Windy's second version. Its `migrate_fact` makes the directory TRYING, and waits until GO exists. */
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "rover.h"
+
+#define VERSION 2
+#define surefoot_rules windy_rules
+#include "windy.c"
+#undef surefoot_rules
+
+static const char *migrate_late(const void *world, uint32_t from, const void *old, void *fact) {
+    mkdir(TRYING, 0700);
+    while (access(GO, F_OK)) usleep(1000);
+    return migrate_fact(world, from, old, fact);
+}
+
+const SurefootRules *surefoot_rules(void) {
+    static SurefootRules rules;
+    rules = *windy_rules();
+    rules.migrate_fact = migrate_late;
+    return &rules;
+}
