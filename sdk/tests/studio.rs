@@ -138,6 +138,16 @@ impl Studio {
         self.servers[usize::from(id)] = self.spawn_server(id, server());
     }
 
+    /// Starts each server again that has ended by itself.
+    #[allow(dead_code, reason = "not every test program that includes this file loses a server")]
+    pub fn restart_lost(&mut self, server: impl Fn() -> Command) {
+        for id in 0..SERVERS {
+            if self.servers[usize::from(id)].try_wait().unwrap().is_some() {
+                self.restart(id, &server);
+            }
+        }
+    }
+
     /// A client of one server alone.
     #[allow(dead_code, reason = "not every test program that includes this file asks one server")]
     pub fn client_of(&self, id: u8) -> AdminClient {

@@ -4,6 +4,7 @@
 //! it is, and so in four cells at most. A clone shares all that has not changed since, so a server
 //! can hand its workers a new one at every change.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
@@ -40,6 +41,8 @@ type Table = std::collections::HashMap<Cell, List, FixedState>;
 pub struct Facts {
     /// How far the log of facts had got.
     pub position: u64,
+    /// The revisions of facts that stand, but that this server could not migrate.
+    pub unreadable: BTreeSet<u64>,
     tables: Vec<Arc<Table>>,
     counts: [u32; GRIDS],
     /// A bit for each grid whose count is not zero.
@@ -58,7 +61,13 @@ pub enum Crowded {
 impl Default for Facts {
     fn default() -> Facts {
         let tables = std::iter::repeat_n(Arc::default(), TABLES).collect();
-        Facts { position: 0, tables, counts: [0; GRIDS], grids_in_use: 0 }
+        Facts {
+            position: 0,
+            unreadable: BTreeSet::new(),
+            tables,
+            counts: [0; GRIDS],
+            grids_in_use: 0,
+        }
     }
 }
 

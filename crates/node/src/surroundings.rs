@@ -63,6 +63,12 @@ impl Briefing<'_> {
                 (None, false) => {}
             }
         }
+        for slot in ones(slots.outdated) {
+            if facts.unreadable.contains(&layout.slot(state, slot).0.revision) {
+                slots.outdated &= !(1 << slot);
+                slots.left_behind |= 1 << slot;
+            }
+        }
         if slots.outdated != 0 || !missing.is_empty() {
             self.update(slots, &missing, state);
         }
@@ -96,6 +102,6 @@ struct Slots {
     known: u64,
     /// Their facts have changed, are gone, or are far away.
     outdated: u64,
-    /// The player is just outside their facts' regions.
+    /// The player is just outside their facts' regions, or may be, so other facts can displace them.
     left_behind: u64,
 }

@@ -7,8 +7,8 @@ use surefoot_net::thread::{Watched, sleep};
 pub const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A call that has run for this long is taken for a loop. A step takes about a microsecond.
 const LOOP_AFTER: Duration = Duration::from_millis(40);
-/// A call that has slept for this long will never wake. A game has no cause to sleep at all, but one
-/// that allocates may wait briefly for the allocator's lock.
+/// A call that has slept for this long, or run for this long with its time in the kernel, will never
+/// return. A game has no cause for either, but one that allocates may briefly wait for a lock or a page.
 pub const HUNG_AFTER: Duration = Duration::from_millis(150);
 /// A call is long if it goes on for this time after a look, and runs for half of that or sleeps.
 const SECOND_LOOK_AFTER: Duration = Duration::from_micros(500);
@@ -18,6 +18,7 @@ pub struct Lookout<Call> {
     thread: Watched,
     hung_after: Duration,
     running: Stopwatch<Call>,
+    running_anywhere: Stopwatch<Call>,
     sleeping: Stopwatch<Call>,
     slept: Duration,
     /// What the last look took beyond its wait, so that looks stay [`LOOK_EVERY`] apart.
@@ -44,6 +45,7 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
             thread,
             hung_after,
             running,
+            running_anywhere: Stopwatch::NEW,
             sleeping,
             slept: Duration::ZERO,
             overran: Duration::ZERO,
@@ -68,10 +70,15 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
         }
         let (ran, waited) =
             (self.running.observe(call, user_time), self.sleeping.observe(call, self.slept));
+        let all_time = self.thread.user_and_system_time().unwrap_or_default();
+        let ran_anywhere = self.running_anywhere.observe(call, all_time);
         let stuck = |after| format!("it had not returned after {after}");
         match call {
             Some(call) if ran >= LOOP_AFTER => {
                 Finding::Stuck(call, stuck(format!("{LOOP_AFTER:?} of CPU time")))
+            }
+            Some(call) if ran_anywhere >= self.hung_after => {
+                Finding::Stuck(call, stuck(format!("{:?}, mostly in the kernel", self.hung_after)))
             }
             Some(call) if waited >= self.hung_after => {
                 Finding::Stuck(call, stuck(format!("{:?} asleep", self.hung_after)))
@@ -101,23 +108,23 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
     }
 }
 
-/// How long one call has really run. A worker that is frozen, starved or waiting for a page may be
-/// in an innocent player's step for any length of wall time, so only time in user space counts.
+/// How long one call has lasted, by one of its thread's clocks. A worker that is frozen, starved or
+/// waiting for a page may be in an innocent player's step for any length of wall time.
 struct Stopwatch<Call> {
     call: Option<Call>,
-    user_time: Duration,
+    clock: Duration,
     ran: Duration,
 }
 
 impl<Call: PartialEq> Stopwatch<Call> {
-    const NEW: Self = Stopwatch { call: None, user_time: Duration::ZERO, ran: Duration::ZERO };
+    const NEW: Self = Stopwatch { call: None, clock: Duration::ZERO, ran: Duration::ZERO };
 
-    fn observe(&mut self, call: Option<Call>, user_time: Duration) -> Duration {
+    fn observe(&mut self, call: Option<Call>, clock: Duration) -> Duration {
         // A virtual machine that was paused may charge the whole pause to the thread at once.
-        let gained = user_time.saturating_sub(self.user_time).min(LOOK_EVERY);
+        let gained = clock.saturating_sub(self.clock).min(LOOK_EVERY);
         let ran =
             if call.is_some() && call == self.call { self.ran + gained } else { Duration::ZERO };
-        *self = Stopwatch { call, user_time, ran };
+        *self = Stopwatch { call, clock, ran };
         ran
     }
 }

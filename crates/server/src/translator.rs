@@ -8,13 +8,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use serde_json::Value;
+use serde_json::value::RawValue;
 use surefoot_coordinator::{Coordinator, Record};
-use surefoot_game::{SessionId, Tick};
+use surefoot_game::{Digest, SessionId, Tick};
 use surefoot_node::guard::Guard;
 use surefoot_node::incident::{Call, Cause, Incident, ReportNumber};
 use surefoot_node::map::ServerId;
@@ -32,13 +33,21 @@ const QUEUED_JOBS: usize = 256;
 const HUNG_AFTER: Duration = Duration::from_secs(1);
 /// The thread is stuck for as long as its watchdog waits for the coordinator.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Of one command or fact. The watchdog would take the reading of megabytes for a loop of the game's.
+const MAX_JSON_BYTES: usize = 64 << 10;
+/// Work on many items gives way to other jobs after this long.
+const TURN: Duration = Duration::from_millis(50);
 
-/// Facts are no player's, so a failure of the game's code on one is reported under this ID.
+/// A failure on a fact that a request has brought is reported under this one ID. The next request may
+/// fail as it did, so the report bars that call for all requests. It bars no stored fact.
 const THE_WORLD: SessionId = SessionId(u64::from_be_bytes(*b"\xffworld\xff\xff"));
 
 type Job = Box<dyn FnOnce(&Calls) + Send>;
 
-pub struct Translator(mpsc::Sender<Job>);
+pub struct Translator {
+    jobs: mpsc::Sender<Job>,
+    reports: Arc<Mutex<Reports>>,
+}
 
 /// The game, as a job may call it.
 pub struct Calls {
@@ -58,8 +67,16 @@ pub enum Parsed {
 #[derive(Default)]
 struct Reports {
     last: ReportNumber,
+    releases: u64,
     /// Of each player who has not been released since.
     by_session: BTreeMap<SessionId, (ReportNumber, Incident)>,
+}
+
+/// The JSON of one command or fact, unless it is too large to be given to the game.
+pub fn read_json(text: &RawValue) -> Result<Value> {
+    let bytes = text.get().len();
+    ensure!(bytes <= MAX_JSON_BYTES, "its JSON has {bytes} bytes, and may have {MAX_JSON_BYTES}");
+    Ok(serde_json::from_str(text.get())?)
 }
 
 impl Translator {
@@ -72,7 +89,8 @@ impl Translator {
         let (sender, mut jobs) = mpsc::channel::<Job>(QUEUED_JOBS);
         let (guard, reports) =
             (Arc::new(Guard::new(size_of::<u128>())), Arc::<Mutex<Reports>>::default());
-        let followed = reports.clone();
+        let (followed, translator) =
+            (reports.clone(), Translator { jobs: sender, reports: reports.clone() });
         coordinator.subscribe(move |record| followed.lock().follow(record));
         let run = move || {
             watchdog::watch_this_thread(
@@ -91,7 +109,7 @@ impl Translator {
         };
         let thread = std::thread::Builder::new().name("translator".into());
         thread.spawn(run).context("cannot start a thread")?;
-        Ok(Translator(sender))
+        Ok(translator)
     }
 
     /// `None` if the thread is stuck.
@@ -106,20 +124,50 @@ impl Translator {
             }
         };
         let asked = async {
-            self.0.send(Box::new(job)).await.ok()?;
+            self.jobs.send(Box::new(job)).await.ok()?;
             answer.await.ok()
         };
         tokio::time::timeout(PATIENCE, asked).await.ok()?
+    }
+
+    /// Runs `each` on all the items, in turns, so that their number cannot make the thread seem stuck.
+    pub async fn run_each<I: Send + 'static, T: Send + 'static>(
+        &self,
+        items: Vec<I>,
+        each: impl Fn(&Calls, I) -> T + Copy + Send + 'static,
+    ) -> Option<Vec<T>> {
+        let (mut done, mut rest) = (Vec::with_capacity(items.len()), items.into_iter());
+        while rest.len() > 0 {
+            let turn = move |calls: &Calls| {
+                let began = Instant::now();
+                for item in rest.by_ref() {
+                    done.push(each(calls, item));
+                    if began.elapsed() >= TURN {
+                        break;
+                    }
+                }
+                (done, rest)
+            };
+            (done, rest) = self.run(turn).await?;
+        }
+        Some(done)
+    }
+
+    /// Rises with each release, after which a call that was barred may be made again.
+    pub fn releases(&self) -> u64 {
+        self.reports.lock().releases
     }
 }
 
 impl Calls {
     pub fn view(&self, session: SessionId, state: &[u8]) -> Option<Value> {
-        self.look_at(session, Call::Json, || self.rules.view(state))
+        // Only this call can be found slow, since only here does a quick one pay a long one off.
+        self.look_at(session, || self.guard.step(session, Call::Json, || self.rules.view(state)))
     }
 
     pub fn position_mm(&self, session: SessionId, state: &[u8]) -> Option<[i64; 3]> {
-        self.look_at(session, Call::Position, || self.rules.position_mm(state))
+        let position = || self.rules.position_mm(state);
+        self.look_at(session, || self.guard.run_uncharged(session, Call::Position, position))
     }
 
     pub fn parse_command(&self, session: SessionId, json: Value) -> Result<Parsed> {
@@ -139,41 +187,50 @@ impl Calls {
 
     pub fn show_event(&self, session: SessionId, game_version: u32, bytes: &[u8]) -> Option<Value> {
         let layout = self.rules.events().filter(|_| game_version == self.rules.version())?;
-        self.look_at(session, Call::Json, || (layout.to_json)(bytes))
+        let show = || (layout.to_json)(bytes);
+        self.look_at(session, || self.guard.run_uncharged(session, Call::Json, show))
     }
 
     pub fn parse_fact(&self, json: &Value) -> Result<Vec<u8>, String> {
         let (layout, json) =
             (self.rules.facts().ok_or("this game has no facts")?, json.to_string());
-        self.call_on_fact(Call::Json, || (layout.parse_fact)(&json))
+        self.call_on_fact(THE_WORLD, Call::Json, || (layout.parse_fact)(&json))
     }
 
+    /// For a fact that a request has brought.
     pub fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String> {
-        self.call_on_fact(Call::Migrate, || self.rules.migrate_fact(from_version, old))
+        self.call_on_fact(THE_WORLD, Call::Migrate, || self.rules.migrate_fact(from_version, old))
+    }
+
+    /// A failure is reported under a hash of just what the game was given, and so bars no other fact.
+    pub fn migrate_stored_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String> {
+        let hash = Digest::of(&[b"fact", &from_version.to_le_bytes(), old]);
+        let culprit = SessionId(u64::from_le_bytes(hash.0));
+        self.call_on_fact(culprit, Call::Migrate, || self.rules.migrate_fact(from_version, old))
     }
 
     fn call_on_fact(
         &self,
+        culprit: SessionId,
         call: Call,
         code: impl FnOnce() -> Result<Vec<u8>, String>,
     ) -> Result<Vec<u8>, String> {
-        if self.reported_call(THE_WORLD) == Some(call) {
+        if self.reported_call(culprit) == Some(call) {
             return Err(format!(
-                "this code of the game's has failed before: mend it, and release {THE_WORLD}"
+                "this code of the game's has failed before: mend it, and release {culprit}"
             ));
         }
-        self.call(THE_WORLD, call, code).map_err(|why| why.to_string())?
+        self.call(culprit, call, code).map_err(|why| why.to_string())?
     }
 
     fn look_at<T>(
         &self,
         session: SessionId,
-        call: Call,
-        code: impl FnOnce() -> Option<T>,
+        guarded: impl FnOnce() -> Result<Option<T>, Box<Incident>>,
     ) -> Option<T> {
         match self.reported_call(session) {
             Some(_) => None,
-            None => self.call(session, call, code).ok()?,
+            None => self.conclude(guarded()).ok()?,
         }
     }
 
@@ -185,11 +242,10 @@ impl Calls {
     }
 
     fn call<T>(&self, session: SessionId, call: Call, code: impl FnOnce() -> T) -> Result<T> {
-        // Otherwise an excess would never be paid off, and reads alone could quarantine anybody.
-        let outcome = match call {
-            Call::Json => self.guard.step(session, call, code),
-            _ => self.guard.run(session, call, code),
-        };
+        self.conclude(self.guard.run_uncharged(session, call, code))
+    }
+
+    fn conclude<T>(&self, outcome: Result<T, Box<Incident>>) -> Result<T> {
         self.guard.end_pass();
         let incident = match outcome {
             Ok(value) => return Ok(value),
@@ -224,6 +280,7 @@ impl Reports {
                 self.by_session.insert(incident.session, (report, incident));
             }
             Record::Release(report, session) => {
+                self.releases += 1;
                 self.by_session.retain(|it, (last, _)| *it != session || *last > report);
             }
             _ => {}

@@ -1,5 +1,7 @@
 //! A game whose state is its last input, and which fails on a server if that is one of a few.
 
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, abort};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,6 +18,7 @@ pub const SLEEPS_15_MS: u64 = u64::from_le_bytes(*b"sleeping");
 pub const WORKS_1_MS: u64 = u64::from_le_bytes(*b"spinning");
 pub const WORKS_15_MS: u64 = u64::from_le_bytes(*b"grinding");
 pub const ENDS_SILENTLY: u64 = u64::from_le_bytes(*b"silently");
+pub const LOOPS_IN_KERNEL: u64 = u64::from_le_bytes(*b"syscalls");
 pub const CRASHES_JSON: u64 = u64::from_le_bytes(*b"bad json");
 pub const CRASHES_MAY_SEE: u64 = u64::from_le_bytes(*b"bad view");
 pub const CRASHES_AS_VIEWER: u64 = u64::from_le_bytes(*b"bad eyes");
@@ -116,6 +119,9 @@ impl Game for Brittle {
         } else if is_sprung(input, ENDS_SILENTLY) {
             // As with `_exit`, there is no signal, and no handler runs.
             _ = Command::new("/bin/false").exec();
+        } else if is_sprung(input, LOOPS_IN_KERNEL) {
+            let (mut noise, mut buffer) = (File::open("/dev/urandom").unwrap(), vec![0; 4 << 20]);
+            while noise.read_exact(&mut buffer).is_ok() {}
         }
         state.0 = input;
     }

@@ -69,6 +69,22 @@ fn a_step_that_ends_the_process_without_a_signal_costs_one_server() {
     wait_until("it is quarantined", || rig.admin(0).quarantine().is_ok_and(|it| it.len() == 1));
 }
 
+#[test]
+fn a_step_that_loops_round_a_system_call_costs_one_server() {
+    let mut rig = brittle(4);
+    let (mut crowd, mut ends) = (Crowd::playing(&rig.admin(0), 0..1), 0);
+    crowd.members[0].input = LOOPS_IN_KERNEL;
+    wait_until("a server has ended for it", || {
+        crowd.play(1, |_| ends += supervise(&mut rig));
+        ends > 0
+    });
+    wait_until("it is quarantined", || {
+        crowd.play(1, |_| ends += supervise(&mut rig));
+        matches!(rig.admin(0).quarantine().as_deref(), Ok([it]) if it.cause == Cause::Loop)
+    });
+    assert_eq!(ends, 1);
+}
+
 /// From now on, this thread and the processes that it starts find no seccomp, as under an emulator.
 fn refuse_seccomp() {
     let (calls, arch) = ([(libc::SYS_seccomp, Vec::new())], std::env::consts::ARCH);

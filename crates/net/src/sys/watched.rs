@@ -32,6 +32,11 @@ pub(crate) fn user_time(thread: libc::pid_t) -> io::Result<Duration> {
     read_clock(thread, 1)
 }
 
+/// The same, and its time in the kernel.
+pub(crate) fn user_and_system_time(thread: libc::pid_t) -> io::Result<Duration> {
+    read_clock(thread, 0)
+}
+
 /// The time that it has run at all. Unlike its time in user space, this is exact.
 pub(crate) fn cpu_time(thread: libc::pid_t) -> io::Result<Duration> {
     read_clock(thread, 2)

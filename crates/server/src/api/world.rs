@@ -4,13 +4,15 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
+use serde_json::value::RawValue;
 use surefoot_game::{Region, SessionId, Tick, WorldTime};
 use surefoot_wire::ShardId;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Commanded, decimal};
+use crate::translator::read_json;
 
 /// See [`EventsRequest::wait_ms`].
 pub const DEFAULT_WAIT_MS: u16 = 1_000;
@@ -32,6 +34,7 @@ pub struct FactRequest {
     /// Its greatest corner.
     pub max_mm: [i64; 3],
     /// The game's own JSON form of the fact.
+    #[serde(default, deserialize_with = "small_json")]
     pub fact: Option<Value>,
     /// The fact's bytes.
     pub hex: Option<String>,
@@ -40,6 +43,11 @@ pub struct FactRequest {
     pub game_version: Option<u32>,
     /// Change nothing unless the fact has this revision. 0 means that it must not exist.
     pub if_revision: Option<u64>,
+}
+
+fn small_json<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Value>, D::Error> {
+    let text = Option::<Box<RawValue>>::deserialize(from)?;
+    text.map(|it| read_json(&it).map_err(serde::de::Error::custom)).transpose()
 }
 
 impl FactRequest {

@@ -15,6 +15,7 @@ use super::{Atlas, Change, Edit};
 use crate::api::MAX_BULK;
 use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
+use crate::translator::Calls;
 use crate::worker::Control;
 
 /// Nobody waits for the store or a peer while it has this locked.
@@ -24,6 +25,10 @@ pub struct Holding {
     atlas: Atlas,
     /// The names whose facts the mirror has changed, and the atlas has yet to.
     unplaced: Vec<String>,
+    /// The revision of each fact that the game could not migrate, and that the atlas therefore lacks.
+    unreadable: BTreeMap<String, u64>,
+    /// [`Translator::releases`](crate::translator::Translator::releases), when those were last tried.
+    releases: u64,
     /// Whether the atlas has changed since the workers were given it.
     has_news: bool,
     /// The indexes that a worker may still use. To free one after a large change takes milliseconds,
@@ -39,6 +44,8 @@ impl Holding {
             mirror,
             atlas: Atlas::new(layout),
             unplaced,
+            unreadable: BTreeMap::new(),
+            releases: 0,
             has_news: false,
             published,
         }
@@ -65,6 +72,7 @@ impl Holding {
         if has_news || self.published.last().is_none_or(|it| it.position < position) {
             let mut facts = self.atlas.by_place().clone();
             facts.position = position;
+            facts.unreadable = self.unreadable.values().copied().collect();
             let facts = Arc::new(facts);
             hub.workers.iter().for_each(|worker| worker.tell(Control::Facts(facts.clone())));
             self.published.push(facts);
@@ -75,14 +83,24 @@ impl Holding {
 
     /// Brings the atlas up to the mirror, and tells no worker.
     pub fn place(&mut self, hub: &Hub) -> Result<()> {
+        let releases = hub.translator.releases();
+        if std::mem::replace(&mut self.releases, releases) != releases {
+            self.unplaced.extend(self.unreadable.keys().cloned());
+        }
         self.has_news |= !self.unplaced.is_empty();
-        for names in self.unplaced.chunks(MAX_BULK) {
+        // An error leaves only the rest to be done.
+        while let Some(names) = self.unplaced.rchunks(MAX_BULK).next() {
             let held = Vec::from_iter(names.iter().map(|name| self.mirror.get(name)));
-            for (name, fact) in names.iter().zip(self.as_players_know(hub, &held)?) {
-                let fact =
-                    fact.inspect_err(|why| tracing::error!(name, why, "no player knows a fact"));
+            let known = self.as_players_know(hub, &held, Calls::migrate_stored_fact)?;
+            for ((name, held), fact) in names.iter().zip(held).zip(known) {
+                self.unreadable.remove(name);
+                if let (Err(why), Some((revision, _))) = (&fact, held) {
+                    tracing::error!(name, why, "no player can learn a fact here");
+                    self.unreadable.insert(name.clone(), revision);
+                }
                 self.atlas.set(name, fact.unwrap_or(None));
             }
+            self.unplaced.truncate(self.unplaced.len() - names.len());
         }
         self.unplaced = Vec::new();
         Ok(())
@@ -91,19 +109,25 @@ impl Holding {
     /// For each value, why no player could know it, if none could.
     pub fn faults_of(&self, hub: &Hub, values: &[Value]) -> Result<Vec<Option<String>>> {
         let values = Vec::from_iter(values.iter().map(|it| Some((0, it))));
-        Ok(self.as_players_know(hub, &values)?.into_iter().map(Known::err).collect())
+        let known = self.as_players_know(hub, &values, Calls::migrate_fact)?;
+        Ok(known.into_iter().map(Known::err).collect())
     }
 
     /// Each value with its revision, in the cluster's version of the game.
-    fn as_players_know(&self, hub: &Hub, values: &[Option<(u64, &Value)>]) -> Result<Vec<Known>> {
+    fn as_players_know(
+        &self,
+        hub: &Hub,
+        values: &[Option<(u64, &Value)>],
+        migrate: Migration,
+    ) -> Result<Vec<Known>> {
         let ours = hub.cluster.game.version;
         let earlier = values.iter().flatten().filter(|(_, it)| it.game_version < ours);
         let earlier = Vec::from_iter(earlier.map(|(_, it)| (it.game_version, it.bytes.clone())));
         let mut migrated = Vec::new().into_iter();
         if !earlier.is_empty() {
-            let job = hub.translator.run(move |game| {
-                Vec::from_iter(earlier.iter().map(|(from, old)| game.migrate_fact(*from, old)))
-            });
+            let job = hub
+                .translator
+                .run_each(earlier, move |game, (from, old)| migrate(game, from, &old));
             migrated = self.runtime.block_on(job).context("the game's code is stuck")?.into_iter();
         }
         let mut know = |(revision, value): (u64, &Value)| match value.game_version {
@@ -157,8 +181,9 @@ impl Holding {
         let unused_revisions = (0..u64::MAX - earlier as u64).rev();
         let values =
             edits.iter().zip(unused_revisions).map(|(it, at)| Some((at, it.value.as_ref()?)));
-        let facts =
-            self.as_players_know(hub, &Vec::from_iter(values)).map_err(Refusal::unavailable)?;
+        let facts = self
+            .as_players_know(hub, &Vec::from_iter(values), Calls::migrate_fact)
+            .map_err(Refusal::unavailable)?;
         for (Edit { name, may_crowd, .. }, fact) in edits.iter().zip(facts) {
             if let Some(fact) = fact.map_err(|why| refusal(StatusCode::BAD_REQUEST, name, why))? {
                 match may_crowd {
@@ -172,6 +197,8 @@ impl Holding {
         Ok(sketch)
     }
 }
+
+type Migration = fn(&Calls, u32, &[u8]) -> Result<Vec<u8>, String>;
 
 /// A fact as players know it, or `None` if it is deleted, or why no player can know it.
 type Known = Result<Option<Arc<Fact>>, String>;

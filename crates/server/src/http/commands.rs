@@ -11,7 +11,7 @@ use super::{Answer, Refusal, Shared};
 use crate::api::{BatchedCommand, CommandAnswer, CommandRequest, Commanded, hash_key};
 use crate::hub::Hub;
 use crate::parser::{Verdict, parse_apart};
-use crate::translator::Parsed;
+use crate::translator::{Parsed, read_json};
 
 /// The game's JSON stays text until the translator reads it. A batch of trees that one thread
 /// builds and another frees would not stay in the cache.
@@ -89,14 +89,10 @@ async fn parse(
     if asked.iter().all(|it| it.command.is_none()) {
         return Ok(asked.into_iter().map(|it| (it, None)).collect());
     }
-    let parsed = hub.translator.run(move |game| {
-        let read = |mut it: Unread| {
-            let json = it.command.take_if(|_| it.hex.is_none());
-            let parsed =
-                json.map(|json| game.parse_command(it.session, serde_json::from_str(json.get())?));
-            (it, parsed)
-        };
-        asked.into_iter().map(read).collect()
+    let parsed = hub.translator.run_each(asked, |game, mut it| {
+        let json = it.command.take_if(|_| it.hex.is_none());
+        let parsed = json.map(|json| game.parse_command(it.session, read_json(&json)?));
+        (it, parsed)
     });
     parsed.await.ok_or_else(Refusal::game_is_stuck)
 }

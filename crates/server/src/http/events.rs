@@ -39,7 +39,8 @@ struct Cursor {
 pub async fn events(State(hub): Shared, Json(asked): Json<EventsRequest>) -> Answer<Json<Events>> {
     let (wait_ms, [part, parts]) =
         (asked.wait_ms.unwrap_or(DEFAULT_WAIT_MS), asked.part.unwrap_or([0, 1]));
-    if hub.rules.events().is_none() {
+    // An earlier version may have left events in the shards.
+    if hub.rules.events().is_none() && hub.patches == 0 {
         return Err(Refusal::bad_request("this game emits no events"));
     } else if wait_ms > MAX_WAIT_MS {
         return Err(Refusal::bad_request(format!("`wait_ms` may be {MAX_WAIT_MS} at most")));
@@ -59,12 +60,10 @@ pub async fn events(State(hub): Shared, Json(asked): Json<EventsRequest>) -> Ans
         }
         sleep(POLL_EVERY).await;
     };
-    let shown = hub.translator.run(move |game| {
-        let show = |events::Event { session, tick, index, world_time, game_version, bytes }| {
-            let event = game.show_event(session, game_version, &bytes);
-            Event { session, tick, index, world_time, event, hex: bytes.to_vec(), game_version }
-        };
-        found.into_iter().map(show).collect()
+    let shown = hub.translator.run_each(found, |game, event| {
+        let events::Event { session, tick, index, world_time, game_version, bytes } = event;
+        let event = game.show_event(session, game_version, &bytes);
+        Event { session, tick, index, world_time, event, hex: bytes.to_vec(), game_version }
     });
     answer.events = shown.await.ok_or_else(Refusal::game_is_stuck)?;
     answer.cursor = hex::encode(postcard::to_stdvec(&cursor).expect("a cursor is plain data"));

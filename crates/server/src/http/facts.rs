@@ -146,21 +146,19 @@ pub(super) async fn edits(
 ) -> Answer<Vec<Edit>> {
     check_game(hub)?;
     let version = hub.cluster.game.version;
-    let edits = hub.translator.run(move |game| {
-        let edit = |(name, asked): (String, Option<FactRequest>)| {
-            check_name(&name)?;
-            let if_revision = asked.as_ref().and_then(|it| it.if_revision);
-            let value = asked.map(|asked| parse(game, version, asked)).transpose();
-            Ok(Edit {
-                value: value.map_err(|why| format!("fact `{name}`: {why}"))?,
-                name,
-                if_revision,
-                may_crowd: false,
-            })
-        };
-        asked.into_iter().map(edit).collect::<Result<Vec<_>, String>>()
+    let edits = hub.translator.run_each(Vec::from_iter(asked), move |game, (name, asked)| {
+        check_name(&name)?;
+        let if_revision = asked.as_ref().and_then(|it| it.if_revision);
+        let value = asked.map(|asked| parse(game, version, asked)).transpose();
+        Ok(Edit {
+            value: value.map_err(|why| format!("fact `{name}`: {why}"))?,
+            name,
+            if_revision,
+            may_crowd: false,
+        })
     });
-    edits.await.ok_or_else(Refusal::game_is_stuck)?.map_err(Refusal::bad_request)
+    let edits = edits.await.ok_or_else(Refusal::game_is_stuck)?;
+    edits.into_iter().map(|it: Result<_, String>| it.map_err(Refusal::bad_request)).collect()
 }
 
 fn parse(game: &Calls, version: u32, asked: FactRequest) -> Result<Value, String> {

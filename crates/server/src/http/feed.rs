@@ -123,8 +123,7 @@ impl Subscriber {
                 state: wants_state.then(|| hex::encode(state)),
             })
         };
-        let all =
-            move |game: &Calls| players.into_iter().filter_map(|it| sighting(game, it)).collect();
-        self.hub.translator.run(all).await
+        let all = self.hub.translator.run_each(players, sighting).await?;
+        Some(all.into_iter().flatten().collect())
     }
 }

@@ -1,0 +1,203 @@
+//! Patches of a living world to versions whose `migrate_fact` is slow or fails, or that have no events.
+
+#[path = "../../tests/studio.rs"]
+#[allow(dead_code, reason = "the other tests of a studio's programs use the rest")]
+mod studio;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use studio::{Studio, root, run, token, wait_until};
+use surefoot::server::AdminClient;
+use surefoot::server::api::{CommandRequest, EventsRequest, FactRequest};
+use surefoot::{Region, SessionId};
+
+/// A wind's `from` says what its migration does. Any other is sound.
+const TAKES_5_MS: u8 = 1;
+const CRASHES: u8 = 2;
+const LOOPS: u8 = 3;
+const CRASHES_WHILE_FILE_EXISTS: u8 = 4;
+const SLIPS: &str = r#"Wind wind = *(const Wind *)old;
+    struct timespec now;
+    long long until = 0, ns = 0;
+    while (wind.from == 1 && ns <= until && !clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now)) {
+        ns = now.tv_sec * 1000000000LL + now.tv_nsec;
+        if (!until) until = ns + 5000000;
+    }
+    if (wind.from == 2 || (wind.from == 4 && !access("broken", F_OK))) abort();
+    for (volatile uint64_t from = wind.from; from == 3;) {}"#;
+
+/// A cluster of Windy's first version, and the builds of a second.
+struct World {
+    studio: Studio,
+    admin: AdminClient,
+    next: PathBuf,
+}
+
+fn hosting(game: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_surefoot-host"));
+    command.env("SUREFOOT_GAME", game);
+    command
+}
+
+/// It blows to the north.
+fn wind(from: u8, Region { min_mm, max_mm }: Region) -> FactRequest {
+    let hex = Some(format!("{from:02x}{:0>30}", "01000000"));
+    FactRequest { min_mm, max_mm, hex, ..FactRequest::default() }
+}
+
+impl World {
+    fn with_slips() -> World {
+        World::before_a_change_of("Wind wind = *(const Wind *)old;", SLIPS)
+    }
+
+    fn before_a_change_of(old: &str, new: &str) -> World {
+        let mut studio = Studio::new();
+        let source = std::fs::read_to_string(root().join("sdk/examples/windy.c")).unwrap();
+        assert!(source.contains(old));
+        let headers = "#include <stdlib.h>\n#include <time.h>\n#include <unistd.h>\n";
+        let library = std::env::current_exe().unwrap().with_file_name("libsurefoot_c.so");
+        let [first, next] = [(1, old), (2, new)].map(|(version, text)| {
+            let file = studio.path("windy.c");
+            std::fs::write(&file, headers.to_owned() + &source.replacen(old, text, 1)).unwrap();
+            let client = format!("-DVERSION={version} sdk/examples/play.c {}", library.display());
+            studio.cc(&format!("play-{version}"), &client, &[&file]);
+            let flags = format!("-DVERSION={version} -shared -fPIC");
+            studio.cc(&format!("windy-{version}.so"), &flags, &[&file])
+        });
+        let admin = studio.serve(|| hosting(&first));
+        World { studio, admin, next }
+    }
+
+    fn put(&self, name: &str, from: u8) {
+        self.admin.change_facts([(name.into(), Some(wind(from, Region::EVERYWHERE)))]).unwrap();
+    }
+
+    fn patch(&self) {
+        self.studio.patch(|| hosting(&self.next), &[]);
+        self.wait_for_facts();
+    }
+
+    fn wait_for_facts(&self) {
+        let has_facts =
+            |server| self.studio.client_of(server).change_facts([("none".into(), None)]).is_ok();
+        (0..4).for_each(|server| wait_until("it has the facts", || has_facts(server)));
+        // Only a server that has restarted is sure to know of that.
+        let is_safe = |it| self.studio.client_of(it).status().is_ok_and(|it| it.is_protected());
+        wait_until("all is protected", || (0..4).all(is_safe));
+    }
+
+    fn restart(&mut self, server: u8) {
+        self.studio.restart(server, || hosting(&self.next));
+    }
+
+    fn wait_for_a_loss(&mut self) {
+        let studio = std::cell::RefCell::new(&mut self.studio);
+        wait_until("a server has ended", || studio.borrow_mut().servers_lost() > 0);
+    }
+
+    /// Plays for three seconds, and returns how far the winds have blown the player meanwhile.
+    fn play(&self, version: u8, player: SessionId) -> u32 {
+        let north = || {
+            let saved = self.admin.player(player).unwrap();
+            saved.map_or(0, |it| u32::from_le_bytes(it.state[4..8].try_into().unwrap()))
+        };
+        let is_offline =
+            || self.admin.player(player).is_ok_and(|it| it.is_none_or(|it| !it.online));
+        let (before, client) = (north(), self.studio.path(&format!("play-{version}")));
+        run(Command::new(client).arg("3").env("SUREFOOT_TOKEN", token(&self.admin, player)), 0);
+        wait_until("it has left", is_offline);
+        north() - before
+    }
+}
+
+#[test]
+fn players_know_every_fact_after_a_patch_that_takes_seconds_to_migrate_them() {
+    let world = World::with_slips();
+    let far = |nth: i64| wind(TAKES_5_MS, Region::around([-10_000 * nth, 0, 0], 1));
+    world.admin.change_facts((1..500).map(|nth| (format!("a-{nth}"), Some(far(nth))))).unwrap();
+    world.put("the last", TAKES_5_MS);
+    world.patch();
+    assert!(world.play(2, SessionId(1)) > 0);
+    assert_eq!(world.admin.quarantine().unwrap().len(), 0);
+}
+
+#[test]
+fn a_request_that_crashes_the_migration_takes_no_stored_fact_from_players() {
+    let mut world = World::with_slips();
+    world.put("sound", 0);
+    world.patch();
+    let fatal = FactRequest { game_version: Some(1), ..wind(CRASHES, Region::EVERYWHERE) };
+    world.studio.client_of(0).change_facts([("fatal".into(), Some(fatal))]).unwrap_err();
+    world.wait_for_a_loss();
+    world.studio.restart_lost(|| hosting(&world.next));
+    for server in 0..4 {
+        world.wait_for_facts();
+        world.restart(server);
+    }
+    world.wait_for_facts();
+    assert!(world.play(2, SessionId(1)) > 0);
+}
+
+#[test]
+fn a_stored_fact_that_fails_is_kept_by_those_who_know_it_and_given_to_others_after_the_release() {
+    let (mut world, [veteran, newcomer]) = (World::with_slips(), [1, 2].map(SessionId));
+    world.put("fragile", CRASHES_WHILE_FILE_EXISTS);
+    world.patch();
+    assert!(world.play(2, veteran) > 0);
+    std::fs::write(world.studio.path("broken"), "").unwrap();
+    world.restart(0);
+    world.wait_for_a_loss();
+    for server in 0..4 {
+        world.restart(server);
+        world.wait_for_facts();
+    }
+    assert!(world.play(2, veteran) > 0);
+    assert_eq!(world.play(2, newcomer), 0);
+
+    std::fs::remove_file(world.studio.path("broken")).unwrap();
+    let [incident] = world.admin.quarantine().unwrap().try_into().unwrap();
+    world.admin.release(incident.session, Default::default()).unwrap();
+    wait_until("the newcomer learns it", || world.play(2, newcomer) > 0);
+}
+
+#[test]
+fn a_patch_is_refused_if_a_fact_would_end_its_servers() {
+    let world = World::with_slips();
+    for from in [CRASHES, LOOPS] {
+        world.put("fatal", from);
+        let refusal = world.studio.try_patch(|| hosting(&world.next), &[], 1);
+        assert!(refusal.contains("cannot take the fact `fatal`"), "{refusal}");
+    }
+}
+
+#[test]
+fn unread_events_outlive_a_patch_to_a_version_that_has_none() {
+    let world = World::before_a_change_of(".event_slots = REPORT_SLOTS", ".event_slots = 0");
+    world.play(1, SessionId(1));
+    let read = |acknowledge| {
+        let answer = world.admin.events(&EventsRequest { acknowledge, ..Default::default() });
+        let answer = answer.unwrap();
+        (Vec::from_iter(answer.events.into_iter().map(|it| (it.tick, it.hex))), answer.cursor)
+    };
+    wait_until("there are events", || !read(None).0.is_empty());
+    let (before, _) = read(None);
+    world.patch();
+    wait_until("there are events again", || !read(None).0.is_empty());
+    let (after, cursor) = read(None);
+    assert_eq!((after, read(Some(cursor)).0), (before, Vec::new()));
+}
+
+#[test]
+fn megabytes_of_json_are_refused_before_the_game_is_given_them() {
+    let mut world = World::with_slips();
+    let json = || Some(vec![vec![0]; 1_000_000].into());
+    let command = CommandRequest { key: "k".into(), command: json(), hex: None };
+    let fact = FactRequest { fact: json(), ..FactRequest::default() };
+    let refusals = [
+        world.admin.send_command(SessionId(1), &command).unwrap_err(),
+        world.admin.change_facts([("large".into(), Some(fact))]).unwrap_err(),
+    ];
+    assert_eq!(world.studio.servers_lost(), 0);
+    assert!(refusals.iter().all(|it| it.to_string().contains("may have 65536")), "{refusals:?}");
+}
