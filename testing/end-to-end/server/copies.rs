@@ -1,12 +1,18 @@
 //! Copies that an operator takes, which must be whole or refused: those of disks, and backups.
 
 use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::{FileTypeExt, symlink};
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread::spawn;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use surefoot_game::{Era, SessionId};
 
+use crate::api::teleport;
 use crate::player::Player;
 use crate::rig::{Rig, run};
 use crate::stopping::lose_the_coordinator;
@@ -75,4 +81,55 @@ fn a_restore_logs_nobody_out_while_the_store_is_away() {
     assert!(rig.admin(0).status().unwrap().shards.iter().all(|it| it.era == Era(0)));
     assert!(refusal.contains("nothing was done"), "{refusal}");
     player.plays_on();
+}
+
+/// A way to `server` that holds each request for a new era up, until the sender that it gives is dropped.
+fn holding_eras_up(server: SocketAddr) -> (SocketAddr, Receiver<Sender<()>>) {
+    let (listener, (hold, held)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+    let address = listener.local_addr().unwrap();
+    let pass_on = move |mut client: TcpStream, hold: Sender<_>| -> io::Result<()> {
+        let (mut server, mut bytes) = (TcpStream::connect(server)?, [0; 4_096]);
+        let (mut answers, mut back) = (server.try_clone()?, client.try_clone()?);
+        spawn(move || io::copy(&mut answers, &mut back));
+        while let length @ 1.. = client.read(&mut bytes)? {
+            if bytes[..length].starts_with(b"POST /v1/accept-loss") {
+                let (release, released) = channel();
+                hold.send(release).unwrap();
+                released.recv().unwrap_err();
+            }
+            server.write_all(&bytes[..length])?;
+        }
+        Ok(())
+    };
+    spawn(move || {
+        for client in listener.incoming() {
+            let hold = hold.clone();
+            spawn(move || pass_on(client?, hold));
+        }
+    });
+    (address, held)
+}
+
+#[test]
+fn a_restore_spares_whoever_leaves_visits_or_is_deleted_before_it_has_begun_its_era() {
+    let rig = Rig::started(2);
+    let (admin, all @ [leaves, visits, deleted, _]) = (rig.admin(0), [1, 2, 3, 4].map(SessionId));
+    all.iter().for_each(|it| _ = admin.send_command(*it, &teleport("exist", 0.0)).unwrap());
+    rig.cli(&["backup", "saved"]).unwrap();
+    let leaving = Player::playing(&admin, leaves);
+
+    let (address, held) = holding_eras_up(rig.configs[0].admin.bind);
+    let mut restore =
+        rig.command(&["restore", "saved", "--while-online", &format!("--cluster={address}")]);
+    let restore = restore.stderr(Stdio::piped()).spawn().unwrap();
+    let era = held.recv_timeout(Duration::from_secs(60)).unwrap();
+    leaving.leave();
+    Player::playing(&admin, visits).leave();
+    admin.delete(deleted, "erasure").unwrap();
+    wait_until("both are offline", || admin.online().unwrap() == 0);
+    drop(era);
+
+    let said = String::from_utf8(restore.wait_with_output().unwrap().stderr).unwrap();
+    assert_eq!(admin.player(deleted).unwrap(), None);
+    assert!(said.trim_end().ends_with("keep their states: 1 2 3"), "{said}");
 }

@@ -150,6 +150,7 @@ impl<G: Playtest> World<G> {
                     state,
                     commands: commands.into(),
                     after,
+                    since: None,
                     earlier_version: None,
                 },
                 None,

@@ -68,6 +68,7 @@ impl Login {
 #[derive(Default)]
 pub(super) struct VoidCookies {
     closed_at: BTreeMap<SessionId, Time>,
+    all_closed_at: Option<Time>,
     sweep_timer: Interval,
 }
 
@@ -79,7 +80,15 @@ impl VoidCookies {
         self.closed_at.insert(id, now);
     }
 
+    pub fn add_all(&mut self, now: Time) {
+        self.all_closed_at = Some(now);
+    }
+
     pub fn contains(&self, id: SessionId, stamp: Stamp) -> bool {
-        self.closed_at.get(&id).is_some_and(|at| stamp.at_ns <= at.0)
+        self.closed_at
+            .get(&id)
+            .copied()
+            .max(self.all_closed_at)
+            .is_some_and(|at| stamp.at_ns <= at.0)
     }
 }

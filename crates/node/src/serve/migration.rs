@@ -52,8 +52,15 @@ pub(super) fn of_import<G: Game>(
     request: &Request,
     found: &Found<G>,
 ) -> Option<Request> {
-    let &Request::Import { session: id, tick, ref state, ref commands, after, earlier_version } =
-        request
+    let &Request::Import {
+        session: id,
+        tick,
+        ref state,
+        ref commands,
+        after,
+        since,
+        earlier_version,
+    } = request
     else {
         return None;
     };
@@ -78,7 +85,7 @@ pub(super) fn of_import<G: Game>(
     commands.leave_era(tick);
     commands.migrate_pending(tick, &migrated.commands);
     let import =
-        Request::Import { session: id, tick, state, commands, after, earlier_version: None };
+        Request::Import { session: id, tick, state, commands, after, since, earlier_version: None };
     (session.has_pending_commands() || is_repeat).then_some(import)
 }
 

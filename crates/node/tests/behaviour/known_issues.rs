@@ -80,7 +80,15 @@ fn a_snapshot_of_two_hundred_large_players_makes_no_neighbour_late() {
         let (tick, state, commands) = (Tick(0), vec![9; 70], log.clone().into());
         answer(
             &mut cluster,
-            Request::Import { session, tick, state, commands, after: None, earlier_version: None },
+            Request::Import {
+                session,
+                tick,
+                state,
+                commands,
+                after: None,
+                since: None,
+                earlier_version: None,
+            },
         );
     }
     cluster.run(250);

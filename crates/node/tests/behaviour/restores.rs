@@ -30,7 +30,15 @@ pub fn enter_new_era(cluster: &mut Cluster) {
 fn import_of(backup: &admin::Player, after: Era) -> Request {
     let admin::Player { session, tick, state, commands, .. } = backup.clone();
     let commands = Box::new(commands.unwrap_or_default());
-    Request::Import { session, tick, state, commands, after: Some(after), earlier_version: None }
+    Request::Import {
+        session,
+        tick,
+        state,
+        commands,
+        after: Some(after),
+        since: None,
+        earlier_version: None,
+    }
 }
 
 /// Returns the keys that are reported as lost.
@@ -156,6 +164,7 @@ fn a_late_copy_of_an_import_that_names_no_restore_undoes_nothing_in_any_era() {
             state: vec![8; 70],
             commands: <_>::default(),
             after: Some(Era(1)),
+            since: None,
             earlier_version: None,
         },
     ];
@@ -413,6 +422,7 @@ fn an_import_that_names_no_restore_is_refused_for_a_spared_player_who_has_its_st
         state,
         commands: commands.into(),
         after: None,
+        since: None,
         earlier_version: None,
     };
     assert_eq!(answer(&mut cluster, import), REFUSED);
@@ -428,4 +438,51 @@ fn a_receipt_without_a_lineage_from_a_third_cluster_is_not_taken_for_one_of_the_
     let log = commands(&mut cluster);
     let told = log.outcomes().answer(key, receipt, Some(Lineage(0)), Vouched::default());
     assert_ne!(told, Outcome::Applied);
+}
+
+#[test]
+fn a_visit_or_a_deletion_between_a_restores_start_and_its_era_is_spared_and_nothing_else() {
+    type Act = fn(&mut Cluster);
+    let plays: Act = |it| visit(it, |_| {});
+    let is_deleted: Act = |it| _ = answer(it, Request::Delete { session: OFFLINE, key: 9 });
+    let (is_commanded, rests): (Act, Act) = (|it| command(it, 2), |_| {});
+    let fails_over: Act = |cluster| {
+        let leader = cluster.leader();
+        cluster.servers[leader].worker = None;
+        cluster.run_until(|it| it.leader() != leader && it.placement.1.claim.is_none());
+        cluster.run(250);
+    };
+    let cases = [
+        (rests, [plays, rests], true),
+        (rests, [is_deleted, fails_over], true),
+        (rests, [fails_over, is_deleted], true),
+        (rests, [is_deleted, is_commanded], true),
+        (plays, [is_commanded, rests], false),
+        (is_deleted, [fails_over, rests], false),
+    ];
+    for (case, (before, meanwhile, is_spared)) in cases.into_iter().enumerate() {
+        let mut cluster = Cluster::playing();
+        command(&mut cluster, 1);
+        let mut import = import_of(&read(&mut cluster, OFFLINE).unwrap(), Era(0));
+        before(&mut cluster);
+        let start = Request::Visitors { shard: surefoot_wire::ShardId(0) };
+        let (Response::Visitors(moment, connected), Request::Import { since, .. }) =
+            (answer(&mut cluster, start), &mut import)
+        else {
+            panic!("no moment was given");
+        };
+        assert!(connected.contains(&SessionId(1)));
+        *since = Some(moment);
+        meanwhile.iter().for_each(|act| act(&mut cluster));
+        while read(&mut cluster, OFFLINE).is_some_and(|it| it.online) {
+            cluster.run(250);
+        }
+        enter_new_era(&mut cluster);
+        let answered = answer(&mut cluster, import);
+        assert_eq!(
+            (answered == REFUSED, matches!(answered, Response::Imported(_))),
+            (is_spared, !is_spared),
+            "case {case}: {answered:?}"
+        );
+    }
 }

@@ -316,6 +316,7 @@ fn a_command_that_finds_no_room_lifts_nobody_into_a_new_era() {
         after: None,
         state,
         commands,
+        since: None,
         earlier_version: None,
     };
     assert!(matches!(answer(&mut cluster, import), Response::Imported(_)));

@@ -6,7 +6,7 @@ use reqwest::Method;
 use surefoot_game::Identity;
 
 use super::{AdminClient, AdminError};
-use crate::api::{ExportedFacts, Fact, FactsImport};
+use crate::api::{ExportedFacts, Fact, FactsImport, RestoreStart};
 
 impl AdminClient {
     /// Every fact, as they all were at one moment.
@@ -22,6 +22,11 @@ impl AdminClient {
     /// Puts up to 4,096 exported facts back, all together.
     pub fn import_facts(&self, facts: &[&Fact], how: FactsImport) -> Result<(), AdminError> {
         self.send(Method::POST, "/v1/import-facts", |it| it.query(&how).json(facts)).map(drop)
+    }
+
+    /// Each shard's present moment, and who is connected.
+    pub fn restore_start(&self) -> Result<RestoreStart, AdminError> {
+        self.get("/v1/restore-start")
     }
 
     /// The identities that the cluster's game had before patches.

@@ -1,9 +1,23 @@
 //! What a backup and a restore exchange with the cluster, beside players.
 
 use serde::{Deserialize, Serialize};
+use surefoot_game::SessionId;
+use surefoot_node::admin::Moment;
 use utoipa::{IntoParams, ToSchema};
 
-use super::Fact;
+use super::{Fact, decimal};
+
+/// What tells whom a restore must spare, until it has begun its era.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct RestoreStart {
+    /// The present moment of each shard, in order.
+    #[schema(value_type = Vec<Object>)]
+    pub moments: Vec<Moment>,
+    /// The players who are connected at those moments.
+    #[serde(with = "decimal::list")]
+    #[schema(value_type = Vec<String>)]
+    pub connected: Vec<SessionId>,
+}
 
 /// The world's facts, as they were at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -6,14 +6,16 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use surefoot_game::{Identity, Region};
+use surefoot_node::admin::{Request, Response};
 use surefoot_store::FactsPort;
 use surefoot_store::facts::{Mirror, Value};
+use surefoot_wire::ShardId;
 
 use super::facts::edits;
-use super::players::check_bulk;
+use super::players::{ask, check_bulk};
 use super::store_loss::with_store;
-use super::{Answer, Shared};
-use crate::api::{ExportedFacts, Fact, FactsImport};
+use super::{Answer, Refusal, Shared};
+use crate::api::{ExportedFacts, Fact, FactsImport, RestoreStart};
 use crate::facts::{self, shown};
 use crate::hub::Hub;
 
@@ -87,4 +89,20 @@ pub async fn former_games(State(hub): Shared) -> Answer<Json<Vec<Identity>>> {
     let first = hub.coordinator.cluster_record().map(|it| it.as_founded().game);
     games.extend(first.filter(|it| *it != hub.cluster.game && !games.contains(it)));
     Ok(Json(games))
+}
+
+/// Each shard's present moment, and who is connected. It logs nobody out.
+#[utoipa::path(get, path = "/v1/restore-start", tag = "backup",
+    responses((status = 200, body = RestoreStart)))]
+pub async fn restore_start(State(hub): Shared) -> Answer<Json<RestoreStart>> {
+    let requests = (0..hub.cluster.shards).map(|it| Request::Visitors { shard: ShardId(it) });
+    let mut start = RestoreStart::default();
+    for response in ask(&hub, &Vec::from_iter(requests)).await? {
+        let Response::Visitors(moment, connected) = response else {
+            return Err(Refusal::unavailable(format!("the leader answered {response:?}")));
+        };
+        start.moments.push(moment);
+        start.connected.extend(connected);
+    }
+    Ok(Json(start))
 }

@@ -106,6 +106,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(players::export))
         .routes(routes!(players::import))
         .routes(routes!(backup::former_games))
+        .routes(routes!(backup::restore_start))
         .routes(routes!(feed::feed))
         .route(dashboard::FIGURES_PATH, get(dashboard::figures))
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))

@@ -65,7 +65,9 @@ impl File {
 
     /// Runs `work` in one transaction, and returns once that is durable. No reader sees it sooner.
     pub fn change<T>(&self, work: impl FnOnce(&mut Changes) -> Result<T>) -> Result<T> {
-        let transaction = self.database.begin_write()?;
+        let mut transaction = self.database.begin_write()?;
+        // Otherwise the next start would take damage to the last commit for a torn write, and drop that commit.
+        transaction.set_two_phase_commit(true);
         let outcome = work(&mut Changes::open(&transaction, self.run)?)?;
         transaction.commit()?;
         Ok(outcome)

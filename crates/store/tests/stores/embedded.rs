@@ -135,6 +135,18 @@ fn a_crash_loses_nothing_and_damage_never_gives_a_wrong_answer() {
 }
 
 #[test]
+fn damage_to_the_last_commit_is_refused_like_any_other() {
+    let store = Embedded::start();
+    store.client().found();
+    store.client().ask(write(1, &[row(1, 0xab)])).unwrap();
+    let damaged = store.reopen(|bytes| {
+        let state = bytes.windows(1_200).position(|it| it == [0xab; 1_200]).unwrap();
+        bytes[state + 600] ^= 1;
+    });
+    assert!(damaged.is_err());
+}
+
+#[test]
 fn each_start_is_another_run_and_a_file_without_marks_opens_whole() {
     let store = Embedded::start();
     store.client().found();

@@ -37,7 +37,7 @@ fn the_status_and_the_preview_tell_of_lost_facts_and_only_a_flag_gives_them_up(m
             "{said}"
         );
     }
-    assert!(site.admin().facts().is_err() && in_doubt() == 1.0);
+    assert!(site.listed().is_none() && in_doubt() == 1.0);
 
     site.cli("accept-store-loss --facts --yes", 0);
     assert_eq!(site.doors(), doors([("gate", 1, 1)]));
@@ -53,7 +53,7 @@ fn a_restore_gives_up_no_lost_fact(mut site: Site) {
     assert!(
         site.cli("restore saved", 1).contains("nothing was done: cannot read the cluster's facts")
     );
-    assert!(site.admin().facts().is_err() && site.era() == era);
+    assert!(site.listed().is_none() && site.era() == era);
 }
 
 fn disks_tell_of_lost_facts_before_and_after_an_adoption(mut site: Site) {

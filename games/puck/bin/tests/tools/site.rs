@@ -1,11 +1,12 @@
 //! A cluster of Puck's servers on either store, and what an operator can do to it.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
 use puck::level::OpenDoor;
-use surefoot::server::api::{FactRequest, MAX_BULK};
+use surefoot::server::api::{Fact, FactRequest, MAX_BULK};
 use surefoot::server::{AdminClient, Secrets};
 use surefoot::{Region, WorldTime};
 
@@ -149,11 +150,31 @@ impl Site {
         }
     }
 
+    /// Every fact by the backend's own route, unless that is refused.
+    pub fn listed(&self) -> Option<Vec<Fact>> {
+        let address = self.admin().status().ok()?.servers.first()?.member.admin;
+        let secrets = Secrets::load(Some(&self.studio.path("secrets.toml"))).unwrap();
+        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let mut all = Vec::<Fact>::new();
+        loop {
+            let request = http.get(format!("http://{address}/v1/facts"));
+            let request = request.query(&[("after", all.last().map_or("", |it| &it.name))]);
+            let answer = request.bearer_auth(secrets.admin[0].reveal()).send().ok()?;
+            match answer.error_for_status().ok()?.json::<Vec<_>>().unwrap() {
+                page if page.is_empty() => return Some(all),
+                page => all.extend(page),
+            }
+        }
+    }
+
     pub fn doors(&self) -> Doors {
-        wait_until("the facts are served", || self.admin().facts().is_ok());
-        let value = |hex: &[u8]| surefoot::decode::<OpenDoor>(hex).unwrap().from.0;
-        let facts = self.admin().facts().unwrap().into_iter();
-        facts.map(|it| (it.name, (it.max_mm[0] / APART_MM, value(&it.hex)))).collect()
+        let facts = OnceCell::new();
+        wait_until("the facts are served", || {
+            self.listed().is_some_and(|it| facts.set(it).is_ok())
+        });
+        let value = |it: &Fact| surefoot::decode::<OpenDoor>(&it.hex).unwrap().from.0;
+        let facts = facts.get().unwrap().iter();
+        facts.map(|it| (it.name.clone(), (it.max_mm[0] / APART_MM, value(it)))).collect()
     }
 
     pub fn era(&self) -> u32 {
