@@ -55,6 +55,8 @@ impl std::fmt::Display for Tick {
 
 /// In Unix time. The calendar's eras count the seconds since.
 const START_OF_2026: u64 = 1_767_225_600;
+/// The calendar ends in 2043, and leaves half of a tick's eras to clusters that are ahead of it.
+const CALENDAR_ERAS: u64 = 1 << 29;
 
 impl Era {
     /// The tick at which every session enters this era.
@@ -64,13 +66,30 @@ impl Era {
 
     /// A later era. It is taken from the calendar, because a cluster restored from a backup
     /// cannot know which eras were used after that backup was made.
-    pub fn next(self, unix_s: u64) -> Era {
-        let by_calendar = unix_s.saturating_sub(START_OF_2026).min(1 << 29) as u32;
-        Era(by_calendar.max(self.0 + 1))
+    ///
+    /// `None` for a date beyond the calendar, or if a tick has no room for the era.
+    pub fn next(self, unix_s: u64) -> Option<Era> {
+        let by_calendar = unix_s.saturating_sub(START_OF_2026);
+        let era = by_calendar.max(u64::from(self.0) + 1);
+        (by_calendar < CALENDAR_ERAS && era <= u64::MAX >> STEP_BITS).then_some(Era(era as u32))
     }
 
     /// Whether it surely began before this date, even by a clock that is a second ahead.
     pub fn began_before(self, unix_ms: u64) -> bool {
         START_OF_2026 + u64::from(self.0) + 2 <= unix_ms / 1_000
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_dates_share_an_era_and_no_era_overflows_a_tick() {
+        let end = START_OF_2026 + CALENDAR_ERAS;
+        assert_eq!(Era(0).next(end - 1), Some(Era((1 << 29) - 1)));
+        assert_eq!(Era(0).next(end), None);
+        assert_eq!(Era(1 << 29).next(START_OF_2026), Some(Era((1 << 29) + 1)));
+        assert_eq!(Tick(u64::MAX).era().next(START_OF_2026), None);
     }
 }

@@ -130,7 +130,8 @@ impl WallClock {
             // Two must be able to begin, or no operator could recover from the loss of the rest.
             false => (up / 2 + 1).max(members.min(2)),
         };
-        let is_carried = members > 0 && ayes >= needed && 2 * ayes > votes.len();
+        let is_in_calendar = Era(0).next(median.saturating_add(now.millis()) / 1_000).is_some();
+        let is_carried = is_in_calendar && members > 0 && ayes >= needed && 2 * ayes > votes.len();
         let is_firm = is_carried && (self.is_firm || ayes > (members / 2).max(1));
         match self.latest_firm().filter(|_| !is_firm) {
             Some(standing) => (self.agreed, self.is_firm) = (Some(standing), true),
@@ -199,7 +200,7 @@ impl WallClock {
 
     /// The era that would begin now, after `era`.
     pub fn era_after(&self, now: Time, era: Era) -> Option<Era> {
-        Some(era.next(self.unix_ms(now)? / 1_000))
+        era.next(self.unix_ms(now)? / 1_000)
     }
 
     /// Whether the calendar may have yet to pass `era`. Until then no tick of it may be used, since
@@ -207,7 +208,7 @@ impl WallClock {
     pub fn is_too_early_for(&self, now: Time, era: Era) -> bool {
         let Some(unix_ms) = self.unix_ms(now) else { return era > Era(0) };
         let calendar_in = |seconds| Era(0).next(unix_ms / 1_000 + seconds);
-        (calendar_in(0)..calendar_in(MOST_ERA_LEAD_S)).contains(&era)
+        (calendar_in(0)..calendar_in(MOST_ERA_LEAD_S)).contains(&Some(era))
     }
 
     /// Judges a token's dates, unless there is no date to judge them by. A token from the future

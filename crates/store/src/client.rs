@@ -120,6 +120,12 @@ impl Client {
         })
     }
 
+    /// The date by the store's own clock. It blocks for 2 s at most.
+    pub fn unix_ms(&self) -> Result<u64, Error> {
+        let connector = self.connector.clone();
+        self.wait_for(async move { within(READ_LIMIT, connector.connect().await?.unix_ms()).await })
+    }
+
     /// How many open connections have read for `cluster`. Each of its servers keeps one, even while
     /// it is frozen. It blocks for 2 s at most.
     pub fn count_readers(&self, cluster: u64) -> Result<u64, Error> {

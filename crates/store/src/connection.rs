@@ -142,6 +142,13 @@ impl Connection {
         }
     }
 
+    pub async fn unix_ms(&mut self) -> Result<u64> {
+        match self {
+            Connection::Embedded(it) => it.unix_ms().await,
+            Connection::Postgres(it) => it.unix_ms().await,
+        }
+    }
+
     pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {
         match self {
             Connection::Embedded(it) => it.count_readers(cluster).await,

@@ -338,7 +338,7 @@ fn an_id_that_is_started_at_another_address_does_not_end_the_wait_of_an_accepted
     let all_wait = || placements().values().all(|(_, it)| it.loss_accepted);
     wait_until("the loss is accepted", || {
         for (shard, (expected, it)) in placements().into_iter().filter(|it| !it.1.1.loss_accepted) {
-            let placement = it.with_loss_accepted(0, 1);
+            let placement = it.with_loss_accepted(0, 1).unwrap();
             coordinator.propose(&Proposal { shard, expected, placement });
         }
         all_wait()

@@ -41,6 +41,12 @@ pub fn surefoot() -> Command {
     command
 }
 
+/// The offset is in libfaketime's form, such as `+1d`.
+pub fn with_clock_off_by<'a>(command: &'a mut Command, offset: &str) -> &'a mut Command {
+    command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+    command.envs([("FAKETIME", offset), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")])
+}
+
 fn store_address() -> SocketAddr {
     let [.., high, low] = std::process::id().to_be_bytes();
     (Ipv4Addr::new(127, 119, high, low), 27_800).into()
@@ -110,11 +116,9 @@ impl Rig {
         self.spawn(server, command);
     }
 
-    /// The offset is in libfaketime's form, such as `+1d`.
     pub fn start_with_its_clock_off_by(&mut self, server: usize, offset: &str) {
         let mut command = self.serve(server);
-        command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
-        command.envs([("FAKETIME", offset), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        with_clock_off_by(&mut command, offset);
         self.spawn(server, command);
     }
 

@@ -131,7 +131,8 @@ impl<G: Playtest> World<G> {
         let era_of = |&shard: &ShardId| (shard, self.coordinator.placement(shard).era);
         let eras = BTreeMap::from_iter(shards.iter().map(era_of));
         self.begin_eras(shards, |world, placement| {
-            placement.in_era(placement.era.next(world.unix_ms() / 1_000))
+            placement
+                .in_era(placement.era.next(world.unix_ms() / 1_000).expect("the calendar has room"))
         });
         self.losses.restored = true;
         for Player { session, tick, state, commands, .. } in
@@ -177,7 +178,9 @@ impl<G: Playtest> World<G> {
     }
 
     pub fn with_loss_accepted(&self, placement: &Placement) -> Placement {
-        placement.with_loss_accepted(self.unix_ms() / 1_000, self.may_be_unaware(placement))
+        placement
+            .with_loss_accepted(self.unix_ms() / 1_000, self.may_be_unaware(placement))
+            .expect("the calendar has room")
     }
 
     /// A server gives no operator's word, and begins an era only as it takes a shard over.

@@ -234,7 +234,11 @@ impl<G: Playtest> World<G> {
         }
         // The calendar has passed the eras that were forgotten.
         let eras = self.coordinator.shards().map(|shard| self.highest_era(shard));
-        let era = eras.max().unwrap_or_default().next(self.unix_ms() / 1_000);
+        let era = eras
+            .max()
+            .unwrap_or_default()
+            .next(self.unix_ms() / 1_000)
+            .expect("the calendar has room");
         for shard in self.coordinator.shards() {
             let (expected, before) =
                 (self.coordinator.version(shard), self.coordinator.placement(shard));

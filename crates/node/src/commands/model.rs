@@ -119,7 +119,7 @@ impl World {
     }
 
     fn begin_era(&mut self) {
-        self.last_era = self.last_era.next(0);
+        self.last_era = self.last_era.next(0).unwrap();
         self.player.log.leave_era(self.player.tick);
         self.player.log.move_salvaged(self.player.tick, self.last_era);
         self.player.tick = self.last_era.first_tick();

@@ -54,6 +54,11 @@ fn a_tie_changes_nothing_and_a_majority_does() {
 }
 
 #[test]
+fn no_majority_carries_a_date_beyond_the_calendar() {
+    assert_eq!(Voter::new(2 * DATE, 3).after_clocks(&[2 * DATE; 2]), None);
+}
+
+#[test]
 fn late_answers_do_not_put_the_date_back() {
     for late_ms in [400, 1_200, 3_000] {
         let mut voter = Voter::new(DATE, 3);

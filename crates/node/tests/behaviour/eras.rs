@@ -20,7 +20,7 @@ use crate::store::{OFFLINE, command, commands};
 /// The operator says that the disks are the latest.
 pub fn resume<const N: usize>(cluster: &mut Cluster<N>) {
     let (version, placement) = &cluster.placement;
-    let resumed = placement.resumed(0, Placement::ABSENT_ARE_STOPPED);
+    let resumed = placement.resumed(0, Placement::ABSENT_ARE_STOPPED).unwrap();
     cluster.placement = (Version(version.0 + 1), resumed);
     cluster.players.iter_mut().for_each(|player| player.audit.expect_restarts());
 }

@@ -136,7 +136,7 @@ fn an_acting_leader_enters_a_new_era_and_is_named_in_it() {
     cluster.coordinator_is_down = true;
     cluster.run(60);
     let (version, placement) = cluster.placement.clone();
-    let era = placement.era.next(0);
+    let era = placement.era.next(0).unwrap();
     cluster.placement = (Version(version.0 + 1), placement.in_era(era));
     cluster.coordinator_is_down = false;
     cluster.run_until(|it| it.confirmed(0).unwrap().era() == era);
@@ -176,7 +176,7 @@ fn an_heir_that_is_cut_off_with_the_old_leader_stops_before_their_loss_is_served
         cluster.run(delay);
 
         let (version, placement) = cluster.placement.clone();
-        cluster.placement = (Version(version.0 + 1), placement.with_loss_accepted(0, 2));
+        cluster.placement = (Version(version.0 + 1), placement.with_loss_accepted(0, 2).unwrap());
         cluster.coordinator_is_down = false;
         cluster.lacks_coordinator = std::array::from_fn(|it| island.contains(&it));
         cluster.proposes_in_vain = cluster.lacks_coordinator;

@@ -48,7 +48,7 @@ fn pause_through_a_loss(
     let mut asleep = Vec::from_iter(cluster.players.extract_if(.., |_| is_asleep));
     cluster.players.iter_mut().for_each(|it| it.held = (clients == Clients::Wait).then(Vec::new));
     let (version, placement) = cluster.placement.clone();
-    cluster.placement = (Version(version.0 + 1), placement.with_loss_accepted(0, 2));
+    cluster.placement = (Version(version.0 + 1), placement.with_loss_accepted(0, 2).unwrap());
     let mut sent = Vec::new();
     for _ in 0..5 * SECOND {
         sent.append(&mut cluster.from_players);

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::{Coordinator, Map};
+use surefoot_node::admin::CLOCK_SKEW;
 use surefoot_node::map::Cluster;
 use surefoot_node::store::writes::LastWrites;
 use surefoot_node::store::{Assignment, Description};
@@ -100,12 +101,14 @@ impl Adopt {
              from it, and all that they went on to confirm would be lost. Stop them all, and then \
              give both --absent-are-stopped and --yes"
         );
+        let unix_ms = checked_date(&store)?;
         ensure!(self.yes, "nothing was done: add --yes to go on");
 
         let to = coordinator.found(&ours)?;
         check_fit(&to, found.as_ref())?;
         let stored_era = found.as_ref().map(Description::highest_era).unwrap_or_default();
-        let era = coordinator.read(Map::highest_era).max(stored_era).next(unix_ms() / 1_000);
+        let era = coordinator.read(Map::highest_era).max(stored_era).next(unix_ms / 1_000);
+        let era = era.context("the calendar ends in 2043: set the clocks right")?;
         let shards: Vec<_> = (0..to.shards).map(ShardId).collect();
         let deadline = Instant::now() + WRITTEN_WITHIN;
         while !coordinator.propose_era(&shards, era) {
@@ -123,6 +126,18 @@ impl Adopt {
              to `surefoot save-disks` first. Then start the servers, if they do not run.",
         )
     }
+}
+
+/// No server may be running to vote on the date, so the store's clock must bear this machine's out.
+fn checked_date(store: &surefoot_store::Client) -> Result<u64> {
+    let (asked, told, answered) = (unix_ms(), store.unix_ms()?, unix_ms());
+    let apart_ms = asked.saturating_sub(told).max(told.saturating_sub(answered));
+    ensure!(
+        Duration::from_millis(apart_ms) <= CLOCK_SKEW,
+        "nothing was done: the date names the new era, and the clocks of this machine and of the \
+         player store are {apart_ms} ms apart. Set them right"
+    );
+    Ok(answered)
 }
 
 /// A cluster that loses its store loses all that it has confirmed since each player's last save.

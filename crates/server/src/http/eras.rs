@@ -77,7 +77,8 @@ pub async fn accept_loss(
 /// An era of the present date, which is later than `after` and than any in the map.
 pub(super) async fn next_era(hub: &Hub, after: Era) -> Answer<Era> {
     let unix_s = hub.unix_ms().await.ok_or_else(Refusal::no_date)? / 1_000;
-    Ok(hub.coordinator.read(Map::highest_era).max(after).next(unix_s))
+    let era = hub.coordinator.read(Map::highest_era).max(after).next(unix_s);
+    era.ok_or_else(|| Refusal::new(StatusCode::CONFLICT, "nothing was done: no era is left"))
 }
 
 async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
@@ -378,9 +379,11 @@ fn advance(
     unix_s: u64,
 ) -> Progress {
     let (expected, placement) = map.placements.get(&shard).cloned().unwrap_or_default();
-    let (begun, write): (_, fn(&Placement, u64, u16) -> Placement) = match word {
-        Word::Resume => (placement.era, Placement::resumed),
-        Word::AcceptLoss => (placement.last_loss, Placement::with_loss_accepted),
+    let (begun, with_word) = match word {
+        Word::Resume => (placement.era, placement.resumed(unix_s, may_be_unaware)),
+        Word::AcceptLoss => {
+            (placement.last_loss, placement.with_loss_accepted(unix_s, may_be_unaware))
+        }
     };
     if begun > old_era {
         // More servers may have gone since an earlier request, and the operator now vouches for them.
@@ -395,8 +398,10 @@ fn advance(
     match stalled {
         None if placement.claim.is_none() => return Progress::Recovered,
         // The worker that judged it may have been a step behind the map.
-        Some(judged) if judged.epoch == epoch => {
-            let placement = write(&placement, unix_s, may_be_unaware);
+        Some(judged)
+            if judged.epoch == epoch
+                && let Some(placement) = with_word =>
+        {
             hub.coordinator.propose(&Proposal { shard, expected, placement });
         }
         _ => {}

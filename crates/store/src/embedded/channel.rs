@@ -33,6 +33,7 @@ pub enum Call<'a> {
     ReadFacts { cluster: u64, after: u64 },
     AppendFacts(Cow<'a, Append>),
     FormerGames,
+    Date,
 }
 
 pub struct Channel(Box<TlsStream<TcpStream>>);

@@ -40,6 +40,10 @@ impl Connection {
         self.call(Call::FormerGames).await
     }
 
+    pub async fn unix_ms(&mut self) -> Result<u64> {
+        self.call(Call::Date).await
+    }
+
     pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {
         self.call(Call::CountReaders(cluster)).await
     }

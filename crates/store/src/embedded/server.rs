@@ -147,6 +147,9 @@ impl Server {
         reader: &mut Option<Arc<u64>>,
     ) -> Result<()> {
         match channel.receive().await? {
+            Call::Date => {
+                channel.send(&(std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64)).await
+            }
             Call::CountReaders(cluster) => channel.send(&self.count_readers(cluster)).await,
             Call::Read(it) => {
                 if let Some(first) = it.first() {

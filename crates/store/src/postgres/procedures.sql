@@ -1,10 +1,11 @@
 -- `pg_restore --clean` drops the schema, and fails if that holds anything that the dump lacks. So
 -- that earlier dumps still restore, add no routine here, and change no routine's argument types.
 
--- A player's ID takes all 64 bits, so it travels as a signed number.
+-- A player's ID and a tick take all 64 bits, so they travel as signed numbers.
 create or replace function surefoot.unsigned(id bigint) returns numeric
 language sql immutable
 as 'select case when id < 0 then id + 18446744073709551616 else id::numeric end';
+comment on function surefoot.unsigned is ':edition';
 
 -- Both procedures commit by themselves. Otherwise the commit would wait for one more message from
 -- a server that may be frozen, and `statement_timeout` would not bound its wait for the standbys.
@@ -69,7 +70,8 @@ begin
         set (tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, term, saved_at) = (
             excluded.tick, excluded.revision, excluded.x_mm, excluded.y_mm, excluded.z_mm,
             excluded.game_version, excluded.state, excluded.rest, excluded.term, excluded.saved_at)
-        where (held.tick, held.revision) < (excluded.tick, excluded.revision)
+        where (surefoot.unsigned(held.tick), held.revision)
+                < (surefoot.unsigned(excluded.tick), excluded.revision)
             and held.term <= excluded.term;
     end loop;
     commit;

@@ -7,6 +7,10 @@ use super::session::{Session, unless_missing};
 
 const VERSION: i32 = 3;
 const EARLIER_VERSION: i32 = 2;
+/// Of `procedures.sql`. Unlike a new version, a new edition shuts out no server that a patch has yet to replace.
+const EDITION: &str = "edition 2";
+const FIND_VERSION: &str = "select version,
+    obj_description(to_regprocedure('surefoot.unsigned(bigint)'), 'pg_proc') from surefoot.schema";
 
 /// The SQL for the store's present run. Files that are put back, and a standby that is promoted,
 /// have another start time. A dump that is restored, and a copy in a second database, have other paths.
@@ -33,10 +37,11 @@ pub async fn create(session: &Session) -> Result<()> {
 /// Each new session calls this, since an earlier dump may be restored at any time. A database with
 /// no schema passes: it is an empty store.
 pub async fn upgrade(session: &Session) -> Result<()> {
-    let found = session.client.query_typed("select version from surefoot.schema", &[]).await;
+    let found = session.client.query_typed(FIND_VERSION, &[]).await;
     let Some(row) = unless_missing(found)?.and_then(|mut rows| rows.pop()) else { return Ok(()) };
     let version: i32 = row.try_get(0)?;
-    if version == EARLIER_VERSION {
+    let edition: Option<&str> = row.try_get(1)?;
+    if version == EARLIER_VERSION || (version == VERSION && edition < Some(EDITION)) {
         // It needs no standby: if it is lost, it is made again.
         let script = with_procedures(include_str!("upgrade.sql"));
         let script = format!("set local synchronous_commit = local; {script}");
@@ -49,5 +54,8 @@ pub async fn upgrade(session: &Session) -> Result<()> {
 }
 
 fn with_procedures(script: &str) -> String {
-    format!("{script}{}", include_str!("procedures.sql").replace(":run", run!()))
+    format!(
+        "{script}{}",
+        include_str!("procedures.sql").replace(":run", run!()).replace(":edition", EDITION)
+    )
 }

@@ -1,6 +1,6 @@
 -- The player store's tables. The server that founds a cluster sends this file and procedures.sql as
--- one transaction. With every change to either, raise the version here and in schema.rs, and add the
--- step to upgrade.sql.
+-- one transaction. With every change here, raise the version here and in schema.rs, and add the
+-- step to upgrade.sql. With every change of the procedures, raise their edition in schema.rs.
 
 -- Servers that start together take turns. For all but the first, the first table exists already,
 -- and that error ends the transaction.
@@ -33,6 +33,7 @@ create table surefoot.shards (
 create table surefoot.players (
     shard integer not null,
     id numeric(20) not null,
+    -- A tick from 2^63 up is negative here.
     tick bigint not null,
     revision bigint not null,
     -- Of the last leader that served the player. No row is replaced by one of a lower term.

@@ -120,8 +120,8 @@ impl Connection {
         let spans = column(requests, |it| Span::of(&it.op));
         let firsts = column(&spans, |it| it.first.cast_signed());
         let lasts = column(&spans, |it| it.last.cast_signed());
-        let limits = column(&spans, |it| capped(it.limit as u64));
-        let most_bytes = capped(PAGE_BYTES as u64);
+        let limits = column(&spans, |it| i64::try_from(it.limit).unwrap_or(i64::MAX));
+        let most_bytes = i64::try_from(PAGE_BYTES)?;
         let Some(records) =
             self.query(READ, &[&shards, &firsts, &lasts, &limits, &most_bytes]).await?
         else {
@@ -167,10 +167,10 @@ impl Connection {
             &column(requests, |it| i32::from(it.shard.0)),
             &column(requests, |it| i64::from(it.serial.era.0)),
             &column(requests, |it| i64::from(it.serial.epoch.0)),
-            &column(requests, |it| capped(it.serial.number)),
+            &bigints(requests, |it| it.serial.number)?,
             &column(requests, |it| i64::from(it.after.era.0)),
             &column(requests, |it| i64::from(it.after.epoch.0)),
-            &column(requests, |it| capped(it.after.number)),
+            &bigints(requests, |it| it.after.number)?,
             &firsts,
             &lasts,
         ];
@@ -206,6 +206,11 @@ impl Connection {
         let found = self.query("select record::text from surefoot.cluster", &[]).await?;
         let Some(found) = found.unwrap_or_default().pop() else { return Ok(None) };
         serde_json::from_str(found.try_get(0)?).context("bad surefoot.cluster")
+    }
+
+    pub async fn unix_ms(&mut self) -> Result<u64> {
+        let text = "select (extract(epoch from clock_timestamp()) * 1000)::bigint";
+        Ok(self.session.client.query_one(text, &[]).await?.try_get::<_, i64>(0)?.try_into()?)
     }
 
     pub async fn count_readers(&mut self, cluster: u64) -> Result<u64> {
@@ -248,10 +253,10 @@ impl Connection {
             &i32::from(page.shard.0),
             &i64::from(page.expected.era.0),
             &i64::from(page.expected.epoch.0),
-            &capped(page.expected.number),
+            &i64::try_from(page.expected.number)?,
             &i64::from(page.serial.era.0),
             &i64::from(page.serial.epoch.0),
-            &capped(page.serial.number),
+            &i64::try_from(page.serial.number)?,
             &page.first.cast_signed(),
             &page.last.cast_signed(),
         ];
@@ -269,7 +274,7 @@ impl Connection {
         let [xs, ys, zs] = [0, 1, 2].map(|axis| column(rows, |it| it.position.map(|it| it[axis])));
         let columns: [&(dyn ToSql + Sync); 10] = [
             &column(rows, |it| it.session.0.cast_signed()),
-            &column(rows, |it| capped(it.tick.0)),
+            &column(rows, |it| it.tick.0.cast_signed()),
             &column(rows, |it| i64::from(it.revision)),
             &xs,
             &ys,
@@ -277,7 +282,7 @@ impl Connection {
             &column(rows, |it| i64::from(it.game_version)),
             &column(rows, |it| it.state.as_deref()),
             &column(rows, |it| &it.rest[..]),
-            &column(rows, |it| capped(it.term.0)),
+            &bigints(rows, |it| it.term.0)?,
         ];
         self.commit(text, &[head, &columns].concat()).await
     }
@@ -317,9 +322,8 @@ fn column<'a, T, C>(items: &'a [T], cell: impl Fn(&'a T) -> C) -> Vec<C> {
     items.iter().map(cell).collect()
 }
 
-/// The contract keeps ticks, terms and serials below 2^63.
-fn capped(number: u64) -> i64 {
-    number.try_into().unwrap_or(i64::MAX)
+fn bigints<T>(items: &[T], cell: impl Fn(&T) -> u64) -> Result<Vec<i64>> {
+    items.iter().map(|it| cell(it).try_into().context("a term or serial is beyond 2^63")).collect()
 }
 
 fn only(records: &[Record]) -> Result<&Record> {
@@ -353,7 +357,7 @@ fn player(record: &Record) -> Result<Option<Row>> {
     let Some(id) = record.try_get::<_, Option<&str>>(5)? else { return Ok(None) };
     Ok(Some(Row {
         session: SessionId(id.parse()?),
-        tick: Tick(record.try_get::<_, i64>(6)?.try_into()?),
+        tick: Tick(record.try_get::<_, i64>(6)?.cast_unsigned()),
         revision: record.try_get::<_, i64>(7)?.try_into()?,
         term: Term(record.try_get::<_, i64>(14)?.try_into()?),
         game_version: record.try_get::<_, i64>(8)?.try_into()?,

@@ -45,6 +45,7 @@ macro_rules! on_every_store {
 on_every_store! {
     an_empty_or_foreign_store_refuses_everything,
     rows_come_back_whole_and_only_newer_ones_replace_them,
+    ticks_keep_all_their_bits_and_their_order,
     serials_fence_old_leaders_and_reveal_lost_writes,
     only_the_listed_run_takes_writes_and_each_leaves_its_mark,
     a_salvaged_shard_is_served_only_if_it_was_marked_in_this_very_run,
@@ -100,6 +101,17 @@ fn rows_come_back_whole_and_only_newer_ones_replace_them(store: &impl Subject) {
     for ((written, held), number) in cases.into_iter().chain([(&row(7, 6), &row(7, 6))]).zip(2..) {
         assert_eq!(store.ask(write(number, std::slice::from_ref(written))), DONE);
         assert_eq!(store.ask(fetch(7)), Ok(vec![held.clone()]));
+    }
+}
+
+fn ticks_keep_all_their_bits_and_their_order(store: &impl Subject) {
+    store.found();
+    let (half, mut latest) = (Era(1 << 29).first_tick().0, 0);
+    for (tick, number) in [5, half - 1, half, half + 9, half + 1, 6, u64::MAX].into_iter().zip(1..)
+    {
+        assert_eq!(store.ask(write(number, &[row(7, tick)])), DONE);
+        latest = tick.max(latest);
+        assert_eq!(store.ask(fetch(7)), Ok(vec![row(7, latest)]));
     }
 }
 

@@ -277,6 +277,22 @@ fn the_schema_without_marks_is_upgraded_even_if_its_dump_is_restored_under_a_run
     }
 }
 
+#[test]
+fn procedures_that_compared_ticks_as_signed_are_replaced() {
+    let database = Database::start();
+    database.client().found();
+    database.sql(
+        r"set role surefoot; comment on function surefoot.unsigned is null;
+        do $$ begin execute regexp_replace(pg_get_functiondef('surefoot.write'::regproc),
+            'surefoot.unsigned\((\w+.tick)\)', '\1', 'g'); end $$",
+    );
+    let store = database.client();
+    for (number, tick) in [(1, (1 << 63) - 1), (2, 1 << 63)] {
+        assert_eq!(insist(&store, &write(number, &[row(1, tick)])), Ok(Vec::new()));
+    }
+    assert_eq!(insist(&store, &scan(None, 9)), Ok(vec![row(1, 1 << 63)]));
+}
+
 /// The write's statement begins before the other transaction commits, and must still see it.
 #[test]
 fn a_write_that_waited_for_a_fence_or_an_assignment_is_refused() {

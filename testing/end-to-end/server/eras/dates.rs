@@ -13,7 +13,7 @@ use surefoot_server::api::AcceptLoss;
 use surefoot_wire::{Claims, Entropy, Key, Keyring};
 
 use crate::player::{Player, token};
-use crate::rig::Rig;
+use crate::rig::{Rig, run, with_clock_off_by};
 use crate::wait_until;
 
 const ALICE: SessionId = SessionId(1);
@@ -62,6 +62,18 @@ fn two_clocks_that_disagree_name_no_era_of_their_own() {
     wait_until("an era begins", || admin.accept_loss(AcceptLoss::All { after: Era(0) }).is_ok());
     let shards = admin.status().unwrap().shards;
     assert!(shards.iter().all(|it| it.era.began_before(unix_ms() + 60_000)), "{shards:?}");
+}
+
+#[test]
+fn a_machine_whose_clock_is_wrong_adopts_no_store() {
+    let mut rig = Rig::started(2);
+    rig.stop_all();
+    std::fs::remove_dir_all(rig.file("coordinator")).unwrap();
+    let words = ["adopt-store", "--config=server-0.toml", "--absent-are-stopped", "--yes"];
+    let mut adopt = rig.command(&words);
+    let said = run(with_clock_off_by(&mut adopt, "+1d")).unwrap_err();
+    assert!(said.contains("nothing was done") && said.contains("clocks"), "{said}");
+    rig.cli(&words).unwrap();
 }
 
 #[test]

@@ -75,7 +75,7 @@ fn the_wrong_clock_of_the_server_that_takes_the_word_does_not_name_the_era() {
     rig.cli(&["resume", "--yes"]).unwrap();
     let era = play_in_next_era(&player, Era(0));
     rig.stop_all();
-    let by_calendar = Era(0).next(UNIX_EPOCH.elapsed().unwrap().as_secs() + 60);
+    let by_calendar = Era(0).next(UNIX_EPOCH.elapsed().unwrap().as_secs() + 60).unwrap();
     assert!(era < by_calendar, "{era:?} is ahead of {by_calendar:?}");
 }
 
