@@ -60,7 +60,7 @@ impl<G: Game> Client<G> {
                 && !login.is_committed()
                 && old.is_vouched_for(now, from)
             {
-                self.login = None;
+                self.drop_login();
                 return Ok(());
             }
             login.measure(now, echo.sent_ms);
@@ -73,6 +73,12 @@ impl<G: Game> Client<G> {
             }
         }
         Ok(())
+    }
+
+    /// A refusal must not outlast the login that it was for.
+    #[cold]
+    pub(super) fn drop_login(&mut self) {
+        (self.login, self.refusal) = (None, None);
     }
 
     pub(super) fn handle_stateless_reject(
@@ -123,7 +129,7 @@ impl<G: Game> Client<G> {
                 connection.welcomed_by(from);
                 connection.repeats.input_bytes = size_of::<G::Input>() as u64;
                 self.connection = Some(connection);
-                (self.login, self.refusal) = (None, None);
+                self.drop_login();
                 on_event(Event::Joined);
             }
             (Outcome::Dismissed(Dismissal::Replaced), _) => self.end(Ending::Replaced, on_event),

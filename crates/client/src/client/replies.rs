@@ -168,8 +168,8 @@ impl<G: Game> Client<G> {
     fn drop_needless_login(&mut self) {
         // If only the way up is cut, states tell of fillers, and a login may find a way round.
         let is_answered = self.connection.as_ref().is_none_or(Connection::is_answered);
-        if self.login.take_if(|login| is_answered && !login.is_committed()).is_some() {
-            self.refusal = None;
+        if self.login.as_ref().is_some_and(|login| is_answered && !login.is_committed()) {
+            self.drop_login();
         }
     }
 

@@ -6,10 +6,10 @@ use surefoot_client::{Ending, Status};
 use surefoot_game::{Era, SessionId, Time};
 use surefoot_node::admin::Request;
 use surefoot_node::counters::Count;
-use surefoot_wire::{Claims, Entropy, Key, Keyring};
+use surefoot_wire::{Claims, Entropy, Key, Keyring, Kind};
 
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, SECRET, SERVERS, UNIX_MS};
+use crate::cluster::{Cluster, SECRET, SERVERS, UNIX_MS, ports};
 use crate::losses::accept_loss;
 
 /// Long enough for a silent session to rest, and to be evicted to the store.
@@ -99,17 +99,55 @@ fn a_client_that_missed_its_kick_or_deletion_ends() {
     }
 }
 
+fn give_expired_token(Player { token, client, .. }: &mut Player, now: Time) {
+    let (session, key, expires_unix_ms) = (token.session, Key([5; 16]), UNIX_MS + 1);
+    let claims =
+        Claims { session, issued_unix_ms: UNIX_MS, expires_unix_ms, key, is_new_account: false };
+    let (keys, entropy) = (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([5; 32]));
+    client.set_token(now, claims.issue(&keys, entropy, 0, token.endpoints.clone(), false));
+}
+
+/// One pass, in which the first player hears only the answers to its logins.
+fn lose_states(cluster: &mut Cluster) {
+    cluster.players[0].held = Some(Vec::new());
+    cluster.run(1);
+    let (owner, player) = (ports(cluster.leader()).players, &mut cluster.players[0]);
+    for packet in player.held.take().unwrap() {
+        if Kind::of(&packet) == Ok(Kind::JoinAnswer) {
+            player.hear(cluster.now, owner, &packet);
+        }
+    }
+}
+
+#[test]
+fn a_refusal_ends_with_a_login_that_proves_needless() {
+    let mut cluster = Cluster::playing();
+    give_expired_token(&mut cluster.players[0], cluster.now);
+    for _ in 0..20 {
+        for _ in 0..15 {
+            cluster.run(1);
+            cluster.from_players.retain(|it| it.from != cluster.players[0].address);
+        }
+        cluster.run(5);
+    }
+    let is_refused = (0..300).any(|_| {
+        lose_states(&mut cluster);
+        matches!(cluster.players[0].client.status(cluster.now), Status::Refused(_))
+    });
+    assert!(is_refused);
+    renew(&mut cluster, 0);
+    (0..5).for_each(|_| lose_states(&mut cluster));
+    cluster.run(100);
+    assert_eq!(cluster.count(Count::Logins), 2, "the old connection has lasted");
+    assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
+}
+
 #[test]
 fn a_client_that_missed_its_kick_ends_although_its_token_has_expired() {
     let mut cluster = Cluster::playing();
     let mut sleeper = cluster.players.remove(0);
-    let (session, key, expires_unix_ms) = (SessionId(0), Key([5; 16]), UNIX_MS + 1);
-    let claims =
-        Claims { session, issued_unix_ms: UNIX_MS, expires_unix_ms, key, is_new_account: false };
-    let (keys, entropy) = (Keyring::for_tokens(&[SECRET]).unwrap(), &mut Entropy::new([5; 32]));
-    let expired = claims.issue(&keys, entropy, 0, sleeper.token.endpoints.clone(), false);
-    sleeper.client.set_token(cluster.now, expired);
-    cluster.ask(Request::Kick { session, asked_unix_ms: u64::MAX });
+    give_expired_token(&mut sleeper, cluster.now);
+    cluster.ask(Request::Kick { session: SessionId(0), asked_unix_ms: u64::MAX });
     cluster.run(20);
     cluster.players.insert(0, sleeper);
     run_s(&mut cluster, 3);
