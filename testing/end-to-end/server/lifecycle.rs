@@ -250,6 +250,19 @@ fn a_stall_shows_in_the_log_the_readiness_the_metrics_and_the_exit_code() {
 }
 
 #[test]
+fn a_server_that_cannot_seal_what_it_has_seen_exits_with_1() {
+    let mut rig = Rig::started(3);
+    let cluster = rig.admin(0).cluster().unwrap().id;
+    let file = rig.configs[0].data.join(format!("coordinator-{cluster:016x}.json"));
+    // No file can take the place of a directory. The server may write one between the two calls.
+    wait_until("it is a directory", || {
+        fs::remove_file(&file).and_then(|()| fs::create_dir(&file)).is_ok()
+    });
+    rig.signal(0, Signal::TERM);
+    assert_eq!(rig.wait(0).code(), Some(1));
+}
+
+#[test]
 fn a_loss_keeps_the_best_running_copy_and_servers_that_return_change_nothing() {
     const UNTIL_EVICTED: Duration = Duration::from_secs(4);
     let mut rig = Rig::new(4);

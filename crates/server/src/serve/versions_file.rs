@@ -154,10 +154,10 @@ impl VersionsFile {
     }
 
     /// For a process that is ending. It sees nothing more of the coordinator.
-    pub fn seal(&self) {
-        if let Err(error) = self.save(|| self.coordinator.stop_following(self.id)) {
-            tracing::error!("this server will not be able to vouch for the coordinator: {error:#}");
-        }
+    pub fn seal(&self) -> Result<()> {
+        self.save(|| self.coordinator.stop_following(self.id))
+            .context("this server will not be able to vouch for the coordinator")
+            .inspect_err(|error| tracing::error!("{error:#}"))
     }
 
     /// `look` gives the versions, and whether to seal them.
