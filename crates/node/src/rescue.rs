@@ -21,7 +21,7 @@ use crate::state::session::stored::{note_rescued_version, read_rescued_version};
 use crate::state::session_table::SessionTable;
 use crate::state::snapshot::Snapshot;
 use crate::state::thinning;
-use crate::store::{Row, Serial, Term};
+use crate::store::{Row, Serial};
 
 /// The best replica of each shard, among those that it has been given.
 pub struct Rescue<G: Game>(BTreeMap<ShardId, (Position, SessionTable<G>)>);
@@ -125,6 +125,9 @@ pub fn lift<G: Game>(
     cluster: &Cluster,
     era: Era,
 ) -> Result<Option<Row>, Rejected> {
+    if held.is_some_and(Row::is_damaged) {
+        return Err(Rejected::Malformed);
+    }
     let (mut row, held_at) = (row.clone(), held.map(|it| it.tick));
     if let Some(held) = held {
         let (tick, revision) = version_on_disk(held)?;
@@ -153,13 +156,6 @@ pub fn lift<G: Game>(
     let mut lifted = session.to_row(cluster, row.term, row.position);
     note_rescued_version(&mut lifted, row.version());
     Ok(Some(lifted))
-}
-
-impl Row {
-    /// Whether a history that has reached `version` in `term` has passed through this state.
-    pub(crate) fn precedes(&self, version: (Tick, u32), term: Term) -> bool {
-        self.version() <= version && self.term <= term
-    }
 }
 
 fn version_on_disk(row: &Row) -> Result<(Tick, u32), Rejected> {

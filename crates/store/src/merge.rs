@@ -5,7 +5,7 @@
 //! higher. It is taken whole from there: a row that only the other copy has was either never relied
 //! on, or was given up by an operator, and must not come back.
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use surefoot_game::SessionId;
 use surefoot_node::store::{Description, ListedRun, Op, Request, Row, Run, Serial};
 use surefoot_wire::ShardId;
@@ -54,6 +54,10 @@ pub async fn copy_shard(
     loop {
         let op = Op::Scan { after, limit: PAGE_ROWS };
         let rows = read_page(from, Request { after: theirs, op, ..probe.clone() }).await?;
+        // To copy it would delete our sound row, and to skip it would pass that off as the latest.
+        if let Some(row) = rows.iter().find(|it| it.is_damaged()) {
+            bail!("the other copy's row of player {} is damaged", row.session);
+        }
         let first = after.map_or(0, |it| it.0 + 1);
         let last = rows.last().map_or(u64::MAX, |row| row.session.0);
         let serial = if last == u64::MAX { theirs } else { ours };

@@ -26,7 +26,8 @@ pub(super) fn fetch_rows<G: Game>(serving: &mut Serving<G>) {
     }
     let (sessions, reads) = (&serving.replica.sessions, &serving.players.reads);
     let locals = serving.players.locals.iter().enumerate();
-    let unsettled = locals.filter(|(_, local)| !local.stored.outranks_its_row());
+    let unsettled = locals
+        .filter(|(_, local)| !local.stored.outranks_its_row() && !local.stored.has_damaged_row());
     let unsettled = unsettled.filter_map(|(slot, _)| sessions.get(Slot(slot as u16)));
     let earlier = unsettled.filter(|it| sessions.awaits_its_row(it)).map(|it| it.id);
     // One goes in any case, so that a stream of logins starves nobody.
@@ -36,7 +37,7 @@ pub(super) fn fetch_rows<G: Game>(serving: &mut Serving<G>) {
     }
 }
 
-/// Takes the store's row of a player. Returns false if the player is of an earlier era, and has to stay so.
+/// Takes the store's row of a player. Returns false if what waits for it must be repeated.
 ///
 /// The era's first write has shut out all earlier writers, so the row can change meanwhile only to
 /// this very session, lifted. The serial of that first write is in the log, as an eviction needs.
@@ -49,6 +50,10 @@ pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Opt
     };
     if is_held(serving) {
         return false;
+    }
+    if held.is_some_and(Row::is_damaged) {
+        serving.local(slot).stored.note_damaged_row();
+        return true;
     }
     // A stranded player's row is read only for a request that gives its steps up.
     if !serving.session(slot).is_current() {
@@ -75,10 +80,11 @@ pub(super) fn settle<G: Game>(serving: &mut Serving<G>, id: SessionId, held: Opt
     true
 }
 
-/// Hastens a player of an earlier era on its way to the store. Returns false if it is not one.
+/// Hastens a player of an earlier era on its way to the store. Returns false if it is not one, or cannot go.
 pub(super) fn hurry<G: Game>(serving: &mut Serving<G>, id: SessionId) -> bool {
     let sessions = &serving.replica.sessions;
     let earlier = sessions.find(id).filter(|it| sessions.awaits_its_row(serving.session(*it)));
+    let earlier = earlier.filter(|it| !serving.players.local(*it).stored.has_damaged_row());
     match earlier {
         Some(slot) if serving.local(slot).stored.outranks_its_row() => serving.hurry_write(),
         Some(_) => serving.begin_fetch(id),

@@ -204,6 +204,8 @@ pub(super) struct StoredSession {
     is_only_requested: bool,
     /// Whether it is of an earlier era, and has been found to be later than its row.
     outranks_its_row: bool,
+    /// Whether it is of an earlier era, and its row is damaged, so that neither is known to be later.
+    has_damaged_row: bool,
 }
 
 impl StoredSession {
@@ -234,7 +236,16 @@ impl StoredSession {
 
     /// Its row has been read. It is earlier than the session, and may have no state.
     pub fn note_earlier_row(&mut self, has_state: bool) {
-        (self.outranks_its_row, self.has_state) = (true, has_state);
+        (self.outranks_its_row, self.has_damaged_row, self.has_state) = (true, false, has_state);
+    }
+
+    /// Damage that has come since its row was found to be the earlier changes nothing.
+    pub fn note_damaged_row(&mut self) {
+        self.has_damaged_row = !self.outranks_its_row;
+    }
+
+    pub fn has_damaged_row(&self) -> bool {
+        self.has_damaged_row
     }
 
     pub fn set_has_state(&mut self, has_state: bool) {

@@ -37,3 +37,14 @@ pub struct FactsImport {
     /// Until then, players in such a place do not know all of its facts.
     pub may_crowd: bool,
 }
+
+/// A player that could not be restored.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FailedImport {
+    /// Who it is.
+    #[serde(with = "decimal")]
+    #[schema(value_type = String)]
+    pub session: SessionId,
+    /// Why not.
+    pub error: String,
+}

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
-use surefoot_game::{Era, Identity};
+use surefoot_game::{Era, Identity, SessionId};
 use surefoot_node::map::Cluster;
 use surefoot_node::store::{
     Assignment, Description, Failure, PAGE_BYTES, Request, Row, Run, RunMark, Serial,
@@ -88,9 +88,8 @@ impl File {
             let (mut rows, mut bytes) = (Vec::new(), 0);
             for entry in players.range((shard, span.first)..=(shard, span.last))?.take(span.limit) {
                 let (key, value) = entry?;
-                let Some(row) = decode(key.value(), value.value()) else {
-                    return Ok(Err(Failure::Unavailable));
-                };
+                let row = decode(key.value(), value.value());
+                let row = row.unwrap_or_else(|| Row::damaged(SessionId(key.value().1)));
                 bytes += row.bytes();
                 rows.push(row);
                 if bytes >= PAGE_BYTES {
@@ -177,9 +176,8 @@ impl<'a> Changes<'a> {
             self.marks.insert(shard, request.listed.mark.0)?;
             for row in written(request) {
                 let key = (shard, row.session.0);
-                let held = self.players.get(key)?.map(|it| decode(key, it.value()));
-                // A damaged row may be the newer one, so it is never replaced.
-                if held.is_none_or(|held| held.is_some_and(|it| row.supersedes(&it))) {
+                let held = self.players.get(key)?.and_then(|it| decode(key, it.value()));
+                if held.is_none_or(|held| row.supersedes(&held)) {
                     self.players.insert(key, &*encode(row)?)?;
                 }
             }

@@ -137,14 +137,12 @@ impl Connection {
             let run = Run(record.try_get::<_, i64>(16)?.cast_unsigned());
             let admitted = || admit(request, (owner, run), last.zip(mark)).map(|()| Vec::new());
             let outcome = outcomes[index].get_or_insert_with(admitted);
-            match (&mut *outcome, player(record)) {
-                (Ok(rows), Ok(row)) => rows.extend(row),
-                // A row that was changed by hand must not hold up the others in its batch.
-                (Ok(_), Err(error)) => {
-                    tracing::error!(op = ?request.op, "a row of surefoot.players is bad: {error}");
-                    *outcome = Err(Failure::Unavailable);
-                }
-                (Err(_), _) => {}
+            if let (Ok(rows), Some(id)) = (outcome, record.try_get::<_, Option<&str>>(5)?) {
+                let session = SessionId(id.parse()?);
+                rows.push(player(session, record).unwrap_or_else(|error| {
+                    tracing::error!(id, "a row of surefoot.players is bad: {error}");
+                    Row::damaged(session)
+                }));
             }
         }
         let mut outcomes = Vec::from_iter(outcomes.into_iter().map_while(|outcome| outcome));
@@ -352,11 +350,10 @@ fn serial([era, epoch, number]: [i64; 3]) -> Result<Serial> {
     Ok(Serial { era, epoch, number: number.try_into()? })
 }
 
-/// The player in a record of [`READ`], if it has one.
-fn player(record: &Record) -> Result<Option<Row>> {
-    let Some(id) = record.try_get::<_, Option<&str>>(5)? else { return Ok(None) };
-    Ok(Some(Row {
-        session: SessionId(id.parse()?),
+/// The player in a record of [`READ`].
+fn player(session: SessionId, record: &Record) -> Result<Row> {
+    Ok(Row {
+        session,
         tick: Tick(record.try_get::<_, i64>(6)?.cast_unsigned()),
         revision: record.try_get::<_, i64>(7)?.try_into()?,
         term: Term(record.try_get::<_, i64>(14)?.try_into()?),
@@ -364,5 +361,5 @@ fn player(record: &Record) -> Result<Option<Row>> {
         position: optional_triple(record, 9)?,
         state: record.try_get(12)?,
         rest: record.try_get(13)?,
-    }))
+    })
 }

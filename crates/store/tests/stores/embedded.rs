@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use surefoot_node::store::Failure::Unavailable;
 use surefoot_node::store::{Request, Row};
 use surefoot_store::embedded::Server;
-use surefoot_store::{Client, Config, Credentials};
+use surefoot_store::{Client, Config, Credentials, later_shards};
 use surefoot_wire::Secret;
 use tempfile::TempDir;
 
@@ -132,6 +132,54 @@ fn a_crash_loses_nothing_and_damage_never_gives_a_wrong_answer() {
         let outcome = damaged.map(|it| it.client().ask(everyone.clone()));
         assert!(outcome.ok().and_then(Result::ok).is_none_or(|found| found == rows));
     }
+}
+
+/// Has players 1, 2 and 3. One bit of the second's row is bad, in a page that the library takes for sound.
+fn with_a_damaged_row() -> Embedded {
+    let store = Embedded::start();
+    store.client().found();
+    store.client().ask(write(1, &[row(1, 1), row(2, 1), row(3, 1)])).unwrap();
+    let dir = TempDir::new().unwrap();
+    let file = dir.path().join("players.redb");
+    std::fs::copy(store.dir.path().join("players.redb"), &file).unwrap();
+    let database = redb::Database::open(file).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let players = redb::TableDefinition::<(u16, u64), &[u8]>::new("players");
+    let mut players = transaction.open_table(players).unwrap();
+    let key = (fetch(2).shard.0, 2);
+    let mut bytes = players.remove(key).unwrap().unwrap().value().to_vec();
+    bytes[100] ^= 1;
+    players.insert(key, &bytes[..]).unwrap();
+    drop(players);
+    transaction.commit().unwrap();
+    drop(database);
+    Embedded::open(dir).unwrap()
+}
+
+#[test]
+fn a_scan_names_a_damaged_row_and_goes_on() {
+    let found = with_a_damaged_row().client().ask(scan(None, 9)).unwrap();
+    assert_eq!(found, [row(1, 1), Row::damaged(row(2, 1).session), row(3, 1)]);
+}
+
+#[test]
+fn a_confirmed_write_over_a_damaged_row_is_kept() {
+    let store = with_a_damaged_row();
+    store.client().ask(write(2, &[row(2, 5)])).unwrap();
+    assert_eq!(store.client().ask(fetch(2)), Ok(vec![row(2, 5)]));
+}
+
+#[test]
+fn a_merge_names_a_damaged_row_and_keeps_the_sound_one() {
+    let (ours, theirs) = (Embedded::start(), with_a_damaged_row());
+    let (ours, theirs) = (ours.client(), theirs.client());
+    ours.found();
+    ours.ask(write(1, &[row(2, 1)])).unwrap();
+    theirs.ask(write(2, &[])).unwrap();
+    let [a, b] = [&ours, &theirs].map(|it| it.describe().unwrap().unwrap());
+    let refusal = ours.take_shard(&theirs, CLUSTER, later_shards(&a, &b)[0]).unwrap_err();
+    assert!(format!("{refusal:#}").contains("player 2"), "{refusal:#}");
+    assert_eq!(ours.ask(fetch(2)), Ok(vec![row(2, 1)]));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use surefoot_node::store::Failure::{Behind, Empty, Foreign, Superseded, Unavailable, Unlisted};
-use surefoot_node::store::{ListedRun, Request, RunMark};
+use surefoot_node::store::{ListedRun, Request, Row, RunMark};
 use surefoot_store::{Client, Config, Credentials};
 
 use crate::database::{Database, PASSWORD, client, run};
@@ -171,7 +171,10 @@ fn a_studio_can_read_the_table_and_a_bad_row_costs_one_player() {
 
     store.ask(write(2, &[row(1, 1), row(2, 1)])).unwrap();
     database.sql("update surefoot.players set tick = -1 where id = 1");
-    assert_eq!(store.ask_all(vec![fetch(1), fetch(2)]), [Err(Unavailable), Ok(vec![row(2, 1)])]);
+    assert_eq!(
+        store.ask_all(vec![fetch(1), fetch(2)]),
+        [Ok(vec![Row::damaged(row(1, 1).session)]), Ok(vec![row(2, 1)])]
+    );
 }
 
 #[test]
