@@ -9,6 +9,7 @@ use surefoot_game::WorldTime;
 use super::{AdminClient, AdminError, QUICK};
 use crate::api::{BatchedCommand, CommandAnswer, DEFAULT_WAIT_MS, Events, EventsRequest};
 use crate::api::{Fact, FactChanges, FactRequest, Now};
+use crate::facts::receipts;
 
 /// A live server answers within this after the wait. While a reader waits for a dead one, shards drop events.
 const EVENTS_WITHIN: Duration = Duration::from_secs(4);
@@ -31,7 +32,13 @@ impl AdminClient {
                 (name, None) => body.delete.push(name),
             }
         }
-        let finish = |it: RequestBuilder| it.json(&body).timeout(self.command_patience);
+        // A repeat at the next server would otherwise be refused for the first try's own effect.
+        let is_conditional = body.put.values().any(|it| it.if_revision.is_some());
+        let key = is_conditional.then(|| hex::encode(crate::random::<16>()));
+        let finish = |request: RequestBuilder| {
+            let request = key.iter().fold(request, |it, key| it.header(receipts::KEY, key));
+            request.json(&body).timeout(self.command_patience)
+        };
         Ok(self.send(Method::POST, "/v1/facts", finish)?.json()?)
     }
 

@@ -1,6 +1,6 @@
 //! The facts that this server holds, by name and by place, and how a change is judged by them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -11,7 +11,7 @@ use surefoot_store::facts::{Loan, Mirror, Page, Value};
 use tokio::runtime::Handle;
 
 use super::atlas::Sketch;
-use super::{Atlas, Change, Edit};
+use super::{Atlas, Change, Edit, receipts};
 use crate::api::MAX_BULK;
 use crate::http::problem::{Answer, Refusal};
 use crate::hub::Hub;
@@ -138,26 +138,24 @@ impl Holding {
         Ok(values.iter().map(|value| value.map(&mut know).transpose()).collect())
     }
 
-    /// Returns the values that one transaction is to write, and a verdict on each of the first `changes`.
+    /// Returns a verdict on each of the first `changes`, as one transaction, and for a repeat its first revision.
     /// A refusal may rest on an earlier one of them, so it holds only if that transaction is committed.
-    pub fn draft(
-        &self,
-        hub: &Hub,
-        changes: &[Change],
-    ) -> (BTreeMap<String, Option<Value>>, Vec<Answer<()>>) {
-        let (mut values, mut sketch, mut verdicts) = (BTreeMap::new(), self.atlas.sketch(), vec![]);
+    pub fn draft(&self, hub: &Hub, changes: &[Change]) -> Vec<Answer<Option<u64>>> {
+        let (mut names, mut sketch, mut verdicts) = (BTreeSet::new(), self.atlas.sketch(), vec![]);
         // A change of a fact that the draft has already must wait, so that it gets a revision of its own.
         while let Some(Change { edits, .. }) = changes.get(verdicts.len())
-            && edits.iter().all(|it| !values.contains_key(&it.name))
+            && edits.iter().all(|it| !names.contains(&it.name))
         {
-            verdicts.push(self.try_edits(hub, edits, sketch.clone(), values.len()).map(
-                |changed| {
-                    values.extend(edits.iter().map(|it| (it.name.clone(), it.value.clone())));
+            verdicts.push(match receipts::find(&self.mirror, edits) {
+                Some(revision) => Ok(Some(revision)),
+                None => self.try_edits(hub, edits, sketch.clone(), names.len()).map(|changed| {
+                    names.extend(edits.iter().map(|it| &it.name));
                     sketch = changed;
-                },
-            ));
+                    None
+                }),
+            });
         }
-        (values, verdicts)
+        verdicts
     }
 
     /// Makes the edits on a sketch that has had so many `earlier` ones. All the old values go first, so

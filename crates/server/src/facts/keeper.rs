@@ -1,6 +1,5 @@
 //! The loop of the facts' thread: read the store's news, tell the workers, and make the changes that wait.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -13,7 +12,7 @@ use surefoot_store::facts::{ACCEPTED_LOSS, Append, Mirror, Page, Value};
 use tokio::runtime::Handle;
 
 use super::fence::Gate;
-use super::{Change, Edit, Job, Outcome, seen, shown};
+use super::{Change, Edit, Job, Outcome, receipts, seen, shown};
 use crate::api::MAX_BULK;
 use crate::http::problem::Refusal;
 use crate::hub::Hub;
@@ -178,14 +177,23 @@ impl Keeper {
         let mut holding = self.hub.facts.holding();
         self.gate.check(&self.hub, &self.runtime, holding.mirror().fence(self.hub.cluster.id))?;
         holding.place(&self.hub)?;
-        let (mut values, verdicts) = holding.draft(&self.hub, changes);
+        let verdicts = holding.draft(&self.hub, changes);
         let accepts_loss = is_in_doubt && verdicts.iter().any(Result::is_ok);
         // Any new record takes the store beyond all that a server has seen, and so ends every server's doubt.
-        values.extend(accepts_loss.then(|| (ACCEPTED_LOSS.into(), None)));
+        let mut values = Vec::from_iter(accepts_loss.then(|| (ACCEPTED_LOSS.into(), None)));
+        let has_repeat = verdicts.iter().any(|it| matches!(it, Ok(Some(_))));
+        values.extend(has_repeat.then(|| (receipts::PREFIX.into(), None)));
+        let mut offsets = Vec::new();
+        for (Change { edits, .. }, verdict) in changes.iter().zip(&verdicts) {
+            offsets.push(values.len() as u64);
+            if matches!(verdict, Ok(None)) {
+                values.extend(edits.iter().map(|it| (it.name.clone(), it.value.clone())));
+            }
+        }
+        let count = values.len() as u64;
         let append = self.transaction(holding.mirror(), values);
         drop(holding);
-        let revisions = append.records.iter().map(|(_, it)| (it.name.clone(), it.revision));
-        let (revisions, head) = (BTreeMap::from_iter(revisions), append.head);
+        let (head, first) = (append.head, append.head.position + 1 - count);
         if !self.commit(append)? {
             for it in std::mem::take(changes) {
                 match it.writer {
@@ -198,17 +206,19 @@ impl Keeper {
         if accepts_loss {
             *self.hub.facts.informed_in.lock() = Some(head.run);
         }
-        for (Change { edits, reply, .. }, verdict) in changes.drain(..verdicts.len()).zip(verdicts)
-        {
-            let saved =
-                |it: &Edit| Some(shown(&it.name, (revisions[&it.name], it.value.as_ref()?)));
-            let made = |()| Outcome::Made(edits.iter().filter_map(saved).collect(), head);
+        let judged = changes.drain(..verdicts.len()).zip(verdicts).zip(offsets);
+        for ((Change { edits, reply, .. }, verdict), offset) in judged {
+            let saved = |(it, at): (&Edit, u64)| Some(shown(&it.name, (at, it.value.as_ref()?)));
+            let made = |earlier: Option<u64>| {
+                let revisions = earlier.unwrap_or(first + offset)..;
+                Outcome::Made(edits.iter().zip(revisions).filter_map(saved).collect(), head)
+            };
             reply.send(verdict.map(made)).ok();
         }
         Ok(())
     }
 
-    fn transaction(&self, mirror: &Mirror, values: BTreeMap<String, Option<Value>>) -> Append {
+    fn transaction(&self, mirror: &Mirror, values: Vec<(String, Option<Value>)>) -> Append {
         let least = (1_000 * crate::unix_ms()).max(self.hub.facts.position.load(Relaxed) + 1);
         mirror.append(self.hub.cluster.id, least, values)
     }

@@ -5,6 +5,7 @@ mod fence;
 mod holding;
 mod keeper;
 pub mod loans;
+pub mod receipts;
 pub mod seen;
 pub mod witnesses;
 pub mod writer;

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
-use surefoot_node::status::Condition;
+use surefoot_node::status::{Condition, Load};
 use surefoot_node::store::Run;
 use surefoot_service::Failures;
 use surefoot_service::file::Draft;
@@ -47,10 +47,15 @@ pub fn peers(hub: &Hub) -> Vec<ServerId> {
 /// Those in other zones come first, and then those that follow this server. `None` if its worker is stuck.
 pub async fn peers_that_are_up(hub: &Hub) -> Option<Vec<ServerId>> {
     let servers = hub.recent_servers().await?;
-    let up = servers.iter().filter(|it| it.loads.iter().any(|it| it.condition != Condition::Down));
+    let up = servers.iter().filter(|it| can_answer(&it.loads));
     let mut peers = Vec::from_iter(up.map(|it| &it.member).filter(|it| it.id != hub.me.id));
     peers.sort_by_key(|it| (it.zone == hub.me.zone, it.id < hub.me.id));
     Some(peers.iter().map(|it| it.id).collect())
+}
+
+/// A server that hears nobody may still be heard, and is of no more use than a dead one.
+fn can_answer(workers: &[Load]) -> bool {
+    workers.iter().any(|it| !matches!(it.condition, Condition::Down | Condition::CutOffFromPeers))
 }
 
 /// Asks every peer for its position, as a server must before it believes a `run` of the store that is new to it.
@@ -155,5 +160,17 @@ pub fn keep_saved(hub: &Hub) {
             tracing::warn!("cannot write {}: {why:#}", file(hub).display());
         }
         std::thread::park_timeout(SAVE_EVERY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_waits_for_the_word_of_a_deaf_server() {
+        let can = |condition| can_answer(&[Load { condition, ..Load::default() }]);
+        assert!(!can(Condition::CutOffFromPeers) && !can(Condition::Down));
+        assert!(can(Condition::CutOffFromStore) && can(Condition::Reconnected));
     }
 }

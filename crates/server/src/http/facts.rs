@@ -4,20 +4,30 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
+use serde::Serialize;
 use surefoot_game::Region;
 use surefoot_game::WorldTime;
 use surefoot_store::facts::Value;
+use utoipa::IntoParams;
 
 use super::players::check_bulk;
 use super::{Answer, Refusal, Shared};
 use crate::api::{Fact, FactChanges, FactCondition, FactRequest, FactsAfter, MAX_BULK, Now};
 use crate::facts::seen::{self, Seen};
-use crate::facts::{self, Edit, shown};
+use crate::facts::{self, Edit, receipts, shown};
 use crate::hub::Hub;
 use crate::translator::Calls;
 
 const MAX_NAME_BYTES: usize = 128;
+
+#[derive(IntoParams)]
+#[into_params(names("Idempotency-Key"), parameter_in = Header)]
+struct Key(
+    /// For an hour, a repeat of this request with this key gets the first answer, and changes nothing.
+    #[expect(dead_code, reason = "it only describes the header")]
+    Option<String>,
+);
 
 /// The world's time.
 #[utoipa::path(get, path = "/v1/time", tag = "world", responses((status = 200, body = Now)))]
@@ -45,24 +55,25 @@ pub async fn list_facts(
 ///
 /// The answer has those that were put.
 #[utoipa::path(post, path = "/v1/facts", tag = "world",
-    request_body = FactChanges,
+    params(Key), request_body = FactChanges,
     responses((status = 200, body = Vec<Fact>),
         (status = 409, description = "Too many facts would be in one place"),
         (status = 412, description = "A fact has another revision than its `if_revision`")))]
 pub async fn change_facts(
     State(hub): Shared,
-    Json(FactChanges { put, delete, accept_loss }): Json<FactChanges>,
+    headers: HeaderMap,
+    Json(asked): Json<FactChanges>,
 ) -> Answer<Json<Vec<Fact>>> {
+    let (mut all, FactChanges { put, delete, accept_loss }) = (receipt(&headers, &asked), asked);
     check_bulk(put.len() + delete.len())?;
     if let Some(name) = delete.iter().find(|it| put.contains_key(*it)) {
         return Err(Refusal::bad_request(format!("fact `{name}` is both put and deleted")));
     }
     let put = put.into_iter().map(|(name, value)| (name, Some(value)));
-    let edits =
-        edits(&hub, put.chain(delete.into_iter().map(|name| (name, None))).collect()).await?;
+    all.extend(edits(&hub, put.chain(delete.into_iter().map(|it| (it, None))).collect()).await?);
     Ok(Json(match accept_loss {
-        true => facts::change_here(&hub, edits, true).await?,
-        false => facts::change(&hub, edits).await?,
+        true => facts::change_here(&hub, all, true).await?,
+        false => facts::change(&hub, all).await?,
     }))
 }
 
@@ -76,7 +87,7 @@ pub async fn read_fact(State(hub): Shared, Path(name): Path<String>) -> Answer<J
 }
 
 /// Put a fact in a region of the world. Every player there learns it, and so does whoever comes later.
-#[utoipa::path(put, path = "/v1/facts/{name}", tag = "world", params(("name" = String, Path)),
+#[utoipa::path(put, path = "/v1/facts/{name}", tag = "world", params(("name" = String, Path), Key),
     request_body = FactRequest,
     responses((status = 200, body = Fact),
         (status = 409, description = "Too many facts would be in one place"),
@@ -84,24 +95,29 @@ pub async fn read_fact(State(hub): Shared, Path(name): Path<String>) -> Answer<J
 pub async fn put_fact(
     State(hub): Shared,
     Path(name): Path<String>,
+    headers: HeaderMap,
     Json(asked): Json<FactRequest>,
 ) -> Answer<Json<Fact>> {
-    let edits = edits(&hub, [(name, Some(asked))].into()).await?;
-    Ok(Json(facts::change(&hub, edits).await?.remove(0)))
+    let mut all = receipt(&headers, &(&name, &asked));
+    all.extend(edits(&hub, [(name, Some(asked))].into()).await?);
+    Ok(Json(facts::change(&hub, all).await?.remove(0)))
 }
 
 /// Delete a fact, if there is one.
 #[utoipa::path(delete, path = "/v1/facts/{name}", tag = "world",
-    params(("name" = String, Path), FactCondition),
+    params(("name" = String, Path), FactCondition, Key),
     responses((status = 204),
         (status = 412, description = "The fact has another revision than `if_revision`")))]
 pub async fn delete_fact(
     State(hub): Shared,
     Path(name): Path<String>,
     Query(FactCondition { if_revision }): Query<FactCondition>,
+    headers: HeaderMap,
 ) -> Answer<StatusCode> {
     check_game(&hub).and(check_name(&name).map_err(Refusal::bad_request))?;
-    facts::change(&hub, vec![Edit { name, value: None, if_revision, may_crowd: false }]).await?;
+    let mut all = receipt(&headers, &(&name, if_revision));
+    all.push(Edit { name, value: None, if_revision, may_crowd: false });
+    facts::change(&hub, all).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -127,6 +143,11 @@ pub async fn passed_on(
 pub async fn lend(State(hub): Shared, Json(after): Json<u64>) -> Answer<Vec<u8>> {
     check_game(&hub)?;
     facts::loans::lend(hub, after).await
+}
+
+/// The edits with which a request begins: its receipt, if it has a key.
+fn receipt(headers: &HeaderMap, asked: &impl Serialize) -> Vec<Edit> {
+    Vec::from_iter(headers.get(receipts::KEY).map(|key| receipts::receipt(key.as_bytes(), asked)))
 }
 
 fn check_game(hub: &Hub) -> Answer<()> {

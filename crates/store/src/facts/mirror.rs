@@ -98,9 +98,14 @@ impl Mirror {
         fences.max_by_key(|it| it.revision)
     }
 
+    /// The revision of a name's last change, even if that was a deletion.
+    pub fn last_change(&self, name: &str) -> Option<u64> {
+        Some(self.by_name.get(name)?.record.revision)
+    }
+
     /// A marker's revision, or 0.
     fn marker(&self, name: &str) -> u64 {
-        self.by_name.get(name).map_or(0, |it| it.record.revision)
+        self.last_change(name).unwrap_or(0)
     }
 
     fn last_loss(&self) -> u64 {

@@ -1,5 +1,7 @@
 //! A refused change of facts has a true reason, and no effect.
 
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+
 use serde_json::Value;
 use surefoot::server::Secrets;
 
@@ -66,4 +68,41 @@ fn a_request_that_is_refused_accepts_no_loss() {
     }
     wait_until("the loss is accepted", || accept_with(json!({ "a": sound })) != 503);
     assert_eq!(Vec::from_iter(admin.facts().unwrap().into_iter().map(|it| it.name)), ["a", "kept"]);
+}
+
+/// An address that passes one request on to `server`, and hangs up when the answer comes.
+fn losing_the_answer(server: SocketAddr, then: impl FnOnce() + Send + 'static) -> SocketAddr {
+    let listener = TcpListener::bind((server.ip(), 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let (client, server) = (listener.accept().unwrap().0, TcpStream::connect(server).unwrap());
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::io::copy(&mut &client, &mut &server));
+            server.peek(&mut [0]).unwrap();
+            then();
+            client.shutdown(Shutdown::Both).unwrap();
+        });
+    });
+    address
+}
+
+#[test]
+fn a_conditional_change_whose_answer_is_lost_is_confirmed_by_the_next_server_and_made_once() {
+    let mut studio = Studio::new();
+    let servers = studio.serve(server).status().unwrap().servers;
+    let claim = ["a", "b"].map(|name| {
+        let (name, request) = door(name, OpenDoor::region(), WorldTime(1));
+        (name, request.map(|it| FactRequest { if_revision: Some(0), ..it }))
+    });
+    let (rival, (tell, told)) = (studio.client_of(2), std::sync::mpsc::channel());
+    let lossy = losing_the_answer(servers[0].member.admin, move || {
+        tell.send(rival.facts().unwrap()).unwrap();
+        rival.change_facts([("a".into(), None)]).unwrap();
+    });
+    let secrets = Secrets::load(Some(&studio.path("secrets.toml"))).unwrap();
+    let admin = AdminClient::new(&[lossy, servers[1].member.admin], &secrets.admin[0]).unwrap();
+    let saved = admin.change_facts(claim.clone()).unwrap();
+    assert_eq!(saved, told.try_recv().unwrap());
+    assert_eq!(admin.facts().unwrap(), saved[1..]);
+    assert!(refusal(admin.change_facts(claim)).contains("(412"));
 }
