@@ -337,7 +337,7 @@ fn a_server_that_starts_alone_changes_no_fact() {
     studio.stop();
     studio.start(server, 1);
     let admin = studio.client_of(0);
-    wait_until("it is up", || admin.world_time().is_ok());
+    wait_until("it is up", || admin.status().is_ok());
     for outcome in [admin.facts(), admin.change_facts([("door".into(), None)])] {
         assert!(refusal(outcome).contains("too many servers have not answered"));
     }
