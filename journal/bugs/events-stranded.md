@@ -6,4 +6,4 @@ Two testers, both models, found it, and one called it `patch-strands-events`. `/
 
 It now refuses only in a cluster that has never been patched. A game that never had events gets empty answers after its first patch, instead of 400.
 
-The test is `unread_events_outlive_a_patch_to_a_version_that_has_none`, in `sdk/host/tests/fragile_facts.rs`.
+The test is `unread_events_outlive_a_patch_to_a_version_that_has_none`, in `sdk/host/tests/fragile_patches.rs`.

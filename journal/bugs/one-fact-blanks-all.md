@@ -18,7 +18,7 @@ A failure on a request's fact still has one ID for all, and bars that call for e
 
 ## Tests
 
-In `sdk/host/tests/fragile_facts.rs`: `a_request_that_crashes_the_migration_takes_no_stored_fact_from_players` and `a_stored_fact_that_fails_is_kept_by_those_who_know_it_and_given_to_others_after_the_release`.
+In `sdk/host/tests/fragile_patches.rs`: `a_request_that_crashes_the_migration_takes_no_stored_fact_from_players` and `a_stored_fact_that_fails_is_kept_by_those_who_know_it_and_given_to_others_after_the_release`.
 
 ## Cost
 

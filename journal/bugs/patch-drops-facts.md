@@ -21,7 +21,7 @@ The dry run now calls `migrate_fact` under the watchdog that servers have. Befor
 
 ## Tests
 
-In `sdk/host/tests/fragile_facts.rs`: `players_know_every_fact_after_a_patch_that_takes_seconds_to_migrate_them` and `a_patch_is_refused_if_a_fact_would_end_its_servers`.
+In `sdk/host/tests/fragile_patches.rs`: `players_know_every_fact_after_a_patch_that_takes_seconds_to_migrate_them` and `a_patch_is_refused_if_a_fact_would_end_its_servers`.
 
 ## Cost
 

@@ -1,9 +1,11 @@
 //! What the HTTP API and the command line need of a game, with its types erased.
 
+use std::cmp::Ordering;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use surefoot_game::{EventsLayout, Game, SurroundingsLayout, bytemuck};
+use surefoot_game::{EventsLayout, Game, SessionId, SurroundingsLayout, bytemuck};
 use surefoot_wire::view::Range;
 
 /// A [`Game`] whose states can be shown, and whose commands can be written, as JSON.
@@ -25,6 +27,8 @@ pub(crate) trait Rules: Send + Sync {
     /// The game's surroundings, if they have room for any fact.
     fn facts(&self) -> Option<SurroundingsLayout>;
     fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String>;
+    /// Migrates a state, unless it is of this version, and validates it.
+    fn try_state(&self, session: SessionId, version: u32, state: &[u8]) -> Result<(), String>;
     fn events(&self) -> Option<EventsLayout>;
 }
 
@@ -74,6 +78,16 @@ impl<G: Served> Rules for G {
 
     fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String> {
         Game::migrate_fact(self, from_version, old)
+    }
+
+    fn try_state(&self, session: SessionId, version: u32, state: &[u8]) -> Result<(), String> {
+        self.validate(&match version.cmp(&Game::version(self)) {
+            Ordering::Less => self.migrate(version, session, state)?,
+            Ordering::Equal => {
+                bytemuck::try_pod_read_unaligned(state).or(Err("it has the wrong size"))?
+            }
+            Ordering::Greater => return Err(format!("it is of version {version} of the game")),
+        })
     }
 
     fn events(&self) -> Option<EventsLayout> {

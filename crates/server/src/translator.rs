@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use surefoot_coordinator::{Coordinator, Record};
-use surefoot_game::{Digest, SessionId, Tick};
+use surefoot_game::{Digest, MAX_STATE_BYTES, SessionId, Tick};
 use surefoot_node::guard::Guard;
 use surefoot_node::incident::{Call, Cause, Incident, ReportNumber};
 use surefoot_node::map::ServerId;
@@ -41,6 +41,8 @@ const TURN: Duration = Duration::from_millis(50);
 /// A failure on a fact that a request has brought is reported under this one ID. The next request may
 /// fail as it did, so the report bars that call for all requests. It bars no stored fact.
 const THE_WORLD: SessionId = SessionId(u64::from_be_bytes(*b"\xffworld\xff\xff"));
+/// The same for a state from a backup, whose player may be sound as it is now.
+const A_BACKUP: SessionId = SessionId(u64::from_be_bytes(*b"\xffbackup\xff"));
 
 type Job = Box<dyn FnOnce(&Calls) + Send>;
 
@@ -194,27 +196,35 @@ impl Calls {
     pub fn parse_fact(&self, json: &Value) -> Result<Vec<u8>, String> {
         let (layout, json) =
             (self.rules.facts().ok_or("this game has no facts")?, json.to_string());
-        self.call_on_fact(THE_WORLD, Call::Json, || (layout.parse_fact)(&json))
+        self.call_for(THE_WORLD, Call::Json, || (layout.parse_fact)(&json))
     }
 
     /// For a fact that a request has brought.
     pub fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String> {
-        self.call_on_fact(THE_WORLD, Call::Migrate, || self.rules.migrate_fact(from_version, old))
+        self.call_for(THE_WORLD, Call::Migrate, || self.rules.migrate_fact(from_version, old))
     }
 
     /// A failure is reported under a hash of just what the game was given, and so bars no other fact.
     pub fn migrate_stored_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String> {
         let hash = Digest::of(&[b"fact", &from_version.to_le_bytes(), old]);
         let culprit = SessionId(u64::from_le_bytes(hash.0));
-        self.call_on_fact(culprit, Call::Migrate, || self.rules.migrate_fact(from_version, old))
+        self.call_for(culprit, Call::Migrate, || self.rules.migrate_fact(from_version, old))
     }
 
-    fn call_on_fact(
+    pub fn try_state(&self, session: SessionId, version: u32, state: &[u8]) -> Result<(), String> {
+        if !(1..=MAX_STATE_BYTES).contains(&state.len()) {
+            return Err(format!("no state has {} bytes", state.len()));
+        }
+        self.call_for(A_BACKUP, Call::Migrate, || self.rules.try_state(session, version, state))
+    }
+
+    /// For a `culprit` that is no player.
+    fn call_for<T>(
         &self,
         culprit: SessionId,
         call: Call,
-        code: impl FnOnce() -> Result<Vec<u8>, String>,
-    ) -> Result<Vec<u8>, String> {
+        code: impl FnOnce() -> Result<T, String>,
+    ) -> Result<T, String> {
         if self.reported_call(culprit) == Some(call) {
             return Err(format!(
                 "this code of the game's has failed before: mend it, and release {culprit}"

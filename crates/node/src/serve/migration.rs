@@ -68,7 +68,6 @@ pub(super) fn of_import<G: Game>(
     if earlier_version? >= serving.cx.env.cluster.game.version
         || earlier_version == session.earlier_version()
         || session.commands().is_none()
-        || state.is_empty()
         || !commands.is_plausible()
     {
         return None;
@@ -78,9 +77,11 @@ pub(super) fn of_import<G: Game>(
     backup.change_commands(|log| log.pending.clone_from(&commands.pending));
     // After a failure the old bytes are imported, and whoever next needs them meets that failure.
     let migrated = run(serving, &backup).ok()?.ok()??;
-    let state = bytes_of(&migrated.state).to_vec();
+    let state = if state.is_empty() { Vec::new() } else { bytes_of(&migrated.state).to_vec() };
     // A repeat must find nothing to change, even if the first has left no command pending.
-    let is_repeat = session.earlier_version().is_none() && session.state_bytes() == state;
+    let is_repeat = session.earlier_version().is_none()
+        && session.is_deleted == state.is_empty()
+        && session.state_bytes() == bytes_of(&migrated.state);
     // This notes the receipts that the backend has, before a loss renumbers those that stay.
     commands.leave_era(tick);
     commands.migrate_pending(tick, &migrated.commands);

@@ -11,7 +11,8 @@ pub(crate) struct StateFormat {
     pub bytes: usize,
 }
 
-/// The session's pending commands are of the same version.
+/// The session's pending commands are of the same version. A tombstone has one only for their sake,
+/// with an empty state.
 pub(super) struct Unmigrated {
     pub version: u32,
     pub state: Vec<u8>,

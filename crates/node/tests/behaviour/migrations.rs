@@ -97,3 +97,28 @@ fn nobody_plays_from_a_saved_or_restored_state_that_the_patched_level_forbids() 
         assert_eq!(statuses, [Status::Ended(Ending::Quarantined), Status::Playing]);
     }
 }
+
+#[test]
+fn a_command_that_waits_on_a_tombstone_is_migrated_too() {
+    for comes_from_backup in [false, true] {
+        let mut cluster = Cluster::playing();
+        let take = |it: &mut Cluster| export(it).into_iter().find(|it| it.session == OFFLINE);
+        let restore = |cluster: &mut Cluster, backup| {
+            let import = begin_restore(cluster, backup);
+            assert_eq!(answer(cluster, import), Response::Imported(Vec::new()));
+        };
+        answer(&mut cluster, Request::Delete { session: OFFLINE, key: 1 });
+        let tombstone = take(&mut cluster).unwrap();
+        command(&mut cluster, 2, 3);
+        restore(&mut cluster, tombstone);
+        [2, 3].into_iter().for_each(|version| patch(&mut cluster, version));
+        let saved = take(&mut cluster).unwrap();
+        assert_eq!((saved.state.len(), saved.earlier_version), (0, Some(1)));
+        command(&mut cluster, 3, 7);
+        if comes_from_backup {
+            restore(&mut cluster, saved);
+        }
+        assert_eq!(commands(&mut cluster), (vec![(2, 6), (3, 7)], vec![]));
+        assert_eq!(take(&mut cluster).unwrap().state.is_empty(), comes_from_backup);
+    }
+}

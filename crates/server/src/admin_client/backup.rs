@@ -6,7 +6,7 @@ use reqwest::Method;
 use surefoot_game::Identity;
 
 use super::{AdminClient, AdminError};
-use crate::api::{ExportedFacts, Fact, FactsImport, RestoreStart};
+use crate::api::{ExportedFacts, Fact, FactsImport, Player, RestoreStart};
 
 impl AdminClient {
     /// Every fact, as they all were at one moment.
@@ -17,6 +17,11 @@ impl AdminClient {
     /// Which of up to 4,096 exported facts the cluster's game cannot read, and why.
     pub fn try_facts(&self, facts: &[&Fact]) -> Result<BTreeMap<String, String>, AdminError> {
         self.post("/v1/try-facts", &facts)
+    }
+
+    /// The same for the states of exported players, by their IDs.
+    pub fn try_players(&self, players: &[Player]) -> Result<BTreeMap<String, String>, AdminError> {
+        self.post("/v1/try-players", &players)
     }
 
     /// Puts up to 4,096 exported facts back, all together.

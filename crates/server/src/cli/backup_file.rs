@@ -36,7 +36,7 @@ pub struct World {
     pub version: u32,
     seed: u64,
     /// The first backups had none.
-    identity: Option<Identity>,
+    pub identity: Option<Identity>,
 }
 
 impl From<&ClusterStatus> for World {

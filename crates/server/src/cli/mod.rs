@@ -7,6 +7,7 @@ mod merge;
 mod patch;
 mod remote;
 mod restore_facts;
+mod restore_players;
 mod save_disks;
 mod store;
 mod summary;

@@ -12,10 +12,10 @@ use surefoot_store::facts::{Mirror, Value};
 use surefoot_wire::ShardId;
 
 use super::facts::edits;
-use super::players::{ask, check_bulk};
+use super::players::{ask, check_bulk, version_of};
 use super::store_loss::with_store;
 use super::{Answer, Refusal, Shared};
-use crate::api::{ExportedFacts, Fact, FactsImport, RestoreStart};
+use crate::api::{ExportedFacts, Fact, FactsImport, Player, RestoreStart};
 use crate::facts::{self, shown};
 use crate::hub::Hub;
 
@@ -62,6 +62,25 @@ pub async fn try_facts(
     let (names, values): (Vec<_>, Vec<_>) = facts.into_iter().map(split).unzip();
     let faults = facts::faults_of(hub, values).await?;
     Ok(Json(names.into_iter().zip(faults).filter_map(|(name, why)| Some((name, why?))).collect()))
+}
+
+/// Which of up to 4,096 exported players have states that this game cannot migrate or does not allow, and why.
+///
+/// It changes nothing.
+#[utoipa::path(post, path = "/v1/try-players", tag = "backup", request_body = Vec<Player>,
+    responses((status = 200, body = BTreeMap<String, String>)))]
+pub async fn try_players(
+    State(hub): Shared,
+    Json(players): Json<Vec<Player>>,
+) -> Answer<Json<BTreeMap<String, String>>> {
+    check_bulk(players.len())?;
+    let alive = players.into_iter().filter(|it| !it.deleted);
+    let states = alive.map(|it| Ok((it.session, version_of(&hub, &it)?, it.state)));
+    let faults =
+        hub.translator.run_each(states.collect::<Answer<_>>()?, |game, (id, version, state)| {
+            Some((id.to_string(), game.try_state(id, version, &state).err()?))
+        });
+    Ok(Json(faults.await.ok_or_else(Refusal::game_is_stuck)?.into_iter().flatten().collect()))
 }
 
 /// Put up to 4,096 exported facts back: all of them, or none.

@@ -124,6 +124,7 @@ fn batch_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(events::events))
         .routes(routes!(backup::export_facts))
         .routes(routes!(backup::try_facts))
+        .routes(routes!(backup::try_players))
         .routes(routes!(backup::import_facts))
         .routes(routes!(facts::list_facts, facts::change_facts))
         .route(writer::EDITS_PATH, post(facts::passed_on))

@@ -28,7 +28,8 @@ const HAS_DISMISSED: u64 = 1 << 33;
 const IS_NEWCOMER: u64 = 1 << 34;
 const HAS_CONTINUES_FROM: u64 = 1 << 35;
 const HAS_BAR: u64 = 1 << 36;
-/// In the place of the flag that says whether a session is deleted: its state's format follows.
+/// In the place of the flag that says whether a session is deleted: its state's format follows. It has
+/// no bytes if the session is deleted.
 const IS_UNMIGRATED: u8 = 2;
 
 impl<G: Game> Session<G> {
@@ -62,6 +63,9 @@ impl<G: Game> Session<G> {
         }
         let written_by = reader.u64()?;
         session.read_lasting(reader)?;
+        if row.game_version < cluster.game.version {
+            session.note_version_of_tombstone(row.game_version);
+        }
         // Epochs start again in a new cluster, so every login would look older than the last.
         if written_by != cluster.id {
             (session.last_login, session.dismissed) = (Stamp::default(), None);
@@ -110,6 +114,7 @@ impl<G: Game> Session<G> {
         session.playing = reader.bool()?;
         if reader.rest().first() == Some(&IS_UNMIGRATED) {
             foreign = Some(reader.u8().and_then(|_| StateFormat::read(reader))?);
+            session.is_deleted = foreign.is_some_and(|it| it.bytes == 0);
         } else {
             session.is_deleted = reader.bool()?;
         }
@@ -128,9 +133,17 @@ impl<G: Game> Session<G> {
             Some(StateFormat { version, .. }) => {
                 session.set_state(G::State::zeroed());
                 session.unmigrated = (!session.is_deleted).then(|| Unmigrated::new(version, state));
+                session.note_version_of_tombstone(version);
             }
         }
         Ok(session)
+    }
+
+    /// A restore can delete a player again and keep its pending commands, which a patch must migrate.
+    fn note_version_of_tombstone(&mut self, version: u32) {
+        if self.is_deleted && self.has_pending_commands {
+            self.unmigrated = Some(Unmigrated::new(version, &[]));
+        }
     }
 
     /// What a row holds beside its columns. A change here needs a new [`ROW_FORMAT`].

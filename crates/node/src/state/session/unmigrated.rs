@@ -47,9 +47,13 @@ impl<G: Game> Session<G> {
         let pending = self.commands().into_iter().flat_map(|log| &log.pending).map(|(_, it)| it);
         let (id, call) = (self.id, Call::Migrate);
         let refusal = |why: String| Incident::refusal(id, &why);
-        let state =
-            guard.run(id, call, || game.migrate(old.version, id, &old.state))?.map_err(refusal)?;
-        guard.run(id, call, || game.validate(&state))?.map_err(refusal)?;
+        let mut state = G::State::zeroed();
+        if !old.state.is_empty() {
+            state = guard
+                .run(id, call, || game.migrate(old.version, id, &old.state))?
+                .map_err(refusal)?;
+            guard.run(id, call, || game.validate(&state))?.map_err(refusal)?;
+        }
         let padded = |command: G::Command| {
             std::array::from_fn(|at| bytes_of(&command).get(at).copied().unwrap_or(0))
         };
@@ -74,7 +78,7 @@ impl<G: Game> Session<G> {
 
     /// A patch that was taken back before it opened has left states of the cluster's own `version`.
     pub fn adopt_if_of(&mut self, version: u32) -> Result<(), Rejected> {
-        let own = self.unmigrated.take_if(|it| it.version == version);
+        let own = self.unmigrated.take_if(|it| it.version == version).filter(|_| !self.is_deleted);
         own.map_or(Ok(()), |it| self.set_state_bytes(None, &it.state))
     }
 }

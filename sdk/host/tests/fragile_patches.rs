@@ -1,4 +1,4 @@
-//! Patches of a living world to versions whose `migrate_fact` is slow or fails, or that have no events.
+//! Patches of a living world to versions whose migrations are slow or fail, or that have no events.
 
 #[path = "../../tests/studio.rs"]
 #[allow(dead_code, reason = "the other tests of a studio's programs use the rest")]
@@ -9,7 +9,9 @@ use std::process::Command;
 
 use studio::{Studio, root, run, token, wait_until};
 use surefoot::server::AdminClient;
-use surefoot::server::api::{CommandRequest, EventsRequest, FactRequest};
+use surefoot::server::api::{
+    AcceptLoss, CommandRequest, EventsRequest, FactRequest, Page, Player, Restore,
+};
 use surefoot::{Region, SessionId};
 
 /// A wind's `from` says what its migration does. Any other is sound.
@@ -200,4 +202,58 @@ fn megabytes_of_json_are_refused_before_the_game_is_given_them() {
     ];
     assert_eq!(world.studio.servers_lost(), 0);
     assert!(refusals.iter().all(|it| it.to_string().contains("may have 65536")), "{refusals:?}");
+}
+
+/// The second version marks each state that it migrates, and refuses all while the file `strict` exists.
+fn with_a_player_to_migrate() -> World {
+    const TABLE: &str =
+        "const SurefootRules *surefoot_rules(void) {\n    static const SurefootRules rules = {";
+    const MIGRATE: &str = r#"
+    static const char *migrate(const void *world, uint32_t from, uint64_t id, const void *old, void *to) {
+        (void)world, (void)from, (void)id;
+        *(State *)to = *(const State *)old;
+        ((State *)to)->at.z++;
+        return access("strict", F_OK) ? NULL : "too old";
+    }"#;
+    let world =
+        World::before_a_change_of(TABLE, &format!("{MIGRATE}\n{TABLE} .migrate = migrate,"));
+    world.play(1, SessionId(1));
+    world
+}
+
+#[test]
+fn an_export_from_before_a_patch_is_migrated_and_one_without_a_version_is_refused() {
+    let (world, player) = (with_a_player_to_migrate(), SessionId(1));
+    let shard = world.admin.cluster().unwrap().shard_of(player);
+    let page = Page { after: None, skip_unreadable: false, deleted: true };
+    let exported = world.admin.export(shard, page).unwrap();
+    world.patch();
+    let after = world.admin.status().unwrap().shards.iter().map(|it| it.era).max().unwrap();
+    world.admin.accept_loss(AcceptLoss::All { after }).unwrap();
+    let import = |players: &[Player]| world.admin.import(players, Restore { after: Some(after) });
+    let refusal = import(&[Player { game_version: None, ..exported[0].clone() }]).unwrap_err();
+    assert!(refusal.to_string().contains("`game_version`"), "{refusal}");
+    assert_eq!(import(&exported).unwrap().saved, 1);
+    assert_eq!(world.admin.player(player).unwrap().unwrap().state[4], 1);
+}
+
+#[test]
+fn a_restore_replaces_nobody_if_the_game_cannot_take_the_backups_states() {
+    let world = with_a_player_to_migrate();
+    let tool = |words: &[&str], code| {
+        let mut command = hosting(&world.next);
+        run(
+            world.studio.pointed(&mut command).args(words).arg(world.studio.path("all.jsonl")),
+            code,
+        )
+    };
+    tool(&["backup"], 0);
+    world.patch();
+    world.play(2, SessionId(1));
+    let saved = || world.admin.player(SessionId(1)).unwrap().map(|it| (it.tick, it.state));
+    let before = saved();
+    std::fs::write(world.studio.path("strict"), "").unwrap();
+    assert!(tool(&["restore"], 1).contains("Player 1 could not play: too old"));
+    assert_eq!(saved(), before);
+    assert!(tool(&["restore", "--quarantine"], 0).contains("Restored 1 of 1"));
 }

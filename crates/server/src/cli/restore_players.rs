@@ -1,0 +1,47 @@
+//! Trying a backup's players on the cluster's game before a restore replaces anybody. The dry run of a
+//! patch has seen only the states of its own time.
+
+use std::fs::File;
+
+use anyhow::{Context, Result, ensure};
+
+use super::backup_file::Reader;
+use super::say;
+use crate::AdminClient;
+use crate::api::{ClusterStatus, MAX_BULK};
+
+/// Lists the players whose states the cluster's game cannot migrate or does not allow. If there are any,
+/// it fails, unless the operator `accepts` their quarantine.
+pub fn try_all(
+    client: &AdminClient,
+    status: &ClusterStatus,
+    file: &File,
+    accepts: bool,
+) -> Result<()> {
+    let ((world, chunks), mut unfit) = (Reader::open(file)?, 0);
+    // One request at a time, so that a migration which crashes ends only one server.
+    for chunk in chunks {
+        let (mut players, _) = chunk?.parse()?;
+        // One who was in quarantine must come back all the same.
+        players.retain(|it| {
+            let is_of_this_game = world.identity == Some(status.identity)
+                && it.game_version.is_none_or(|version| version == world.version);
+            !(it.deleted || it.quarantined || is_of_this_game)
+        });
+        for player in &mut players {
+            player.game_version.get_or_insert(world.version);
+            player.commands = None;
+        }
+        for page in players.chunks(MAX_BULK) {
+            for (session, why) in client.try_players(page).context("cannot try the players")? {
+                say(&format!("Player {session} could not play: {why}"))?;
+                unfit += 1;
+            }
+        }
+    }
+    ensure!(
+        unfit == 0 || accepts,
+        "the game cannot take {unfit} of the backup's players. Patch it with a mended migration, or add --quarantine"
+    );
+    Ok(())
+}
