@@ -107,19 +107,19 @@ func (s *Story) judgeKnowledge(e *Event) {
 	s.hold("S5", w.Wind == uint64(blowing.ID), e, "its step felt wind %d, and its surroundings say %d", w.Wind, blowing.ID)
 }
 
-// Sight is the last state of a player that knew some fact, and whether a later one has lacked it within its region.
-type Sight struct {
+// FactSight is the last state of a player that knew some fact, and whether a later one has lacked it within its region.
+type FactSight struct {
 	*Event
 	hasEnded bool
 }
 
-// judgeOrder: a player never goes back to an earlier value of a fact, or to one that it has seen end.
-func (s *Story) judgeOrder(sights map[uint32]Sight, e *Event) {
+// judgeFactOrder: a player never goes back to an earlier value of a fact, or to one that it has seen end.
+func (s *Story) judgeFactOrder(sights map[uint32]FactSight, e *Event) {
 	for name := range firstStone {
 		seen := e.World.known(name)
 		last, isKnown := sights[name]
 		if seen.ID != 0 {
-			sights[name] = Sight{e, false}
+			sights[name] = FactSight{e, false}
 		}
 		if !isKnown || s.stretchOf(last.Event).life != s.stretchOf(e).life {
 			continue
@@ -129,7 +129,7 @@ func (s *Story) judgeOrder(sights map[uint32]Sight, e *Event) {
 			isUndone := func() bool { return mayBeUndone(&Change{Event: &Event{Client: name, Began: last.At}}, e.At) }
 			s.hold("W1", isLater || isUndone(), e, "fact %d went back to the value %d, after tick %d knew %d", name, seen.ID, last.Tick, was.ID)
 		} else if last.Patches == e.Patches && (name != strip || e.World.X < stripWidth) { // A migration may empty the slots.
-			sights[name] = Sight{last.Event, true}
+			sights[name] = FactSight{last.Event, true}
 		}
 	}
 }
@@ -178,7 +178,7 @@ func (s *Story) judgeClock(e *Event) {
 func (s *Story) judgeSurroundings() {
 	states := slices.Clone(s.of["state"])
 	slices.SortStableFunc(states, func(a, b *Event) int { return cmp.Compare(a.Tick, b.Tick) })
-	sights := map[uint32]Sight{}
+	sights := map[uint32]FactSight{}
 	for i, e := range states {
 		s.judgeClock(e)
 		if before := states[max(i-1, 0)]; i > 0 && before.Tick == e.Tick {
@@ -192,7 +192,7 @@ func (s *Story) judgeSurroundings() {
 		}
 		if e.World.Version != 0 {
 			s.judgeKnowledge(e)
-			s.judgeOrder(sights, e)
+			s.judgeFactOrder(sights, e)
 		}
 	}
 	for _, e := range s.of["corrected"] {
