@@ -16,7 +16,7 @@ use crate::translator::{Parsed, read_json};
 /// The game's JSON stays text until the translator reads it. A batch of trees that one thread
 /// builds and another frees would not stay in the cache.
 type Unread = BatchedCommand<Box<RawValue>>;
-/// What to ask a leader, and why the game has refused the command's JSON, if it has.
+/// What to ask a leader, and why the command is refused unless its key is known, if it is.
 type Prepared = (Request, Option<String>);
 
 /// Apply a command before the player's next step.
@@ -109,7 +109,9 @@ fn prepare(hub: &Hub, asked: Unread, parsed: Option<Verdict>) -> Answer<Prepared
     let (size, mut bytes) = (hub.rules.command_bytes(), CommandBytes::default());
     if !(size..=MAX_COMMAND_BYTES).contains(&given.len()) || given[size..].iter().any(|&it| it != 0)
     {
-        return Err(Refusal::bad_request(format!("this game's commands have {size} bytes")));
+        // They may have had this size before a patch.
+        let why = format!("this game's commands have {size} bytes");
+        return Ok((Request::Receipt { session, key }, Some(why)));
     } else if asked.key.is_empty() {
         return Err(Refusal::bad_request("`key` must not be empty"));
     }
