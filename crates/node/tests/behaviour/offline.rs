@@ -270,3 +270,16 @@ fn a_first_visit_begins_only_once_the_store_knows_of_it() {
         assert_eq!(cluster.players[2].losses, 1);
     }
 }
+
+#[test]
+fn a_goodbye_brings_the_inputs_that_have_not_been_sent() {
+    let mut cluster = Cluster::playing();
+    cluster.players[0].input = Some([0; 3]);
+    cluster.run(10);
+    let before = read(&mut cluster, SessionId(0)).state[9];
+    cluster.players[0].client.push_input(cluster.now, [9, 0, 0xff]).unwrap();
+    cluster.players[0].client.leave();
+    cluster.run(200);
+    let left = read(&mut cluster, SessionId(0));
+    assert_eq!((left.state[9], left.online), (before ^ 0xff, false));
+}
