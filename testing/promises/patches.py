@@ -113,3 +113,20 @@ def patch_taken_back(c: Cluster) -> None:
     pause(c, 5)
     with patching(c, 2):
         patch_to(c, 2)
+
+
+@schedule(followers=2)
+def patch_missed(c: Cluster) -> None:
+    """A server is cut off during a patch, and reaches the others again before it reaches etcd. The backend goes on asking it."""
+    for version in 2, 3:
+        server = one(c)
+        with patching(c, version):
+            mend_etcd = c.cut([server], ETCD)
+            mend_rest = c.cut([server], [STORE, *(it for it in c.ids if it != server)])
+            time.sleep(3)
+            patch_to(c, version)
+            mend_rest()
+            time.sleep(5)
+            mend_etcd()
+            has_followed = within(30, lambda it=server, new=version: c.status(it).get("game_version") == new)
+            c.hold("P1", has_followed, f"server {server} has not followed the patch")
