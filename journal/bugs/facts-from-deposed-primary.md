@@ -1,6 +1,6 @@
 # Servers stayed on a deposed PostgreSQL, and served its old facts
 
-Mended. A session ends as soon as its client knows of a later primary.
+Mended. A session ends as soon as its client knows of another primary.
 
 ## How it showed
 
@@ -15,13 +15,14 @@ A deposed primary answers every read, and a connection was given up only when a 
 
 `crates/store/src/postgres/succession.rs` holds what a client knows, and `Hosts::connect` ties each session's life to that. The lanes, the facts' port and the commands all connect there, so none has a rule of its own. A client learns in two ways:
 
-- It keeps a session to each host but the primary, and asks its role four times a second. A later timeline ends the sessions of the earlier one. This needs neither etcd nor a write.
+- It keeps a session to each host but the primary, and asks its role four times a second. If one is a primary that commits, it compares them all, and ends its sessions if another wins. This needs neither etcd nor a write.
 - A server tells it each run that the coordinator lists. That ends the sessions of the runs before, also on a server that cannot reach the new primary. No change is confirmed on a run until it is listed.
 
 A new session to a run that the cluster has left must first commit something. A deposed primary cannot, since its synchronous standbys are gone. So it is never listed again, and never called `behind`. A database to which an operator has gone back can.
 
 ## Designs that lost
 
+- **The latest timeline wins.** That was the first fix, and a tester broke it within minutes. A machine that had been given up booted as a primary with a later timeline, and took every server off the sound one, though it could commit nothing. So did a spare standby that was promoted. A primary that commits now outranks any that does not, and the timeline counts last.
 - **The timeline in each listed run.** It changes a format, and helps nobody until some server has found the new primary, which an idle cluster never does.
 - **Refusing an earlier timeline.** A restored dump rightly has one. It is taken once every other host has answered or timed out.
 - **Waiting for every host at each connection.** A dead machine would add a second to each of the connections that follow a failover. Only a client that knows no primary yet, or finds an earlier one, waits.

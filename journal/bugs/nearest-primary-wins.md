@@ -13,7 +13,7 @@ The other hosts had 30 ms to answer after the first one that called itself the p
 
 ## Fix
 
-A client remembers the latest timeline, and waits for every host before it takes an earlier one, or its first.
+A client remembers the primary that it chose. It waits for every host before it takes another, unless that one has a later timeline and commits.
 
 ## Test
 

@@ -13,7 +13,7 @@ The servers crashed, started, and were stopped in good order. They found the row
 
 ## Fix
 
-`Session::confirm_reads` commits a write that changes nothing. Standbys get the log in order, so its confirmation covers all that the session has read. A transaction that only takes an ID would not do, since PostgreSQL waits for no standby then.
+`Session::confirm_reads` commits an empty message to the log. Standbys get the log in order, so its confirmation covers all that the session has read. A transaction that only takes an ID would not do, since PostgreSQL waits for no standby then. The first fix updated `surefoot.schema`, which has no key, and a tester showed that PostgreSQL refuses that under a publication of all tables.
 The search asks with `Op::FetchSaved`, which is answered only after that.
 
 The same held for a command that is run again, finds its first try's cancelled commit, and has nothing left to do. `merge-store`, `save-disks`, `adopt-store`, `accept-store-loss` and `patch` now begin with `Client::describe_saved`.

@@ -3,13 +3,14 @@
 //! The driver would try the hosts in turn, and wait for a frozen one each time. Here all are asked
 //! at once.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use surefoot_node::store::Run;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -18,12 +19,12 @@ use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::session::Session;
-use super::succession::{Primary, Succession, Timeline};
+use super::succession::{Candidate, Listing, Primary, Succession};
 use super::tls::{self, Verify};
 use super::url::Url;
 use crate::Config;
 use crate::connection::{CONNECT_LIMIT, within};
-use crate::lane::READ_LIMIT;
+use crate::lane::{READ_LIMIT, WRITE_LIMIT};
 
 const ASK_STANDBY_EVERY: Duration = Duration::from_millis(50);
 /// How often the other hosts are asked while a primary is in use.
@@ -58,6 +59,14 @@ pub struct Hosts {
     connect_limit: Duration,
     allows_unsafe_commits: bool,
     succession: watch::Sender<Succession>,
+}
+
+/// What a search for the primary learns of one host.
+enum News {
+    Standby(Session),
+    Primary(Candidate, Session),
+    Commits(bool),
+    Failed(anyhow::Error),
 }
 
 impl Hosts {
@@ -100,62 +109,82 @@ impl Hosts {
 
     /// A session on the primary, which ends once another is known to have taken over.
     pub async fn connect(&self, password: Option<&str>) -> Result<Session> {
-        let (primary, mut session) = self.find_primary(password).await?;
-        let run = within(READ_LIMIT, session.run()).await?;
         let mut succession = self.succession.subscribe();
         let listed = succession.borrow().listed.len();
-        // An operator may have gone back to this database. Only then can it still commit.
-        if succession.borrow().has_left(run) {
-            let commit = within(READ_LIMIT, session.confirm_reads()).await;
-            commit
-                .with_context(|| format!("{} seems to be deposed", self.hosts[primary.host].0))?;
-        }
+        let (found, mut session) = self.find_primary(password, Succession::goes_on_with).await?;
         let is_deposed = move |it: &Succession| {
-            it.has_passed(primary.timeline) || (it.listed.len() > listed && it.has_left(run))
+            it.chosen != Some(found.primary)
+                || (it.listed.len() > listed && it.listing(found.run) == Listing::Left)
         };
         session.end_after(async move { _ = succession.wait_for(is_deposed).await });
         Ok(session)
     }
 
-    /// Waits for a host to be the primary. A deposed one may not know that it is, and may be the
-    /// quickest to answer. So every host is waited for, unless one is as late as the latest known.
-    async fn find_primary(&self, password: Option<&str>) -> Result<(Primary, Session)> {
-        let ask =
-            |host, standby| async move { (host, self.ask_role(host, password, standby).await) };
+    /// Waits for a host to be the primary, and chooses it. A deposed one may be the quickest to
+    /// answer, so only one that `suffices` is taken without a look at the others.
+    async fn find_primary(
+        &self,
+        password: Option<&str>,
+        suffices: fn(&Succession, &Candidate) -> bool,
+    ) -> Result<(Candidate, Session)> {
+        let ask = |host, standby| {
+            let role = self.ask_role(host, password, standby);
+            role.map(move |it| (host, it.unwrap_or_else(News::Failed))).boxed()
+        };
         let mut asking: FuturesUnordered<_> =
             (0..self.hosts.len()).map(|it| ask(it, None)).collect();
-        let mut answers = vec![None; self.hosts.len()];
-        let (deadline, mut best) =
-            (Instant::now() + self.connect_limit, None::<(Primary, Session)>);
-        while let Ok(Some((host, outcome))) = timeout_at(deadline, asking.next()).await {
-            answers[host] = Some(match outcome {
-                Ok((session, Some(timeline))) => {
-                    let found = [(Primary { host, timeline }, session)];
-                    best = found.into_iter().chain(best).max_by_key(|it| it.0.timeline);
-                    "it is a primary".into()
-                }
-                Ok((session, None)) => {
+        let (mut answers, mut found) = (vec![None; self.hosts.len()], BTreeMap::new());
+        let deadline = Instant::now() + self.connect_limit;
+        while let Ok(Some((host, news))) = timeout_at(deadline, asking.next()).await {
+            match news {
+                News::Standby(session) => {
                     asking.push(ask(host, Some(session)));
-                    "it is a standby".into()
+                    answers[host] = Some("it is a standby".into());
                 }
-                Err(error) => format!("{error:#}"),
-            });
-            let latest = self.succession.borrow().latest;
-            if let Some((best, _)) = &best
-                && (latest.is_some_and(|it| best.timeline >= it.timeline)
-                    || !answers.contains(&None))
+                News::Primary(it, session) if suffices(&self.succession.borrow(), &it) => {
+                    return Ok((it, session));
+                }
+                News::Primary(it, session) => {
+                    found.insert(host, (it, session));
+                    let trial = self.commits(host, password);
+                    asking.push(trial.map(move |it| (host, News::Commits(it))).boxed());
+                    answers[host] = Some("it seems to be deposed".into());
+                }
+                News::Commits(commits) => {
+                    _ = found.entry(host).and_modify(|it| it.0.commits = Some(commits))
+                }
+                News::Failed(error) => answers[host] = Some(format!("{error:#}")),
+            }
+            let known = self.succession.borrow();
+            let best = found.values().map(|it| it.0).max_by_key(|it| known.rank(it));
+            if best
+                .is_some_and(|it| known.is_decided(&it, found.len() > 1, !answers.contains(&None)))
             {
                 break;
             }
         }
-        let Some((primary, session)) = best else {
+        let Some((best, session)) = self.best_of(found.into_values()) else {
             let answers = answers.into_iter().map(|it| it.unwrap_or("it is silent".into()));
             let reasons =
                 self.hosts.iter().zip(answers).map(|(it, why)| format!("{}: {why}", it.0));
             bail!("no primary was found ({})", reasons.collect::<Vec<_>>().join("; "));
         };
-        self.succession.send_if_modified(|it| it.latest.replace(primary) != Some(primary));
-        Ok((primary, session))
+        self.succession
+            .send_if_modified(|it| it.chosen.replace(best.primary) != Some(best.primary));
+        Ok((best, session))
+    }
+
+    /// A run that the cluster has left counts only if it commits, as when an operator has gone back to it.
+    fn best_of(
+        &self,
+        found: impl Iterator<Item = (Candidate, Session)>,
+    ) -> Option<(Candidate, Session)> {
+        let known = self.succession.borrow();
+        found
+            .filter(|(it, _)| it.commits == Some(true) || known.listing(it.run) != Listing::Left)
+            .max_by_key(|(it, _)| {
+                known.rank(&Candidate { commits: it.commits.or(Some(false)), ..*it })
+            })
     }
 
     /// A session outlives its standby's promotion, so it is used the moment that happens.
@@ -164,7 +193,7 @@ impl Hosts {
         host: usize,
         password: Option<&str>,
         standby: Option<Session>,
-    ) -> Result<(Session, Option<Timeline>)> {
+    ) -> Result<News> {
         let session = match standby {
             Some(session) => {
                 sleep(ASK_STANDBY_EVERY).await;
@@ -172,8 +201,17 @@ impl Hosts {
             }
             None => self.open(host, password).await?,
         };
-        let timeline = session.timeline().await?;
-        Ok((session, timeline))
+        let Some(timeline) = session.timeline().await? else { return Ok(News::Standby(session)) };
+        let (primary, run) = (Primary { host, timeline }, session.run().await?);
+        Ok(News::Primary(Candidate { primary, run, commits: None }, session))
+    }
+
+    /// It takes a session of its own, since a commit that waits holds that up.
+    async fn commits(&self, host: usize, password: Option<&str>) -> bool {
+        match within(self.connect_limit, self.open(host, password)).await {
+            Ok(session) => within(READ_LIMIT, session.confirm_reads()).await.is_ok(),
+            Err(_) => false,
+        }
     }
 
     async fn open(&self, host: usize, password: Option<&str>) -> Result<Session> {
@@ -187,27 +225,27 @@ impl Hosts {
 
     /// Watches every host but the primary for a promotion, without end.
     pub async fn watch(&self, password: impl Fn() -> Option<String>) {
-        let watch_host = async |host| {
+        let keep_watching = async |host| {
             let mut succession = self.succession.subscribe();
-            let is_another = |it: &Succession| it.latest.is_some_and(|it| it.host != host);
+            let is_another = |it: &Succession| it.chosen.is_some_and(|it| it.host != host);
             while succession.wait_for(is_another).await.is_ok() {
                 tokio::select! {
-                    _ = self.report_promotions(host, password()) => sleep(WATCH_AGAIN_AFTER).await,
+                    _ = self.watch_host(host, password()) => sleep(WATCH_AGAIN_AFTER).await,
                     () = async { _ = succession.wait_for(|it| !is_another(it)).await } => {}
                 }
             }
         };
-        join_all((0..self.hosts.len()).map(watch_host)).await;
+        join_all((0..self.hosts.len()).map(keep_watching)).await;
     }
 
-    async fn report_promotions(&self, host: usize, password: Option<String>) -> Result<Infallible> {
+    /// Chooses anew whenever this host is a primary that commits.
+    async fn watch_host(&self, host: usize, password: Option<String>) -> Result<Infallible> {
         let session = within(self.connect_limit, self.open(host, password.as_deref())).await?;
         loop {
-            if let Some(timeline) = within(READ_LIMIT, session.timeline()).await? {
-                self.succession.send_if_modified(|it| {
-                    let earlier = it.latest.as_mut().filter(|it| it.timeline < timeline);
-                    earlier.map(|it| *it = Primary { host, timeline }).is_some()
-                });
+            if within(READ_LIMIT, session.timeline()).await?.is_some() {
+                within(WRITE_LIMIT, session.confirm_reads()).await?;
+                self.find_primary(password.as_deref(), |_, _| false).await?;
+                sleep(WATCH_AGAIN_AFTER).await;
             }
             sleep(WATCH_EVERY).await;
         }

@@ -18,8 +18,8 @@ use super::succession::Timeline;
 const ASK_ROLE: &str = "select
     case when not pg_is_in_recovery() then left(pg_walfile_name(pg_current_wal_lsn()), 8) end";
 
-/// PostgreSQL waits for the standbys only if a transaction has written something.
-const WRITE_NOTHING_NEW: &str = "update surefoot.schema set version = version";
+/// PostgreSQL waits for the standbys only if a transaction has logged something. This locks no row.
+const LOG_NOTHING_NEW: &str = "select pg_logical_emit_message(true, 'surefoot', ''::text)";
 
 /// If it allows no senders, PostgreSQL ignores the names of its standbys.
 const ASK_DURABILITY: &str = "select current_setting('fsync')::boolean,
@@ -95,8 +95,7 @@ impl Session {
     /// The primary shows a commit whose wait for them was cut short. They get its log in order, so a
     /// later commit that they confirm covers that one too.
     pub async fn confirm_reads(&self) -> Result<()> {
-        let write = async { unless_missing(self.client.batch_execute(WRITE_NOTHING_NEW).await) };
-        self.commit(write).await.map(drop)
+        self.commit(async { Ok(self.client.batch_execute(LOG_NOTHING_NEW).await?) }).await
     }
 
     /// Runs a statement that commits, and fails unless that commit is as safe as it must be.

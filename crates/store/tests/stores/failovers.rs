@@ -79,6 +79,30 @@ fn an_earlier_timeline_is_taken_once_the_later_one_is_gone() {
 }
 
 #[test]
+fn a_later_timeline_that_cannot_commit_takes_nobody_off_the_primary() {
+    let (primary, spare) = primary_and_standby();
+    primary.set("synchronous_standby_names", "");
+    spare.set("synchronous_standby_names", "*");
+    let config = primary.config(&[&spare, &primary]);
+    let store = client(&config, PASSWORD);
+    assert_eq!(store.ask(fetch(1)), Ok(vec![row(1, 1)]));
+    spare.sql("select pg_promote()");
+    for tick in 2..20 {
+        assert_eq!(store.ask(write(tick, &[row(1, tick)])), Ok(Vec::new()));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert_eq!(client(&config, PASSWORD).ask(fetch(1)), Ok(vec![row(1, 19)]));
+}
+
+#[test]
+fn a_database_that_publishes_all_its_tables_confirms_reads() {
+    let database = Database::start();
+    database.client().found();
+    database.sql("create publication everything for all tables");
+    assert!(database.client().describe_saved().unwrap().is_some());
+}
+
+#[test]
 fn a_row_that_no_standby_has_is_not_called_saved() {
     let (primary, standby) = primary_and_standby();
     let (store, is_saved) =
