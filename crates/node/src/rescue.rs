@@ -70,6 +70,13 @@ impl<G: Game> Rescue<G> {
         Ok(())
     }
 
+    /// Whether a replica that [`Rescue::add`] could not read is not needed. A patch leaves every member
+    /// of a replica set readable, so one that it has missed had been replaced by then.
+    pub fn has_successor_of(&self, held: &Recovered, game_version: u32) -> bool {
+        let both = held.position_before_patch::<G>(game_version).zip(self.0.get(&held.shard));
+        both.is_some_and(|(theirs, (best, _))| theirs < *best)
+    }
+
     /// Each shard that any disk held. `cluster` is the one that wrote the disks.
     pub fn finish(self, game: &G, cluster: &Cluster) -> Vec<Rescued> {
         let guard = Guard::new(size_of::<G::Input>());

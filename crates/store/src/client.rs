@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, Result};
-use surefoot_game::Identity;
 use surefoot_node::store::{Answer, Assignment, Description, Failure, Op, Request, Run};
 use tokio::runtime::{Builder, Handle};
 
 use crate::connection::{Connector, within};
 use crate::lane::{Lane, Queue, READ_LIMIT, Responder, WRITE_LIMIT};
 use crate::merge::{LaterShard, copy_shard};
+use crate::record::GameHistory;
 use crate::{Config, Credentials, UnsafeCommits};
 
 /// A handle on the store. Its clones share one thread, which ends with the last of them.
@@ -92,11 +92,11 @@ impl Client {
         )
     }
 
-    /// The games that the store's players had before patches. It blocks for 2 s at most.
-    pub fn former_games(&self) -> Result<Vec<Identity>, Error> {
+    /// How the store has come by its game. It blocks for 2 s at most.
+    pub fn game_history(&self) -> Result<GameHistory, Error> {
         let connector = self.connector.clone();
         self.wait_for(
-            async move { within(READ_LIMIT, connector.connect().await?.former_games()).await },
+            async move { within(READ_LIMIT, connector.connect().await?.game_history()).await },
         )
     }
 

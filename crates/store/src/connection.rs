@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use surefoot_game::Identity;
 use surefoot_node::store::{Assignment, Description, Failure, Request, Run};
 use tokio::time::timeout;
 
 use crate::facts::{Append, Page};
 use crate::lane::{READ_LIMIT, WRITE_LIMIT};
 use crate::postgres::UnsafeCommits;
+use crate::record::GameHistory;
 use crate::rules::{Outcome, Replacement};
 use crate::{Config, Credentials, embedded, postgres};
 
@@ -127,10 +127,10 @@ impl Connection {
         }
     }
 
-    pub async fn former_games(&mut self) -> Result<Vec<Identity>> {
+    pub async fn game_history(&mut self) -> Result<GameHistory> {
         match self {
-            Connection::Embedded(it) => it.former_games().await,
-            Connection::Postgres(it) => it.former_games().await,
+            Connection::Embedded(it) => it.game_history().await,
+            Connection::Postgres(it) => it.game_history().await,
         }
     }
 

@@ -3,23 +3,35 @@
 use serde::{Deserialize, Serialize};
 use surefoot_game::Identity;
 use surefoot_node::map::Cluster;
+use surefoot_node::store::{Assignment, GameStamp};
 
 #[derive(Serialize, Deserialize)]
 pub struct OwnerRecord {
     #[serde(flatten)]
     pub cluster: Cluster,
-    /// The games that its players had before patches, whose backups may be restored. Earlier
-    /// releases noted none.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(flatten)]
+    pub history: GameHistory,
+}
+
+/// How a store has come by its game. Earlier releases noted none of this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GameHistory {
+    /// The games that its players had before patches, whose backups may be restored.
     pub former_games: Vec<Identity>,
+    /// Of the present game.
+    pub stamp: GameStamp,
 }
 
 impl OwnerRecord {
-    /// The record that replaces the `last` one when the store is assigned to `cluster`.
-    pub fn following(last: Option<OwnerRecord>, cluster: &Cluster) -> OwnerRecord {
-        let games =
-            last.into_iter().flat_map(|it| it.former_games.into_iter().chain([it.cluster.game]));
+    /// The record that replaces the `last` one.
+    pub fn following(last: Option<OwnerRecord>, assignment: &Assignment) -> OwnerRecord {
+        let held = last.as_ref().map(|it| (it.cluster.clone(), it.history.stamp));
+        let (cluster, stamp) = assignment.record_after(held);
+        let games = last
+            .into_iter()
+            .flat_map(|it| it.history.former_games.into_iter().chain([it.cluster.game]));
         let former_games = games.filter(|it| *it != cluster.game).collect();
-        OwnerRecord { cluster: cluster.clone(), former_games }
+        OwnerRecord { cluster, history: GameHistory { former_games, stamp } }
     }
 }

@@ -16,10 +16,10 @@ use crate::rig::{Rig, run};
 use crate::stopping::lose_the_coordinator;
 use crate::wait_until;
 
-const OLD: &str = env!("CARGO_BIN_EXE_surefoot");
+pub const OLD: &str = env!("CARGO_BIN_EXE_surefoot");
 pub const NEXT: &str = env!("CARGO_BIN_EXE_surefoot-next");
 /// Another build of the same game.
-const UPGRADED: &str = env!("CARGO_BIN_EXE_surefoot-buggy");
+pub const UPGRADED: &str = env!("CARGO_BIN_EXE_surefoot-buggy");
 const PLAYER: SessionId = SessionId(7);
 
 /// Runs a command of `program` with the settings of one server.
@@ -38,12 +38,12 @@ pub fn stage(rig: &Rig, program: &str) {
     (0..rig.configs.len()).for_each(|server| _ = as_server(rig, server, program, "stage").unwrap());
 }
 
-fn patch(rig: &Rig, program: &str) {
+pub fn patch(rig: &Rig, program: &str) {
     stage(rig, program);
     as_server(rig, 0, program, "patch").unwrap();
 }
 
-fn saving_to_disk() -> Rig {
+pub fn saving_to_disk() -> Rig {
     let mut rig = Rig::new(3);
     rig.configs.iter_mut().for_each(|it| it.node.saved = surefoot_node::settings::Saved::Disk);
     rig.start_all();

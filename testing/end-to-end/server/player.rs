@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use skyreach::{Input, Skyreach};
 use surefoot_client::{Client, Event, Status, Token};
-use surefoot_game::{Loaded, SessionId, Tick, Time, bytemuck};
+use surefoot_game::{Game, Loaded, SessionId, Tick, Time, bytemuck};
 use surefoot_server::AdminClient;
 use surefoot_server::api::TokenRequest;
 
@@ -42,6 +42,11 @@ impl Player {
     }
 
     pub fn knocking(token: Token) -> Player {
+        Player::knocking_as::<Skyreach>(token)
+    }
+
+    /// The same, with a client of any version of the game.
+    pub fn knocking_as<G: Game<Input = Input>>(token: Token) -> Player {
         let (status, tick, state) = (Status::Joining, Tick(0), Vec::new());
         let seen = Seen {
             status,
@@ -57,8 +62,7 @@ impl Player {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
         let (started, seed) = (Instant::now(), std::array::from_fn(|it| token.encrypted.0[it]));
-        let mut client =
-            Client::new(Time(0), &Loaded::<Skyreach>::new(token.world_seed), token, seed);
+        let mut client = Client::new(Time(0), &Loaded::<G>::new(token.world_seed), token, seed);
         thread::spawn(move || {
             while let Some(seen) = watched.upgrade() {
                 frame(started.elapsed().into(), &mut client, &socket, &mut seen.lock().unwrap());
@@ -87,7 +91,12 @@ impl Player {
     }
 }
 
-fn frame(now: Time, client: &mut Client<Skyreach>, socket: &UdpSocket, seen: &mut Seen) {
+fn frame<G: Game<Input = Input>>(
+    now: Time,
+    client: &mut Client<G>,
+    socket: &UdpSocket,
+    seen: &mut Seen,
+) {
     let mut packet = [0; 1500];
     while let Ok((size, from)) = socket.recv_from(&mut packet) {
         let note = |event: Event| match event {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
-use surefoot_node::status::{ServerStatus, StoreHealth};
+use surefoot_node::status::{Condition, ServerStatus, StoreHealth};
 use surefoot_wire::ShardId;
 use utoipa::ToSchema;
 
@@ -46,6 +46,13 @@ pub struct StoreLoss {
 }
 
 impl StoreStatus {
+    /// A worker that leads no shard keeps nobody from logging in.
+    pub(crate) fn worst_for_leaders(servers: &[ServerStatus]) -> StoreHealth {
+        let loads = servers.iter().flat_map(|it| &it.loads);
+        let leaders = loads.filter(|it| it.shards > 0 && it.condition != Condition::Down);
+        leaders.map(|it| it.store).max().unwrap_or_default()
+    }
+
     pub(crate) fn new(
         embedded: bool,
         servers: &[ServerStatus],

@@ -16,7 +16,7 @@ use surefoot_node::store::{Assignment, Description};
 use surefoot_wire::ShardId;
 
 use super::say;
-use crate::founding::load_game;
+use crate::founding::{check_no_patch_is_forgotten, check_order, load_build, load_game};
 use crate::{Config, Secrets, Served, random, unix_ms};
 
 const WRITTEN_WITHIN: Duration = Duration::from_secs(60);
@@ -41,6 +41,9 @@ pub struct Adopt {
     /// You have made sure that no server of the cluster which owns the store is still running
     #[arg(long)]
     absent_are_stopped: bool,
+    /// The store is an old copy, from before a patch to this build. It takes this build's game
+    #[arg(long, conflicts_with = "empty")]
+    from_before_patch: bool,
     /// Do it. Without this, only say what would happen
     #[arg(long)]
     yes: bool,
@@ -48,11 +51,6 @@ pub struct Adopt {
 
 impl Adopt {
     pub fn run<G: Served>(self) -> Result<()> {
-        self.run_if(|config, cluster| load_game::<G>(config, cluster).map(drop))
-    }
-
-    /// The store keeps its game's identity, so only servers of that build could open the new cluster.
-    fn run_if(self, check_build: fn(&Config, &Cluster) -> Result<()>) -> Result<()> {
         let config = Config::load(self.config.as_deref(), &self.set)?;
         let secrets = Secrets::load(self.secrets.as_deref().or(config.secrets.as_deref()))?;
         let password = secrets.etcd_password.as_deref();
@@ -79,11 +77,19 @@ impl Adopt {
             (_, Some(_)) if self.empty => bail!("the player store is not empty: leave --empty out"),
             (Some(ours), _) => ours,
             (None, Some(found)) => {
-                Cluster { id: u64::from_le_bytes(random()), ..found.cluster.clone() }
+                let game = match self.from_before_patch {
+                    true => load_build::<G>(&config, found.cluster.world_seed)?.identity(),
+                    false => found.cluster.game,
+                };
+                Cluster { id: u64::from_le_bytes(random()), game, ..found.cluster.clone() }
             }
         };
-        check_fit(&ours, found.as_ref())?;
-        check_build(&config, &ours).context("nothing was done")?;
+        if let Some(found) = &found {
+            check_no_patch_is_forgotten(&coordinator, config.id, &store, found)?;
+        }
+        check_fit(&ours, found.as_ref(), self.from_before_patch)?;
+        // Only servers of that game could open the new cluster.
+        load_game::<G>(&config, &ours).context("nothing was done")?;
         found.iter().try_for_each(|found| check_unused(&store, found.cluster.id))?;
         say(match found {
             Some(_) => {
@@ -103,9 +109,19 @@ impl Adopt {
         );
         let unix_ms = checked_date(&store)?;
         ensure!(self.yes, "nothing was done: add --yes to go on");
+        self.hand_over(&coordinator, &store, &ours, found, unix_ms)
+    }
 
-        let to = coordinator.found(&ours)?;
-        check_fit(&to, found.as_ref())?;
+    fn hand_over(
+        &self,
+        coordinator: &Coordinator,
+        store: &surefoot_store::Client,
+        ours: &Cluster,
+        found: Option<Description>,
+        unix_ms: u64,
+    ) -> Result<()> {
+        let to = coordinator.found(ours)?;
+        check_fit(&to, found.as_ref(), self.from_before_patch)?;
         let stored_era = found.as_ref().map(Description::highest_era).unwrap_or_default();
         let era = coordinator.read(Map::highest_era).max(stored_era).next(unix_ms / 1_000);
         let era = era.context("the calendar ends in 2043: set the clocks right")?;
@@ -119,7 +135,8 @@ impl Adopt {
             coordinator.note_adoption(found.cluster.id, era, LastWrites::of(found))?;
         }
         let from = found.map(|found| found.cluster.id);
-        let assigned = store.assign(&Assignment { from, to, shards, era });
+        let patches = coordinator.cluster_record().map_or(0, |it| it.patches());
+        let assigned = store.assign(&Assignment { from, to, shards, era, patches });
         assigned.context("the player store may not have been changed: run this again")?;
         say(
             "The player store is this cluster's now. If an earlier cluster's disks are left, give them \
@@ -156,11 +173,21 @@ fn check_unused(store: &surefoot_store::Client, owner: u64) -> Result<()> {
 }
 
 /// A row's shard follows from the shard key, so only a cluster with the same key can find it.
-fn check_fit(ours: &Cluster, found: Option<&Description>) -> Result<()> {
+fn check_fit(
+    ours: &Cluster,
+    found: Option<&Description>,
+    is_from_before_patch: bool,
+) -> Result<()> {
+    let Some(Description { cluster: theirs, .. }) = found else { return Ok(()) };
     ensure!(
-        found.is_none_or(|it| Cluster { id: ours.id, ..it.cluster.clone() } == *ours),
+        Cluster { id: ours.id, game: ours.game, ..theirs.clone() } == *ours,
         "the coordinator holds a cluster that was founded on another store. To open a cluster on \
          this one, use an empty coordinator, or another `coordinator.prefix`"
     );
-    Ok(())
+    ensure!(
+        theirs.game == ours.game || is_from_before_patch,
+        "the store names another game than the coordinator's cluster. If it is a copy from before a \
+         patch, add --from-before-patch. Otherwise use an empty coordinator"
+    );
+    check_order(&theirs.game, &ours.game)
 }

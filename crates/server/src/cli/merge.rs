@@ -1,5 +1,7 @@
 //! `surefoot merge-store`: gives the player store the writes that only another copy of it has.
 
+mod history;
+
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,9 +11,10 @@ use surefoot_node::store::{Description, Failure};
 use surefoot_store::facts::Mirror;
 use surefoot_store::{Client, FactsPort, LaterShard, later_shards};
 
+use self::history::{given_up_by_adoption, has_later_era, take_later_game};
 use super::say;
 use crate::config::StoreConfig;
-use crate::founding::{forgotten_epoch, load_game};
+use crate::founding::forgotten_epoch;
 use crate::{Config, Secrets, Served};
 
 const UNVOUCHED: &str = "nothing was done: the coordinator cannot vouch for the other copy. If no \
@@ -58,19 +61,37 @@ impl Merge {
             store.describe_saved()?.context("the player store is empty: restore a copy into it")?;
         let theirs = other.describe().context("cannot read the other copy")?;
         let theirs = theirs.context("the other copy is empty")?;
-        ensure!(ours.cluster == theirs.cluster, "the two copies belong to different clusters");
+        let later_game =
+            take_later_game::<G>(&config, (&store, &ours.cluster), (&other, &theirs.cluster))?;
 
         let later = later_shards(&ours, &theirs);
-        load_game::<G>(&config, &ours.cluster)?;
         let has_facts = theirs.facts_position > 0;
         let facts = has_facts.then(|| LaterFacts::find(&store, &other, ours.cluster.id));
         let facts = facts.transpose()?.filter(|it| it.mirror.lost() > 0);
-        if later.is_empty() && facts.is_none() {
+        let (has_news, mut given_up) = (!later.is_empty() || facts.is_some(), Vec::new());
+        if !has_news && !has_later_era(&ours, &theirs) {
             return say("The other copy has no later write of any shard. Nothing was done.");
         } else if !self.same_history {
             let password = secrets.etcd_password.as_deref();
-            let coordinator = Coordinator::connect(&config.coordinator, password);
-            check_history(&coordinator.context(UNVOUCHED)?, &theirs)?;
+            let coordinator =
+                Coordinator::connect(&config.coordinator, password).context(UNVOUCHED)?;
+            given_up = given_up_by_adoption(&coordinator, &ours, &theirs)?;
+            if has_news {
+                check_history(&coordinator, &theirs)?;
+            }
+        }
+        if !given_up.is_empty() {
+            let shards = Vec::from_iter(given_up.iter().map(|it| it.0.to_string())).join(" ");
+            say(&format!(
+                "The other copy has later writes of shards {shards}, which `adopt-store` has given up. Keep it."
+            ))?;
+            ensure!(has_news, "nothing was done: no merge undoes an adoption");
+        } else if !has_news {
+            return say(
+                "Nothing was done: the player store has begun a new era since the other copy. If a \
+                 loss was accepted for that, the other copy may be the only one with the writes \
+                 that were given up.",
+            );
         }
         if let Some(facts) = &facts {
             say(&format!("The other copy has later changes of {} facts.", facts.mirror.lost()))?;
@@ -88,6 +109,7 @@ impl Merge {
         }
         ensure!(self.yes, "nothing was done: add --yes to go on");
 
+        later_game.iter().try_for_each(|it| store.assign(it))?;
         facts
             .map_or(Ok(()), LaterFacts::take)
             .context("not all facts were taken: run this again")?;

@@ -195,6 +195,7 @@ fn read_disks<G: Served>(
     new: &Cluster,
 ) -> Result<(Rescue<G>, Cluster, BTreeSet<WorkerId>)> {
     let (mut rescue, mut old, mut workers) = (Rescue::default(), None, BTreeSet::new());
+    let mut unread = Vec::new();
     for dir in disks.iter().map(|data| workers_of(data)).collect::<Result<Vec<_>>>()?.concat() {
         let (name, (identity, held)) = (dir.display(), surefoot_disk::read(&dir)?);
         let id = cluster_id(&identity).with_context(|| format!("{name} is no server's disk"))?;
@@ -205,12 +206,16 @@ fn read_disks<G: Served>(
             of_cluster(old)
         );
         workers.extend(worker_id(&identity));
-        for held in held {
-            let shard = held.shard.0;
-            rescue
-                .add(&held, new.game.version)
-                .map_err(|_| anyhow!("cannot read shard {shard} in {name}"))?;
-        }
+        let failed = held.into_iter().filter(|it| rescue.add(it, new.game.version).is_err());
+        unread.extend(failed.map(|it| (name.to_string(), it)));
+    }
+    for (name, held) in unread {
+        ensure!(
+            rescue.has_successor_of(&held, new.game.version),
+            "cannot read shard {} in {name}, which may be its best copy. Use the build that wrote it, \
+             or leave that disk out and add --others-are-lost",
+            held.shard.0
+        );
     }
     Ok((rescue, old.context("no disk was given")?, workers))
 }

@@ -103,7 +103,7 @@ pub async fn import_facts(
 #[utoipa::path(get, path = "/v1/former-games", tag = "backup",
     responses((status = 200, body = Vec<Object>)))]
 pub async fn former_games(State(hub): Shared) -> Answer<Json<Vec<Identity>>> {
-    let mut games = with_store(&hub, |hub| hub.store.former_games()).await?;
+    let mut games = with_store(&hub, |hub| hub.store.game_history()).await?.former_games;
     // The store's record lacks it if an earlier release made the first patch.
     let first = hub.coordinator.cluster_record().map(|it| it.as_founded().game);
     games.extend(first.filter(|it| *it != hub.cluster.game && !games.contains(it)));

@@ -113,8 +113,12 @@ async fn give_up_writes(hub: &Arc<Hub>) -> Answer<Vec<ShardId>> {
     let era = next_era(hub, store.highest_era()).await?;
     tracing::warn!(era = era.0, shards = shards.len(), "an operator is accepting the store's loss");
     enter_era(hub, &shards, era).await?;
-    let (from, to) = (Some(hub.cluster.id), hub.cluster.clone());
-    let assignment = Assignment { from, to, shards: shards.clone(), era };
+    // This process may be the last of a build that a patch has replaced.
+    let record = hub.coordinator.cluster_record();
+    let record =
+        record.ok_or_else(|| Refusal::unavailable("the cluster's record cannot be read"))?;
+    let (from, patches, to) = (Some(hub.cluster.id), record.patches(), record.cluster);
+    let assignment = Assignment { from, to, shards: shards.clone(), era, patches };
     store_loss::with_store(hub, move |hub| hub.store.assign(&assignment)).await?;
     Ok(shards)
 }

@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Refusal, Shared};
-use crate::api::StoreLoss;
+use crate::api::{StoreLoss, StoreStatus};
 use crate::facts::seen;
 use crate::founding::check_owner;
 use crate::hub::Hub;
@@ -95,9 +95,10 @@ pub(super) async fn refuse_unless_store_is_ready(hub: &Hub) -> Answer<()> {
         let listed = hub.coordinator.read(|map| map.store_runs.last().map(|it| it.run));
         let unlisted = (found.map(|it| it.run) != listed).then_some(StoreHealth::Unlisted);
         let status = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
-        let loads = status.servers.iter().flat_map(|it| &it.loads);
-        let leaders = loads.filter(|it| it.shards > 0 && it.condition != Condition::Down);
-        match leaders.map(|it| it.store).chain(unlisted).max().and_then(StoreHealth::advice) {
+        match StoreStatus::worst_for_leaders(&status.servers)
+            .max(unlisted.unwrap_or_default())
+            .advice()
+        {
             None => return Ok(()),
             Some(advice) if Instant::now() > deadline => return Err(refusal(advice)),
             Some(_) => sleep(ANSWER_WITHIN / 30).await,

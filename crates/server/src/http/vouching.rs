@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Refusal};
-use crate::founding::{OLD_COORDINATOR, forgotten_epoch};
+use crate::founding::{OLD_COORDINATOR, check_no_patch_is_forgotten, forgotten_epoch};
 use crate::hub::Hub;
 use crate::route::PATIENCE;
 
@@ -58,6 +58,15 @@ pub async fn vouch(
         let why =
             format!("nothing was done: {}", StoreHealth::Foreign.advice().unwrap_or_default());
         return Err(Refusal::new(StatusCode::CONFLICT, why));
+    }
+    if let Some(found) = stored.clone() {
+        let hub = hub.clone();
+        let check =
+            move || check_no_patch_is_forgotten(&hub.coordinator, hub.me.id, &hub.store, &found);
+        let checked = spawn_blocking(check).await.map_err(Refusal::unavailable)?;
+        checked.map_err(|why| {
+            Refusal::new(StatusCode::CONFLICT, format!("nothing was done: {why:#}"))
+        })?;
     }
     let forgotten = stored.as_ref().and_then(|it| forgotten_epoch(&hub.coordinator, it));
     if !accepts_loss && (forgotten.is_some() || !open.doubt.contradicted.is_empty()) {

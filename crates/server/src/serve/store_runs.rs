@@ -8,7 +8,7 @@ use futures::future::select_all;
 use surefoot_service::Failures;
 use tokio::task::spawn_blocking;
 
-use crate::founding::is_a_clones;
+use crate::founding::{check_no_patch_is_forgotten, is_a_clones};
 use crate::hub::Hub;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -41,6 +41,7 @@ fn review(Hub { coordinator, store, cluster, me, .. }: &Hub) -> Result<Duration>
     let is_foreign = found.as_ref().map(|it| is_a_clones(coordinator, me.id, it)).transpose()?;
     store.set_disowned(is_foreign == Some(true));
     let Some(found) = found.filter(|_| is_foreign == Some(false)) else { return Ok(REVIEW_EVERY) };
+    check_no_patch_is_forgotten(coordinator, me.id, store, &found)?;
     coordinator.list_store_run(&runs, found.run)?;
     let is_relisted =
         runs.iter().rposition(|it| it.run == found.run).is_some_and(|at| at + 1 < runs.len());

@@ -32,7 +32,7 @@ pub enum Call<'a> {
     CountVersions(u16),
     ReadFacts { cluster: u64, after: u64 },
     AppendFacts(Cow<'a, Append>),
-    FormerGames,
+    GameHistory,
     Date,
 }
 

@@ -4,12 +4,12 @@ use std::borrow::Cow;
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
-use surefoot_game::Identity;
 use surefoot_node::store::{Assignment, Description, Failure, Request};
 use surefoot_wire::Secret;
 
 use super::channel::{Call, Channel};
 use crate::facts::{Append, Page};
+use crate::record::GameHistory;
 use crate::rules::{Outcome, Replacement};
 
 pub struct Connection(Channel);
@@ -36,8 +36,8 @@ impl Connection {
         Ok(Some(Description { facts_position: head.position, ..found }))
     }
 
-    pub async fn former_games(&mut self) -> Result<Vec<Identity>> {
-        self.call(Call::FormerGames).await
+    pub async fn game_history(&mut self) -> Result<GameHistory> {
+        self.call(Call::GameHistory).await
     }
 
     pub async fn unix_ms(&mut self) -> Result<u64> {

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
-use surefoot_game::{Era, Identity, SessionId};
+use surefoot_game::{Era, SessionId};
 use surefoot_node::map::Cluster;
 use surefoot_node::store::{
     Assignment, Description, Failure, PAGE_BYTES, Request, Row, Run, RunMark, Serial,
@@ -16,7 +16,7 @@ use surefoot_wire::Epoch;
 
 use super::facts::{self, FactTables};
 use crate::facts::{Append, Page};
-use crate::record::OwnerRecord;
+use crate::record::{GameHistory, OwnerRecord};
 use crate::rules::{Outcome, Replacement, Span, admit, check_owner, written};
 
 const FILE_NAME: &str = "players.redb";
@@ -137,9 +137,9 @@ impl File {
         Ok(Some(Description { cluster, serials, marks, facts_position: 0, run: self.run }))
     }
 
-    pub fn former_games(&self) -> Result<Vec<Identity>> {
+    pub fn game_history(&self) -> Result<GameHistory> {
         let record = read_record(&self.database.begin_read()?.open_table(CLUSTER)?)?;
-        Ok(record.map(|it| it.former_games).unwrap_or_default())
+        Ok(record.map(|it| it.history).unwrap_or_default())
     }
 }
 
@@ -187,12 +187,12 @@ impl<'a> Changes<'a> {
     }
 
     pub fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
-        let Assignment { from, to, shards, era } = assignment;
+        let Assignment { from, to, shards, era, .. } = assignment;
         let owner = read_cluster(&self.cluster)?.map(|cluster| cluster.id);
         if let Err(failure) = check_owner(*from, owner) {
             return Ok(Err(failure));
         }
-        let record = OwnerRecord::following(read_record(&self.cluster)?, to);
+        let record = OwnerRecord::following(read_record(&self.cluster)?, assignment);
         self.cluster.insert(FORMAT, &*serde_json::to_string(&record)?)?;
         if from.is_none() {
             (0..to.shards).try_for_each(|shard| self.set_serial(shard, Serial::default()))?;

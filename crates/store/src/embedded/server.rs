@@ -167,8 +167,8 @@ impl Server {
             Call::AppendFacts(it) => {
                 channel.send(&commit(changes, move |to| to.append_facts(&it)).await?).await
             }
-            Call::FormerGames => {
-                channel.send(&spawn_blocking(move || self.file.former_games()).await??).await
+            Call::GameHistory => {
+                channel.send(&spawn_blocking(move || self.file.game_history()).await??).await
             }
             Call::Describe => {
                 channel.send(&spawn_blocking(move || self.file.describe()).await??).await

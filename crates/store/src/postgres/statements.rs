@@ -1,7 +1,7 @@
 //! The statements that a server sends to PostgreSQL. Each is a whole transaction.
 
 use anyhow::{Context, Result, bail, ensure};
-use surefoot_game::{Era, Identity, SessionId, Tick};
+use surefoot_game::{Era, SessionId, Tick};
 use surefoot_node::map::Cluster;
 use surefoot_node::store::{
     Assignment, Description, Failure, PAGE_BYTES, Request, Row, Run, RunMark, Serial, Term,
@@ -12,7 +12,7 @@ use tokio_postgres::{Row as Record, Statement};
 
 use super::schema::{self, run};
 use super::session::{Session, unless_missing};
-use crate::record::OwnerRecord;
+use crate::record::{GameHistory, OwnerRecord};
 use crate::rules::{Outcome, Replacement, Span, admit, written};
 
 /// One statement has one snapshot, so each row is as new as the serial that it is checked by.
@@ -48,6 +48,9 @@ const DESCRIBE: &str = concat!("select (select record::text from surefoot.cluste
     array_agg(era order by shard), array_agg(epoch order by shard), array_agg(number order by shard),
     array_agg(mark order by shard), ", run!(), "
     from surefoot.shards where 'surefoot.players_pkey'::regclass is not null");
+
+/// An assignment makes its record from the last one. It has a session of its own, whose end frees the lock.
+const AWAIT_TURN: &str = "select pg_advisory_lock(hashtext('surefoot.cluster'))";
 
 const ASSIGN: &str = "call surefoot.assign($1, $2, $3, $4, $5, $6, null)";
 
@@ -196,8 +199,8 @@ impl Connection {
         Ok(Some(Description { cluster, serials, marks, run, facts_position }))
     }
 
-    pub async fn former_games(&mut self) -> Result<Vec<Identity>> {
-        Ok(self.owner_record().await?.map(|it| it.former_games).unwrap_or_default())
+    pub async fn game_history(&mut self) -> Result<GameHistory> {
+        Ok(self.owner_record().await?.map(|it| it.history).unwrap_or_default())
     }
 
     async fn owner_record(&mut self) -> Result<Option<OwnerRecord>> {
@@ -225,11 +228,12 @@ impl Connection {
     }
 
     pub async fn assign(&mut self, assignment: &Assignment) -> Result<Result<(), Failure>> {
-        let Assignment { from, to, shards, era } = assignment;
+        let Assignment { from, to, shards, era, .. } = assignment;
         if from.is_none() {
             schema::create(&self.session).await?;
         }
-        let record = OwnerRecord::following(self.owner_record().await?, to);
+        self.session.client.batch_execute(AWAIT_TURN).await?;
+        let record = OwnerRecord::following(self.owner_record().await?, assignment);
         let parameters: [&(dyn ToSql + Sync); 6] = [
             &from.map(u64::cast_signed),
             &to.id.cast_signed(),

@@ -51,6 +51,7 @@ on_every_store! {
     a_salvaged_shard_is_served_only_if_it_was_marked_in_this_very_run,
     an_assignment_raises_serials_and_keeps_every_row,
     large_rows_end_a_page_early_and_many_reads_of_them_are_all_answered,
+    a_late_assignment_does_not_take_the_game_back,
     one_of_twenty_founders_wins,
     random_requests_get_the_answers_of_the_model,
 }
@@ -184,7 +185,15 @@ fn an_assignment_raises_serials_and_keeps_every_row(store: &impl Subject) {
     let ahead = request(serial(5, 2, 2), Op::Write(Vec::new()));
     assert_eq!(store.ask(Request { shard: ShardId(1), ..ahead }), DONE);
     let shards = [0, 1, SHARDS].map(ShardId).into();
-    store.assign(&Assignment { from: Some(CLUSTER), to: cluster(2), shards, era: Era(5) }).unwrap();
+    store
+        .assign(&Assignment {
+            from: Some(CLUSTER),
+            to: cluster(2),
+            shards,
+            era: Era(5),
+            patches: 0,
+        })
+        .unwrap();
 
     let description = store.describe().unwrap();
     let serials = [serial(5, 0, 0), serial(5, 2, 2), serial(0, 0, 0), serial(1, 0, 0)];
@@ -258,4 +267,21 @@ fn random_requests_get_the_answers_of_the_model(store: &impl Subject) {
         assert_eq!(store.ask_all(requests.clone()), model.ask_all(requests), "round {round}");
     }
     assert_eq!(contents(store), contents(&model));
+}
+
+fn a_late_assignment_does_not_take_the_game_back(store: &impl Subject) {
+    store.found();
+    let name = |id, version, era, patches| {
+        let (from, mut to) = (store.describe().map(|it| it.cluster.id), cluster(id));
+        to.game.version = version;
+        store.assign(&Assignment { from, to, shards: Vec::new(), era: Era(era), patches }).unwrap();
+        store.describe().unwrap().cluster.game.version
+    };
+    // The second patch has taken the first back, whose word comes late.
+    assert_eq!([name(CLUSTER, 1, 0, 2), name(CLUSTER, 2, 0, 1)], [1, 1]);
+    // A coordinator that has gone back counts anew, and so does another cluster.
+    assert_eq!(
+        [name(CLUSTER, 3, 7, 1), name(CLUSTER, 2, 0, 5), name(CLUSTER + 1, 4, 0, 0)],
+        [3, 3, 4]
+    );
 }

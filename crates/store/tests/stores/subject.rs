@@ -124,7 +124,7 @@ pub fn cluster(id: u64) -> Cluster {
 }
 
 pub fn founding(id: u64) -> Assignment {
-    Assignment { from: None, to: cluster(id), shards: Vec::new(), era: Era(0) }
+    Assignment { from: None, to: cluster(id), shards: Vec::new(), era: Era(0), patches: 0 }
 }
 
 pub fn serial(era: u32, epoch: u32, number: u64) -> Serial {

@@ -8,6 +8,7 @@ mod dry_run;
 mod facts;
 mod fleet;
 mod stages;
+mod store;
 mod tester;
 
 use std::cell::Cell;

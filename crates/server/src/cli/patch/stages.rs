@@ -4,14 +4,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use surefoot_coordinator::{ClusterRecord, Stage, Witness};
-use surefoot_game::{Era, Identity};
+use surefoot_game::Identity;
 use surefoot_node::map::ServerId;
-use surefoot_node::store::Assignment;
 
 use super::dry_run::Findings;
 use super::fleet::{Fleet, Round};
+use super::store;
 use crate::cli::say;
-use crate::founding::check_owner;
+use crate::founding::check_order;
 use crate::staging::Release;
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
@@ -68,6 +68,8 @@ pub fn run(
         return say("This build could take every player. Nothing was done.");
     }
     if !is_running {
+        // A dry run can take minutes.
+        run.await_store().context("the world stays open")?;
         run.switch(close_facts)?;
     }
     run.open().context(RUN_AGAIN)
@@ -99,6 +101,7 @@ impl Run<'_> {
         if !self.choices.dry_run {
             self.check_servers()?;
         }
+        self.await_store()?;
         if old == new {
             return Ok(());
         }
@@ -182,20 +185,22 @@ impl Run<'_> {
             return self
                 .report("This build serves every shard. Run `patch` again to open the world.");
         }
-        retry(self.choices.wait, || self.tell_store()).context("cannot use the player store")?;
+        retry(self.choices.wait, || store::name_game(self.fleet, &self.record))
+            .context("cannot use the player store")?;
         self.write(Stage::Open, false)?;
         self.report("The world is open.")
     }
 
-    /// `adopt-store` goes by the game that the store names, so no state may be of a later one.
-    fn tell_store(&self) -> Result<()> {
-        let (Fleet { config, secrets, coordinator, .. }, ours) = (self.fleet, &self.record.cluster);
-        let store = surefoot_store::Client::new(&config.store, secrets.for_store())?;
-        if check_owner(coordinator, config.id, store.describe_saved()?, ours)?.cluster != *ours {
-            let (from, to) = (Some(ours.id), ours.clone());
-            store.assign(&Assignment { from, to, shards: Vec::new(), era: Era(0) })?;
+    /// Nobody who is logged out could come back without the store, and a dry run needs all of it.
+    fn await_store(&self) -> Result<()> {
+        if *self.record.stage() != Stage::Open {
+            return Ok(());
         }
-        Ok(())
+        let limit = if self.choices.dry_run { SERVED_WITHIN } else { self.choices.wait };
+        store::check_ready(self.fleet).or_else(|why| {
+            say(&format!("Waiting for the player store: {why:#}."))?;
+            retry(limit, || store::check_ready(self.fleet)).context("cannot use the player store")
+        })
     }
 
     fn write(&mut self, stage: Stage, switches: bool) -> Result<()> {
@@ -251,25 +256,6 @@ pub fn retry<T>(limit: Duration, mut attempt: impl FnMut() -> Result<T>) -> Resu
             outcome => return outcome,
         }
     }
-}
-
-/// Fails unless `new` can read all that `old` has saved.
-fn check_order(old: &Identity, new: &Identity) -> Result<()> {
-    ensure!(new.name == old.name, "this build is of another game than the cluster");
-    ensure!(
-        new.version >= old.version,
-        "this build is version {}, but version {} has been open, and players may be saved in it. To \
-         go back, give the old rules version {} and a migration from {1}",
-        new.version,
-        old.version,
-        old.version + 1
-    );
-    let (had, has) = (old.layout, new.layout);
-    ensure!(
-        new.version > old.version || (had.state, had.command) == (has.state, has.command),
-        "this build has {has}, and the cluster {had}: raise the game's version, and write `migrate`"
-    );
-    Ok(())
 }
 
 fn changes(old: &Identity, new: &Identity) -> String {
