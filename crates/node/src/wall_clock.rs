@@ -17,8 +17,10 @@ use crate::map::ServerId;
 const SKEW_MS: u64 = CLOCK_SKEW.as_millis() as u64;
 /// An era that is further ahead of the calendar was named by a wrong clock, and is not waited for.
 const MOST_ERA_LEAD_S: u64 = 3;
-/// An answer that took longer says too little about the moment at which the clock was read.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// An answer that took longer can bear a clock out, but is too vague to set a first date by.
+const QUICK_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// An answer that took longer has waited out a freeze, and would bear nearly any clock out.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(5);
 /// A leader renews its lease as often.
 const ASK_EVERY: Duration = Duration::from_millis(550);
 const ASK_URGENTLY_EVERY: Duration = Duration::from_millis(20);
@@ -106,14 +108,20 @@ impl WallClock {
 
     /// Takes another server's answer to a question of `asked_at`.
     pub fn hear(&mut self, now: Time, from: ServerId, asked_at: Time, clocks: Clocks) {
-        if (self.began_at..=now).contains(&asked_at) && now - asked_at <= LONGEST_ROUND_TRIP {
-            self.readings.insert(from, Reading { clocks, asked_at, answered_at: now });
+        let reading = Reading { clocks, asked_at, answered_at: now };
+        let (least, most) = reading.bounds(clocks.own);
+        // A first date waits a while for quick answers, but the links may stay slow for good.
+        let may_be_slow =
+            self.agreed.is_some() || (self.is_overdue(now) && (least..=most).contains(&self.own));
+        let longest = if may_be_slow { LONGEST_ROUND_TRIP } else { QUICK_ROUND_TRIP };
+        if (self.began_at..=now).contains(&asked_at) && now - asked_at <= longest {
+            self.readings.insert(from, reading);
         }
     }
 
     /// Moves the date to the median of the clocks, if enough of them are within a second of that.
     pub fn vote(&mut self, now: Time, electorate: Electorate) {
-        self.readings.retain(|_, it| now - it.asked_at <= VOTES_FOR);
+        self.readings.retain(|_, it| now - it.answered_at <= VOTES_FOR);
         let was_outvoted = self.is_outvoted();
         let theirs = self.readings.values().map(|it| self.offset_of(it, it.clocks.own));
         let mut votes = Vec::from_iter(theirs.chain([self.own]));
@@ -126,7 +134,7 @@ impl WallClock {
         let Electorate { members, up, quorum } = electorate;
         let needed = match self.is_firm {
             true => quorum,
-            false if now - self.began_at <= LONGEST_ROUND_TRIP => members / 2 + 1,
+            false if now - self.began_at <= QUICK_ROUND_TRIP => members / 2 + 1,
             // Two must be able to begin, or no operator could recover from the loss of the rest.
             false => (up / 2 + 1).max(members.min(2)),
         };

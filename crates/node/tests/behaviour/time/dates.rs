@@ -1,5 +1,6 @@
 //! One clock that is wrong or steps, at the moments when it is hardest to outvote.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use surefoot_client::{Refusal, Status};
@@ -94,6 +95,29 @@ fn a_late_copy_of_a_kick_spares_a_player_who_has_come_back() {
     assert_eq!(cluster.players[0].client.status(cluster.now), Status::Playing);
     kick(&mut cluster);
     assert_eq!(log_in_dated(&mut cluster, today), BARRED);
+}
+
+#[test]
+fn links_that_stay_slow_move_no_date_and_leave_no_server_without_one() {
+    let (mut cluster, mut on_the_way) = (alone(), VecDeque::new());
+    cluster.players.clear();
+    for pass in 0..1_500 {
+        if pass == 500 {
+            cluster.start(0);
+        }
+        on_the_way.push_back(std::mem::take(&mut cluster.to_peers));
+        // The delay grows to 1.5 s.
+        if on_the_way.len() > (pass / 2).min(150) {
+            cluster.to_peers = on_the_way.pop_front().unwrap();
+        }
+        cluster.run(1);
+        for (server, it) in cluster.servers.iter().enumerate() {
+            match it.worker.as_ref().unwrap().unix_ms(cluster.now) {
+                Some(date) => assert_eq!(date, cluster.unix_ms()),
+                None => assert!(server == 0 && (500..1_000).contains(&pass), "it has no date"),
+            }
+        }
+    }
 }
 
 #[test]
