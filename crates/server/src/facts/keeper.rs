@@ -4,18 +4,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use surefoot_node::store::{Failure, Run};
 use surefoot_service::Failures;
 use surefoot_store::FactsPort;
-use surefoot_store::facts::{ACCEPTED_LOSS, Append, Mirror, Page, Value};
+use surefoot_store::facts::{ACCEPTED_LOSS, Append, Page};
 use tokio::runtime::Handle;
 
 use super::fence::Gate;
 use super::{Change, Edit, Job, Outcome, receipts, seen, shown};
 use crate::api::MAX_BULK;
 use crate::http::problem::Refusal;
-use crate::hub::Hub;
+use crate::hub::{Hub, NO_DATE};
 
 /// A change that is dated 500 ms ahead has about 180 ms to reach every server.
 pub const POLL_EVERY: Duration = Duration::from_millis(25);
@@ -174,6 +174,7 @@ impl Keeper {
 
     /// Answers each change that is refused, made or to be passed on. The others must be tried again.
     fn try_changes(&mut self, changes: &mut Vec<Change>, is_in_doubt: bool) -> Result<()> {
+        let unix_ms = self.runtime.block_on(self.hub.unix_ms()).context(NO_DATE)?;
         let mut holding = self.hub.facts.holding();
         self.gate.check(&self.hub, &self.runtime, holding.mirror().fence(self.hub.cluster.id))?;
         holding.place(&self.hub)?;
@@ -191,7 +192,8 @@ impl Keeper {
             }
         }
         let count = values.len() as u64;
-        let append = self.transaction(holding.mirror(), values);
+        let least = (1_000 * unix_ms).max(self.hub.facts.position.load(Relaxed) + 1);
+        let append = holding.mirror().append(self.hub.cluster.id, least, values);
         drop(holding);
         let (head, first) = (append.head, append.head.position + 1 - count);
         if !self.commit(append)? {
@@ -216,11 +218,6 @@ impl Keeper {
             reply.send(verdict.map(made)).ok();
         }
         Ok(())
-    }
-
-    fn transaction(&self, mirror: &Mirror, values: Vec<(String, Option<Value>)>) -> Append {
-        let least = (1_000 * crate::unix_ms()).max(self.hub.facts.position.load(Relaxed) + 1);
-        mirror.append(self.hub.cluster.id, least, values)
     }
 
     /// Writes to the store, and then to the mirror. Returns false if another server has written first.

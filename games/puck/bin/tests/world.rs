@@ -8,6 +8,8 @@ mod studio;
 mod losses;
 #[path = "world/refusals.rs"]
 mod refusals;
+#[path = "world/revisions.rs"]
+mod revisions;
 #[path = "world/witnesses.rs"]
 mod witnesses;
 
