@@ -11,7 +11,7 @@ use surefoot_wire::{Rejected, ShardId};
 
 use crate::disk::Recovered;
 use crate::guard::Guard;
-use crate::incident::{Call, Cause};
+use crate::incident::{Call, Cause, Incident};
 use crate::map::Cluster;
 use crate::replica::replay::replay_with;
 use crate::state::entry::Entry;
@@ -35,6 +35,8 @@ pub struct Rescued {
     /// Those whose last steps this build does not replay, as they were before those steps. Each notes
     /// the version that it had after them.
     pub rewound: Vec<Row>,
+    /// Why each quarantined player is so, unless that is for steps which did not replay.
+    pub incidents: Vec<Incident>,
     /// The last write that any of the disks saw the store confirm.
     pub stored: Serial,
 }
@@ -81,8 +83,15 @@ impl<G: Game> Rescue<G> {
     pub fn finish(self, game: &G, cluster: &Cluster) -> Vec<Rescued> {
         let guard = Guard::new(size_of::<G::Input>());
         let rescue = |(shard, (_, mut sessions)): (ShardId, (Position, SessionTable<G>))| {
-            let mut rescued =
-                Rescued { shard, rows: Vec::new(), rewound: Vec::new(), stored: sessions.stored };
+            let incidents = sessions.quarantine.incidents.values();
+            let incidents = incidents.filter(|it| it.call != Call::Replay).cloned().collect();
+            let mut rescued = Rescued {
+                shard,
+                rows: Vec::new(),
+                rewound: Vec::new(),
+                incidents,
+                stored: sessions.stored,
+            };
             for (slot, id) in Vec::from_iter(sessions.iter().map(|(slot, it)| (slot, it.id))) {
                 let incident = sessions.quarantine.incidents.get(&id);
                 let is_quarantined = incident.is_some();

@@ -1,5 +1,7 @@
 //! What a studio sees and does when its game's code fails on one player.
 
+mod new_cluster;
+
 use std::process::Stdio;
 use std::thread::sleep;
 use std::time::{Duration, Instant};

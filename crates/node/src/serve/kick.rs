@@ -8,9 +8,13 @@ use surefoot_wire::Slot;
 use surefoot_wire::join::{Dismissal, Stamp};
 use surefoot_wire::notice::Notice;
 
+use super::quarantine;
+use super::reads::Found;
 use super::serving::Serving;
 use crate::admin::Failure;
+use crate::incident::{Call, Incident};
 use crate::state::entry::Change;
+use crate::state::session::Session;
 use crate::wall_clock::unissued_at;
 
 /// A copy of the request that comes after a later kick must spare a player who has come back since.
@@ -31,6 +35,37 @@ pub(super) fn bar_logins<G: Game>(serving: &mut Serving<G>, slot: Slot) -> Resul
     let unix_ms = unissued_at(today).max(sound_bar(serving, slot));
     dismiss_and_bar(serving, slot, unix_ms);
     Ok(())
+}
+
+/// See [`crate::admin::Request::Bar`].
+pub(super) fn restore<G: Game>(
+    serving: &mut Serving<G>,
+    found: Found<G>,
+    unix_ms: u64,
+    is_quarantined: bool,
+) -> Result<(), Failure> {
+    let session = serving.session_of(&found);
+    let (id, has_later_login) = (session.id, session.oldest_token_unix_ms >= unix_ms);
+    if session.barred_before_unix_ms < unix_ms {
+        let slot = serving.enter(found).ok_or(Failure::Busy)?;
+        match has_later_login {
+            true => serving.change(slot, Change::Bar { unix_ms }),
+            false => dismiss_and_bar(serving, slot, unix_ms),
+        }
+    }
+    if is_quarantined && !serving.replica.sessions.quarantine.holds(id) {
+        let incident = Incident::refusal(id, "it was in quarantine when the backup was taken");
+        quarantine::quarantine(serving, Incident { call: Call::Step, ..incident });
+    }
+    Ok(())
+}
+
+/// A row from before kicks had a field of their own has its bar where a used token leaves its date.
+pub(super) fn bar_of<G: Game>(session: &Session<G>) -> u64 {
+    match (session.barred_before_unix_ms, session.dismissal_of(session.last_login)) {
+        (0, Some(Dismissal::Kicked)) => session.oldest_token_unix_ms,
+        (bar, _) => bar,
+    }
 }
 
 /// The player's bar, or 0 if most clocks were ahead when that was set. A new kick then replaces it.

@@ -18,7 +18,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
 use surefoot_game::Era;
-use surefoot_node::map::{Cluster, Placement, Proposal, WorkerId};
+use surefoot_node::incident::ReportNumber;
+use surefoot_node::map::{Cluster, Placement, Proposal, ServerId, WorkerId};
 use surefoot_node::rescue::{Rescue, Rescued, lift};
 use surefoot_node::store::writes::{LastWrites, LostWrites};
 use surefoot_node::store::{Description, Failure, ListedRun, Op, Request, Row, Serial, take_page};
@@ -112,6 +113,7 @@ impl SaveDisks {
         let listed = coordinator.list_store_run(&runs, found.run)?;
         let with_players = shards.iter().filter(|it| it.rows.len() + it.rewound.len() > 0);
         note_salvage(&coordinator, &found, with_players.map(|it| it.shard).collect())?;
+        hand_on_quarantines(&coordinator, &shards)?;
         for Rescued { shard, mut rows, rewound, .. } in shards {
             match self.accept_loss {
                 true => rows.extend(rewound),
@@ -160,6 +162,14 @@ fn write_shard<G: Served>(
             later.extend(lifted.map_err(|_| anyhow!("cannot read player {}", row.session.0))?);
         }
         ask(port, &probe, &mut serial, &[Op::Write(later)])?;
+    }
+    Ok(())
+}
+
+/// Rows do not say who is in quarantine, but every leader acts on the coordinator's crash reports.
+fn hand_on_quarantines(coordinator: &Coordinator, shards: &[Rescued]) -> Result<()> {
+    for (earlier, incident) in (0..).zip(shards.iter().flat_map(|it| &it.incidents)) {
+        coordinator.report_crash(ServerId(0), ReportNumber(earlier), incident)?;
     }
     Ok(())
 }

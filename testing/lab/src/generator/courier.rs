@@ -114,6 +114,7 @@ fn saved(player: api::Player, keys: &Keys) -> Player {
     let api::Player { session, tick, fillers, online, quarantined, strikes, state, .. } = player;
     Player {
         earlier_version: None,
+        barred_before_unix_ms: 0,
         session,
         tick,
         fillers,

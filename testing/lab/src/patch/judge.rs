@@ -54,7 +54,12 @@ pub fn judge<Old: Playtest, New: Playtest>(
     let mut saved =
         BTreeMap::from_iter(admin.players(&sound)?.into_iter().map(|it| (it.session, it)));
     for &session in failing {
-        let page = Page { after: session.0.checked_sub(1), skip_unreadable: false, deleted: false };
+        let page = Page {
+            after: session.0.checked_sub(1),
+            skip_unreadable: false,
+            deleted: false,
+            bars: false,
+        };
         let exported = admin.export(admin.cluster()?.shard_of(session), page)?;
         saved.extend(exported.into_iter().next().map(|it| (it.session, it)));
     }

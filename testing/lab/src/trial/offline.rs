@@ -109,6 +109,7 @@ impl<G: Playtest> Offline<G> {
         let state = bytes_of(&OfflinePlayers::state::<G>(&self.game, session)).to_vec();
         Player {
             game_version: None,
+            barred_before_unix_ms: None,
             spared_since: None,
             session,
             tick,
