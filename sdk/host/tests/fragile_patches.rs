@@ -225,7 +225,7 @@ fn with_a_player_to_migrate() -> World {
 fn an_export_from_before_a_patch_is_migrated_and_one_without_a_version_is_refused() {
     let (world, player) = (with_a_player_to_migrate(), SessionId(1));
     let shard = world.admin.cluster().unwrap().shard_of(player);
-    let page = Page { after: None, skip_unreadable: false, deleted: true };
+    let page = Page { after: None, skip_unreadable: false, deleted: true, bars: false };
     let exported = world.admin.export(shard, page).unwrap();
     world.patch();
     let after = world.admin.status().unwrap().shards.iter().map(|it| it.era).max().unwrap();

@@ -170,7 +170,7 @@ fn a_studio_can_read_the_table_and_a_bad_row_costs_one_player() {
     assert_eq!(database.sql(query), "18446744073709551615|2|-1|2|3|t|3|1200");
 
     store.ask(write(2, &[row(1, 1), row(2, 1)])).unwrap();
-    database.sql("update surefoot.players set tick = -1 where id = 1");
+    database.sql("update surefoot.players set revision = -1 where id = 1");
     assert_eq!(
         store.ask_all(vec![fetch(1), fetch(2)]),
         [Ok(vec![Row::damaged(row(1, 1).session)]), Ok(vec![row(2, 1)])]
