@@ -21,6 +21,11 @@ If more than 4,096 have moved, all but the last page of them skip the check for 
 
 Facts now come before players, just after the era has begun. A backend that takes a place in that moment makes the restore fail with no player changed and no fact deleted.
 
+## The attack on the fix
+
+Another tester, a model, stopped three servers of five. Every shard was served, but no change of facts could find its witnesses. The restore began its era, put one page of facts, and failed.
+A server that tries the backup's facts now first looks for those witnesses. `a_restore_whose_facts_could_not_be_confirmed_changes_nothing` shows it.
+
 ## What was not done
 
 To delete each moved fact in the transaction of its put fails when two facts have swapped places across pages. One transaction for a million facts would outlast the store's limit on a write.

@@ -26,10 +26,7 @@ pub async fn gather(hub: &Hub, position: u64) -> Answer<()> {
         let mut witnessed = hub.facts.witnessed.lock().await;
         if *witnessed < position {
             let latest = hub.facts.held.borrow().unwrap_or(0).max(position);
-            let mut found = BTreeSet::new();
-            while !ask_around(hub, latest, &mut found).await {
-                sleep(POLL_EVERY).await;
-            }
+            find_enough(hub, latest).await;
             *witnessed = latest;
         }
     });
@@ -39,6 +36,24 @@ pub async fn gather(hub: &Hub, position: u64) -> Answer<()> {
              retire those that are down",
         )
     })
+}
+
+/// Fails if a change would find too few witnesses now. It changes nothing.
+pub async fn check_enough(hub: &Hub) -> Answer<()> {
+    let position = hub.facts.held.borrow().unwrap_or(0);
+    timeout(PATIENCE, find_enough(hub, position)).await.map_err(|_| {
+        Refusal::unavailable(
+            "too few servers could note a change of facts on their disks: start or retire those \
+             that are down",
+        )
+    })
+}
+
+async fn find_enough(hub: &Hub, position: u64) {
+    let mut found = BTreeSet::new();
+    while !ask_around(hub, position, &mut found).await {
+        sleep(POLL_EVERY).await;
+    }
 }
 
 /// Asks each server that is up in turn, until three are `found`. Returns whether they are enough.

@@ -16,7 +16,7 @@ use super::players::{ask, check_bulk, version_of};
 use super::store_loss::with_store;
 use super::{Answer, Refusal, Shared};
 use crate::api::{ExportedFacts, Fact, FactsImport, Player, RestoreStart};
-use crate::facts::{self, shown};
+use crate::facts::{self, shown, witnesses};
 use crate::hub::Hub;
 
 /// Every fact, as they all were at one moment.
@@ -48,7 +48,8 @@ fn read_unused_facts(hub: &Hub) -> Result<Mirror, surefoot_store::Error> {
 
 /// Which of up to 4,096 exported facts this version of the game cannot read, and why.
 ///
-/// It changes nothing, and does not ask whether there is room for them.
+/// It changes nothing, and does not ask whether there is room for them. It fails if too few
+/// servers are up to confirm a change.
 #[utoipa::path(post, path = "/v1/try-facts", tag = "backup", request_body = Vec<Fact>,
     responses((status = 200, body = BTreeMap<String, String>)))]
 pub async fn try_facts(
@@ -56,6 +57,9 @@ pub async fn try_facts(
     Json(facts): Json<Vec<Fact>>,
 ) -> Answer<Json<BTreeMap<String, String>>> {
     check_bulk(facts.len())?;
+    if hub.rules.facts().is_some() {
+        witnesses::check_enough(&hub).await?;
+    }
     let split = |Fact { name, min_mm, max_mm, hex, game_version, .. }| {
         (name, Value { region: Region { min_mm, max_mm }, game_version, bytes: hex })
     };
