@@ -19,6 +19,8 @@ The calendar was clamped at that era, whose first tick is 2⁶³. The PostgreSQL
 
 **A cluster that is in such an era needs only the upgrade.** Its restart begins the next era, and each capped row goes on from there. Steps that were lost stay lost.
 
+The first fix believed every negative tick, so a row that a tester had spoilt with −1 outranked all writes. Such a tick now counts only in a shard that has reached its era.
+
 Refusing every era from 2²⁹ up was rejected. Such a cluster could then neither restart nor restore its backups, even on `surefoot store`, which had never capped a tick.
 
 ## Tests

@@ -70,7 +70,9 @@ begin
         set (tick, revision, x_mm, y_mm, z_mm, game_version, state, rest, term, saved_at) = (
             excluded.tick, excluded.revision, excluded.x_mm, excluded.y_mm, excluded.z_mm,
             excluded.game_version, excluded.state, excluded.rest, excluded.term, excluded.saved_at)
-        where (surefoot.unsigned(held.tick), held.revision)
+        -- A negative tick is damage, unless the shard has reached its era. An era has 2^34 ticks.
+        where (case when held.tick < 0 and surefoot.unsigned(held.tick) < (eras[n] + 1) * 17179869184.0
+                    then surefoot.unsigned(held.tick) else held.tick end, held.revision)
                 < (surefoot.unsigned(excluded.tick), excluded.revision)
             and held.term <= excluded.term;
     end loop;

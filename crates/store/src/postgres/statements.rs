@@ -356,9 +356,14 @@ fn serial([era, epoch, number]: [i64; 3]) -> Result<Serial> {
 
 /// The player in a record of [`READ`].
 fn player(session: SessionId, record: &Record) -> Result<Row> {
+    let (shards_era, bits): (i64, i64) = (record.try_get(2)?, record.try_get(6)?);
+    let tick = Tick(bits.cast_unsigned());
+    if bits < 0 && i64::from(tick.era().0) > shards_era {
+        bail!("its tick is negative, and its shard has reached no such era");
+    }
     Ok(Row {
         session,
-        tick: Tick(record.try_get::<_, i64>(6)?.cast_unsigned()),
+        tick,
         revision: record.try_get::<_, i64>(7)?.try_into()?,
         term: Term(record.try_get::<_, i64>(14)?.try_into()?),
         game_version: record.try_get::<_, i64>(8)?.try_into()?,

@@ -110,9 +110,10 @@ fn ticks_keep_all_their_bits_and_their_order(store: &impl Subject) {
     let (half, mut latest) = (Era(1 << 29).first_tick().0, 0);
     for (tick, number) in [5, half - 1, half, half + 9, half + 1, 6, u64::MAX].into_iter().zip(1..)
     {
-        assert_eq!(store.ask(write(number, &[row(7, tick)])), DONE);
+        let serial = serial(Tick(u64::MAX).era().0, 1, number);
+        assert_eq!(store.ask(Request { serial, ..write(number, &[row(7, tick)]) }), DONE);
         latest = tick.max(latest);
-        assert_eq!(store.ask(fetch(7)), Ok(vec![row(7, latest)]));
+        assert_eq!(store.ask(Request { serial, ..fetch(7) }), Ok(vec![row(7, latest)]));
     }
 }
 

@@ -170,11 +170,13 @@ fn a_studio_can_read_the_table_and_a_bad_row_costs_one_player() {
     assert_eq!(database.sql(query), "18446744073709551615|2|-1|2|3|t|3|1200");
 
     store.ask(write(2, &[row(1, 1), row(2, 1)])).unwrap();
-    database.sql("update surefoot.players set revision = -1 where id = 1");
+    database.sql("update surefoot.players set tick = -1 where id = 1");
     assert_eq!(
         store.ask_all(vec![fetch(1), fetch(2)]),
         [Ok(vec![Row::damaged(row(1, 1).session)]), Ok(vec![row(2, 1)])]
     );
+    store.ask(write(3, &[row(1, 2)])).unwrap();
+    assert_eq!(store.ask(fetch(1)), Ok(vec![row(1, 2)]));
 }
 
 #[test]
@@ -291,9 +293,11 @@ fn procedures_that_compared_ticks_as_signed_are_replaced() {
     );
     let store = database.client();
     for (number, tick) in [(1, (1 << 63) - 1), (2, 1 << 63)] {
-        assert_eq!(insist(&store, &write(number, &[row(1, tick)])), Ok(Vec::new()));
+        let late = Request { serial: serial(1 << 29, 1, number), ..write(0, &[row(1, tick)]) };
+        assert_eq!(insist(&store, &late), Ok(Vec::new()));
     }
-    assert_eq!(insist(&store, &scan(None, 9)), Ok(vec![row(1, 1 << 63)]));
+    let everyone = Request { serial: serial(1 << 29, 1, 3), ..scan(None, 9) };
+    assert_eq!(insist(&store, &everyone), Ok(vec![row(1, 1 << 63)]));
 }
 
 /// The write's statement begins before the other transaction commits, and must still see it.
