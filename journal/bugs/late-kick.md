@@ -12,7 +12,7 @@ A kick had no key or date, so each copy barred up to the moment of its arrival.
 
 ## Fix
 
-The server that takes a kick dates it, and the leader ignores it if the player has been kicked since that date. That covers every delay inside the cluster.
+The server that takes a kick dates it, and the leader ignores it if it is over a second old and the player has been kicked since that date. That covers every delay inside the cluster.
 A server cannot date what has waited in its socket. So for a second after a freeze of over a second, it answers kicks with 503.
 
 A date from the backend was rejected: a backend with a slow clock would have its kicks confirmed and ignored.

@@ -12,7 +12,7 @@ A tie went to the later date, so the bar was set a minute ahead. Such a bar was 
 
 ## Fix
 
-[A tie changes nothing](../decisions/agreed-date.md), for kicks, deletions, logins and expiry alike. A bar is never ignored, and a new kick replaces one that lies too far ahead.
+[A tie changes nothing](../decisions/agreed-date.md), for kicks, deletions, logins and expiry alike. A bar is never ignored, and a new kick replaces one that lies over an hour ahead.
 
 ## Tests
 

@@ -15,7 +15,7 @@ None could say "unknown", and the dates that gossip carried had no known age. Te
 | What does a delay do? | Nothing. An answer bounds a clock between two moments, and a clock that may equal the date counts as equal. A first date needs answers within 500 ms. After 1.5 s, slower ones will do if they bear the machine's own clock out | Half the round trip, by which the date would waver |
 | What moves the date? | The median, if a lease's quorum and most of the voters are within a second of it. A fall of under a second is slewed | Two rules for ties, one to the later date and one to the earlier |
 | What does a tie do? | The date that most members last agreed on stands. A worker that has none takes a peer's | No date, which would stop logins for one wrong clock and one restart |
-| Who may begin? | Most members. After 500 ms, most of those that are up, and at least two. A tie ends such a provisional date | Most members only, which would bar an operator's recovery with most servers gone |
+| Who may begin? | Most members. After 500 ms, most of those that are up, and at least two. A tie ends such a provisional date, and so does any server's start | Most members only, which would bar an operator's recovery with most servers gone |
 | What if the machine's clock jumps forward? | The date is unknown until the next answers, since a hypervisor may have paused the machine | Going on, and admitting expired tokens after a pause |
 
 Without a date, logins and takeovers that need the calendar wait. Tokens, kicks, `/v1/time`, figures, changes of facts, commands that expire and an operator's eras get 503. Players who are online play on, and ordinary failovers need no date.
@@ -23,10 +23,12 @@ Without a date, logins and takeovers that need the calendar wait. Tokens, kicks,
 ## A kick's bar
 
 One field meant both "a newer token was used", which may lapse, and "kicked", which must not. There are now two. A login compares its token with the kick's bar, by no clock, and never writes it.
-If most clocks were ahead at a kick, its bar stands until the player is kicked again. Lowering it unasked would let in the tokens of those same clocks.
+If most clocks were ahead at a kick, its bar stands, since lowering it would let in the tokens of those same clocks. Only a new kick replaces it, and only if it is over an hour ahead.
+At first two seconds were enough. A tester set all clocks back by 12 s, and a second kick then freed a token that the first had barred.
 
 ## What it costs
 
 - A worker that leads nothing now asks each other server twice a second, as a leader did already. Gossip is a few bytes shorter.
-- Two servers that start alone and disagree admit nobody. `status` says so.
+- If all servers start and no majority of their clocks agrees, as with two against two, every shard stalls until the clocks are mended. `status` says so.
+- While most of the servers that are up have the same wrong clock, and no member remembers a date, their provisional date is wrong.
 - After a hypervisor's pause that its guest does not notice, the date trails until the next vote, for up to 0.7 s. It was 0.1 s.

@@ -101,6 +101,14 @@ impl WallClock {
         Duration::from_millis(gained_ms)
     }
 
+    /// A server has started. It may be the one that lets shards be claimed, and it may outvote a
+    /// provisional date, which must then name no era.
+    pub fn await_newcomer(&mut self, now: Time) {
+        if !self.is_firm {
+            (self.agreed, self.began_at) = (None, now);
+        }
+    }
+
     pub fn tell(&self, now: Time) -> Clocks {
         let own = self.own.saturating_add(now.millis());
         Clocks { own, firm: self.unix_ms(now).filter(|_| self.is_firm) }
@@ -154,7 +162,7 @@ impl WallClock {
     /// How often the other servers must be asked for their clocks.
     pub fn ask_every(&self, now: Time) -> Duration {
         let has_fallen = self.fell_at.is_some_and(|at| now - at < ASK_EVERY);
-        if self.agreed.is_none() || has_fallen { ASK_URGENTLY_EVERY } else { ASK_EVERY }
+        if !self.is_firm || has_fallen { ASK_URGENTLY_EVERY } else { ASK_EVERY }
     }
 
     /// Whether there is no date, although the others have had time to answer.

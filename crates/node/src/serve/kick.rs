@@ -17,13 +17,21 @@ use crate::state::entry::Change;
 use crate::state::session::Session;
 use crate::wall_clock::unissued_at;
 
+/// A bar lies ahead if most clocks were fast then or are slow now, and lowering it frees the tokens
+/// in between. So a new kick lowers only one that is too far ahead to be waited out.
+const REPLACEABLE_LEAD_MS: u64 = 3_600_000;
+
 /// A copy of the request that comes after a later kick must spare a player who has come back since.
 pub(super) fn kick<G: Game>(
     serving: &mut Serving<G>,
     slot: Slot,
     asked_unix_ms: u64,
 ) -> Result<(), Failure> {
-    match sound_bar(serving, slot) >= unissued_at(asked_unix_ms) {
+    let today = today(serving)?;
+    // A bar can also seem recent because the clocks have been set back since.
+    let is_late = today >= unissued_at(asked_unix_ms);
+    let since_asked = unissued_at(asked_unix_ms)..=unissued_at(today);
+    match is_late && since_asked.contains(&serving.session(slot).barred_before_unix_ms) {
         true => Ok(()),
         false => bar_logins(serving, slot),
     }
@@ -31,8 +39,8 @@ pub(super) fn kick<G: Game>(
 
 /// Refuses every token that the player has been given so far, and every client that has logged in.
 pub(super) fn bar_logins<G: Game>(serving: &mut Serving<G>, slot: Slot) -> Result<(), Failure> {
-    let today = serving.cx.env.wall_clock.unix_ms(serving.cx.env.now).ok_or(Failure::Busy)?;
-    let unix_ms = unissued_at(today).max(sound_bar(serving, slot));
+    let (new, old) = (unissued_at(today(serving)?), serving.session(slot).barred_before_unix_ms);
+    let unix_ms = if old.saturating_sub(new) > REPLACEABLE_LEAD_MS { new } else { new.max(old) };
     dismiss_and_bar(serving, slot, unix_ms);
     Ok(())
 }
@@ -68,10 +76,8 @@ pub(super) fn bar_of<G: Game>(session: &Session<G>) -> u64 {
     }
 }
 
-/// The player's bar, or 0 if most clocks were ahead when that was set. A new kick then replaces it.
-fn sound_bar<G: Game>(serving: &Serving<G>, slot: Slot) -> u64 {
-    let (env, bar) = (&serving.cx.env, serving.session(slot).barred_before_unix_ms);
-    if env.wall_clock.is_far_ahead(env.now, bar) { 0 } else { bar }
+fn today<G: Game>(serving: &Serving<G>) -> Result<u64, Failure> {
+    serving.cx.env.wall_clock.unix_ms(serving.cx.env.now).ok_or(Failure::Busy)
 }
 
 fn dismiss_and_bar<G: Game>(serving: &mut Serving<G>, slot: Slot, unix_ms: u64) {

@@ -82,6 +82,16 @@ fn a_date_that_only_a_minority_agreed_on_ends_at_a_tie() {
 }
 
 #[test]
+fn a_servers_start_ends_a_provisional_date_and_no_firm_one() {
+    for (members, left) in [(5, None), (3, Some(DATE))] {
+        let mut voter = Voter::new(DATE, members);
+        assert_eq!(voter.after_clocks(&[DATE]), Some(DATE));
+        voter.clock.await_newcomer(voter.now);
+        assert_eq!(voter.clock.unix_ms(Time(0)), left);
+    }
+}
+
+#[test]
 fn the_only_member_goes_by_its_own_clock_until_another_disagrees() {
     let mut voter = Voter::new(DATE + HOUR, 1);
     assert_eq!(voter.after_clocks(&[]), Some(DATE + HOUR));

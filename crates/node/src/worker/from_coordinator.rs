@@ -108,6 +108,7 @@ impl<G: Game> Worker<G> {
 pub(super) fn admit<G: Game>(cx: &mut Context<G>, member: &Member) {
     if cx.gossip.admit(cx.env.now, member) {
         cx.io.links.connect(cx.env.now, member);
+        cx.env.wall_clock.await_newcomer(cx.env.now);
         cx.io.links.set_near(|server| cx.gossip.view().is_near(server));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use surefoot_client::{Refusal, Status};
+use surefoot_client::{Ending, Refusal, Status};
 use surefoot_game::{Era, SessionId};
 use surefoot_node::admin::{Request, Response};
 
@@ -79,6 +79,30 @@ fn a_bar_that_most_clocks_set_too_far_ahead_stands_until_the_next_kick() {
     cluster.run(100);
     let today = cluster.unix_ms();
     assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
+}
+
+#[test]
+fn after_all_clocks_fall_a_new_kick_ends_the_connection_and_frees_no_token() {
+    for fall_ms in [2_900, 12_000] {
+        let mut cluster = alone();
+        let issued = cluster.unix_ms();
+        kick(&mut cluster);
+        cluster.run(200);
+        let today = cluster.unix_ms();
+        assert_eq!(log_in_dated(&mut cluster, today), Status::Playing);
+        let fallen = cluster.unix_ms() - fall_ms;
+        set_wall_clocks(&mut cluster, 0..SERVERS, fallen);
+        let again =
+            Request::Kick { session: SessionId(0), asked_unix_ms: cluster.unix_ms() - fall_ms };
+        assert_eq!(answer(&mut cluster, again), Response::Done);
+        (0..5).for_each(|_| cluster.run(200));
+        assert_eq!(cluster.players[0].client.status(cluster.now), Status::Ended(Ending::Kicked));
+        let Response::Players(read) = answer(&mut cluster, Request::Read { session: SessionId(0) })
+        else {
+            panic!("it cannot be read")
+        };
+        assert!(read[0].barred_before_unix_ms > issued);
+    }
 }
 
 #[test]
