@@ -26,6 +26,11 @@ Facts now come before players, just after the era has begun. A backend that take
 Another tester, a model, stopped three servers of five. Every shard was served, but no change of facts could find its witnesses. The restore began its era, put one page of facts, and failed.
 A server that tries the backup's facts now first looks for those witnesses. `a_restore_whose_facts_could_not_be_confirmed_changes_nothing` shows it.
 
+The same tester found `slow-facts-bar-restore`: with a `migrate_fact` of 4 ms, a page of 4,096 old facts outlasted every time limit. A page now has at most 128 facts of an earlier version.
+
+In `one-fact-bars-restore-of-all`, one fact crashed the migration, and the report barred the migration of every fact in the backup. It now bars only that fact.
+Since each such fact ends a server, the command asks only one server to try them, and fails if that ends. Both have tests in `sdk/host/tests/rover/facts_in_a_patch.rs`.
+
 ## What was not done
 
 To delete each moved fact in the transaction of its put fails when two facts have swapped places across pages. One transaction for a million facts would outlast the store's limit on a write.

@@ -256,12 +256,20 @@ impl AdminClient {
     ///
     /// Only one server is asked, since a release that has ended it would end the next one too.
     pub fn release(&self, session: SessionId, how: Release) -> Result<(), AdminError> {
+        self.post_to_one(&format!("/v1/players/{session}/release"), |it| it.query(&how)).map(drop)
+    }
+
+    /// For a request that may end the server which gets it.
+    fn post_to_one(
+        &self,
+        path: &str,
+        finish: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response, AdminError> {
         // This finds a server that answers.
         self.status()?;
-        let url =
-            format!("{}/v1/players/{session}/release", self.urls[self.preferred.load(Relaxed)]);
-        let request = self.http.post(url).bearer_auth(self.token.reveal()).query(&how);
-        accepted(request.timeout(self.command_patience).send()?).map(drop)
+        let url = format!("{}{path}", self.urls[self.preferred.load(Relaxed)]);
+        let request = finish(self.http.post(url).bearer_auth(self.token.reveal()));
+        accepted(request.timeout(self.command_patience).send()?)
     }
 
     /// Tells a server to hand its shards over. Returns at once.

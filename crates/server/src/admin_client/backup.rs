@@ -16,7 +16,8 @@ impl AdminClient {
 
     /// Which of up to 4,096 exported facts the cluster's game cannot read, and why.
     pub fn try_facts(&self, facts: &[&Fact]) -> Result<BTreeMap<String, String>, AdminError> {
-        self.post("/v1/try-facts", &facts)
+        // Each fact on which the game crashes ends a server.
+        Ok(self.post_to_one("/v1/try-facts", |it| it.json(facts))?.json()?)
     }
 
     /// The same for the states of exported players, by their IDs.

@@ -12,9 +12,14 @@ use crate::AdminClient;
 use crate::api::{ExportedFacts, Fact, FactsImport, MAX_BULK};
 use crate::facts::Sketch;
 
+/// A server migrates each of these twice before it answers, and a migration may take milliseconds.
+const MIGRATED_PER_PAGE: usize = 128;
+
 /// What a restore will do with a backup's facts.
 #[derive(Default)]
 pub struct Plan<'a> {
+    /// The cluster's.
+    game_version: u32,
     /// Those that the cluster has in another place.
     moved: Vec<&'a Fact>,
     /// Those that it lacks, or has with another value.
@@ -36,8 +41,11 @@ impl<'a> Plan<'a> {
             |then: &&Fact| present.get(&*then.name).is_none_or(|it| value(it) != value(then));
         let (mut wanted, mut left_out) =
             (Vec::from_iter(backup.values().filter(differs)), BTreeMap::new());
-        for page in wanted.chunks(MAX_BULK) {
-            left_out.extend(client.try_facts(page).context("cannot try the backup's facts")?);
+        let game_version = client.status()?.game_version;
+        for page in pages(&wanted, game_version) {
+            left_out.extend(client.try_facts(page).context(
+                "cannot try the backup's facts. If one has ended a server, the next run names it",
+            )?);
         }
         // An earlier release's backup may have facts that had replaced each other, so the latest go first.
         wanted.sort_by_key(|it| Reverse(it.revision));
@@ -53,20 +61,33 @@ impl<'a> Plan<'a> {
         let has_moved =
             |then: &&Fact| present.get(&*then.name).is_some_and(|it| region(it) != region(then));
         let (moved, others) = wanted.into_iter().partition(has_moved);
-        Ok(Plan { moved, others, left_out })
+        Ok(Plan { game_version, moved, others, left_out })
     }
 
     /// Once the moved facts are in their places, the world is a part of the one that was judged, so
     /// every other fact has room. If they are too many for one transaction, they may meet on the way.
     pub fn carry_out(&self, client: &AdminClient) -> Result<()> {
-        for page in self.moved.chunks(MAX_BULK).skip(1) {
+        for page in pages(&self.moved, self.game_version).skip(1) {
             client.import_facts(page, FactsImport { may_crowd: true })?;
         }
-        for page in self.moved.chunks(MAX_BULK).chain(self.others.chunks(MAX_BULK)) {
+        for page in
+            pages(&self.moved, self.game_version).chain(pages(&self.others, self.game_version))
+        {
             client.import_facts(page, FactsImport::default())?;
         }
         Ok(())
     }
+}
+
+/// As many at a time as one request to a cluster of this version takes.
+fn pages<'a>(facts: &'a [&'a Fact], game_version: u32) -> impl Iterator<Item = &'a [&'a Fact]> {
+    facts.chunks(MAX_BULK).flat_map(move |chunk| {
+        let mut migrated = 0;
+        chunk.split_inclusive(move |fact| {
+            migrated = migrated % MIGRATED_PER_PAGE + usize::from(fact.game_version < game_version);
+            migrated == MIGRATED_PER_PAGE
+        })
+    })
 }
 
 /// Those of the `wanted` facts that find no room, once all have left their `present` places.

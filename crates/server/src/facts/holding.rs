@@ -109,7 +109,7 @@ impl Holding {
     /// For each value, why no player could know it, if none could.
     pub fn faults_of(&self, hub: &Hub, values: &[Value]) -> Result<Vec<Option<String>>> {
         let values = Vec::from_iter(values.iter().map(|it| Some((0, it))));
-        let known = self.as_players_know(hub, &values, Calls::migrate_fact)?;
+        let known = self.as_players_know(hub, &values, Calls::migrate_stored_fact)?;
         Ok(known.into_iter().map(Known::err).collect())
     }
 

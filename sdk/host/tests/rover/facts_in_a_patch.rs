@@ -1,4 +1,5 @@
 //! No change of facts slips past a patch: neither after its dry run, nor through a server that missed it.
+//! And a backup's facts from before a patch come back.
 
 use surefoot::server::api::Fact;
 use surefoot::server::{AdminClient, AdminError};
@@ -70,4 +71,51 @@ fn a_server_that_has_missed_a_patch_changes_no_fact_until_it_has_asked_the_coord
         put(&stale, "wind", "07000000").ok();
         stale.facts().is_ok_and(|it| it != before)
     });
+}
+
+/// Backs up a wind of each strength, deletes them all, and patches to a game that migrates clumsily.
+fn back_up_and_patch(studio: &mut Studio, winds: &[u8]) -> (AdminClient, PathBuf) {
+    let game = windy(studio, 1);
+    let next = studio.cc("next.so", "-shared -fPIC sdk/host/tests/rover/clumsy_windy.c", &[]);
+    let admin = studio.serve(|| hosting(SERVER, &game));
+    let wind = |(nth, north): (i64, &u8)| {
+        let Region { min_mm, max_mm } = Region::around([10_000 * nth, 0, 0], 10);
+        let hex = Some(format!("{north:026x}000000"));
+        (nth.to_string(), Some(FactRequest { min_mm, max_mm, hex, ..FactRequest::default() }))
+    };
+    wait_until("they are put", || admin.change_facts((0..).zip(winds).map(wind)).is_ok());
+    run(studio.pointed(&mut hosting(SERVER, &game)).arg("backup").arg(studio.path("saved")), 0);
+    admin.change_facts((0..winds.len()).map(|nth| (nth.to_string(), None))).unwrap();
+    studio.patch(|| hosting(SERVER, &next), &[]);
+    (admin, next)
+}
+
+fn restore(studio: &Studio, game: &Path, code: i32) -> String {
+    let admin = studio.client_of(0);
+    wait_until("all is protected", || admin.status().is_ok_and(|it| it.is_protected()));
+    let mut command = hosting(SERVER, game);
+    command.args(["restore", "--skip-unfit-facts"]).arg(studio.path("saved"));
+    run(studio.pointed(&mut command), code)
+}
+
+#[test]
+fn a_backups_facts_come_back_although_their_migration_is_slow() {
+    let mut studio = Studio::new();
+    let (admin, next) = back_up_and_patch(&mut studio, &[3; 1_024]);
+    restore(&studio, &next, 0);
+    assert_eq!(admin.facts().unwrap().len(), 1_024);
+}
+
+#[test]
+fn a_fact_that_crashes_its_migration_keeps_no_other_of_a_backup_out() {
+    let mut studio = Studio::new();
+    let (admin, next) = back_up_and_patch(&mut studio, &[3, 7, 4]);
+    assert!(restore(&studio, &next, 1).contains("nothing was done"));
+    let studio = std::cell::RefCell::new(studio);
+    wait_until("a server has ended", || studio.borrow_mut().servers_lost() == 1);
+    let mut studio = studio.into_inner();
+    studio.restart_lost(|| hosting(SERVER, &next));
+    let said = restore(&studio, &next, 0);
+    assert_eq!(Vec::from_iter(admin.facts().unwrap().into_iter().map(|it| it.name)), ["0", "2"]);
+    assert!(said.contains("Fact `1` cannot be put back"), "{said}");
 }
