@@ -1,6 +1,6 @@
 # `moved-after-dry-run`
 
-Mended. After a patch of the level that kept the version, players played on from states that its `validate` refused.
+Open. After a patch of the level that kept the version, players can play on from states that its `validate` refuses.
 
 ## How it showed
 
@@ -10,14 +10,11 @@ A tester, a model, moved five online players out of the new level's bounds after
 
 A server called `validate` only as part of a migration, and a state of its own version has none.
 
-## Fix
+## What failed
 
-In a cluster that has been patched, a leader validates a player at its first login in each era, and quarantines it if that fails. Each patch and each restore begins an era.
+Leaders validated each player at its first login in an era, once the cluster had been patched. That was undone. A second tester showed that a teleport and a release no longer freed such a player, and that a mere upgrade locked players out (`teleport-cannot-free`).
+A cure must know which era began with a change of the game, also after `adopt-store`, and must validate after the pending commands.
 
 ## Tests
 
-`nobody_plays_from_a_saved_or_restored_state_that_the_patched_level_forbids`, in `crates/node/tests/behaviour/migrations.rs`.
-
-## Cost
-
-A shard does not know which of its eras began with a patch. So a `validate` that refuses states which the game can reach now quarantines such players after any later restart of all servers, too.
+`nobody_plays_from_a_saved_or_restored_state_that_the_patched_level_forbids`, in `crates/node/tests/behaviour/migrations.rs`, is expected to fail.

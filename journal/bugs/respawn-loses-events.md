@@ -13,16 +13,16 @@ The leader took a step's events to be those by which the state's count had risen
 ## Fix
 
 The leader now takes the events after each command and after the step (`node/src/emitted.rs`), so no call can wipe those of another.
-To learn whether a call has reset the count, it repeats the call on a copy of the state whose count is higher (`EventsLayout::count_before_emitting`). If the result has the same count, the field was reset.
-The new events then begin at 0, or at the count of a checkpoint within the state, which one more repetition confirms. The state, the log and the protocol are as they were.
+To learn whether a call has reset the field, it repeats the call on a copy of the state whose last event is erased (`EventsLayout::count_before_emitting`). If the event is back, the field was reset.
+The new events then begin at 0, or at the count of a checkpoint that the state holds. [`checkpoint-hides-events`](checkpoint-hides-events.md) is what that leaves. The state, the log and the protocol are as they were.
 
 [The decision](../decisions/finding-events.md) has the designs that were rejected, and what the leader still cannot see.
 
-The simulator judged W2 by a state's count, which would now fail a game that respawns. Once it has seen the rules lower a count, it asks only that each state's last event was given. Other games are judged as before.
+The simulator judged W2 by a state's count, which would now fail a game that respawns. Once it has seen the rules reset the field, it asks only that each state's last event was given. Other games are judged as before.
 
 ## Tests
 
-`crates/node/tests/behaviour/respawns.rs` asks for just the right events, each with its tick and index, and for the exact gap. It covers zeros, checkpoints, a field that looks like a checkpoint, commands, and rules that read the count.
+`crates/node/tests/behaviour/respawns.rs` asks for just the right events, each with its tick and index, and for the exact gap. It covers zeros, checkpoints, commands, and rules that read the count.
 
 ## Cost
 

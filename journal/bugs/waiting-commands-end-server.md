@@ -12,12 +12,12 @@ All the commands and the step were one guarded call. The watchdog takes a call o
 
 ## Fix
 
-Each command is a call of its own, and none counts towards the verdict `slow`. So are `migrate`, `validate` and each `migrate_command`.
+Each command is a call of its own, and none counts towards the verdict `slow`. So are `migrate` and `validate`.
 
 That alone would not do. The commands would hold the worker for 400 ms, its followers would depose it after 220 ms, and each heir would meet the same. Nor can they be spread over several steps, since their receipts name one tick.
 So `node/src/command_runs.rs` applies them to a copy of the state, in turns of 5 ms, and the step waits until they are done. Nothing is logged until then, so a failover only begins the work again.
 
-The migration of a player's commands is not made in turns. It holds its worker for as long as they take together, which is 220 ms if a full queue takes 54 µs each.
+The migration of a player's commands stays one call, so the dry run refuses a build in which it takes over 40 ms. Split without turns, it passed, and then deposed leader after leader (`outcomes-stall-worker`).
 
 ## Tests
 

@@ -7,7 +7,7 @@ So no function of the two states can find the events. [`respawn-loses-events`](.
 
 ## The options
 
-Only the last was built.
+Only the last two were built.
 
 | Option | Why not |
 | --- | --- |
@@ -17,12 +17,13 @@ Only the last was built.
 | `Events::emit` tells the engine | Rules in C have no such function, and a step that tries a move on a copy would emit falsely |
 | Repeat the step on a copy whose count is 0 | Rules that greet a player whose count is 0 would look like a reset at every step |
 | Repeat it only if zeros or a checkpoint lie within `N` events of the count | It misses a respawn that emits more than `N`, and it would make a server's capacity depend on its players' ages |
-| **Repeat each call on a copy whose count is one above the result's** | It doubles the time in the game's code |
+| Repeat each call with a higher count, and confirm a checkpoint by raising its count | A tester, a model, broke it twice. Rules in C that asserted their count, or indexed by a field that looked like a checkpoint, crashed every server (`trial-state-ends-servers`). Rules that respawn at a certain count gave 477 events for 9 (`trial-invents-events`) |
+| **Repeat each call on a copy whose last event is erased** | It doubles the time in the game's code, and must know a checkpoint by its looks |
 
-The real step never sees anything but the real state, so a mistake here cannot spoil a state. The copy differs by as little as will do, so that rules which use the count stay within their tables. A panic on the copy counts as no reset.
+The real step never sees anything but the real state. Rules in Rust have no method that reads an old event, so to them the copy is the same state. Rules in C that read their ring could tell.
 
 ## What it cannot see
 
 - Events that a call emits before its own reset. That is how a step takes a trial back, so the guide says to emit afterwards. The very first such event is missing too, which a developer notices at once.
-- A reset that happens only at one exact count, and ends at that same count.
+- [Whether a reset went to zeros or to a checkpoint](../bugs/checkpoint-hides-events.md), if both would give the same field.
 - A checkpoint that keeps the count without the ring. It is taken for a reset to zeros, so old events come again, under a new tick.

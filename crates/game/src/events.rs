@@ -94,57 +94,57 @@ impl EventsLayout {
     /// The count at which a step or a command began to emit, as it made `after` of `before`.
     ///
     /// The two states cannot tell: a respawn that emits what the last one did leaves the field as it
-    /// was. So `repeat` makes the same call on a copy in which one count is higher, and says whether
-    /// it returned. The result shows whether the call went on from that count.
+    /// was. So `repeat` makes the same call on a copy whose last event is erased, and says whether it
+    /// returned. If the event is back, the call has reset the field. Nothing else may differ in that
+    /// copy, since rules may rely on the count and on every other field.
     pub fn count_before_emitting<S: Pod>(
         self,
         before: &S,
         after: &S,
-        mut repeat: impl FnMut(&mut S) -> bool,
+        repeat: impl FnOnce(&mut S) -> bool,
     ) -> u64 {
         let (old, new) = (bytes_of(before), bytes_of(after));
-        let (had, has) = (self.count(old), self.count(new));
-        let mut result_with = |place: EventsLayout, count: u64| {
-            let mut trial = *before;
-            bytes_of_mut(&mut trial)[place.offset..][..size_of::<u64>()]
-                .copy_from_slice(bytes_of(&count));
-            repeat(&mut trial).then(|| self.count(bytes_of(&trial)))
+        let (had, has, slots) = (self.count(old), self.count(new), self.slots as u64);
+        let rewrites_last = || {
+            let (mut trial, last) = (*before, self.slot(had - 1));
+            let erased = &mut bytes_of_mut(&mut trial)[last.clone()];
+            let was_zeros = erased.iter().all(|it| *it == 0);
+            erased.fill(0);
+            let Some(first) = erased.first_mut() else { return false };
+            *first = was_zeros.into();
+            old[last.clone()] != new[last.clone()]
+                || repeat(&mut trial) && bytes_of(&trial)[self.bytes()] == new[self.bytes()]
         };
-        let one_more = has.wrapping_add(1);
-        if has == 0 {
-            return 0;
-        } else if has >= had && result_with(self, one_more) != Some(has) {
+        if has >= had && (had == 0 || has - had >= slots || !rewrites_last()) {
             return had;
         }
         // The game is pure, so the field has come from zeros, or from a checkpoint within the state.
         let places = (0..=old.len() - self.bytes().len()).map(|offset| Self { offset, ..self });
-        let mut copies = places
-            .filter(|place| {
-                let count = place.count(old);
-                let mut kept = has.saturating_sub(self.slots as u64)..count;
-                place.offset.abs_diff(self.offset) >= self.bytes().len()
-                    && (1..=has).contains(&count)
-                    && kept.all(|nth| place.event(nth, old) == self.event(nth, new))
-            })
-            .collect::<Vec<_>>();
-        // The likeliest first, so that other fields which only look like a copy are seldom changed.
-        copies.sort_by_key(|it| has - it.count(old));
-        let is_source =
-            |it: &Self| result_with(*it, it.count(old).wrapping_add(1)) == Some(one_more);
-        copies.into_iter().find(is_source).map_or(0, |it| it.count(old))
+        let copies = places.filter(|place| {
+            let count = place.count(old);
+            // Any small number with zeros behind it looks like such a copy.
+            let is_blank = || old[place.bytes()][size_of::<u64>()..].iter().all(|it| *it == 0);
+            place.offset.abs_diff(self.offset) >= self.bytes().len()
+                && (1..=has).contains(&count)
+                && (has > slots || !is_blank())
+                && (has.saturating_sub(slots)..count)
+                    .all(|it| old[place.slot(it)] == new[self.slot(it)])
+        });
+        copies.map(|it| it.count(old)).max().unwrap_or(0)
     }
 
     /// Of the events that a state has emitted since it had `count`: how many have been overwritten, and the others.
     pub fn since(self, count: u64, state: &[u8]) -> (u64, impl Iterator<Item = &[u8]>) {
         let end = self.count(state);
         let first = count.max(end.saturating_sub(self.slots as u64));
-        (first - count, (first..end).map(move |nth| self.event(nth, state)))
+        (first - count, (first..end).map(move |nth| &state[self.slot(nth)]))
     }
 
     /// The slot of the event that `nth` others came before.
-    fn event(self, nth: u64, state: &[u8]) -> &[u8] {
+    fn slot(self, nth: u64) -> std::ops::Range<usize> {
         let place = (nth % self.slots as u64) as usize * self.event_bytes;
-        &state[self.offset + size_of::<u64>() + place..][..self.event_bytes]
+        let start = self.offset + size_of::<u64>() + place;
+        start..start + self.event_bytes
     }
 }
 

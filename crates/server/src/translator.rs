@@ -41,8 +41,6 @@ const TURN: Duration = Duration::from_millis(50);
 /// A failure on a fact that a request has brought is reported under this one ID. The next request may
 /// fail as it did, so the report bars that call for all requests. It bars no stored fact.
 const THE_WORLD: SessionId = SessionId(u64::from_be_bytes(*b"\xffworld\xff\xff"));
-/// The same for a state from a backup, whose player may be sound as it is now.
-const A_BACKUP: SessionId = SessionId(u64::from_be_bytes(*b"\xffbackup\xff"));
 
 type Job = Box<dyn FnOnce(&Calls) + Send>;
 
@@ -215,7 +213,10 @@ impl Calls {
         if !(1..=MAX_STATE_BYTES).contains(&state.len()) {
             return Err(format!("no state has {} bytes", state.len()));
         }
-        self.call_for(A_BACKUP, Call::Migrate, || self.rules.try_state(session, version, state))
+        // The player may be sound as it is now, so a failure is reported under a hash.
+        let hash = Digest::of(&[&session.0.to_le_bytes(), &version.to_le_bytes(), state]);
+        let culprit = SessionId(u64::from_le_bytes(hash.0));
+        self.call_for(culprit, Call::Migrate, || self.rules.try_state(session, version, state))
     }
 
     /// For a `culprit` that is no player.

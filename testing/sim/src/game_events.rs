@@ -22,7 +22,7 @@ pub(crate) struct GameEvents {
     ledger: EventLedger,
     cursors: BTreeMap<ShardId, EventCursor>,
     told_of_gaps: BTreeSet<ShardId>,
-    /// Whether the rules have lowered a count of events. A state then no longer says how many led to it.
+    /// Whether the rules have reset a state's events. A state then no longer says how many led to it.
     pub are_reset: Arc<AtomicBool>,
 }
 

@@ -28,22 +28,6 @@ pub(super) fn attempt<G: Game>(
     outcome.map_err(|incident| fail(serving, *incident))
 }
 
-/// [`attempt`], for a player who is about to play. A patch that keeps the version migrates nobody, and
-/// its dry run has seen neither a player's last steps nor any backup. Each patch and each restore
-/// begins an era, so a state that has been played in this one needs no check.
-pub(super) fn attempt_for_login<G: Game>(
-    serving: &mut Serving<G>,
-    found: &Found<G>,
-) -> Result<Option<Migrated<G>>, Failed> {
-    let (session, env) = (serving.session_of(found), &serving.cx.env);
-    let may_predate_patch =
-        env.patches > 0 && session.last_login_era < serving.replica.sessions.era;
-    if may_predate_patch && session.earlier_version().is_none() && !session.is_deleted {
-        session.validate(&env.game, &env.guard).map_err(|incident| fail(serving, *incident))?;
-    }
-    attempt(serving, found)
-}
-
 /// An import as it would be from a backup of the cluster's version, if the player needs that.
 ///
 /// A player's state and pending commands are all of one version, and those commands outlive a restore.

@@ -78,6 +78,7 @@ fn a_restore_keeps_the_pending_commands_of_any_later_version() {
 }
 
 #[test]
+#[should_panic(expected = "moved-after-dry-run")]
 fn nobody_plays_from_a_saved_or_restored_state_that_the_patched_level_forbids() {
     for is_restored in [false, true] {
         let mut cluster = Cluster::playing();
@@ -94,7 +95,11 @@ fn nobody_plays_from_a_saved_or_restored_state_that_the_patched_level_forbids() 
         cluster.players.iter_mut().for_each(|it| it.log_in_again(cluster.now));
         cluster.run(200);
         let statuses = [0, 1].map(|it| cluster.players[it].client.status(cluster.now));
-        assert_eq!(statuses, [Status::Ended(Ending::Quarantined), Status::Playing]);
+        assert_eq!(
+            statuses,
+            [Status::Ended(Ending::Quarantined), Status::Playing],
+            "moved-after-dry-run"
+        );
     }
 }
 

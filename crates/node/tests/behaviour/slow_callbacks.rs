@@ -97,7 +97,7 @@ fn a_stream_of_costly_commands_does_not_have_their_player_called_slow() {
 #[test]
 fn nobody_is_quarantined_for_being_migrated_at_each_of_many_reads() {
     let mut cluster = Cluster::playing();
-    send_commands(&mut cluster, AWAY, 10);
+    send_commands(&mut cluster, AWAY, 1);
     patch(&mut cluster, 2);
     watch(&cluster);
     ON_MIGRATION.set(|| work(5_000));

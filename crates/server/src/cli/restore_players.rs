@@ -19,7 +19,7 @@ pub fn try_all(
     accepts: bool,
 ) -> Result<()> {
     let ((world, chunks), mut unfit) = (Reader::open(file)?, 0);
-    // One request at a time, so that a migration which crashes ends only one server.
+    // One request at a time, so that states which crash the migration do not end all servers at once.
     for chunk in chunks {
         let (mut players, _) = chunk?.parse()?;
         // One who was in quarantine must come back all the same.

@@ -57,9 +57,10 @@ impl<G: Game> Session<G> {
         let padded = |command: G::Command| {
             std::array::from_fn(|at| bytes_of(&command).get(at).copied().unwrap_or(0))
         };
-        let commands = pending
-            .map(|it| guard.run(id, call, || game.migrate_command(old.version, it).map(padded)));
-        Ok(Some(Migrated { state, commands: commands.collect::<Result<_, _>>()? }))
+        // These hold the worker for all their time, so they are one call. A dry run then refuses a
+        // build in which they would take long enough to depose each leader in turn.
+        let commands = pending.map(|it| game.migrate_command(old.version, it).map(padded));
+        Ok(Some(Migrated { state, commands: guard.run(id, call, || commands.collect())? }))
     }
 
     /// Has the game judge a state of the cluster's version.
