@@ -71,6 +71,13 @@ impl Rumours {
         }));
     }
 
+    /// The workers of which nothing is known, if more are down than one round tells of. To wait until
+    /// random tellers have come to each of them can take many seconds.
+    pub fn slow_to_hear_of(&self) -> impl Iterator<Item = WorkerId> {
+        let down = self.down.values().filter(|_| self.down.len() > DOWN_PER_ROUND);
+        down.filter(|it| it.load.lease_quorum == 0).map(|it| it.peer.worker)
+    }
+
     /// What a round tells, each with whether its report is news: all that are up, and the next few
     /// that are down.
     pub fn next_round(&mut self) -> impl Iterator<Item = (&Rumour, bool)> {
