@@ -16,4 +16,4 @@ The worker publishes [the agreed date](../decisions/agreed-date.md) as an offset
 
 ## Test
 
-`a_server_that_thaws_does_not_go_by_the_date_of_its_freeze`.
+`a_server_that_thaws_does_not_go_by_the_date_of_its_freeze`. It is a race, and was not run on the code before the fix. The tester's script, which failed there, passed 30 freezes.

@@ -129,6 +129,7 @@ fn a_server_that_thaws_does_not_go_by_the_date_of_its_freeze() {
     let rig = Rig::started(3);
     let now = || WorldTime::from_unix_ms(unix_ms());
     let sources = Vec::from_iter((0..4).map(|it| rig.admin(0).figure_source(format!("zone-{it}"))));
+    let mut taken = 0;
     for _ in 0..8 {
         rig.signal(0, Signal::STOP);
         // These wait in the server's sockets, and ask for the date as it wakes.
@@ -142,6 +143,7 @@ fn a_server_that_thaws_does_not_go_by_the_date_of_its_freeze() {
         waiting.into_iter().for_each(|mut it| _ = it.read_to_end(&mut Vec::new()));
         for source in &sources {
             let (asked, told) = (now(), source.show(now(), Vec::new()));
+            taken += usize::from(told.is_ok());
             match told {
                 Ok(time) => assert!(time + 50 > thawed),
                 Err(why) => assert!(
@@ -151,4 +153,5 @@ fn a_server_that_thaws_does_not_go_by_the_date_of_its_freeze() {
             }
         }
     }
+    assert!(taken > 0, "no list was taken");
 }
