@@ -33,6 +33,7 @@ const QUICK: Duration = Duration::from_secs(1);
 const PATIENT: Duration = Duration::from_secs(15);
 /// For an answer that needs every row of the store.
 const WHOLE_STORE: Duration = Duration::from_secs(600);
+const NAMES_NO_ORIGIN: &str = "the server's answer lacks the header `surefoot-cluster`: if it runs an earlier release, use that release's command";
 
 /// Talks to whichever of its servers answers. Every call is safe to repeat, so each moves on to
 /// the next server if one fails. Clones share their connections.
@@ -382,9 +383,14 @@ impl AdminClient {
             let sent = finish(request.bearer_auth(self.token.reveal())).send();
             match sent.map_err(AdminError::from).and_then(accepted) {
                 Ok(response) => {
-                    if let Some((kept, told)) =
-                        self.origin.as_ref().zip(Origin::of(response.headers()))
-                    {
+                    if let Some(kept) = &self.origin {
+                        let unnamed = || {
+                            AdminError::Refused(
+                                StatusCode::UPGRADE_REQUIRED,
+                                NAMES_NO_ORIGIN.into(),
+                            )
+                        };
+                        let told = Origin::of(response.headers()).ok_or_else(unnamed)?;
                         kept.get_or_init(|| told);
                     }
                     self.preferred.store(index, Relaxed);

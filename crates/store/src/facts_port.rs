@@ -76,6 +76,11 @@ impl FactsPort {
         self.call(WRITE_LIMIT, |it| Box::pin(async move { it.append_facts(&append).await }))
     }
 
+    /// Fails unless the database that has been read can still commit, which a deposed primary cannot.
+    pub fn confirm_reads(&mut self) -> Result<(), Error> {
+        self.call(READ_LIMIT, |it| Box::pin(async { it.confirm_reads().await.map(Ok) }))
+    }
+
     fn call<T>(
         &mut self,
         limit: Duration,

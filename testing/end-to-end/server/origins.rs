@@ -1,6 +1,8 @@
 //! Calls that reach another server, cluster or build than the one that they were meant for.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 
 use reqwest::blocking::Client;
 use surefoot_game::SessionId;
@@ -78,4 +80,17 @@ fn a_server_that_has_a_stopped_ones_address_does_not_call_itself_to_drain_that()
     assert!(refusal.contains("HTTP status server error (503"), "{refusal}");
     let open = fs::read_dir(format!("/proc/{}/fd", rig.pid(0).as_raw_pid())).unwrap().count();
     assert!(open < 200, "it has {open} descriptors");
+}
+
+/// Such a server could be patched during the backup with no sign of it.
+#[test]
+fn no_backup_is_taken_of_a_server_that_names_no_origin() {
+    let rig = Rig::new(1);
+    let earlier_release = TcpListener::bind(rig.configs[0].admin.bind).unwrap();
+    std::thread::spawn(move || {
+        let mut caller = earlier_release.accept().unwrap().0;
+        BufReader::new(&caller).lines().map(Result::unwrap).find(String::is_empty);
+        caller.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").unwrap();
+    });
+    assert!(rig.cli(&["backup", "backup"]).unwrap_err().contains("an earlier release"));
 }

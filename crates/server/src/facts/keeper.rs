@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use surefoot_node::store::{Failure, Run};
@@ -19,6 +19,7 @@ use crate::hub::{Hub, NO_DATE};
 
 /// A change that is dated 500 ms ahead has about 180 ms to reach every server.
 pub const POLL_EVERY: Duration = Duration::from_millis(25);
+const CHECK_PRIMARY_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 const HAS_LOST: &str = "the store has lost confirmed changes of facts, which this server lacks too: \
@@ -29,6 +30,7 @@ const MAY_HAVE_LOST: &str = "too many servers have not answered since this one o
     POST /v1/facts";
 
 pub struct Keeper {
+    primary_checked_at: Instant,
     hub: Arc<Hub>,
     runtime: Handle,
     port: FactsPort,
@@ -39,6 +41,7 @@ pub struct Keeper {
 impl Keeper {
     pub fn new(hub: Arc<Hub>, port: FactsPort) -> Keeper {
         Keeper {
+            primary_checked_at: Instant::now(),
             runtime: Handle::current(),
             port,
             gate: Gate::default(),
@@ -73,7 +76,8 @@ impl Keeper {
                 Job::Read(read) => reads.push(read),
             }
         }
-        let outcome = self.synchronize(&mut changes);
+        let outcome =
+            self.synchronize(&mut changes).and_then(|()| self.check_primary(!reads.is_empty()));
         *self.hub.facts.trouble.lock() = outcome.as_ref().err().map(|why| format!("{why:#}"));
         match &outcome {
             Ok(()) => _ = self.failures.clear(),
@@ -88,6 +92,17 @@ impl Keeper {
         let holding = self.hub.facts.holding();
         reads.into_iter().for_each(|read| read(outcome.as_ref().map(|()| holding.mirror())));
         outcome.is_ok()
+    }
+
+    /// Without the coordinator, this server would not hear that a primary which is cut off with it has
+    /// a successor. Only a commit shows that it has none.
+    fn check_primary(&mut self, is_asked: bool) -> Result<()> {
+        let is_due = is_asked || self.primary_checked_at.elapsed() > CHECK_PRIMARY_EVERY;
+        if is_due && !self.hub.coordinator.is_reachable() {
+            self.port.confirm_reads()?;
+            self.primary_checked_at = Instant::now();
+        }
+        Ok(())
     }
 
     /// The `changes` that are left after an error may or may not have been made.

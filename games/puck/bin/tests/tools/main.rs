@@ -20,6 +20,7 @@ macro_rules! on_both_stores {
 #[path = "../../../../../crates/store/tests/stores/database.rs"]
 #[expect(dead_code, reason = "the store's own tests use the rest")]
 mod database;
+mod deposed;
 mod old_copies;
 mod restores;
 mod site;

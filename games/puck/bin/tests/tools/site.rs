@@ -21,7 +21,7 @@ const APART_MM: i64 = 10_000;
 
 pub struct Site {
     pub studio: Studio,
-    database: Option<Database>,
+    pub database: Option<Database>,
 }
 
 fn server() -> Command {
