@@ -8,19 +8,16 @@ A tester, a model, patched to a version whose `migrate_command` gave `None`. `/v
 
 ## Cause
 
-A question about outcomes or a receipt did not migrate the player. And a migration alone never had the row rewritten, so a later version could apply a command that had been called lost.
+A question about outcomes or a receipt did not migrate the player.
 
 ## Fix
 
-Each request that looks at pending commands migrates them. A migration that loses one is logged before the answer, and raises the player's revision, so that the store gets it.
-
-There is one exception. A row from before an accepted loss or a restore is only answered from, until its player logs in or is sent a command. To write it would make it outrank a later copy of the store, in a merge.
-If yet another patch then keeps the command after all, it is pending again, under its key.
+Each request that looks at pending commands is answered from a migrated copy. [`lost-command-returns`](lost-command-returns.md) is what that leaves.
 
 ## Tests
 
-`a_command_that_the_migration_drops_is_lost_for_good_as_soon_as_anybody_asks`, in `crates/node/tests/behaviour/migrations.rs`.
+`a_command_that_the_migration_drops_is_called_lost_and_its_player_keeps_its_old_state`, in `crates/node/tests/behaviour/migrations.rs`.
 
 ## Cost
 
-The first such question writes the player's row, in the new version.
+Each such question runs the migration.

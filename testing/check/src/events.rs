@@ -79,3 +79,23 @@ fn last_event(layout: EventsLayout, state: &[u8]) -> Option<&[u8]> {
 fn violation(session: SessionId, tick: Tick, detail: String) -> Violation {
     Violation { promise: Promise::W2, session: Some(session), tick: Some(tick), detail }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_fails_until_its_last_event_is_given_even_if_the_rules_reset_events() {
+        let layout = EventsLayout { offset: 0, slots: 1, event_bytes: 1, to_json: |_| None };
+        let (session, state) = (SessionId(1), [1, 0, 0, 0, 0, 0, 0, 0, 7]);
+        let mut ledger = EventLedger::default();
+        let passes = [6, 7].map(|byte: u8| {
+            let (tick, bytes, world_time) =
+                (Tick(byte.into()), [byte][..].into(), Default::default());
+            let event = Event { session, tick, index: 0, world_time, game_version: 1, bytes };
+            assert!(ledger.receive(event).is_ok());
+            ledger.check_last(layout, (session, Tick(9)), &state).is_ok()
+        });
+        assert_eq!(passes, [false, true]);
+    }
+}

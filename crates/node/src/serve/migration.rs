@@ -1,7 +1,7 @@
 //! The one place where a player of an earlier version of the game is migrated.
 //!
 //! It happens when the state is needed, and not before. The result is logged only if the player then
-//! comes into memory, or loses a command. Otherwise the old bytes stay, and give the same result again.
+//! comes into memory. Otherwise the old bytes stay, and give the same result again.
 
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Migrated};

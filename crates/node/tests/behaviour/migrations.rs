@@ -33,7 +33,17 @@ fn begin_restore(cluster: &mut Cluster, backup: Player) -> Request {
 }
 
 #[test]
-fn a_command_that_the_migration_drops_is_lost_for_good_as_soon_as_anybody_asks() {
+fn a_command_that_the_migration_drops_is_called_lost_and_its_player_keeps_its_old_state() {
+    ask_about_a_doomed_command(false);
+}
+
+#[test]
+#[should_panic(expected = "lost-command-returns")]
+fn a_command_that_was_called_lost_stays_so_although_a_later_version_would_keep_it() {
+    ask_about_a_doomed_command(true);
+}
+
+fn ask_about_a_doomed_command(is_kept_later: bool) {
     let session = OFFLINE;
     let receipt = Request::Receipt { session, key: 1 };
     for request in [Request::Commands { session }, receipt, Request::Read { session }] {
@@ -48,9 +58,12 @@ fn a_command_that_the_migration_drops_is_lost_for_good_as_soon_as_anybody_asks()
             other => assert_eq!(other, Response::Failed(Failure::UnknownKey)),
         }
         (0..4).for_each(|_| cluster.run(250));
-        KEEPS_COMMANDS.set(true);
+        let saved = export(&mut cluster).into_iter().find(|it| it.session == session);
+        assert_eq!(saved.unwrap().earlier_version, Some(1));
+        KEEPS_COMMANDS.set(is_kept_later);
         patch(&mut cluster, 3);
-        assert_eq!(commands(&mut cluster), (vec![(2, 6)], vec![1]));
+        let (pending, lost) = commands(&mut cluster);
+        assert_eq!((pending.len(), lost), (1, vec![1]), "lost-command-returns");
     }
 }
 

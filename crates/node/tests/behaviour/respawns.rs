@@ -14,6 +14,7 @@ use crate::cluster::toy::{EMITS_BY, TOY};
 use crate::damage::answer;
 
 // An input or a command is any of these together. They are done in this order.
+const EMIT_FIRST: u8 = 0x08;
 const SAVE: u8 = 0x80;
 const RESPAWN: u8 = 0x40;
 const GO_BACK: u8 = 0x20;
@@ -29,6 +30,9 @@ thread_local! {
 /// The first ten bytes are the events, the next ten a checkpoint, and the ten after them a decoy.
 fn act(state: &mut [u8; 70], action: u8) {
     assert!(state[20] <= 1 && state[30] == state[0], "{}", IS_SHOWN_NONSENSE.replace(true));
+    if action & EMIT_FIRST != 0 {
+        act(state, 1);
+    }
     if action & SAVE != 0 {
         state.copy_within(0..10, 10);
     }
@@ -136,4 +140,10 @@ fn a_command_that_resets_its_player_takes_no_event_from_the_others_of_its_step()
     let given = Vec::from_iter(page.events.iter().map(|it| (it.index, it.bytes[0])));
     assert_eq!(given, [(0, 1), (1, RESPAWN | 1), (2, RESPAWN | 1), (4, 3), (5, 3)]);
     assert_eq!(page.dropped, 1);
+}
+
+#[test]
+#[should_panic(expected = "reset-wipes-own-events")]
+fn an_event_from_just_before_a_reset_is_given_or_reported_as_a_gap() {
+    assert!(!play(&[EMIT_FIRST | RESPAWN]).1.is_empty(), "reset-wipes-own-events");
 }
