@@ -21,9 +21,10 @@ A witness reads the change from the store, and borrows it if the store is late. 
 
 ## Cost
 
-A change waits for its witnesses' read of the store, beside their disks.
+A change waits for its witnesses' read of the store, beside their disks. On a shared machine, the median of 300 changes in turn was 3.5, 3.9 and 3.0 ms before, in a release build, and 34.7, 4.8 and 4.3 ms after, in a dev build.
+In five more runs of each, both builds swung between about 3 and 35 ms within a run. So the cost is probably about 1 ms, and is not well measured.
 
-No change is confirmed while over half of the servers are down and not retired, even after `accept_loss`. An acceptance with no edits needs no witness, since its loss only brings the doubt back.
+No change is confirmed while over half of the servers are down and not retired, even after `accept_loss`. An acceptance with no edits needs no witness, since its loss only brings the doubt back. The first version asked for them all the same, and a second tester, a model, got 503 for an acceptance that had taken effect (`acceptance-needs-witnesses`).
 
 ## Tests
 

@@ -14,6 +14,11 @@ The acceptance itself is one record, so it is all or nothing. Any server that re
 
 An acceptance by an earlier build has had no renewal. A merge into its copy keeps it, as before. A merge from its copy into one that lacks it is refused, and says to go the other way.
 
+## `loan-undoes-half-a-loss`
+
+A second tester, a model, broke the first version. A server that held a lost transaction thawed during the renewal, and learnt of the acceptance from a loan of the latest changes. So it dropped nothing, and put half of that transaction back.
+A server from before an acceptance is now lent everything, which replaces what it holds.
+
 ## Not chosen
 
 | Option | Why not |
@@ -24,7 +29,7 @@ An acceptance by an earlier build has had no renewal. A merge into its copy keep
 
 ## Cost
 
-An accepted loss writes every fact once more, and each `if_revision` from before it gets 412.
+An accepted loss writes every fact once more, and each `if_revision` from before it gets 412. No server answers for facts meanwhile: with 983,000 of them on three shared cores, that took 100 s in one run, since all servers race for each page.
 
 ## Tests
 

@@ -147,7 +147,13 @@ pub async fn change(hub: &Hub, edits: Vec<Edit>) -> Answer<Vec<Fact>> {
 
 /// The same, but it tries here until it wins. A loss is accepted only if the edits are made.
 pub async fn change_here(hub: &Hub, edits: Vec<Edit>, accepts_loss: bool) -> Answer<Vec<Fact>> {
-    submit(hub, |reply| Change { edits, accepts_loss, writer: None, reply }).await
+    let changes_no_fact = edits.iter().all(|it| it.name.starts_with(receipts::PREFIX));
+    let change = |reply| Change { edits, accepts_loss, writer: None, reply };
+    // This word is for when servers are away. If the store loses it, the doubt only comes back.
+    if accepts_loss && changes_no_fact {
+        return hub.facts.ask(|reply| Job::Change(change(reply))).await.map(|_| Vec::new());
+    }
+    submit(hub, change).await
 }
 
 async fn submit(

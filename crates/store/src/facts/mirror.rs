@@ -124,9 +124,13 @@ impl Mirror {
     }
 
     /// What a mirror lacks that has every change up to that position. It is lent everything if it
-    /// may have missed a deletion of which no record is left.
+    /// may have missed a deletion of which no record is left, or may hold what an operator has given up.
     pub fn lend_after(&self, position: u64) -> Loan {
-        let after = if position < self.extent.purged { 0 } else { position };
+        let after = if position < self.extent.purged.max(self.marker(ACCEPTED_LOSS)) {
+            0
+        } else {
+            position
+        };
         // A merge appends records whose revisions are old.
         let is_later = |it: &&Held| it.record.revision > after || it.position > Some(after);
         let records = self.by_name.values().filter(is_later).map(|it| &it.record);

@@ -82,6 +82,14 @@ fn a_server_that_comes_back_before_the_renewal_puts_back_nothing_that_was_given_
     Copy { mirror: Copy::lost().mirror, ..accepted }.settled().must_hold(OLD);
 }
 
+#[test]
+fn nor_does_one_that_learns_of_the_loss_by_a_loan() {
+    let (accepted, mut mirror) =
+        (Copy::old().with(6, &[(ACCEPTED_LOSS, None)]), Copy::lost().mirror);
+    mirror.take_loan(accepted.mirror.lend_after(mirror.furthest()));
+    Copy { mirror, ..accepted }.settled().must_hold(OLD);
+}
+
 /// Earlier builds recorded a loss under the empty name.
 #[test]
 fn a_loss_with_no_renewal_is_kept_by_a_merge_into_its_copy_and_bars_one_from_it() {

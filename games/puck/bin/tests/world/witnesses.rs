@@ -53,3 +53,13 @@ fn a_change_reaches_every_player_although_its_server_and_the_store_fail_at_once(
         studio.signal(0, "CONT");
     }
 }
+
+#[test]
+fn an_acceptance_with_no_edits_needs_no_witness() {
+    let mut studio = Studio::new();
+    studio.serve(server);
+    wait_until("a change is confirmed", || put(&studio, 1).is_ok());
+    (1..4).for_each(|id| studio.signal(id, "STOP"));
+    refusal(put(&studio, 2));
+    studio.client_of(0).accept_loss_of_facts().unwrap();
+}
