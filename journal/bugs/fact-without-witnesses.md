@@ -12,10 +12,10 @@ The round that asked the witnesses discarded every result, and a witness answere
 
 | Servers | Witnesses that suffice, if no third can be had | Servers that must be up |
 | --- | --- | --- |
-| 2 to 4 | 2 | 2 |
-| 5 or more | 3 | Half |
+| 2 or 3 | 2 | 2 |
+| 4 or more | 3 | 3, and half of all |
 
-Those are the least that meet every set of servers which may believe a new run of the store. Servers that have run on believe one although a zone is dead, and so a small part that is cut off with the store must not confirm. Otherwise the answer is 503 after 4 s, and the change may still take effect.
+A cluster of three must ride out one crash, and then has no third disk. Those witnesses meet every set of servers which may believe a new run of the store. Servers that have run on believe one although a zone is dead, and so a small part that is cut off with the store must not confirm. Otherwise the answer is 503 after 4 s, and the change may still take effect.
 
 A witness reads the change from the store, and borrows it if the store is late. Sending it a loan each time was not built, since making one scans every fact.
 

@@ -72,10 +72,9 @@ async fn ask_around(hub: &Hub, position: u64, found: &mut BTreeSet<ServerId>) ->
 }
 
 /// Any servers that satisfy [`seen::get_informed`] must include a witness, or else one that has run on in
-/// touch with this one.
+/// touch with this one. Two witnesses suffice only where one crash leaves no third.
 fn are_enough(witnesses: usize, up: usize, members: usize) -> bool {
-    let half = members.div_ceil(2);
-    up >= half && witnesses >= half.clamp(2, WITNESSES + 1).min(members)
+    up >= members.div_ceil(2) && witnesses >= (members - 1).clamp(2, WITNESSES + 1).min(members)
 }
 
 async fn ask(hub: &Hub, server: ServerId, position: u64) -> Option<ServerId> {
@@ -102,8 +101,8 @@ mod tests {
     use super::are_enough;
 
     #[test]
-    fn half_of_a_cluster_confirms_and_no_smaller_part_or_lone_server_does() {
-        for (members, least) in [(2, 2), (3, 2), (4, 2), (5, 3), (6, 3), (8, 4), (9, 5)] {
+    fn a_change_needs_three_servers_and_half_of_all_but_rides_out_a_crash() {
+        for (members, least) in [(2, 2), (3, 2), (4, 3), (5, 3), (6, 3), (8, 4), (9, 5)] {
             assert_eq!((1..).find(|up| are_enough(3.min(*up), *up, members)), Some(least));
         }
         assert!(!are_enough(2, 5, 5));

@@ -26,7 +26,12 @@ fn a_fact_that_is_put_during_the_dry_run_is_tried_too() {
     let arguments = format!("-shared -fPIC -DTRYING={trying:?} -DGO={go:?} {source}");
     let next = studio.cc("next.so", &arguments, &[]);
     let admin = studio.serve(|| hosting(SERVER, &game));
-    put(&admin, "wind", "03000000").unwrap();
+    let breezes = (0..2_000).map(|nth| {
+        let Region { min_mm, max_mm } = Region::around([nth * 100_000, 0, 0], 10);
+        let hex = Some("00".repeat(16));
+        (nth.to_string(), Some(FactRequest { min_mm, max_mm, hex, ..FactRequest::default() }))
+    });
+    admin.change_facts(breezes).unwrap();
     let refusal = std::thread::scope(|scope| {
         scope.spawn(|| {
             wait_until("the facts have been read", || trying.exists());

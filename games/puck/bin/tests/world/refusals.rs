@@ -20,7 +20,10 @@ fn no_change_is_refused_for_the_sake_of_one_that_was_never_made() {
         });
         std::thread::scope(|scope| {
             let claim = scope.spawn(|| client.change_facts(claim));
-            let tent = client.change_facts([put(&format!("tent-{nth}"))]);
+            let tries = (0..10).map(|_| client.change_facts([put(&format!("tent-{nth}"))]));
+            let is_final =
+                |it: &_| !matches!(it, Err(AdminError::Refused(status, _)) if *status == 503);
+            let tent = tries.into_iter().find(is_final).unwrap();
             if let (Err(_), Err(why)) = (claim.join().unwrap(), tent) {
                 let is_taken = client.facts().unwrap().iter().any(|it| it.min_mm == place.min_mm);
                 assert!(is_taken, "{why}");

@@ -7,18 +7,18 @@ fn put(studio: &Studio, from: u64) -> Result<Vec<Fact>, AdminError> {
 }
 
 #[test]
-fn a_server_that_is_alone_with_the_store_confirms_no_change() {
+fn two_servers_of_four_confirm_no_change() {
     let mut studio = Studio::new();
     studio.serve(server);
     wait_until("a change is confirmed", || put(&studio, 1).is_ok());
-    (1..3).for_each(|id| studio.signal(id, "STOP"));
-    wait_until("half of the servers confirm one", || put(&studio, 2).is_ok());
+    studio.signal(1, "STOP");
+    wait_until("three servers confirm one", || put(&studio, 2).is_ok());
     studio.signal(3, "STOP");
     assert!(refusal(put(&studio, 3)).contains("too few servers could note it"));
 }
 
 #[test]
-fn another_server_stands_in_for_a_broken_disk_and_with_none_left_no_change_is_confirmed() {
+fn another_server_stands_in_for_a_broken_disk_and_with_two_broken_no_change_is_confirmed() {
     let mut studio = Studio::new();
     studio.serve(server);
     wait_until("a change is confirmed", || put(&studio, 1).is_ok());
@@ -27,9 +27,9 @@ fn another_server_stands_in_for_a_broken_disk_and_with_none_left_no_change_is_co
     let spoil = |note: &PathBuf| {
         std::fs::remove_file(note).and_then(|()| std::fs::create_dir(note)).unwrap();
     };
-    notes[..2].iter().for_each(spoil);
-    wait_until("the two others confirm one", || put(&studio, 2).is_ok());
-    notes[2..].iter().for_each(spoil);
+    spoil(&notes[0]);
+    wait_until("the three others confirm one", || put(&studio, 2).is_ok());
+    spoil(&notes[1]);
     assert!(refusal(put(&studio, 3)).contains("too few servers could note it"));
 }
 
