@@ -1,0 +1,5 @@
+# `loan-undoes-half-a-loss`: a thawed server put half of a lost transaction back
+
+Mended. A tester, a model, found it in the first version of [the renewal](merge-undoes-loss-of-facts.md). The server learnt of the acceptance from a partial loan, and so dropped nothing. It is now lent everything.
+
+The test is `nor_does_one_that_learns_of_the_loss_by_a_loan`, in the store's `facts_given_up`.
