@@ -56,7 +56,8 @@ const CHECKS: [(&str, &str); 3] = [
 ];
 
 /// Tests that fail for want of a privilege: nextest's filter, what they need, and a test for it.
-const PRIVILEGED: [(&str, &str, &str); 4] = [
+const PRIVILEGED: [(&str, &str, &str); 5] = [
+    ("binary_id(xtask::reproductions)", "root", "test $(id -u) = 0"),
     ("binary_id(surefoot-net::xdp)", "root", "test $(id -u) = 0"),
     ("binary_id(skyreach-bin::lab) & test(xdp::)", "root", "test $(id -u) = 0"),
     (

@@ -95,6 +95,7 @@ fn every_bug_is_in_the_index_and_each_open_one_has_a_test_and_a_line_in_the_know
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
     let (known, index) = (read("docs/known-issues.md"), read("journal/bugs/README.md"));
     let sources = String::from_iter(files("rs").into_iter().map(|(_, text)| text));
+    let (scripts, readme) = (files("py"), read("README.md"));
     for (path, text) in files("md") {
         let bug = path.file_stem().unwrap().to_str().unwrap();
         if !path.starts_with(root().join("journal/bugs")) || bug == "README" {
@@ -106,7 +107,11 @@ fn every_bug_is_in_the_index_and_each_open_one_has_a_test_and_a_line_in_the_know
         assert_eq!(known.contains(&link), is_open, "{bug} in the known issues");
         let marks = ["should_panic(expected = \"", "most_runs(\"", "known issue "]
             .map(|it| format!("{it}{bug}"));
-        assert_eq!(marks.iter().any(|it| sources.contains(it)), is_open, "a failing test of {bug}");
+        let has_script = is_open && scripts.iter().any(|it| it.0.ends_with(format!("{bug}.py")));
+        let is_marked = marks.iter().any(|it| sources.contains(it));
+        assert_eq!(is_marked || has_script, is_open, "a failing test of {bug}");
+        let is_named = known_issues(&readme).contains(&format!("`{bug}`"));
+        assert_eq!(is_named, is_open, "{bug} in the README");
     }
 }
 
