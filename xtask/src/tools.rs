@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Debian packages, each with a shell test for whether the machine has what it provides.
-const PACKAGES: [(&str, &str); 25] = [
+const PACKAGES: [(&str, &str); 30] = [
     ("etcd-server", "command -v etcd"),
     ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
     ("python3-psycopg2", "/usr/bin/python3 -c 'import psycopg2'"),
@@ -17,6 +17,11 @@ const PACKAGES: [(&str, &str); 25] = [
     ("systemd", "command -v systemd-analyze"),
     ("valgrind", "command -v valgrind"),
     ("libfaketime", "find /usr/lib* -maxdepth 3 -name libfaketimeMT.so.1 | grep ."),
+    ("strace", "command -v strace"),
+    ("procps", "command -v sysctl"),
+    ("openssl", "command -v openssl"),
+    ("vde-switch", "command -v vde_switch"),
+    ("vde-wirefilter", "command -v wirefilter"),
     ("golang-go", "command -v go"),
     ("chromium", HAS_CHROMIUM),
     ("npm", "npm --version"),

@@ -9,6 +9,8 @@ use libtest_mimic::{Arguments, Failed, Trial};
 use xshell::{Shell, cmd};
 
 const TRIES: usize = 3;
+/// A script that runs for longer is ended, and has shown nothing.
+const TIME_LIMIT: &str = "15m";
 /// In a script's text, it says that a right outcome proves nothing.
 const SHOWS_BY_CHANCE: &str = "It shows only in some runs.";
 
@@ -29,10 +31,16 @@ fn run(script: &Path) -> Result<Outcome, Failed> {
     // PostgreSQL runs as another user.
     fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o1777))?;
     shell.change_dir(dir.path());
-    let python = cmd!(shell, "python3 -B {script} {programs}").env("TMPDIR", dir.path());
-    let mut python = Command::from(python.env("SUREFOOT_CHECKOUT", root()));
-    let packages = std::env::var_os("STUDIO").map(|it| Path::new(&it).join("surefoot-sdk"));
-    python.envs(packages.map(|it| ("SUREFOOT_PACKAGES", it))).env_remove("CARGO_TARGET_DIR");
+    shell.set_var("TMPDIR", dir.path());
+    shell.set_var("SUREFOOT_CHECKOUT", root());
+    // `cargo xtask test` has built the packages there, and removes it at the end.
+    if let Some(studio) = shell.var_os("STUDIO").map(PathBuf::from) {
+        shell.set_var("SUREFOOT_PACKAGES", studio.join("surefoot-sdk"));
+        shell.set_var("STUDIO_DIR", studio.join("glider"));
+    }
+    let limit = ["--foreground", "--signal=INT", "--kill-after=10", TIME_LIMIT];
+    let python = cmd!(shell, "timeout {limit...} python3 -B {script} {programs}");
+    let mut python = Command::from(python.env_remove("CARGO_TARGET_DIR"));
     let errors = dir.path().join("errors");
     let ended = python.stderr(fs::File::create(&errors)?).status()?;
     let errors = String::from_utf8_lossy(&fs::read(errors)?).into_owned();
@@ -46,20 +54,17 @@ fn run(script: &Path) -> Result<Outcome, Failed> {
 }
 
 fn expect_bug(bug: &str, script: &Path) -> Result<(), Failed> {
-    let tries = if fs::read_to_string(script)?.contains(SHOWS_BY_CHANCE) { 1 } else { TRIES };
-    let mut right = 0;
-    for _ in 0..tries {
+    let is_by_chance = fs::read_to_string(script)?.contains(SHOWS_BY_CHANCE);
+    for _ in 0..TRIES {
         match run(script)? {
-            Outcome::Bug => {
-                println!("known issue {bug} has shown");
-                return Ok(());
-            }
-            Outcome::Right => right += 1,
-            Outcome::Undecided => {}
+            Outcome::Bug => println!("known issue {bug} has shown"),
+            Outcome::Right if is_by_chance => println!("known issue {bug} has not shown this time"),
+            Outcome::Right => continue,
+            Outcome::Undecided => println!("not run: the script of {bug}, which could not tell"),
         }
+        return Ok(());
     }
-    println!("known issue {bug} has not shown: {right} of {tries} runs were right");
-    if right < TRIES { Ok(()) } else { Err("its page calls the bug open, but it is gone".into()) }
+    Err("its page calls the bug open, but it is gone".into())
 }
 
 /// Only a run that could not set up its situation is repeated.
@@ -74,17 +79,33 @@ fn expect_right(script: &Path) -> Result<(), Failed> {
     Err("the script could not tell".into())
 }
 
-fn trial(script: PathBuf) -> Option<Trial> {
-    let bug = script.file_name()?.to_str()?.strip_suffix(".py")?.to_owned();
-    let page = fs::read_to_string(root().join(format!("journal/bugs/{bug}.md"))).ok()?;
-    let is_mended = page.split("\n\n").nth(1)?.starts_with("Mended");
-    let name = format!("{}::{bug}", script.parent()?.file_name()?.display());
-    let test = move || if is_mended { expect_right(&script) } else { expect_bug(&bug, &script) };
-    Some(Trial::test(name, test))
+fn bug_of(script: &Path) -> String {
+    script.file_stem().unwrap().display().to_string()
+}
+
+fn page_of(script: &Path) -> PathBuf {
+    root().join(format!("journal/bugs/{}.md", bug_of(script)))
+}
+
+fn trial(script: PathBuf) -> Trial {
+    let (bug, folder) = (bug_of(&script), script.parent().unwrap().file_name().unwrap());
+    Trial::test(format!("{}::{bug}", folder.display()), move || {
+        let page = fs::read_to_string(page_of(&script))?;
+        let is_mended = page.split("\n\n").nth(1).is_some_and(|it| it.starts_with("Mended"));
+        if is_mended { expect_right(&script) } else { expect_bug(&bug, &script) }
+    })
 }
 
 fn main() -> ExitCode {
     let files = ignore::Walk::new(root().join("testing/reproductions"));
-    let trials = files.filter_map(|it| trial(it.unwrap().into_path())).collect();
+    // The name of a module, such as a kit, cannot have a hyphen.
+    let is_script =
+        |it: &PathBuf| it.extension() == Some("py".as_ref()) && bug_of(it).contains('-');
+    let scripts = Vec::from_iter(files.map(|it| it.unwrap().into_path()).filter(is_script));
+    let missing = Vec::from_iter(scripts.iter().map(|it| page_of(it)).filter(|it| !it.exists()));
+    let mut trials = vec![Trial::test("every_script_has_a_page", move || {
+        if missing.is_empty() { Ok(()) } else { Err(format!("there is no {missing:?}").into()) }
+    })];
+    trials.extend(scripts.into_iter().map(trial));
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }
