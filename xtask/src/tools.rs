@@ -4,8 +4,9 @@ use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Debian packages, each with a shell test for whether the machine has what it provides.
-const PACKAGES: [(&str, &str); 30] = [
+const PACKAGES: [(&str, &str); 31] = [
     ("etcd-server", "command -v etcd"),
+    ("etcd-client", "command -v etcdctl"),
     ("postgresql", "command -v postgres || ls /usr/lib/postgresql/*/bin/postgres"),
     ("python3-psycopg2", "/usr/bin/python3 -c 'import psycopg2'"),
     ("nftables", "command -v nft"),
