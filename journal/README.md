@@ -35,6 +35,10 @@ An entry tells what was true when it was written. Its status says whether a late
 | [100,000 seeds after the rule of seals](decisions/sweep-after-the-rule.md) | Eleven failures: one of the node, and ten of the apparatus. [The tests that changed](test-reviews/sweep.md) | Current |
 | [Vouching for the coordinator](decisions/vouching.md) | Why etcd counts as away after every break, who can end that, and what an operator's word does. [The tests that it replaced](test-reviews/vouching.md) | Current |
 | [The lease](decisions/lease.md) | How servers that are cut off together stop before a new era begins | Partly superseded by [servers-in-service](decisions/servers-in-service.md) |
+| [One agreed date](decisions/agreed-date.md) | Why the date may be unknown, and why a kick's bar is judged by no clock | Current |
+| [One way through a shard](decisions/one-way-through-a-shard.md) | Every condition is checked at the act, and no answer skips the commit | Current |
+| [Damaged rows](decisions/damaged-rows.md) | How one costs one player, and who may replace it | Current |
+| [Finding a step's events](decisions/finding-events.md) | Why a step is repeated on a copy, to notice a reset | Current |
 | [Servers in service](decisions/servers-in-service.md) | Why a server and its replacement count as one in the quorum that plays on without etcd | Current |
 | [Long links](decisions/long-links.md) | Why a player 400 ms away lost its first inputs | Current |
 | [The coordinator](decisions/coordinator.md) | etcd, and a file that needs no lock | Partly superseded by [vouching](decisions/vouching.md) |
