@@ -87,6 +87,11 @@ impl Adopt {
         if let Some(found) = &found {
             check_no_patch_is_forgotten(&coordinator, config.id, &store, found)?;
         }
+        ensure!(
+            !self.from_before_patch || !store.game_history()?.former_games.contains(&ours.game),
+            "nothing was done: the store is from after a patch that replaced this build or world \
+             file. Use those that the servers last ran"
+        );
         check_fit(&ours, found.as_ref(), self.from_before_patch)?;
         // Only servers of that game could open the new cluster.
         load_game::<G>(&config, &ours).context("nothing was done")?;

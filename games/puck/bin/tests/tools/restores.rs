@@ -132,6 +132,19 @@ fn use_rink(site: &mut Site, rink: &str) {
     site.studio.settings.push(format!("world=rink-{rink}"));
 }
 
+#[test]
+fn no_adoption_takes_the_store_back_to_a_world_that_a_patch_has_replaced() {
+    let mut site = Site::embedded();
+    patch(&mut site, "41000");
+    site.stop();
+    site.lose_coordinator();
+    let later_world = site.studio.settings.pop().unwrap();
+    let adopt = "adopt-store --yes --absent-are-stopped";
+    assert!(site.configured(&format!("{adopt} --from-before-patch"), 1).contains("after a patch"));
+    site.studio.settings.push(later_world);
+    site.configured(adopt, 0);
+}
+
 fn a_cluster_restores_the_worlds_that_its_store_has_had_and_no_other(mut site: Site) {
     site.doors();
     site.cli("backup foreign", 0);
