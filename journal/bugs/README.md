@@ -1,9 +1,266 @@
 # Bugs
 
 One page for each bug that was known at `9de5545` or found since: how it showed, its cause, its fix, its tests and what the fix cost.
-The worst come first. [The known issues](../../docs/known-issues.md) say what the open ones mean for a user.
+In each part, the worst come first. [The known issues](../../docs/known-issues.md) say what the open ones mean for a user.
+An open bug's page describes the code in which it was found. Its paths may leave out `crates/`.
 
-## Lost data and wrong answers
+## Found at `9f52cbd2` or later
+
+### Lost data and wrong saved states
+
+| Bug | State |
+| --- | --- |
+| [`stale-server-forwards`](stale-server-forwards.md) | Mended |
+| [`confirmed-after-last-count`](confirmed-after-last-count.md) | Mended |
+| [`server-repeats-batch`](server-repeats-batch.md) | Mended |
+| [`deleted-comes-back`](deleted-comes-back.md) | Mended |
+| [`release-drops-commands`](release-drops-commands.md) | Mended |
+| [`respawn-loses-events`](respawn-loses-events.md) | Mended |
+| [`waiting-commands-end-server`](waiting-commands-end-server.md) | Mended |
+| [`reads-quarantine`](reads-quarantine.md) | Mended |
+| [`clock-step-undoes-kick`](clock-step-undoes-kick.md) | Mended |
+| [`tie-voids-kick`](tie-voids-kick.md) | Mended |
+| [`kick-of-unspawned`](kick-of-unspawned.md) | Mended |
+| [`new-cluster-forgets-bars`](new-cluster-forgets-bars.md) | Mended |
+| [`ticks-beyond-bigint`](ticks-beyond-bigint.md) | Mended |
+| [`start-by-one-clock`](start-by-one-clock.md) | Mended |
+| [`one-clock-names-era`](one-clock-names-era.md) | Mended |
+| [`dropped-write-confirmed`](dropped-write-confirmed.md) | Mended |
+| [`unreplicated-row-counts-as-saved`](unreplicated-row-counts-as-saved.md) | Mended |
+| [`quarantined-not-restored`](quarantined-not-restored.md) | Mended |
+| [`restore-drops-pending`](restore-drops-pending.md) | Mended |
+| [`doomed-command-pending`](doomed-command-pending.md) | Mended |
+| [`restore-foreign-world`](restore-foreign-world.md) | Mended |
+| [`save-disks-misses-worker`](save-disks-misses-worker.md) | Mended |
+| [`sealed-best-copy-deleted`](sealed-best-copy-deleted.md) | Mended |
+| [`deleted-while-restore-reads`](deleted-while-restore-reads.md) | Mended |
+| [`backup-replaces-pipe`](backup-replaces-pipe.md) | Mended |
+| [`events-stranded`](events-stranded.md) | Mended |
+| [`torn-facts-in-backup`](torn-facts-in-backup.md) | Mended |
+| [`restore-deletes-facts`](restore-deletes-facts.md) | Mended |
+| [`handover-takes-fact-back`](handover-takes-fact-back.md) | Mended |
+| [`fact-taken-back`](fact-taken-back.md) | Mended |
+| [`facts-from-deposed-primary`](facts-from-deposed-primary.md) | Mended |
+| [`nearest-primary-wins`](nearest-primary-wins.md) | Mended |
+| [`facts-read-for-ever`](facts-read-for-ever.md) | Mended |
+| [`patch-drops-facts`](patch-drops-facts.md) | Mended |
+| [`one-fact-blanks-all`](one-fact-blanks-all.md) | Mended |
+| [`stale-server-puts-fact`](stale-server-puts-fact.md) | Mended |
+| [`fact-after-dry-run`](fact-after-dry-run.md) | Mended |
+| [`fact-without-witnesses`](fact-without-witnesses.md) | Mended |
+| [`foreign-facts`](foreign-facts.md) | Mended |
+| [`rescue-forgets-facts`](rescue-forgets-facts.md) | Mended |
+| [`lost-facts-called-whole`](lost-facts-called-whole.md) | Mended |
+| [`restore-gives-up-facts`](restore-gives-up-facts.md) | Mended |
+| [`refused-request-accepts-loss`](refused-request-accepts-loss.md) | Mended |
+| [`merge-revives-deleted-facts`](merge-revives-deleted-facts.md) | Mended |
+| [`merge-undoes-loss-of-facts`](merge-undoes-loss-of-facts.md) | Mended |
+| [`revision-by-one-clock`](revision-by-one-clock.md) | Mended |
+| [`crowded-by-nothing`](crowded-by-nothing.md) | Mended |
+| [`moved-after-dry-run`](moved-after-dry-run.md) | Open |
+| [`two-zones-share-nothing`](two-zones-share-nothing.md) | Open |
+| [`restore-skips-dry-run`](restore-skips-dry-run.md) | Mended |
+| [`old-dump-bars-rescue`](old-dump-bars-rescue.md) | Mended |
+| [`reset-wipes-own-events`](reset-wipes-own-events.md) | Open |
+| [`checkpoint-hides-events`](checkpoint-hides-events.md) | Open |
+| [`adoption-skips-validate`](adoption-skips-validate.md) | Open |
+| [`export-skips-migration`](export-skips-migration.md) | Mended |
+| [`tombstone-skips-migration`](tombstone-skips-migration.md) | Mended |
+| [`slow-link-voids-kick`](slow-link-voids-kick.md) | Mended |
+| [`float-fact-changes`](float-fact-changes.md) | Mended |
+
+### Wrong answers
+
+| Bug | State |
+| --- | --- |
+| [`honest-suspects`](honest-suspects.md) | Open |
+| [`suspects-after-a-fault`](suspects-after-a-fault.md) | Open |
+| [`thawed-date`](thawed-date.md) | Mended |
+| [`token-after-kick`](token-after-kick.md) | Mended |
+| [`late-kick`](late-kick.md) | Mended |
+| [`clock-ahead-at-start`](clock-ahead-at-start.md) | Mended |
+| [`deposed-has-no-events`](deposed-has-no-events.md) | Mended |
+| [`restore-skips-validate`](restore-skips-validate.md) | Mended |
+| [`view-keeps-old-cluster`](view-keeps-old-cluster.md) | Open |
+| [`near-says-nobody`](near-says-nobody.md) | Open |
+| [`rewind-misses-arrival`](rewind-misses-arrival.md) | Open |
+| [`local-feed-loses-shard`](local-feed-loses-shard.md) | Open |
+| [`released-missing-from-feed`](released-missing-from-feed.md) | Open |
+| [`online-count-omits-unsaved`](online-count-omits-unsaved.md) | Open |
+| [`deletion-keys-collide`](deletion-keys-collide.md) | Open |
+| [`ignored-keys`](ignored-keys.md) | Open |
+| [`unknown-without-a-loss`](unknown-without-a-loss.md) | Open |
+| [`refused-while-playing`](refused-while-playing.md) | Mended |
+| [`kick-hidden-by-expiry`](kick-hidden-by-expiry.md) | Mended |
+| [`marshalled-mirror`](marshalled-mirror.md) | Open |
+| [`incident-lacks-inputs`](incident-lacks-inputs.md) | Open |
+| [`lost-command-returns`](lost-command-returns.md) | Open |
+| [`minority-starts-first`](minority-starts-first.md) | Open |
+| [`applied-change-gets-412`](applied-change-gets-412.md) | Mended |
+| [`repeat-refused-after-patch`](repeat-refused-after-patch.md) | Mended |
+| [`figure-in-two-places`](figure-in-two-places.md) | Open |
+| [`tally-hides-fillers`](tally-hides-fillers.md) | Open |
+
+### Tools that mislead
+
+| Bug | State |
+| --- | --- |
+| [`dry-run-skipped`](dry-run-skipped.md) | Open |
+| [`one-player-bars-patch`](one-player-bars-patch.md) | Open |
+| [`old-world-returns`](old-world-returns.md) | Open |
+| [`patch-does-nothing`](patch-does-nothing.md) | Open |
+| [`protected-across-a-cut`](protected-across-a-cut.md) | Open |
+| [`drained-by-an-old-map`](drained-by-an-old-map.md) | Open |
+| [`exit-0-without-seal`](exit-0-without-seal.md) | Mended |
+| [`merge-calls-later-copy-old`](merge-calls-later-copy-old.md) | Mended |
+| [`merge-across-patch`](merge-across-patch.md) | Mended |
+| [`no-standby-passes`](no-standby-passes.md) | Mended |
+| [`damaged-file-goes-back`](damaged-file-goes-back.md) | Mended |
+| [`shot-ends-play`](shot-ends-play.md) | Open |
+| [`backend-cut-short`](backend-cut-short.md) | Open |
+| [`load-passes-without-fault`](load-passes-without-fault.md) | Open |
+| [`lab-misses-footprint`](lab-misses-footprint.md) | Open |
+| [`quarantine-outlives-patch`](quarantine-outlives-patch.md) | Open |
+| [`drained-takes-shards`](drained-takes-shards.md) | Open |
+| [`old-coordinator-undoes-patch`](old-coordinator-undoes-patch.md) | Mended |
+| [`patch-on-behind-store`](patch-on-behind-store.md) | Mended |
+| [`late-patch-stamps-store`](late-patch-stamps-store.md) | Mended |
+| [`empty-zone-passes`](empty-zone-passes.md) | Open |
+| [`patch-undoes-drain`](patch-undoes-drain.md) | Open |
+| [`save-disks-after-patch`](save-disks-after-patch.md) | Mended |
+| [`joined-ca-drops-second`](joined-ca-drops-second.md) | Open |
+
+### Security holes
+
+| Bug | State |
+| --- | --- |
+| [`view-keeps-old-rule`](view-keeps-old-rule.md) | Open |
+| [`view-misses-patch`](view-misses-patch.md) | Open |
+| [`unread-answers-fill-gateway`](unread-answers-fill-gateway.md) | Open |
+| [`skipped-numbers-earn-replies`](skipped-numbers-earn-replies.md) | Open |
+
+### Crashes
+
+| Bug | State |
+| --- | --- |
+| [`patch-ends-all-servers`](patch-ends-all-servers.md) | Mended |
+| [`extrapolate-ends-servers`](extrapolate-ends-servers.md) | Mended |
+| [`extrapolate-ends-page`](extrapolate-ends-page.md) | Mended |
+| [`read-runs-spawn`](read-runs-spawn.md) | Mended |
+| [`job-thread-ends-all`](job-thread-ends-all.md) | Open |
+| [`large-json-ends-server`](large-json-ends-server.md) | Mended |
+| [`long-step-ends-two`](long-step-ends-two.md) | Open |
+| [`burst-fails-disks`](burst-fails-disks.md) | Open |
+| [`large-read`](large-read.md) | Open |
+| [`drain-calls-itself`](drain-calls-itself.md) | Mended |
+| [`replaced-program-cannot-restart`](replaced-program-cannot-restart.md) | Open |
+| [`bots-release-the-poison`](bots-release-the-poison.md) | Open |
+| [`ignored-file-ends-all`](ignored-file-ends-all.md) | Open |
+| [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Open |
+
+### Hangs
+
+| Bug | State |
+| --- | --- |
+| [`collapse-outlives-cause`](collapse-outlives-cause.md) | Open |
+| [`slow-frames-lose-all`](slow-frames-lose-all.md) | Open |
+| [`sync-standby-not-promoted`](sync-standby-not-promoted.md) | Mended |
+| [`loop-in-system-calls`](loop-in-system-calls.md) | Mended |
+| [`cannot-save-keeps-shards`](cannot-save-keeps-shards.md) | Open |
+| [`offered-to-the-blind`](offered-to-the-blind.md) | Open |
+| [`misses-the-opening`](misses-the-opening.md) | Open |
+| [`restore-without-store`](restore-without-store.md) | Mended |
+| [`stop-while-starting`](stop-while-starting.md) | Open |
+| [`two-quick-kills`](two-quick-kills.md) | Open |
+| [`rotten-row-bars-backup`](rotten-row-bars-backup.md) | Mended |
+| [`restore-stops-at-bad-row`](restore-stops-at-bad-row.md) | Mended |
+| [`nested-prefix`](nested-prefix.md) | Open |
+| [`new-etcd-members-unseen`](new-etcd-members-unseen.md) | Open |
+| [`view-forgets-servers`](view-forgets-servers.md) | Open |
+| [`silent-websocket`](silent-websocket.md) | Open |
+| [`stale-relay-url`](stale-relay-url.md) | Open |
+| [`client-loops-in-new-world`](client-loops-in-new-world.md) | Open |
+| [`xdp-keeps-dead-link`](xdp-keeps-dead-link.md) | Open |
+| [`nonlocal-bind-mutes-server`](nonlocal-bind-mutes-server.md) | Open |
+| [`relay-keeps-first-family`](relay-keeps-first-family.md) | Open |
+| [`failed-read-hangs-store`](failed-read-hangs-store.md) | Open |
+| [`killed-at-first-start`](killed-at-first-start.md) | Open |
+| [`blocked-log-bars-exit`](blocked-log-bars-exit.md) | Open |
+| [`lab-never-ends`](lab-never-ends.md) | Open |
+| [`up-ignores-ctrl-c`](up-ignores-ctrl-c.md) | Open |
+| [`etcd-login-cannot-roll-in`](etcd-login-cannot-roll-in.md) | Open |
+| [`upgrade-cannot-go-back`](upgrade-cannot-go-back.md) | Open |
+| [`tie-bars-restart`](tie-bars-restart.md) | Open |
+| [`slow-leader-keeps-shards`](slow-leader-keeps-shards.md) | Open |
+| [`reordering-leader-stays-fit`](reordering-leader-stays-fit.md) | Open |
+| [`renewal-takes-minutes`](renewal-takes-minutes.md) | Open |
+| [`upgrade-without-store`](upgrade-without-store.md) | Mended |
+| [`deaf-zone-bars-facts`](deaf-zone-bars-facts.md) | Mended |
+| [`ticket-without-views`](ticket-without-views.md) | Open |
+| [`client-outlives-view-servers`](client-outlives-view-servers.md) | Open |
+| [`strafing-stops-views`](strafing-stops-views.md) | Open |
+
+### Broken promises of time
+
+| Bug | State |
+| --- | --- |
+| [`unread-events-delay-repair`](unread-events-delay-repair.md) | Open |
+| [`reserve-for-second-crash`](reserve-for-second-crash.md) | Open |
+| [`zones-one-by-one`](zones-one-by-one.md) | Open |
+| [`rival-refuses-logins`](rival-refuses-logins.md) | Open |
+| [`slow-disk-keeps-shards`](slow-disk-keeps-shards.md) | Open |
+| [`deserted-with-a-spare`](deserted-with-a-spare.md) | Open |
+| [`long-probation`](long-probation.md) | Open |
+| [`restarted-relay-stays-dead`](restarted-relay-stays-dead.md) | Open |
+| [`cold-spare-relay`](cold-spare-relay.md) | Open |
+| [`expired-token-not-carried`](expired-token-not-carried.md) | Open |
+| [`carried-after-family-change`](carried-after-family-change.md) | Open |
+| [`far-link-drops-inputs`](far-link-drops-inputs.md) | Open |
+| [`lag-jump-corrects`](lag-jump-corrects.md) | Open |
+| [`full-relay-says-nothing`](full-relay-says-nothing.md) | Open |
+| [`far-follower-never-joins`](far-follower-never-joins.md) | Open |
+| [`longer-path-is-overload`](longer-path-is-overload.md) | Open |
+| [`page-drawn-late`](page-drawn-late.md) | Open |
+| [`goodbye-drops-inputs`](goodbye-drops-inputs.md) | Mended |
+
+### The demo and the tutorial
+
+| Bug | State |
+| --- | --- |
+| [`up-leaves-backend`](up-leaves-backend.md) | Open |
+| [`dry-run-breaks-page`](dry-run-breaks-page.md) | Open |
+| [`tutorial-test-passes`](tutorial-test-passes.md) | Open |
+| [`page-hides-a-loss`](page-hides-a-loss.md) | Open |
+| [`dead-page-claims-results`](dead-page-claims-results.md) | Open |
+| [`page-gives-wrong-reasons`](page-gives-wrong-reasons.md) | Open |
+| [`second-tab-out-of-sight`](second-tab-out-of-sight.md) | Open |
+
+### Others
+
+| Bug | State |
+| --- | --- |
+| [`acceptance-needs-witnesses`](acceptance-needs-witnesses.md) | Mended |
+| [`advice-undoes-patch`](advice-undoes-patch.md) | Mended |
+| [`backup-across-upgrade`](backup-across-upgrade.md) | Mended |
+| [`backup-crash-bars-restores`](backup-crash-bars-restores.md) | Mended |
+| [`cut-off-with-deposed-primary`](cut-off-with-deposed-primary.md) | Mended |
+| [`dead-end-timeline-wins`](dead-end-timeline-wins.md) | Mended |
+| [`kick-after-clocks-fall`](kick-after-clocks-fall.md) | Mended |
+| [`loan-undoes-half-a-loss`](loan-undoes-half-a-loss.md) | Mended |
+| [`minority-voids-kick`](minority-voids-kick.md) | Mended |
+| [`negative-tick-is-believed`](negative-tick-is-believed.md) | Mended |
+| [`one-fact-bars-restore-of-all`](one-fact-bars-restore-of-all.md) | Mended |
+| [`outcomes-stall-worker`](outcomes-stall-worker.md) | Mended |
+| [`publication-keeps-world-closed`](publication-keeps-world-closed.md) | Mended |
+| [`restore-without-witnesses`](restore-without-witnesses.md) | Mended |
+| [`slow-facts-bar-restore`](slow-facts-bar-restore.md) | Mended |
+| [`teleport-cannot-free`](teleport-cannot-free.md) | Mended |
+| [`trial-invents-events`](trial-invents-events.md) | Mended |
+| [`trial-state-ends-servers`](trial-state-ends-servers.md) | Mended |
+
+## Found before `9f52cbd2`
+
+### Lost data and wrong answers
 
 | Bug | State |
 | --- | --- |
@@ -67,7 +324,7 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`thawed-server-goes-by-an-old-clock`](thawed-server-goes-by-an-old-clock.md) | Mended |
 | [`slow-start-goes-by-an-old-clock`](slow-start-goes-by-an-old-clock.md) | Mended |
 
-## Security holes, crashes and hangs
+### Security holes, crashes and hangs
 
 | Bug | State |
 | --- | --- |
@@ -99,7 +356,7 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`starved-reads`](starved-reads.md) | Mended |
 | [`browser-cannot-follow-a-new-view-server`](browser-cannot-follow-a-new-view-server.md) | Mended |
 
-## Broken promises of time
+### Broken promises of time
 
 | Bug | State |
 | --- | --- |
@@ -126,7 +383,7 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`pull-of-log-is-displaced`](pull-of-log-is-displaced.md) | Mended |
 | [`slow-copy`](slow-copy.md) | Mended |
 
-## Found since
+### Found since
 
 | Bug | State |
 | --- | --- |
@@ -164,7 +421,7 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`eager-clients`](eager-clients.md) | Open |
 | [`up-after-a-kill`](up-after-a-kill.md) | Mended |
 
-## Left by the fixes
+### Left by the fixes
 
 | Bug | State |
 | --- | --- |
@@ -177,7 +434,7 @@ The worst come first. [The known issues](../../docs/known-issues.md) say what th
 | [`adopt-cut-off`](adopt-cut-off.md) | Mended |
 | [`no-replica-in-reach`](no-replica-in-reach.md) | Mended |
 | [`unnamed-server`](unnamed-server.md) | Open |
-| [`late-gossip`](late-gossip.md) | Open |
+| [`late-gossip`](late-gossip.md) | Mended |
 | [`uncarried-minority`](uncarried-minority.md) | Mended |
 | [`older-client-waits`](older-client-waits.md) | Gone with the clients that had it |
 | [`renewed-certificates`](renewed-certificates.md) | Mended |

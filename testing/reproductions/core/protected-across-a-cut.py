@@ -1,6 +1,9 @@
 """Zones a, b and c have 1, 2 and 2 servers. The link between the servers of b and c fails.
 If every shard is then called `protected`, the server in a is stopped with SIGTERM, as the guide allows. Play must go on.
-With --equal, each zone has two servers, and all of zone a is killed. The control has no cut."""
+With --equal, each zone has two servers, and all of zone a is killed. The control has no cut.
+
+It shows only in some runs.
+"""
 import sys
 import time
 

@@ -2,6 +2,8 @@
 report takes 0.1 s too. That may end one server, and no second. It is tried with up to 16 players in turn.
 
 With --control, the steps take 0.25 s and etcd is not slow, so none returns before its server has ended.
+
+It shows only in some runs.
 """
 
 from kit import *

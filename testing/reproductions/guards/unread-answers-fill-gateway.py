@@ -3,6 +3,8 @@ asks for /certificate many times, with a chunked body of one byte, and reads not
 another address must still get in, and the first must keep to about its share of connections.
 
 With --control, those connections ask only once.
+
+It shows only in some runs.
 """
 
 import resource

@@ -2,6 +2,8 @@
 
 Right: each online player is in some server's frames, or its shard is among somebody's `missing_shards`.
 With --control server 2 hears etcd.
+
+It shows only in some runs.
 """
 
 import http.client

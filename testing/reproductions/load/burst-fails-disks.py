@@ -3,6 +3,8 @@
 Six servers have Linux's usual soft limit of 1,024 descriptors. For 40 s, a backend keeps 300 connections to each, well within the 512
 that a server allows, and sends a small /v1/read on all of them about once a second. The control has 25 connections.
 The game is `heavy` only so that the disks begin a new segment every few seconds. Then nobody asks anything for 30 s.
+
+It shows only in some runs.
 """
 import os
 import threading

@@ -4,6 +4,8 @@ Three servers have 3,000 players, on eight cores in all. Each may receive 80% of
 From 8 s after that, play must be back. The control has 80% all the time.
 $SHARE replaces the 80%, $PLAYERS the 3,000, and $ADMIT `everyone`.
 With $TRIGGER=players, the links stay as they are, and the players' datagrams are lost for 3 s.
+
+It shows only in some runs.
 """
 import os
 import subprocess

@@ -2,6 +2,8 @@
 
 32 offline players are sent 4,000 commands each. One request then names each of them 128 times, which stands for 4,096 such players.
 The control asks for 64 at a time.
+
+It shows only in some runs.
 """
 import os
 import threading

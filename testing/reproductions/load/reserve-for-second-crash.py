@@ -1,6 +1,8 @@
 """While one of three servers is down, logins are refused by workers that have about half of their time to spare.
 
 Three servers have a core each, and 1,200 players. One is killed, and 5 s later 400 more come. The control kills none.
+
+It shows only in some runs.
 """
 import time
 

@@ -1,6 +1,8 @@
 """Workers that share their cores refuse logins at a few hundred players, though they can serve more on time.
 
 Three servers have a core each, and one busy loop beside each. 1,500 players come. The control has `node.admit = "everyone"`, to show the room.
+
+It shows only in some runs.
 """
 import time
 

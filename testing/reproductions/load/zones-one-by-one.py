@@ -2,6 +2,8 @@
 
 Six servers, each on a core of its own, have 900 players. Servers 1 and 2 are restarted with the zones `a` and `b`, and then 600 more players come.
 The control restarts them without zones.
+
+It shows only in some runs.
 """
 import os
 import signal

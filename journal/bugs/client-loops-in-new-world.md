@@ -1,0 +1,33 @@
+# `client-loops-in-new-world`
+
+Open. In a new, empty cluster at the same addresses, a client searches until its player has reached its old tick.
+
+A tester, a model, found it with real processes. It takes an operator's act, a new and empty cluster with the same addresses and secrets. `surefoot up --fresh` makes one, and so does a wipe of a test world.
+
+## How it shows
+
+Eight players, direct and relayed, are at tick 2,600. The new cluster lets them in, and its API calls them online. Each client stays `Searching`, reports no loss and no refusal, and logs in again every few seconds. Newcomers play at once.
+
+The wait ends only when fillers have brought the new player up to the old tick. After 11 s of play that took about 11 s, in one run, and the clients then reported a loss. So a player with an hour's play should wait an hour, and one whose ticks are of a later era, as after a stop of everything, for ever.
+
+Runs that showed it: 3 of 3, and 0 of 3 when the same cluster is started again.
+
+## The promise
+
+After a silence the client "logs in again" by itself (`docs/protocol.md`), and a login gets a state within 2 s (T5) or an explicit refusal (T5). No page says that a client must be made anew for a new cluster. `docs/protocol.md` even has a rule for a login that outlasts its cluster.
+
+## Cause
+
+`Client::handle_reply` in `crates/client/src/client/replies.rs` drops every state below its confirmed tick as "old or replayed". It does so under a new connection's key too, where no replay is possible. Every new cluster begins in era 0, and the Welcome in `crates/wire/src/join.rs` names no cluster or lineage.
+
+## Elsewhere
+
+Every SDK shares this code. A new player who is already past the old tick would be adopted, with a loss reported only if the fillers happen to contradict it.
+
+## Proposed cure
+
+Put the lineage that receipts have into the Welcome, and have the client report a loss or end when it changes. Or let each cluster begin in an era of its own, from its date.
+
+## Test
+
+[Its script](../../testing/reproductions/paths/client-loops-in-new-world.py) is expected to fail.

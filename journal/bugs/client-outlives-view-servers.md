@@ -1,0 +1,27 @@
+# `client-outlives-view-servers`
+
+Open. Once all the view servers in its ticket are replaced, a player may see nobody.
+
+A tester, a model, found it with real processes. It takes an operator's act, with no fault.
+
+## How it shows
+
+Two view servers are replaced in turn by two at new addresses, and two or three run at all times. Players whose tile stayed with the last old one see nobody from then on, though a newcomer sees them. That should be a quarter of all tiles.
+
+Runs that showed it: 3 of 3, and 0 of 2 if the last old one stays.
+
+## The promise
+
+V4 and V5. "You start another: it takes its share of the tiles at once, and their clients follow", and "run at least two" (docs/views.md).
+
+## Cause
+
+A watcher learns of a view server only when its own tile moves there, and never asks for another ticket, as in `ticket-without-views`. This is what is left of `browser-cannot-follow-a-new-view-server`.
+
+## Proposed cure
+
+Ask for a fresh ticket, at a limited rate, while the watcher has long been searching.
+
+## Test
+
+[Its script](../../testing/reproductions/views/client-outlives-view-servers.py) is expected to fail.

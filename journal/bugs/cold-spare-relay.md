@@ -1,0 +1,31 @@
+# `cold-spare-relay`
+
+Open. On a long link, a relay's death can pause a page for 2.5 s.
+
+A tester, a model, found it with real processes. It takes one ordinary fault, a relay's crash.
+
+## How it shows
+
+A page has a round trip of 250 ms and two relays. The spare's gateway drops the idle page every 10 s, and the page needs about 2 s to connect again. If the relay in use dies just after such a drop, the page pauses for about 2.5 s, gets about 200 fillers, and is corrected. If it dies 5 s later, the pause is 0.7 s and there is no filler. Among many pages, some will always be in that gap.
+
+Runs that showed it: 3 of 3, and 0 of 3 with the later kill.
+
+## The promise
+
+T3: "Across any single fault, the worst session pauses for 2 s at most" (`docs/promises.md`). After a relay's death, players move after "120 ms of silence" (`docs/relays.md`).
+
+## Cause
+
+`ConnectionSlot::receive` in `crates/gateway/src/connection_slots.rs` ends a link on which the cluster has said nothing for 10 s, and a healthy client sends nothing to its spare relay. `Link.#keepOpen` in `sdk/js/src/link.js` then waits 500 ms, fetches the certificate's hash again, and goes through QUIC's retry, its handshake and the session's request.
+
+## Elsewhere
+
+`linkTo` in `worker.js` opens a link only for its first packet, so a page that has never tried its spare starts as cold. This is what is left of `browser-relay-death-pauses`, which was measured with no delay.
+
+## Proposed cure
+
+Keep one spare link open, by a Probe every few seconds, or open the next before the gateway ends the last.
+
+## Test
+
+[Its script](../../testing/reproductions/clients/cold-spare-relay.py) is expected to fail. It shows only in some runs.

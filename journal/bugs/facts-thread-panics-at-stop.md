@@ -1,0 +1,32 @@
+# `facts-thread-panics-at-stop`
+
+Open. In a game with facts, a server whose peers do not answer can log a panic after it has stopped. It still exits with 0.
+
+A tester, a model, found it with real processes. It takes a game with facts, peers whose HTTP does not answer, and SIGTERM.
+
+## How it shows
+
+After "stopped, with everything synced", `thread 'facts' panicked ... A Tokio 1.x context was found, but it is being shutdown`. The exit code was still 0.
+
+Runs that showed it: 2 of 3; control 0 of 2. Three servers did it in one recorded run.
+
+## The promise
+
+- No server crashes or hangs unasked, and no bad packet trips an assertion (docs/lab.md, O25)
+- The last line of a server's log says why it ended or cannot start (docs/runbook.md)
+
+## Cause
+
+`catch_up` (server/src/facts/keeper.rs) is inside `block_on(get_informed)` when the runtime is dropped. This is from reading.
+
+## Elsewhere
+
+Any other `block_on` from a plain thread.
+
+## Proposed cure
+
+None has been proposed.
+
+## Test
+
+[Its script](../../testing/reproductions/links/facts-thread-panics-at-stop.py) is expected to fail. It shows only in some runs.

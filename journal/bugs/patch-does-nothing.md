@@ -1,0 +1,27 @@
+# `patch-does-nothing`
+
+Open. After a rolling restart with `admit_build`, the earlier build's `patch` succeeds and changes nothing.
+
+A tester, a model, found it with real processes. It takes plain use.
+
+## How it shows
+
+Build B replaces A on every server by `admit_build`, as docs/operations.md describes. To go back, the operator runs A's `patch`. It prints "The cluster runs this build already", and exits with 0. Every server goes on running B.
+
+Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
+
+## The promise
+
+A patch moves the cluster to the build that it is run from, and to go back, "If you did not raise `VERSION`, the old build will do as it is" (docs/patching.md).
+
+## Cause
+
+`stages::run` (crates/server/src/cli/patch/stages.rs) takes `has_admitted` for "is running", and earlier builds stay admitted. By reading, the same keeps B's `patch` from finishing a rolling restart, or from ending A's admission.
+
+## Proposed cure
+
+Go by the builds that the members have registered.
+
+## Test
+
+[Its script](../../testing/reproductions/patch/patch-does-nothing.py) is expected to fail.

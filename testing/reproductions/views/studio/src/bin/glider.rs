@@ -1,0 +1,6 @@
+#[global_allocator]
+static ALLOCATOR: surefoot::server::Allocator = surefoot::server::Allocator;
+
+fn main() -> std::process::ExitCode {
+    surefoot::server::main::<glider::Glider>()
+}
