@@ -38,6 +38,7 @@ A test that is wrong may be replaced only by one as strict. Each page says which
 | [A twenty-eighth check](twenty-eighth-check.md) | What changed with the world, lean players and heirs, and the new `unsafe`. One gap in the checker is left open |
 | [A twenty-ninth check](twenty-ninth-check.md) | What changed with forecasts, figures and the quorum. Three tests were made strict again |
 | [A thirtieth check](thirtieth-check.md) | The last changes, and the excuses of the check of the promises. One of those had hidden a bug |
+| [A thirty-first check](thirty-first-check.md) | What changed with the agreed date, witnesses of facts and resets of events. One judge and two promises were made strict again |
 | [Tests that changed with figures](figures.md) | A ride that was too short where the ferry turns |
 | [A review of batches and recovery](review-of-batches-and-recovery.md) | Shared buffers, takeovers, stored formats and the recovery page, and a footprint that was taken too early |
 | [A review of lanes and rings](review-of-lanes-and-rings.md) | The cipher in four lanes, the replay window and the new `unsafe`, read by somebody who wrote none of it |
