@@ -94,11 +94,13 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`kick-hidden-by-expiry`](kick-hidden-by-expiry.md) | Mended |
 | [`marshalled-mirror`](marshalled-mirror.md) | Open |
 | [`incident-lacks-inputs`](incident-lacks-inputs.md) | Open |
+| [`kick-held-in-transit`](kick-held-in-transit.md) | Open |
 | [`lost-command-returns`](lost-command-returns.md) | Open |
 | [`minority-starts-first`](minority-starts-first.md) | Open |
 | [`applied-change-gets-412`](applied-change-gets-412.md) | Mended |
 | [`repeat-refused-after-patch`](repeat-refused-after-patch.md) | Mended |
 | [`figure-in-two-places`](figure-in-two-places.md) | Open |
+| [`evicted-kick-stays-hidden`](evicted-kick-stays-hidden.md) | Open |
 | [`tally-hides-fillers`](tally-hides-fillers.md) | Open |
 
 ### Tools that mislead

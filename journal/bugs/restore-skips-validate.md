@@ -3,3 +3,5 @@
 Mended. A backup from a wide level was restored after a patch to a narrow one, and its players played from outside the level.
 
 A tester, a model, found it. `restore` now [tries such states first](restore-skips-dry-run.md), and refuses. With `--quarantine`, or by a tool's own import, they still play on, as in [`moved-after-dry-run`](moved-after-dry-run.md).
+
+Its test is `testing/reproductions/patch/restore-skips-validate.py`.

@@ -63,7 +63,8 @@ fn ask_about_a_doomed_command(is_kept_later: bool) {
         KEEPS_COMMANDS.set(is_kept_later);
         patch(&mut cluster, 3);
         let (pending, lost) = commands(&mut cluster);
-        assert_eq!((pending.len(), lost), (1, vec![1]), "lost-command-returns");
+        let migrated = if is_kept_later { 3 } else { 6 };
+        assert_eq!((pending, lost), (vec![(2, migrated)], vec![1]), "lost-command-returns");
     }
 }
 
