@@ -13,7 +13,7 @@ const LAYERS: &[&str] = &[
     "tuning",
     "budget by_shard guard interval memory_disk memory_store replay_window reply_buffers shard_set surroundings wall_clock",
     "state",
-    "link disk_queue",
+    "command_runs emitted link disk_queue",
     "gossip",
     "lease lease_check",
     "health",

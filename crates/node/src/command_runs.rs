@@ -10,8 +10,8 @@ use std::time::Duration;
 use surefoot_game::bytemuck::{bytes_of, pod_read_unaligned};
 use surefoot_game::{CommandBytes, Game, SessionId, Time};
 
-use crate::context::Env;
 use crate::emitted::Emitted;
+use crate::guard::Guard;
 use crate::incident::{Call, Incident};
 use crate::state::session::Session;
 
@@ -51,7 +51,8 @@ impl<G: Game> CommandRuns<G> {
     #[cold]
     pub fn advance(
         &mut self,
-        env: &Env<G>,
+        (game, guard): (&G, &Guard),
+        now: Time,
         session: &Session<G>,
         call: Call,
     ) -> Result<Option<Commanded<G>>, Box<Incident>> {
@@ -65,21 +66,25 @@ impl<G: Game> CommandRuns<G> {
             _ => (0, Commanded { state: session.state, emitted: Emitted::default() }),
         };
         let turn = if self.pass_spent < PASS_BUDGET { TURN } else { SHORT_TURN };
-        let (began, others_spent) = (env.guard.spent(), self.pass_spent);
+        let (began, others_spent) = (guard.spent(), self.pass_spent);
         for (nth, bytes) in pending().enumerate().skip(done) {
             if self.pass_spent >= others_spent + turn {
                 let applied = pending().take(nth).collect();
-                let run =
-                    Unfinished { from: session.state, applied, so_far, last_turn_at: env.now };
+                let run = Unfinished { from: session.state, applied, so_far, last_turn_at: now };
                 self.unfinished.insert(session.id, run.into());
                 return Ok(None);
             }
             let command = pod_read_unaligned(&bytes[..size_of::<G::Command>()]);
-            let apply = |state: &mut _| env.game.command(state, &command);
+            let apply = |state: &mut _| game.command(state, &command);
             let before = so_far.state;
-            env.guard.run_uncharged(session.id, call, || apply(&mut so_far.state))?;
-            so_far.emitted.collect(env, (session.id, call), (&before, &so_far.state), apply);
-            self.pass_spent = others_spent + env.guard.spent().saturating_sub(began);
+            guard.run_uncharged(session.id, call, || apply(&mut so_far.state))?;
+            so_far.emitted.collect(
+                (game, guard),
+                (session.id, call),
+                (&before, &so_far.state),
+                apply,
+            );
+            self.pass_spent = others_spent + guard.spent().saturating_sub(began);
         }
         Ok(Some(so_far))
     }

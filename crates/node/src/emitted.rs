@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, SessionId};
 
-use crate::context::Env;
+use crate::guard::Guard;
 use crate::incident::Call;
 
 /// A game that spoils its count must leave room for the indexes of the events that it does have.
@@ -21,14 +21,13 @@ impl Emitted {
     /// Adds what `callback` emitted as it made `after` of `before`. It is called again, on copies.
     pub fn collect<G: Game>(
         &mut self,
-        env: &Env<G>,
+        (game, guard): (&G, &Guard),
         (session, call): (SessionId, Call),
         (before, after): (&G::State, &G::State),
         callback: impl Fn(&mut G::State),
     ) {
-        let Some(layout) = env.game.events() else { return };
-        let repeat =
-            |state: &mut _| env.guard.run_uncharged(session, call, || callback(state)).is_ok();
+        let Some(layout) = game.events() else { return };
+        let repeat = |state: &mut _| guard.run_uncharged(session, call, || callback(state)).is_ok();
         let earlier = layout.count_before_emitting(before, after, repeat);
         let (overwritten, kept) = layout.since(earlier, bytes_of(after));
         let next = self.events.last().map_or(0, |(index, _)| index + 1);

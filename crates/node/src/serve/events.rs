@@ -2,7 +2,6 @@
 
 use surefoot_game::Game;
 
-use super::admin::respond;
 use super::serving::Serving;
 use crate::admin::{RequestId, Response};
 use crate::events::EventCursor;
@@ -12,8 +11,8 @@ use crate::state::entry::Entry;
 pub(super) fn answer<G: Game>(
     serving: &mut Serving<G>,
     id: RequestId,
-    after: EventCursor,
-    limit: usize,
+    (after, limit): (EventCursor, usize),
+    respond: fn(&mut Serving<G>, RequestId, Response),
 ) {
     let (era, last_loss) = (serving.replica.sessions.era, serving.replica.sessions.last_loss);
     if serving.replica.sessions.events.is_advanced_by(after, era) {

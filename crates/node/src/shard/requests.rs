@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::counters::Dropped;
 use crate::outbox::{Outbox, PlayerAddress};
 use crate::serve::login::Login;
-use crate::serve::{admin, handshake, resume};
+use crate::serve::resume;
 use crate::store;
 
 impl<G: Game> Shard<G> {
@@ -34,7 +34,7 @@ impl<G: Game> Shard<G> {
         out: &mut Outbox,
     ) -> Result<(), Dropped> {
         match self.serving(cx, out) {
-            Some(mut serving) => handshake::handle_login(&mut serving, login),
+            Some(mut serving) => resume::handle_login(&mut serving, login),
             None => carrier::handle_login((&self.core, cx), login, encrypted, out)?,
         }
         Ok(())
@@ -54,7 +54,7 @@ impl<G: Game> Shard<G> {
             }
             Request::Standing { .. } => Response::Standing(self.core.standing(cx)),
             _ => match self.serving(cx, out) {
-                Some(mut serving) => return admin::handle_request(&mut serving, id, request),
+                Some(mut serving) => return resume::handle_request(&mut serving, id, request),
                 None => Response::Failed(Failure::NotLeader),
             },
         };

@@ -69,9 +69,8 @@ impl<G: Game> Stepper<'_, G> {
         let (mut blocks, mut emitted) = (Blocks::default(), Emitted::default());
         let (has_commands, is_filler) = (session.has_pending_commands(), input.is_none());
         if has_commands {
-            let Some(commanded) = cx.command_runs.advance(&cx.env, session, call)? else {
-                return Ok(None);
-            };
+            let run = cx.command_runs.advance((game, guard), cx.env.now, session, call)?;
+            let Some(commanded) = run else { return Ok(None) };
             *before = std::mem::replace(&mut session.state, commanded.state);
             (blocks, emitted) = (Blocks::ALL, commanded.emitted);
         }
@@ -116,7 +115,7 @@ impl<G: Game> Stepper<'_, G> {
         };
         if let Some(briefed) = &briefed {
             let step = |state: &mut _| game.step(state, &used);
-            emitted.collect(&cx.env, (session.id, call), (briefed, &session.state), step);
+            emitted.collect((game, guard), (session.id, call), (briefed, &session.state), step);
         }
         session.count_step(self.clock, is_filler);
         let changed = session.digest.update(blocks, bytes_of(before), bytes_of(&session.state));
