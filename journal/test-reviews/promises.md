@@ -84,3 +84,14 @@ Three rules of W1 changed within an hour of being written, each with [its docume
 | An old store excused lost facts whenever no server ran throughout | Stricter: only after `accept_loss`, or if no server has its latest disk |
 | Players had to learn and forget facts while no server had any | Laxer: the guide says that they keep those that they know, and learn none. `store-flips` with seed 28206 broke the first rule |
 | `/v1/time` could be 60 ms old, which no document promised | The same again. It was 1 s while the guide allowed "some tenths of a second" on busy cores, until `8ac5c2fe` mended the server. The worst seen was 310 ms |
+
+## With room for each command's events
+
+A calm run had gaps only where a tick's commands and its step overflowed the slots together. Once each call had its own room, `--forge` had no gap to alter.
+
+| Change | Why |
+| --- | --- |
+| One step in 1,024 and one command in 64 emit four events into three slots | A calm run drops about 200 events again |
+| A missing event is excused only by later ones of the same step or command | Stricter, as [the guide](../../docs/world.md) now is. `9f52cbd2` breaks this rule |
+| A forgery that finds nothing to alter says so, and counts as missed | `false-gap` searched for ever |
+| `figures-stay-away` lengthens its absence by the recorder's hiccups, and `false-trailing` picks a rewind that has none | The judge excuses hiccups, so both were missed on one core. There `false-trailing` still finds no such rewind |

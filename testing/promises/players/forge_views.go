@@ -7,8 +7,27 @@ import (
 	"slices"
 )
 
+// hiccupsOf gives the times in which the recorder did not run, in order. The judge excuses those, so no forgery may rest on them.
+func hiccupsOf(r *Record) (hiccups []Event) {
+	eachOf(r, "hiccup", func(e *Event) { hiccups = append(hiccups, *e) })
+	return
+}
+
 // changeRewind alters a late answer about everybody, and names a steady player's place in it.
 func changeRewind(change func(it *Rewind, i int)) func(*Record) {
+	return changeRewindIf(func(*Record, *Event, uint64) bool { return true }, change)
+}
+
+// cannotTrail tells whether the recorder ran throughout a rewind, and had seen that player get further well before it asked.
+func cannotTrail(r *Record, e *Event, session uint64) bool {
+	interrupts := func(it Event) bool { return it.At > e.Rewind.Time/100-0.5 && it.Began < e.At }
+	isFurther := func(it Event) bool {
+		return it.Text == "socket" && it.Session == session && float64(it.World.Now) >= e.Rewind.Time+30 && it.At < e.Began-0.3
+	}
+	return !slices.ContainsFunc(hiccupsOf(r), interrupts) && slices.ContainsFunc(r.Events, isFurther)
+}
+
+func changeRewindIf(fits func(r *Record, e *Event, session uint64) bool, change func(it *Rewind, i int)) func(*Record) {
 	return func(r *Record) {
 		session, i := steadyState(r, anyState).Session, 0
 		e := late(r, func(e *Event) bool {
@@ -18,7 +37,7 @@ func changeRewind(change func(it *Rewind, i int)) func(*Record) {
 			i = slices.IndexFunc(e.Rewind.Players, func(it Placed) bool {
 				return it.Session == session && it.After != nil && it.Position == it.After.Position
 			})
-			return i > 0
+			return i > 0 && fits(r, e, session)
 		})
 		change(e.Rewind, i)
 	}
@@ -76,7 +95,7 @@ func init() {
 		"other-moment": changeRewind(func(it *Rewind, i int) {
 			it.Players, it.Limit, it.More, it.Time = it.Players[i:i+1], 1, true, it.Time-100
 		}),
-		"false-trailing": changeRewind(func(it *Rewind, i int) {
+		"false-trailing": changeRewindIf(cannotTrail, func(it *Rewind, i int) {
 			it.Players[i].After, it.Players[i].Position, it.Trailing = nil, it.Players[i].Before.Position, it.Trailing+1
 			sortPlayers(it)
 		}),
@@ -118,8 +137,13 @@ func init() {
 			e.Scene.Figures = slices.Delete(e.Scene.Figures, i, i+1)
 		}),
 		"figures-stay-away": changeScene(func(r *Record, e *Event, _ uint64) {
-			from := e.At
-			r.Events = slices.DeleteFunc(r.Events, func(it Event) bool { return it.Kind == "figures" && from-3.5 < it.At && it.At < from })
+			from, to := e.At-3.5, e.At
+			for _, it := range slices.Backward(hiccupsOf(r)) {
+				if it.At > from && it.Began < to {
+					from -= it.At - it.Began
+				}
+			}
+			r.Events = slices.DeleteFunc(r.Events, func(it Event) bool { return it.Kind == "figures" && from < it.At && it.At < to })
 		}),
 	})
 }

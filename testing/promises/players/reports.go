@@ -17,26 +17,31 @@ type Emitted struct {
 // dropped counts, for each shard, the missing reports that only a gap's count can excuse. Shard -1 is any.
 var dropped = map[int]uint64{}
 
-// emit shows each report of a stretch's whole history to `visit`, and whether a later one of the same step took its slot.
+// emit shows each report of a stretch's whole history to `visit`, and whether a later one of the same step or command took its slot.
 func (s *Story) emit(at *Stretch, visit func(it Emitted, isCovered bool)) {
 	state := State{Session: s.id, Chain: s.id}
 	chain, runs := state.Chain, state.Runs
 	state.replay(at.runs, at.last.Steps, func(Run, uint64) {
-		var chains []uint64
+		index := uint32(0)
+		emit := func(chain uint64, count int) {
+			for i := range count {
+				visit(Emitted{chain, state.Steps, index}, i+reportSlots < count)
+				index++
+			}
+		}
 		for _, run := range at.runs[runs:state.Runs] {
 			if run.Who == isCommand {
 				chain = mix(chain + mix(run.Tick) + s.id)
-				chains = append(chains, chain)
+				emit(chain, map[bool]int{false: 1, true: reportSlots + 1}[run.Tick%64 == 0])
 			}
 		}
-		for _, period := range []uint32{16, 64} {
+		count := 0
+		for _, period := range []uint32{16, 64, 1024, 1024} {
 			if state.Steps%period == 0 {
-				chains = append(chains, state.Chain)
+				count++
 			}
 		}
-		for i, it := range chains {
-			visit(Emitted{it, state.Steps, uint32(i)}, i+reportSlots < len(chains))
-		}
+		emit(state.Chain, count)
 		chain, runs = state.Chain, state.Runs
 	})
 }
