@@ -94,4 +94,4 @@ A calm run had gaps only where a tick's commands and its step overflowed the slo
 | One step in 1,024 and one command in 64 emit four events into three slots | A calm run drops about 200 events again |
 | A missing event is excused only by later ones of the same step or command | Stricter, as [the guide](../../docs/world.md) now is. `9f52cbd2` breaks this rule |
 | A forgery that finds nothing to alter says so, and counts as missed | `false-gap` searched for ever |
-| `figures-stay-away` lengthens its absence by the recorder's hiccups, and `false-trailing` picks a rewind that has none | The judge excuses hiccups, so both were missed on one core. There `false-trailing` still finds no such rewind |
+| `figures-stay-away` and `lingering-figure` last longer by the recorder's hiccups, and `false-trailing` picks a rewind that has none | The judge excuses hiccups, so all three were missed on crowded cores. On a single core `false-trailing` still finds no such rewind |

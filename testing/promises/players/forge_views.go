@@ -130,6 +130,11 @@ func init() {
 		"lingering-figure": changeScene(func(r *Record, e *Event, time uint64) {
 			again := *e
 			again.Host, again.At = 0, float64(time)/100+3
+			for _, it := range hiccupsOf(r) {
+				if it.At > float64(time)/100 && it.Began < again.At {
+					again.At += it.At - it.Began
+				}
+			}
 			r.Events = append(r.Events, again)
 		}),
 		"missing-figure": changeScene(func(_ *Record, e *Event, _ uint64) {
