@@ -28,4 +28,4 @@ Count a zone if it has a worker that can replicate.
 
 ## Test
 
-[Its script](../../testing/reproductions/core/long-probation.py) is expected to fail.
+[Its script](../../testing/reproductions/core/long-probation.py) is expected to fail. It shows only in some runs.

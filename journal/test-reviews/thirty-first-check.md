@@ -35,5 +35,5 @@ A reader, a model that wrote none of it, read each change of a test, a judge or 
 | --- | --- |
 | `a_fact_that_is_put_during_the_dry_run…` | It needed a confirmed change within the watchdog's 150 ms. Mended |
 | `no_change_is_refused_for_the_sake…` | It took a passing 503 for a false refusal. Mended |
-| `a_server_that_thaws…` | It passed if every list was refused. Mended, but it has not been seen to fail |
+| `a_server_that_thaws…` | It passed if every list was refused. Mended. It fails on `9f52cbd2` |
 | `nobody_is_quarantined_for_being_migrated…` | Its ten commands became one when their migration [became one call again](../bugs/waiting-commands-end-server.md). Accepted |

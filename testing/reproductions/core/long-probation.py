@@ -1,5 +1,8 @@
 """One zone of three is cut off for two seconds, five times, each time once all shards are protected again. Within a minute of its
-last return, every shard must be protected. The control has one cut. It takes a little under three minutes."""
+last return, every shard must be protected. The control has one cut. It takes a little under three minutes.
+
+It shows only in some runs.
+"""
 import time
 
 from kit import ETCD, Cluster, main, need, within
