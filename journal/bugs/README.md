@@ -94,6 +94,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`kick-hidden-by-expiry`](kick-hidden-by-expiry.md) | Mended |
 | [`marshalled-mirror`](marshalled-mirror.md) | Open |
 | [`incident-lacks-inputs`](incident-lacks-inputs.md) | Open |
+| [`loan-undoes-half-a-loss`](loan-undoes-half-a-loss.md) | Partly mended |
 | [`kick-held-in-transit`](kick-held-in-transit.md) | Open |
 | [`lost-command-returns`](lost-command-returns.md) | Open |
 | [`minority-starts-first`](minority-starts-first.md) | Open |
@@ -248,7 +249,6 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`cut-off-with-deposed-primary`](cut-off-with-deposed-primary.md) | Mended |
 | [`dead-end-timeline-wins`](dead-end-timeline-wins.md) | Mended |
 | [`kick-after-clocks-fall`](kick-after-clocks-fall.md) | Mended |
-| [`loan-undoes-half-a-loss`](loan-undoes-half-a-loss.md) | Mended |
 | [`minority-voids-kick`](minority-voids-kick.md) | Mended |
 | [`negative-tick-is-believed`](negative-tick-is-believed.md) | Mended |
 | [`one-fact-bars-restore-of-all`](one-fact-bars-restore-of-all.md) | Mended |

@@ -95,3 +95,5 @@ A calm run had gaps only where a tick's commands and its step overflowed the slo
 | A missing event is excused only by later ones of the same step or command | Stricter, as [the guide](../../docs/world.md) now is. `9f52cbd2` breaks this rule |
 | A forgery that finds nothing to alter says so, and counts as missed | `false-gap` searched for ever |
 | `figures-stay-away` and `lingering-figure` last longer by the recorder's hiccups, and `false-trailing` picks a rewind that has none | The judge excuses hiccups, so all three were missed on crowded cores. On a single core `false-trailing` still finds no such rewind |
+
+A second reader, a model, found the workload wider, the judge stricter, and each forgery still a broken promise.
