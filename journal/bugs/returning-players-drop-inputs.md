@@ -26,3 +26,8 @@ In a long outage such a client sends about seven Joins a second, not two. It sti
 ## The attack
 
 With 500 players on two cores, three runs of the trial dropped nothing. With 1,500 there, which is a shortage of CPU, one run of two dropped 2,838 inputs while it refused logins. Neither broke safety.
+
+## Its trial needs idle cores
+
+The trial once dropped 48,428 inputs beside three other heavy tests, on a host that stole up to 23% of the cores. It now runs alone, with the same load and limits.
+In one run of each, side by side on that host, `9f52cbd2` and its successor dropped 0 and 4,586 inputs on six cores, 2,754 and 6,980 on four, and over 145,000 on two. So a shortage of CPU explains the failure. Whether the successor runs short sooner is not settled.
