@@ -27,7 +27,11 @@ In a long outage such a client sends about seven Joins a second, not two. It sti
 
 With 500 players on two cores, three runs of the trial dropped nothing. With 1,500 there, which is a shortage of CPU, one run of two dropped 2,838 inputs while it refused logins. Neither broke safety.
 
-## Its trial needs idle cores
+## Its trial fails while the host steals CPU
 
-The trial once dropped 48,428 inputs beside three other heavy tests, on a host that stole up to 23% of the cores. It now runs alone, with the same load and limits.
-In one run of each, side by side on that host, `9f52cbd2` and its successor dropped 0 and 4,586 inputs on six cores, 2,754 and 6,980 on four, and over 145,000 on two. So a shortage of CPU explains the failure. Whether the successor runs short sooner is not settled.
+It dropped 48,428 inputs beside other tests, and 58,727 once it ran alone, so running alone is no cure. In later runs the host stole up to 62% of the cores.
+
+Admission then refuses returning players, as in [`rival-refuses-logins`](rival-refuses-logins.md), and their inputs are dropped. Side by side, the trial dropped 79,200 and 99,016 inputs, and none with `--admit everyone`.
+A second reader, a model, rejected that flag for the test, since it turns off the very behaviour that fails. The cure belongs in admission, or in the refused client.
+
+`9f52cbd2` fails too. Alone, it dropped 1,113 inputs, and its successor's development build 23,928 and 0. Whether the successor is worse under equal steal is not settled.
