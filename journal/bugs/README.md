@@ -259,6 +259,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`teleport-cannot-free`](teleport-cannot-free.md) | Mended |
 | [`trial-invents-events`](trial-invents-events.md) | Mended |
 | [`trial-state-ends-servers`](trial-state-ends-servers.md) | Mended |
+| [`exit-4-by-a-moment`](exit-4-by-a-moment.md) | Mended |
+| [`stand-in-loses-time`](stand-in-loses-time.md) | Mended |
 
 ## Found before `9f52cbd2`
 
