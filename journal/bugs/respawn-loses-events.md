@@ -13,7 +13,7 @@ The leader took a step's events to be those by which the state's count had risen
 ## Fix
 
 The leader now takes the events after each command and after the step (`node/src/emitted.rs`), so no call can wipe those of another.
-To learn whether a call has reset the field, it repeats the call on a copy of the state whose last event is erased (`EventsLayout::count_before_emitting`). If the event is back, the field was reset.
+To learn whether a call has reset the field, it repeats the call on a copy of the state whose last event is erased (`EventsLayout::was_reset`). If the event is back, the field was reset.
 The new events then begin at 0, or at the count of a checkpoint that the state holds. [`checkpoint-hides-events`](checkpoint-hides-events.md) is what that leaves. The state, the log and the protocol are as they were.
 
 [The decision](../decisions/finding-events.md) has the designs that were rejected, and what the leader still cannot see.
@@ -27,3 +27,4 @@ The simulator judged W2 by a state's count, which would now fail a game that res
 ## Cost
 
 Once a player has emitted an event, its owner runs each of its steps and commands twice. A game without events pays nothing.
+Since [`reset-wipes-own-events`](reset-wipes-own-events.md), that holds only for rules that do not announce their events.

@@ -7,7 +7,7 @@ So no function of the two states can find the events. [`respawn-loses-events`](.
 
 ## The options
 
-Only the last two were built.
+The last two were built first. [Announcing](#announcing-events) has since taken over, but for rules in C that do not.
 
 | Option | Why not |
 | --- | --- |
@@ -27,3 +27,12 @@ The real step never sees anything but the real state. Rules in Rust have no meth
 - Events that a call emits before its own reset. That is how a step takes a trial back, so the guide says to emit afterwards. The very first such event is missing too, which a developer notices at once.
 - [Whether a reset went to zeros or to a checkpoint](../bugs/checkpoint-hides-events.md), if both would give the same field.
 - A checkpoint that keeps the count without the ring. It is taken for a reset to zeros, so old events come again, under a new tick.
+
+## Announcing events
+
+Those three are losses and wrong answers, so we went back to the fourth option. Both objections to it had answers.
+
+- **A move that is tried on a copy** is known by its address. An emit on a copy counts only if the final field has it, at its count and with its bytes. If that could also be the player's old event, as when `spawn` emits and its result is thrown away, the call is repeated as above. Nothing else is repeated.
+- **Rules in C** export a variable, which a server fills with a function. A new field in the table of rules was rejected: it raises the ABI's version, so every client would have to be rebuilt, though only servers listen.
+
+"Emit, then put the state back" and "emit, then respawn" are the same writes if the count was 0. One of them had to give way. The guide had always said that an emitted event is delivered, and never that one can be taken back.

@@ -26,6 +26,14 @@ typedef struct State {
     Report reports[REPORT_SLOTS];
 } State;
 
+/* Servers set this. In a client it stays null. */
+void (*surefoot_emitting)(const uint64_t *count, const void *event, size_t size);
+
+static void emit(State *state, Report report) {
+    if (surefoot_emitting) surefoot_emitting(&state->report_count, &report, sizeof report);
+    state->reports[state->report_count++ % REPORT_SLOTS] = report;
+}
+
 static void spawn(const void *world, uint64_t session, void *state) {
     (void)world, (void)session, (void)state;
 }
@@ -43,7 +51,7 @@ static void step(const void *world, void *bytes, const void *input) {
             state->at.z += (uint32_t)wind.north;
         }
     }
-    if (now % 100 == 0) state->reports[state->report_count++ % REPORT_SLOTS] = state->at;
+    if (now % 100 == 0) emit(state, state->at);
 }
 
 static void position(const void *world, const void *state, int64_t *mm) {

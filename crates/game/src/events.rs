@@ -1,9 +1,14 @@
 //! What a step tells the studio's backend: a plate was crossed, a shot was fired.
 
+mod finding;
+mod listener;
+
 use std::fmt;
 
-use bytemuck::{Pod, Zeroable, bytes_of, bytes_of_mut, pod_read_unaligned, try_pod_read_unaligned};
+use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned, try_pod_read_unaligned};
 use serde::{Serialize, Serializer};
+
+pub use self::listener::EventListener;
 
 /// The largest event.
 pub const MAX_EVENT_BYTES: usize = 64;
@@ -15,7 +20,8 @@ pub const MAX_EVENT_BYTES: usize = 64;
 /// acknowledged them. Those that a client or a replay emits go nowhere.
 ///
 /// A step or a command may put the field back to zeros, or to a copy that the state holds, as a
-/// respawn does. That takes back what the same call has emitted so far, so emit afterwards.
+/// respawn does. That takes back no event. To try a move, make it on a copy of the state: an event
+/// there counts only if the call ends with it in the player's state.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 pub struct Events<E, const N: usize = 1> {
@@ -33,6 +39,8 @@ pub struct EventsLayout {
     pub slots: usize,
     /// The size of each.
     pub event_bytes: usize,
+    /// Whether the game tells the [`EventListener`] of each. Otherwise they are inferred from the states.
+    pub is_announced: bool,
     /// Shows an event to the backend, if the game can.
     pub to_json: fn(&[u8]) -> Option<serde_json::Value>,
 }
@@ -42,6 +50,7 @@ impl<E: Pod, const N: usize> Events<E, N> {
     /// events, the earliest are dropped, and the backend is told of a gap.
     #[inline]
     pub fn emit(&mut self, event: E) {
+        EventListener::announce(std::ptr::from_ref(self).addr(), self.count, bytes_of(&event));
         self.ring[(self.count % N as u64) as usize] = event;
         self.count = self.count.wrapping_add(1);
     }
@@ -76,6 +85,7 @@ impl EventsLayout {
             offset: offset_of_field(field),
             slots: N,
             event_bytes: size_of::<E>(),
+            is_announced: true,
             to_json: |bytes| serde_json::to_value(try_pod_read_unaligned::<E>(bytes).ok()?).ok(),
         }
     }
@@ -89,48 +99,6 @@ impl EventsLayout {
     #[inline]
     pub fn count(&self, state: &[u8]) -> u64 {
         pod_read_unaligned(&state[self.offset..][..size_of::<u64>()])
-    }
-
-    /// The count at which a step or a command began to emit, as it made `after` of `before`.
-    ///
-    /// The two states cannot tell: a respawn that emits what the last one did leaves the field as it
-    /// was. So `repeat` makes the same call on a copy whose last event is erased, and says whether it
-    /// returned. If the event is back, the call has reset the field. Nothing else may differ in that
-    /// copy, since rules may rely on the count and on every other field.
-    pub fn count_before_emitting<S: Pod>(
-        self,
-        before: &S,
-        after: &S,
-        repeat: impl FnOnce(&mut S) -> bool,
-    ) -> u64 {
-        let (old, new) = (bytes_of(before), bytes_of(after));
-        let (had, has, slots) = (self.count(old), self.count(new), self.slots as u64);
-        let rewrites_last = || {
-            let (mut trial, last) = (*before, self.slot(had - 1));
-            let erased = &mut bytes_of_mut(&mut trial)[last.clone()];
-            let was_zeros = erased.iter().all(|it| *it == 0);
-            erased.fill(0);
-            let Some(first) = erased.first_mut() else { return false };
-            *first = was_zeros.into();
-            old[last.clone()] != new[last.clone()]
-                || repeat(&mut trial) && bytes_of(&trial)[self.bytes()] == new[self.bytes()]
-        };
-        if has >= had && (had == 0 || has - had >= slots || !rewrites_last()) {
-            return had;
-        }
-        // The game is pure, so the field has come from zeros, or from a checkpoint within the state.
-        let places = (0..=old.len() - self.bytes().len()).map(|offset| Self { offset, ..self });
-        let copies = places.filter(|place| {
-            let count = place.count(old);
-            // Any small number with zeros behind it looks like such a copy.
-            let is_blank = || old[place.bytes()][size_of::<u64>()..].iter().all(|it| *it == 0);
-            place.offset.abs_diff(self.offset) >= self.bytes().len()
-                && (1..=has).contains(&count)
-                && (has > slots || !is_blank())
-                && (has.saturating_sub(slots)..count)
-                    .all(|it| old[place.slot(it)] == new[self.slot(it)])
-        });
-        copies.map(|it| it.count(old)).max().unwrap_or(0)
     }
 
     /// Of the events that a state has emitted since it had `count`: how many have been overwritten, and the others.

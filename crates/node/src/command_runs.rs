@@ -77,7 +77,9 @@ impl<G: Game> CommandRuns<G> {
             let command = pod_read_unaligned(&bytes[..size_of::<G::Command>()]);
             let apply = |state: &mut _| game.command(state, &command);
             let before = so_far.state;
+            let listener = game.events().map(|it| it.listen(&so_far.state));
             guard.run_uncharged(session.id, call, || apply(&mut so_far.state))?;
+            drop(listener);
             so_far.emitted.collect(
                 (game, guard),
                 (session.id, call),

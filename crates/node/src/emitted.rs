@@ -2,7 +2,6 @@
 //! calls, since the next one may reset the player.
 
 use smallvec::SmallVec;
-use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, SessionId};
 
 use crate::guard::Guard;
@@ -18,7 +17,8 @@ pub(crate) struct Emitted {
 }
 
 impl Emitted {
-    /// Adds what `callback` emitted as it made `after` of `before`. It is called again, on copies.
+    /// Adds what `callback` emitted as it made `after` of `before`, under a listener. It may be called
+    /// again, on a copy.
     pub fn collect<G: Game>(
         &mut self,
         (game, guard): (&G, &Guard),
@@ -28,10 +28,9 @@ impl Emitted {
     ) {
         let Some(layout) = game.events() else { return };
         let repeat = |state: &mut _| guard.run_uncharged(session, call, || callback(state)).is_ok();
-        let earlier = layout.count_before_emitting(before, after, repeat);
-        let (overwritten, kept) = layout.since(earlier, bytes_of(after));
+        let Some((overwritten, kept)) = layout.emitted(before, after, repeat) else { return };
         let next = self.events.last().map_or(0, |(index, _)| index + 1);
         let first = next.max(overwritten.saturating_add(next.into()).min(MOST_SKIPPED_TO) as u32);
-        self.events.extend((first..).zip(kept.map(SmallVec::from)));
+        self.events.extend((first..).zip(kept.into_iter().map(SmallVec::from)));
     }
 }

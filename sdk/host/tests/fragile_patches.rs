@@ -191,6 +191,16 @@ fn unread_events_outlive_a_patch_to_a_version_that_has_none() {
 }
 
 #[test]
+fn rules_in_c_keep_an_event_that_their_own_reset_wipes() {
+    let wipe = "{ emit(state, state->at); state->report_count = 0; }";
+    let world = World::before_a_change_of("emit(state, state->at);", wipe);
+    world.patch();
+    world.play(2, SessionId(1));
+    let read = || world.admin.events(&EventsRequest::default()).unwrap();
+    wait_until("there are events", || !read().events.is_empty());
+}
+
+#[test]
 fn megabytes_of_json_are_refused_before_the_game_is_given_them() {
     let mut world = World::with_slips();
     let json = || Some(vec![vec![0]; 1_000_000].into());

@@ -86,7 +86,13 @@ mod tests {
 
     #[test]
     fn a_state_fails_until_its_last_event_is_given_even_if_the_rules_reset_events() {
-        let layout = EventsLayout { offset: 0, slots: 1, event_bytes: 1, to_json: |_| None };
+        let layout = EventsLayout {
+            offset: 0,
+            slots: 1,
+            event_bytes: 1,
+            is_announced: false,
+            to_json: |_| None,
+        };
         let (session, state) = (SessionId(1), [1, 0, 0, 0, 0, 0, 0, 0, 7]);
         let mut ledger = EventLedger::default();
         let passes = [6, 7].map(|byte: u8| {

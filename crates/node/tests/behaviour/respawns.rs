@@ -3,14 +3,15 @@
 use std::cell::Cell;
 use std::sync::LazyLock;
 
-use surefoot_game::{SessionId, Tick};
+use surefoot_game::bytemuck::from_bytes_mut;
+use surefoot_game::{Events, SessionId, Tick};
 use surefoot_node::admin::{Request, Response};
 use surefoot_node::counters::Count;
 use surefoot_node::events::EventPage;
 use surefoot_wire::ShardId;
 
 use crate::cluster::Cluster;
-use crate::cluster::toy::{EMITS_BY, TOY};
+use crate::cluster::toy::{ANNOUNCES, EMITS_BY, TOY};
 use crate::damage::answer;
 
 // An input or a command is any of these together. They are done in this order.
@@ -44,8 +45,12 @@ fn act(state: &mut [u8; 70], action: u8) {
     }
     let greetings = u8::from(action & GREET_ONCE != 0 && state[0] == 0);
     for _ in 0..(action & EMIT) + greetings {
-        state[8 + usize::from(state[0] % 2)] = action;
-        state[0] += 1;
+        if ANNOUNCES.get() {
+            from_bytes_mut::<Events<u8, 2>>(&mut state[..10]).emit(action);
+        } else {
+            state[8 + usize::from(state[0] % 2)] = action;
+            state[0] += 1;
+        }
     }
     (state[20], state[30]) = (1, state[0]);
 }
@@ -88,15 +93,17 @@ fn play(actions: &[u8]) -> (Vec<(Tick, u8)>, EventPage) {
 
 #[test]
 fn each_step_that_resets_its_player_gives_just_the_events_that_it_then_emits() {
-    assert_exact(&[
-        &[RESPAWN | 1, 0, RESPAWN | 1],
-        &[2, RESPAWN, 1, RESPAWN | 1, RESPAWN | 2],
-        &[RESPAWN | 1, SAVE, 1, GO_BACK, 0, GO_BACK | 1, GO_BACK | 2],
-    ]);
+    for announces in [true, false] {
+        ANNOUNCES.set(announces);
+        assert_exact(&[
+            &[RESPAWN | 1, 0, RESPAWN | 1],
+            &[2, RESPAWN, 1, RESPAWN | 1, RESPAWN | 2],
+            &[RESPAWN | 1, SAVE, 1, GO_BACK, 0, GO_BACK | 1, GO_BACK | 2],
+        ]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "checkpoint-hides-events")]
 fn rules_that_reset_both_to_zeros_and_to_a_checkpoint_give_just_their_events() {
     assert_exact(&[
         &[RESPAWN | 1, SAVE, RESPAWN | 1],
@@ -110,8 +117,10 @@ fn assert_exact(scripts: &[&[u8]]) {
         let (played, page) = play(script);
         let (mut kept, mut overwritten) = (Vec::new(), 0);
         for (tick, action) in played {
-            let count = u32::from(action & EMIT);
-            kept.extend((count.saturating_sub(2)..count).map(|index| (tick, index, action)));
+            let early = u32::from(action & EMIT_FIRST != 0);
+            let count = early + u32::from(action & EMIT);
+            let event = |index| (tick, index, if index < early { 1 } else { action });
+            kept.extend((count.saturating_sub(2)..count).map(event));
             overwritten += u64::from(count.saturating_sub(2));
         }
         let given = Vec::from_iter(page.events.iter().map(|it| (it.tick, it.index, it.bytes[0])));
@@ -119,31 +128,55 @@ fn assert_exact(scripts: &[&[u8]]) {
         assert_eq!(
             (given, page.dropped),
             (kept, overwritten),
-            "checkpoint-hides-events, or worse: {script:x?}"
+            "unannounced-events, or worse: {script:x?}"
         );
     }
 }
 
 #[test]
 fn rules_that_go_by_the_count_of_events_have_none_invented() {
-    assert_eq!(play(&[GREET_ONCE; 3]).1.events.len(), 1);
+    for announces in [true, false] {
+        ANNOUNCES.set(announces);
+        assert_eq!(play(&[GREET_ONCE; 3]).1.events.len(), 1);
+    }
 }
 
 #[test]
 fn a_command_that_resets_its_player_takes_no_event_from_the_others_of_its_step() {
-    let (mut cluster, actions) = (at_rest(), [1, RESPAWN | 1, RESPAWN | 1, 3, RESPAWN]);
-    for (key, action) in (1..).zip(actions) {
-        let bytes = std::array::from_fn(|at| if at == 0 { action } else { 0 });
-        cluster.ask(Request::Command { session: SessionId(0), key, bytes });
+    for announces in [true, false] {
+        ANNOUNCES.set(announces);
+        let (mut cluster, actions) = (at_rest(), [1, RESPAWN | 1, RESPAWN | 1, 3, RESPAWN]);
+        for (key, action) in (1..).zip(actions) {
+            let bytes = std::array::from_fn(|at| if at == 0 { action } else { 0 });
+            cluster.ask(Request::Command { session: SessionId(0), key, bytes });
+        }
+        let page = events_after_a_crash(&mut cluster);
+        let given = Vec::from_iter(page.events.iter().map(|it| (it.index, it.bytes[0])));
+        assert_eq!(given, [(0, 1), (1, RESPAWN | 1), (2, RESPAWN | 1), (4, 3), (5, 3)]);
+        assert_eq!(page.dropped, 1);
     }
-    let page = events_after_a_crash(&mut cluster);
-    let given = Vec::from_iter(page.events.iter().map(|it| (it.index, it.bytes[0])));
-    assert_eq!(given, [(0, 1), (1, RESPAWN | 1), (2, RESPAWN | 1), (4, 3), (5, 3)]);
-    assert_eq!(page.dropped, 1);
 }
 
 #[test]
-#[should_panic(expected = "reset-wipes-own-events")]
 fn an_event_from_just_before_a_reset_is_given_or_reported_as_a_gap() {
-    assert!(!play(&[EMIT_FIRST | RESPAWN]).1.is_empty(), "reset-wipes-own-events");
+    assert_exact(&[&[
+        EMIT_FIRST | RESPAWN,
+        EMIT_FIRST | RESPAWN | 1,
+        SAVE,
+        EMIT_FIRST | GO_BACK | 2,
+    ]]);
+}
+
+#[test]
+#[should_panic(expected = "unannounced-events")]
+fn rules_that_announce_nothing_lose_no_event_to_their_own_reset() {
+    ANNOUNCES.set(false);
+    an_event_from_just_before_a_reset_is_given_or_reported_as_a_gap();
+}
+
+#[test]
+#[should_panic(expected = "unannounced-events")]
+fn rules_that_announce_nothing_lose_no_event_to_a_checkpoint() {
+    ANNOUNCES.set(false);
+    rules_that_reset_both_to_zeros_and_to_a_checkpoint_give_just_their_events();
 }

@@ -10,8 +10,9 @@ use std::path::Path;
 
 use bytemuck::{Zeroable, bytes_of, bytes_of_mut};
 use surefoot_game::{
-    EventsLayout, FactBytes, Layout, MAX_COMMAND_BYTES, MAX_EVENT_BYTES, MAX_FACT_BYTES,
-    MAX_FACT_SLOTS, MAX_INPUT_BYTES, MAX_STATE_BYTES, MAX_VIEW_RANGE_MM, SurroundingsLayout,
+    EventListener, EventsLayout, FactBytes, Layout, MAX_COMMAND_BYTES, MAX_EVENT_BYTES,
+    MAX_FACT_BYTES, MAX_FACT_SLOTS, MAX_INPUT_BYTES, MAX_STATE_BYTES, MAX_VIEW_RANGE_MM,
+    SurroundingsLayout,
 };
 
 pub use self::views::SurefootPresence;
@@ -145,7 +146,7 @@ pub struct SurefootRules {
     /// A multiple of 8, up to 64.
     pub fact_bytes: u32,
     /// Where the state has a `uint64_t` count of events, followed directly by a ring of them. To emit
-    /// one, a step writes `ring[count++ % event_slots]`.
+    /// one, a step tells `surefoot_emitting` (see docs/world.md), and writes `ring[count++ % event_slots]`.
     pub events_offset: u32,
     /// How many the ring holds, and so one step can emit. 0 if there are none.
     pub event_slots: u32,
@@ -223,6 +224,7 @@ impl SurefootRules {
             offset: self.events_offset as usize,
             slots: self.event_slots as usize,
             event_bytes: self.event_bytes as usize,
+            is_announced: false,
             to_json: |_| None,
         })
     }
@@ -249,6 +251,7 @@ impl SurefootRules {
 pub struct Rules {
     pub name: String,
     table: SurefootRules,
+    announces_events: bool,
 }
 
 /// A world, and the callbacks that take it.
@@ -258,6 +261,7 @@ pub struct World {
     world: *mut c_void,
     /// Whether a callback built it. Otherwise it is the table's context.
     is_built: bool,
+    announces_events: bool,
 }
 
 // SAFETY: the table's terms: its callbacks may run on any threads at once, and change no world.
@@ -316,7 +320,8 @@ impl Rules {
         if let Some((callback, _)) = needed.iter().find(|(_, is_there)| !is_there) {
             return Err(format!("`{callback}` is null"));
         }
-        Ok(Rules { name: name.ok_or("`name` must be some UTF-8")?.into(), table })
+        let name = name.ok_or("`name` must be some UTF-8")?.into();
+        Ok(Rules { name, table, announces_events: false })
     }
 
     /// The rules in a shared library, which is never unloaded.
@@ -326,14 +331,16 @@ impl Rules {
         // SAFETY: the operator names the library, and trusts it as much as this program.
         unsafe {
             let library = libloading::Library::new(file).map_err(|error| error.to_string())?;
-            let entry = Box::leak(Box::new(library))
-                .get::<unsafe extern "C" fn() -> *const SurefootRules>(b"surefoot_rules");
+            let library = Box::leak(Box::new(library));
+            let entry =
+                library.get::<unsafe extern "C" fn() -> *const SurefootRules>(b"surefoot_rules");
             let table = entry.map_err(|error| error.to_string())?();
             if table.is_null() {
-                Err("`surefoot_rules` gave null".into())
-            } else {
-                Rules::copy(table)
+                return Err("`surefoot_rules` gave null".into());
             }
+            let hook = library.get::<*mut Emitting>(b"surefoot_emitting");
+            let announces_events = hook.map(|it| it.write(emitting)).is_ok();
+            Ok(Rules { announces_events, ..Rules::copy(table)? })
         }
     }
 
@@ -354,7 +361,7 @@ impl Rules {
         let SurefootRules { new_world, context, .. } = self.table;
         // SAFETY: the table's terms.
         let world = new_world.map_or(context, |build| unsafe { build(context, seed) });
-        World { table: self.table, name: self.name.clone(), world, is_built: new_world.is_some() }
+        self.around(world, new_world.is_some())
     }
 
     pub fn load_world(&self, seed: u64, file: &[u8]) -> Result<World, String> {
@@ -364,7 +371,12 @@ impl Rules {
         if world.is_null() {
             return Err("`load_world` refused it".into());
         }
-        Ok(World { table: self.table, name: self.name.clone(), world, is_built: true })
+        Ok(self.around(world, true))
+    }
+
+    fn around(&self, world: *mut c_void, is_built: bool) -> World {
+        let Rules { table, announces_events, .. } = *self;
+        World { table, name: self.name.clone(), world, is_built, announces_events }
     }
 }
 
@@ -452,7 +464,7 @@ impl World {
 
     #[inline]
     pub fn events(&self) -> Option<EventsLayout> {
-        self.table.events()
+        self.table.events().map(|it| EventsLayout { is_announced: self.announces_events, ..it })
     }
 
     pub fn migrate_fact(&self, from: u32, old: &[u8]) -> Result<Vec<u8>, String> {
@@ -504,6 +516,21 @@ impl Drop for World {
             unsafe { free(self.world) };
         }
     }
+}
+
+/// The variable `surefoot_emitting`, which a library of rules may export.
+type Emitting = unsafe extern "C" fn(count: *const u64, event: *const c_void, size: usize);
+
+/// `count` must point to a count of events, and `event` to `size` bytes.
+unsafe extern "C" fn emitting(count: *const u64, event: *const c_void, size: usize) {
+    // SAFETY: the caller's promise.
+    let (nth, event) = unsafe {
+        (
+            count.read_unaligned(),
+            std::slice::from_raw_parts(event.cast(), size.min(MAX_EVENT_BYTES)),
+        )
+    };
+    EventListener::announce(count.addr(), nth, event);
 }
 
 /// `objection` must be null or a constant string.

@@ -97,7 +97,9 @@ impl<G: Game> Stepper<'_, G> {
                 }
                 let used = input.copied().unwrap_or_else(|| game.filler(state));
                 briefed = game.events().map(|_| *state);
+                let listener = game.events().map(|it| it.listen(state));
                 game.step(state, &used);
+                drop(listener);
                 // Followers need this position for a forecast. If that call crashes, it must end only the leader.
                 if briefing.is_some_and(|it| it.layout.slots > 0) {
                     std::hint::black_box(game.position(state));
