@@ -61,13 +61,14 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`two-zones-share-nothing`](two-zones-share-nothing.md) | Open |
 | [`restore-skips-dry-run`](restore-skips-dry-run.md) | Mended |
 | [`old-dump-bars-rescue`](old-dump-bars-rescue.md) | Mended |
-| [`reset-wipes-own-events`](reset-wipes-own-events.md) | Open |
-| [`checkpoint-hides-events`](checkpoint-hides-events.md) | Open |
+| [`reset-wipes-own-events`](reset-wipes-own-events.md) | Mended |
+| [`checkpoint-hides-events`](checkpoint-hides-events.md) | Mended |
 | [`adoption-skips-validate`](adoption-skips-validate.md) | Open |
 | [`export-skips-migration`](export-skips-migration.md) | Mended |
 | [`tombstone-skips-migration`](tombstone-skips-migration.md) | Mended |
 | [`slow-link-voids-kick`](slow-link-voids-kick.md) | Mended |
 | [`float-fact-changes`](float-fact-changes.md) | Mended |
+| [`unannounced-events`](unannounced-events.md) | Open |
 
 ### Wrong answers
 
