@@ -27,11 +27,6 @@ In a long outage such a client sends about seven Joins a second, not two. It sti
 
 With 500 players on two cores, three runs of the trial dropped nothing. With 1,500 there, which is a shortage of CPU, one run of two dropped 2,838 inputs while it refused logins. Neither broke safety.
 
-## Its trial fails while the host steals CPU
+## On a host that steals CPU
 
-It dropped 48,428 inputs beside other tests, and 58,727 once it ran alone, so running alone is no cure. In later runs the host stole up to 62% of the cores.
-
-Admission then refuses returning players, as in [`rival-refuses-logins`](rival-refuses-logins.md), and their inputs are dropped. Side by side, the trial dropped 79,200 and 99,016 inputs, and none with `--admit everyone`.
-A second reader, a model, rejected that flag for the test, since it turns off the very behaviour that fails. The cure belongs in admission, or in the refused client.
-
-`9f52cbd2` fails too. Alone, it dropped 1,113 inputs, and its successor's development build 23,928 and 0. Whether the successor is worse under equal steal is not settled.
+Admission refused such players there: see [`stolen-time-bars-return`](stolen-time-bars-return.md).

@@ -1,11 +1,12 @@
 //! Logins that wait for room.
 
 use surefoot_client::Status;
+use surefoot_node::Pass;
 use surefoot_node::counters::Count;
 use surefoot_node::settings::Settings;
 
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, Datagram, SERVERS, ports};
+use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
 use crate::lasting_faults::SECOND;
 use crate::overload::{press_others, run_s};
 
@@ -84,4 +85,31 @@ fn a_login_that_waits_for_room_takes_no_detour() {
     let mut cluster = Cluster::playing();
     join_while_limits_rise(&mut cluster, |_, _| {});
     assert_eq!(cluster.count(Count::Carried), 0, "needless-detour");
+}
+
+/// The host takes a fifth of every core, in stops that come to pass for a queue.
+#[test]
+fn a_worker_that_is_often_stopped_takes_back_those_whose_room_nobody_has_taken() {
+    let mut cluster = Cluster::playing();
+    let run_s = |cluster: &mut Cluster, seconds: u32, preempted, backlogged| {
+        for _ in 0..10 * seconds {
+            let sessions = crate::overload::load(cluster, cluster.leader()).sessions;
+            let previous_took = preempted + PASS * sessions / 400;
+            let pass = Pass { backlogged, previous_took, preempted, ..Pass::default() };
+            cluster.servers.iter_mut().for_each(|it| it.pass = pass);
+            cluster.run(10);
+        }
+    };
+    cluster.players.extend((2..190).map(|number| Player::new(cluster.now, number)));
+    run_s(&mut cluster, 3, Default::default(), false);
+    run_s(&mut cluster, 30, PASS / 5, false);
+    assert!((0..190).all(|it| cluster.confirmed(it).is_some()));
+    cluster.players[80..].iter_mut().for_each(|it| it.client.leave());
+    run_s(&mut cluster, 3, PASS / 5, false);
+    run_s(&mut cluster, 10, PASS / 5, true);
+    for player in 80..190 {
+        cluster.players[player].log_in_again(cluster.now);
+    }
+    run_s(&mut cluster, 2, PASS / 5, true);
+    assert_eq!((0..190).filter(|it| cluster.confirmed(*it).is_none()).count(), 0);
 }
