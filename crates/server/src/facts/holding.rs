@@ -147,13 +147,14 @@ impl Holding {
             && edits.iter().all(|it| !names.contains(&it.name))
         {
             verdicts.push(match receipts::find(&self.mirror, edits) {
-                Some(revision) => Ok(Some(revision)),
+                Some(verdict) => verdict.map(Some),
                 None => self.try_edits(hub, edits, sketch.clone(), names.len()).map(|changed| {
                     names.extend(edits.iter().map(|it| &it.name));
                     sketch = changed;
                     None
                 }),
             });
+            names.extend(receipts::name(edits));
         }
         verdicts
     }

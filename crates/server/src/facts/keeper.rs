@@ -1,5 +1,6 @@
 //! The loop of the facts' thread: read the store's news, tell the workers, and make the changes that wait.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -199,6 +200,15 @@ impl Keeper {
         let mut values = Vec::from_iter(accepts_loss.then(|| (ACCEPTED_LOSS.into(), None)));
         let has_repeat = verdicts.iter().any(|it| matches!(it, Ok(Some(_))));
         values.extend(has_repeat.then(|| (receipts::PREFIX.into(), None)));
+        if !is_in_doubt {
+            let refused = changes.iter().zip(&verdicts).filter_map(|(change, verdict)| {
+                receipts::of_refusal(&change.edits, verdict.as_ref().err()?.0)
+            });
+            values.extend(BTreeSet::from_iter(refused).into_iter().map(|name| (name, None)));
+        }
+        if !values.is_empty() || verdicts.iter().any(Result::is_ok) {
+            values.splice(..0, holding.mirror().gap_marker().map(|name| (name, None)));
+        }
         let mut offsets = Vec::new();
         for (Change { edits, .. }, verdict) in changes.iter().zip(&verdicts) {
             offsets.push(values.len() as u64);

@@ -1,12 +1,15 @@
 //! How a repeated change is known for one, so that its own effect does not fail its `if_revision`.
 //!
 //! A change with a key begins with a receipt: the deletion of a name that no fact can have. Every server
-//! reads that with the change, and keeps it for an hour, like any deletion.
+//! reads that with the change, and keeps it for an hour, like any deletion. A refusal that depends on
+//! the facts leaves a receipt too, or a late copy could make a change that its backend has given up.
 
+use axum::http::StatusCode;
 use serde::Serialize;
 use surefoot_store::facts::Mirror;
 
 use super::Edit;
+use crate::http::problem::{Answer, Refusal};
 
 /// The header that has a request's key.
 pub const KEY: &str = "idempotency-key";
@@ -21,7 +24,24 @@ pub fn receipt(key: &[u8], request: &impl Serialize) -> Edit {
     Edit { name, value: None, if_revision: None, may_crowd: false }
 }
 
-/// The revision of the first edit, if these have been made before. The others' follow it in order.
-pub fn find(mirror: &Mirror, edits: &[Edit]) -> Option<u64> {
-    mirror.last_change(&edits.first().filter(|it| it.name.starts_with(PREFIX))?.name)
+/// The refusals that another state of the facts would not give.
+const PASSING: [StatusCode; 2] = [StatusCode::CONFLICT, StatusCode::PRECONDITION_FAILED];
+
+pub fn name(edits: &[Edit]) -> Option<&String> {
+    edits.first().map(|it| &it.name).filter(|it| it.starts_with(PREFIX))
+}
+
+/// The name of the receipt that a refusal leaves, if any.
+pub fn of_refusal(edits: &[Edit], status: StatusCode) -> Option<String> {
+    name(edits).filter(|_| PASSING.contains(&status)).map(|it| format!("{it} {}", status.as_u16()))
+}
+
+/// The first verdict on these edits, if they have had one: the revision of the first, which the others'
+/// follow in order, or their refusal.
+pub fn find(mirror: &Mirror, edits: &[Edit]) -> Option<Answer<u64>> {
+    let refused = |status: StatusCode| {
+        mirror.last_change(&of_refusal(edits, status)?)?;
+        Some(Err(Refusal::new(status, "this request was refused when it first came with this key")))
+    };
+    mirror.last_change(name(edits)?).map(Ok).or_else(|| PASSING.into_iter().find_map(refused))
 }

@@ -22,6 +22,10 @@ pub(super) fn fence_prefix(cluster: u64) -> String {
     format!("\tfence {cluster:016x} ")
 }
 
+/// The first change in each run of the store begins with a marker of this name, then the run, and then
+/// where the log had ended. No change between that position and the marker was ever confirmed.
+pub(super) const GAP: &str = "\tgap ";
+
 pub(super) fn is_marker(name: &str) -> bool {
     name == EARLIER_BUILDS_LOSS || name.starts_with('\t')
 }

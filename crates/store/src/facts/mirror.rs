@@ -6,7 +6,9 @@ use std::ops::Bound::{Excluded, Unbounded};
 use serde::{Deserialize, Serialize};
 
 use super::log::{Append, Head, PAGE_RECORDS, Page, Record, Value};
-use super::markers::{ACCEPTED_LOSS, EARLIER_BUILDS_LOSS, Fence, RENEWED, fence_prefix, is_marker};
+use super::markers::{
+    ACCEPTED_LOSS, EARLIER_BUILDS_LOSS, Fence, GAP, RENEWED, fence_prefix, is_marker,
+};
 
 /// A mirror that has been cut off for longer may have missed deletions, and reads the whole log again.
 const DELETIONS_KEPT_US: u64 = 3_600_000_000;
@@ -90,10 +92,8 @@ impl Mirror {
 
     /// The last that a patch of `cluster` has put in the log.
     pub fn fence(&self, cluster: u64) -> Option<Fence> {
-        let prefix = fence_prefix(cluster);
-        let fences = self.by_name.range(prefix.clone()..).map_while(|(name, held)| {
-            let version = name.strip_prefix(&prefix)?.parse().ok()?;
-            Some(Fence { revision: held.record.revision, version })
+        let fences = self.markers(fence_prefix(cluster)).filter_map(|(version, revision)| {
+            Some(Fence { revision, version: version.parse().ok()? })
         });
         fences.max_by_key(|it| it.revision)
     }
@@ -106,6 +106,25 @@ impl Mirror {
     /// A marker's revision, or 0.
     fn marker(&self, name: &str) -> u64 {
         self.last_change(name).unwrap_or(0)
+    }
+
+    /// The rest of each name that begins so, with its revision.
+    fn markers(&self, prefix: String) -> impl Iterator<Item = (&str, u64)> {
+        let held = self.by_name.range(prefix.clone()..);
+        held.map_while(move |(name, it)| Some((name.strip_prefix(&prefix)?, it.record.revision)))
+    }
+
+    /// The marker that must go before a change, if that is the first in this run of the store. The
+    /// caller must know that the store has every change that was confirmed.
+    pub fn gap_marker(&self) -> Option<String> {
+        let prefix = format!("{GAP}{:016x} ", self.head.run.0);
+        let is_first = self.markers(prefix.clone()).next().is_none();
+        is_first.then(|| format!("{prefix}{}", self.head.position))
+    }
+
+    /// Whether a mirror that has got to `position` holds changes that the log has gone on without.
+    fn is_in_gap(&self, position: u64) -> bool {
+        self.markers(GAP.into()).any(|(name, revision)| gap_contains(name, revision, position))
     }
 
     fn last_loss(&self) -> u64 {
@@ -124,13 +143,10 @@ impl Mirror {
     }
 
     /// What a mirror lacks that has every change up to that position. It is lent everything if it
-    /// may have missed a deletion of which no record is left, or may hold what an operator has given up.
+    /// may have missed a deletion of which no record is left, or may hold what has been given up.
     pub fn lend_after(&self, position: u64) -> Loan {
-        let after = if position < self.extent.purged.max(self.marker(ACCEPTED_LOSS)) {
-            0
-        } else {
-            position
-        };
+        let is_old = position < self.extent.purged.max(self.marker(ACCEPTED_LOSS));
+        let after = if is_old || self.is_in_gap(position) { 0 } else { position };
         // A merge appends records whose revisions are old.
         let is_later = |it: &&Held| it.record.revision > after || it.position > Some(after);
         let records = self.by_name.values().filter(is_later).map(|it| &it.record);
@@ -208,7 +224,7 @@ impl Mirror {
         let is_whole_log = !std::mem::replace(&mut self.has_read_all, true);
         let mut changed = Vec::new();
         if is_whole_log {
-            // Otherwise it would put back what an operator has given up.
+            // Otherwise it would put back what has been given up, or some names of it.
             if let Some(loss) = self.new_loss(&self.unapplied) {
                 let earlier = self.by_name.extract_if(.., |_, it| it.record.revision < loss);
                 changed.extend(earlier.map(|(name, _)| name));
@@ -237,10 +253,14 @@ impl Mirror {
         changed
     }
 
-    /// The revision of an accepted loss among the records, if the mirror has not heard of it.
+    /// The revision of a marker among the records which gives up changes that the mirror may hold: an
+    /// accepted loss that it has not heard of, or a gap in which its own log ends.
     fn new_loss(&self, records: &[(u64, Record)]) -> Option<u64> {
-        let (_, loss) = records.iter().rfind(|(_, it)| it.name == ACCEPTED_LOSS)?;
-        (loss.revision > self.marker(ACCEPTED_LOSS)).then_some(loss.revision)
+        let gives_up = |it: &Record| match it.name.strip_prefix(GAP) {
+            Some(name) => gap_contains(name, it.revision, self.furthest()),
+            None => it.name == ACCEPTED_LOSS && it.revision > self.marker(ACCEPTED_LOSS),
+        };
+        records.iter().rfind(|(_, it)| gives_up(it)).map(|(_, it)| it.revision)
     }
 
     /// Returns its name, if it is news.
@@ -331,4 +351,10 @@ impl Mirror {
         removed.extend(records.iter().filter_map(|(_, it)| self.by_name.get(&it.name)?.position));
         Append { cluster, expected, head: Head { position, purged, ..expected }, records, removed }
     }
+}
+
+/// `name` is that of a [`GAP`] marker with this `revision`.
+fn gap_contains(name: &str, revision: u64, position: u64) -> bool {
+    let ended_at = name.rsplit(' ').next().and_then(|it| it.parse::<u64>().ok());
+    ended_at.is_some_and(|it| it < position && position < revision)
 }

@@ -90,6 +90,21 @@ fn nor_does_one_that_learns_of_the_loss_by_a_loan() {
     Copy { mirror, ..accepted }.settled().must_hold(OLD);
 }
 
+#[test]
+fn a_server_that_comes_back_puts_back_no_part_of_a_change_that_the_log_has_gone_on_without() {
+    for borrows in [false, true] {
+        let store = Copy::old();
+        let marker = store.mirror.gap_marker().unwrap();
+        let store = store.with(6, &[(&marker, None), ("gate", Some(3))]);
+        assert_eq!(store.mirror.gap_marker(), None);
+        let mut mirror = Copy::lost().mirror;
+        if borrows {
+            mirror.take_loan(store.mirror.lend_after(mirror.furthest()));
+        }
+        Copy { mirror, ..store }.settled().must_hold(&[("bridge", 1), ("gate", 3)]);
+    }
+}
+
 /// Earlier builds recorded a loss under the empty name.
 #[test]
 fn a_loss_with_no_renewal_is_kept_by_a_merge_into_its_copy_and_bars_one_from_it() {

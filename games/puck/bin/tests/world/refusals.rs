@@ -109,3 +109,24 @@ fn a_conditional_change_whose_answer_is_lost_is_confirmed_by_the_next_server_and
     assert_eq!(admin.facts().unwrap(), saved[1..]);
     assert!(refusal(admin.change_facts(claim)).contains("(412"));
 }
+
+#[test]
+fn a_late_copy_of_a_refused_change_is_refused_too() {
+    let mut studio = Studio::new();
+    let admin = studio.serve(server);
+    let servers = admin.status().unwrap().servers;
+    let secrets = Secrets::load(Some(&studio.path("secrets.toml"))).unwrap();
+    let claim = |server: usize, key: &str| {
+        let url = format!("http://{}/v1/facts/flag", servers[server].member.admin);
+        let request = reqwest::blocking::Client::builder().no_proxy().build().unwrap().put(url);
+        let request = request.bearer_auth(secrets.admin[0].reveal()).header("Idempotency-Key", key);
+        let (point, hex) = ([0; 3], "00".repeat(size_of::<OpenDoor>()));
+        let fact = json!({ "min_mm": point, "max_mm": point, "hex": hex, "if_revision": 0 });
+        request.json(&fact).send().unwrap().status()
+    };
+    admin.change_facts([door("flag", OpenDoor::region(), WorldTime(1))]).unwrap();
+    assert_eq!(claim(0, "first"), 412);
+    admin.change_facts([("flag".into(), None)]).unwrap();
+    assert_eq!(claim(1, "first"), 412);
+    assert_eq!(claim(1, "second"), 200);
+}
