@@ -1,6 +1,6 @@
 # `tie-bars-restart`
 
-Open. After a restart of all with two clocks against two, every shard stalls. `/readyz` blames the disks, and nothing warns beforehand.
+Open. After a restart of all with two clocks against two, every shard stalls. They go on once the clocks are set right, but nothing warns beforehand.
 
 A tester, a model, found it with real processes. It takes two clocks of four that are 3 s ahead, and an orderly restart of all.
 
@@ -18,7 +18,7 @@ An orderly restart needs no operator (docs/restarting.md).
 
 ## Proposed cure
 
-Give the true reason everywhere, and an alert while clocks disagree.
+`/readyz`, the log and `status` now give the true remedy, and no longer advise `resume` or `accept-loss`. To start unaided, a server would have to keep on its disk how far its clock was off, and know that nobody has set it since. That is not built, nor is an alert while clocks disagree.
 
 ## Test
 

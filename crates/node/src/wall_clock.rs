@@ -28,6 +28,8 @@ const ASK_URGENTLY_EVERY: Duration = Duration::from_millis(20);
 const VOTES_FOR: Duration = Duration::from_millis(1_500);
 /// A wall clock that gains this much on the worker's time may be making up for a hypervisor's pause.
 const LEAST_JUMP_MS: u64 = 600;
+/// In each vote. That is 1% of the time, which clients follow without a pause.
+const SLEW_MS: u64 = 1;
 
 /// What a worker tells a peer of the time, in Unix milliseconds.
 #[derive(Clone, Copy)]
@@ -128,16 +130,18 @@ impl WallClock {
     }
 
     /// Moves the date to the median of the clocks, if enough of them are within a second of that.
-    pub fn vote(&mut self, now: Time, electorate: Electorate) {
+    /// Returns by how much the worker's own time has been found to run fast.
+    pub fn vote(&mut self, now: Time, electorate: Electorate) -> Duration {
         self.readings.retain(|_, it| now - it.answered_at <= VOTES_FOR);
-        let was_outvoted = self.is_outvoted();
+        let (was_outvoted, before) = (self.is_outvoted(), self.agreed);
         let theirs = self.readings.values().map(|it| self.offset_of(it, it.clocks.own));
         let mut votes = Vec::from_iter(theirs.chain([self.own]));
         votes.sort_unstable();
         // Any date between the two middle votes is a median. The earlier is the safer to begin
         // with, since a player's time can never be put back.
         let (earlier, later) = (votes[(votes.len() - 1) / 2], votes[votes.len() / 2]);
-        let median = self.agreed.map_or(earlier, |it| it.clamp(earlier, later));
+        let known = self.agreed.filter(|_| self.is_firm).or(self.latest_firm()).or(self.agreed);
+        let median = known.map_or(earlier, |it| it.clamp(earlier, later));
         let ayes = votes.iter().filter(|it| it.abs_diff(median) <= SKEW_MS).count();
         let Electorate { members, up, quorum } = electorate;
         let needed = match self.is_firm {
@@ -149,6 +153,8 @@ impl WallClock {
         let is_in_calendar = Era(0).next(median.saturating_add(now.millis()) / 1_000).is_some();
         let is_carried = is_in_calendar && members > 0 && ayes >= needed && 2 * ayes > votes.len();
         let is_firm = is_carried && (self.is_firm || ayes > (members / 2).max(1));
+        // A dissenter may be right, if those that are away would outvote the rest.
+        let is_carried = is_firm || (is_carried && ayes == votes.len());
         match self.latest_firm().filter(|_| !is_firm) {
             Some(standing) => (self.agreed, self.is_firm) = (Some(standing), true),
             None => (self.agreed, self.is_firm) = (is_carried.then(|| self.slew(median)), is_firm),
@@ -157,6 +163,8 @@ impl WallClock {
             let (own, agreed) = (self.tell(now).own, self.unix_ms(now));
             tracing::warn!(own, agreed, "most servers disagree with this one's wall clock");
         }
+        let fall = before.zip(self.agreed).map(|(before, after)| before.saturating_sub(after));
+        Duration::from_millis(fall.filter(|it| *it == SLEW_MS).unwrap_or(0))
     }
 
     /// How often the other servers must be asked for their clocks.
@@ -197,7 +205,7 @@ impl WallClock {
     fn slew(&self, median: u64) -> u64 {
         match self.agreed {
             Some(it) if self.is_firm && (1..=SKEW_MS).contains(&it.saturating_sub(median)) => {
-                it - 1
+                it - SLEW_MS
             }
             _ => median,
         }

@@ -1,5 +1,7 @@
 //! Telling a shard's time from this machine's, so that a new leader can carry on the old one's.
 
+use std::time::Duration;
+
 use surefoot_game::{TICK, Time};
 
 const TICK_NS: i128 = TICK.as_nanos() as i128;
@@ -26,6 +28,10 @@ impl ShardClock {
         let doubted = self.ahead_ns - (now - self.observed_at).as_nanos() as i128 / DRIFT;
         *self = ShardClock::new(now, logged);
         self.ahead_ns = self.ahead_ns.max(doubted);
+    }
+
+    pub fn hold(&mut self, time: Duration) {
+        self.ahead_ns -= time.as_nanos() as i128;
     }
 
     /// How many ticks the shard's time is past the reading `logged`.

@@ -82,6 +82,17 @@ fn a_date_that_only_a_minority_agreed_on_ends_at_a_tie() {
 }
 
 #[test]
+fn a_minority_of_the_members_sets_no_date_against_a_dissenter() {
+    assert_eq!(Voter::new(DATE, 5).after_clocks(&[DATE + HOUR; 2]), None);
+    assert_eq!(Voter::new(DATE + HOUR, 5).after_clocks(&[DATE + HOUR, DATE]), None);
+}
+
+#[test]
+fn a_starting_server_takes_the_date_of_a_peer_whose_clock_is_a_little_slow() {
+    assert_eq!(Voter::new(DATE, 3).after(&[(DATE - 900, Some(DATE))]), Some(DATE));
+}
+
+#[test]
 fn a_servers_start_ends_a_provisional_date_and_no_firm_one() {
     for (members, left) in [(5, None), (3, Some(DATE))] {
         let mut voter = Voter::new(DATE, members);

@@ -43,7 +43,7 @@ pub fn describe(status: &ClusterStatus) -> String {
     lines.extend(too_few_shards(status.shards.len(), workers));
     if status.is_stalled() || status.coordinator_in_doubt {
         lines.extend(stalls::describe(&status.shards));
-        lines.push(stalls::REMEDY.into());
+        lines.push(stalls::remedy(&status.servers).into());
     }
     for failover in status.failovers.iter().rev().take(FAILOVERS_SHOWN) {
         let ago_s = unix_ms().saturating_sub(failover.at_unix_ms) / 1_000;

@@ -29,7 +29,7 @@ pub async fn healthz(State(hub): Shared) -> Answer<&'static str> {
 pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answer<&'static str> {
     if asked.exclude != Some(ReadinessCheck::Shards) {
         let status = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
-        if let Some(stall) = crate::stalls::headline(&status.shards) {
+        if let Some(stall) = crate::stalls::headline(&status.shards, &status.servers) {
             return Err(Refusal::unavailable(stall));
         }
     }

@@ -84,7 +84,9 @@ pub(super) async fn next_era(hub: &Hub, after: Era) -> Answer<Era> {
 async fn move_all(hub: &Hub, after: Era) -> Answer<Vec<ShardId>> {
     if after > HIGHEST_PLAUSIBLE_ERA {
         return Err(Refusal::bad_request(format!("no cluster has reached era {}", after.0)));
-    } else if let Some(stall) = crate::stalls::headline(&status(hub).await?.shards) {
+    }
+    let seen = status(hub).await?;
+    if let Some(stall) = crate::stalls::headline(&seen.shards, &seen.servers) {
         return Err(Refusal::new(StatusCode::CONFLICT, stall));
     }
     store_loss::refuse_unless_store_is_ready(hub).await?;

@@ -182,3 +182,19 @@ fn two_servers_that_start_alone_and_disagree_begin_no_era_until_a_third_decides(
     cluster.run_until(|it| it.placement.1.era > Era(0));
     assert!(cluster.placement.1.era.began_before(cluster.unix_ms() + MINUTE_MS));
 }
+
+/// To the leader, it is the same if the others' clocks run slow.
+#[test]
+fn a_leader_whose_clock_runs_fast_gives_its_players_only_the_agreed_time() {
+    let mut cluster = Cluster::playing();
+    cluster.run(200);
+    let (leader, before) = (cluster.leader(), cluster.confirmed(0).unwrap());
+    for second in 1..=120 {
+        (1..SERVERS)
+            .for_each(|nth| step_clock(&mut cluster, (leader + nth) % SERVERS, -5 * second));
+        cluster.run(100);
+    }
+    // The others have counted 11,940 ticks, and a client may use up some of its spare credit.
+    let played = cluster.confirmed(0).unwrap().since(before);
+    assert!((11_935..=11_955).contains(&played), "{played}");
+}
