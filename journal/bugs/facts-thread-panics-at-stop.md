@@ -1,10 +1,10 @@
 # `facts-thread-panics-at-stop`
 
-Open. In a game with facts, a server whose peers do not answer can log a panic after it has stopped. It still exits with 0.
+Mended. In a game with facts, a server whose peers did not answer could log a panic after it had stopped.
 
 A tester, a model, found it with real processes. It takes a game with facts, peers whose HTTP does not answer, and SIGTERM.
 
-## How it shows
+## How it showed
 
 After "stopped, with everything synced", `thread 'facts' panicked ... A Tokio 1.x context was found, but it is being shutdown`. The exit code was still 0.
 
@@ -19,14 +19,14 @@ Runs that showed it: 2 of 3; control 0 of 2. Three servers did it in one recorde
 
 `catch_up` (server/src/facts/keeper.rs) is inside `block_on(get_informed)` when the runtime is dropped. This is from reading.
 
-## Elsewhere
+## Fix
 
-Any other `block_on` from a plain thread.
+The two runtimes now last as long as the process, as the threads that wait on them do. That covers every other `block_on` from a plain thread.
 
-## Proposed cure
+## Tests
 
-None has been proposed.
+[Its script](../../testing/reproductions/links/facts-thread-panics-at-stop.py) must pass. Without the fix it fails only in some runs.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/links/facts-thread-panics-at-stop.py) is expected to fail. It shows only in some runs.
+None.
