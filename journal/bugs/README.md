@@ -98,7 +98,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`loan-undoes-half-a-loss`](loan-undoes-half-a-loss.md) | Partly mended |
 | [`kick-held-in-transit`](kick-held-in-transit.md) | Open |
 | [`lost-command-returns`](lost-command-returns.md) | Open |
-| [`minority-starts-first`](minority-starts-first.md) | Open |
+| [`minority-starts-first`](minority-starts-first.md) | Mended |
 | [`applied-change-gets-412`](applied-change-gets-412.md) | Mended |
 | [`repeat-refused-after-patch`](repeat-refused-after-patch.md) | Mended |
 | [`figure-in-two-places`](figure-in-two-places.md) | Open |
@@ -160,7 +160,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`replaced-program-cannot-restart`](replaced-program-cannot-restart.md) | Open |
 | [`bots-release-the-poison`](bots-release-the-poison.md) | Open |
 | [`ignored-file-ends-all`](ignored-file-ends-all.md) | Open |
-| [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Open |
+| [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Mended |
 
 ### Hangs
 
@@ -262,6 +262,11 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`trial-state-ends-servers`](trial-state-ends-servers.md) | Mended |
 | [`exit-4-by-a-moment`](exit-4-by-a-moment.md) | Mended |
 | [`stand-in-loses-time`](stand-in-loses-time.md) | Mended |
+| [`fast-clock-runs-players-ahead`](fast-clock-runs-players-ahead.md) | Mended |
+| [`refused-change-made-by-repeat`](refused-change-made-by-repeat.md) | Mended |
+| [`repair-makes-half-a-change`](repair-makes-half-a-change.md) | Mended |
+| [`starter-takes-slow-clock`](starter-takes-slow-clock.md) | Mended |
+| [`stolen-time-bars-return`](stolen-time-bars-return.md) | Mended |
 
 ## Found before `9f52cbd2`
 
