@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use axum::http::StatusCode;
 use surefoot_game::SurroundingsLayout;
 use surefoot_node::facts::{Fact, Facts};
-use surefoot_store::facts::{Loan, Mirror, Page, Value};
+use surefoot_store::facts::{Append, Loan, Mirror, Page, Value};
 use tokio::runtime::Handle;
 
 use super::atlas::Sketch;
@@ -53,6 +53,10 @@ impl Holding {
 
     pub fn mirror(&self) -> &Mirror {
         &self.mirror
+    }
+
+    pub fn renewal(&mut self, cluster: u64) -> Option<Append> {
+        self.mirror.renewal(cluster)
     }
 
     pub fn take_page(&mut self, page: Page) {

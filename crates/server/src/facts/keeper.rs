@@ -125,7 +125,7 @@ impl Keeper {
                 }
                 continue;
             }
-            let renewal = self.hub.facts.holding().mirror().renewal(self.hub.cluster.id);
+            let renewal = self.hub.facts.holding().renewal(self.hub.cluster.id);
             if let Some(renewal) = renewal.filter(|_| doubt.is_none()) {
                 self.commit(renewal)?;
                 continue;

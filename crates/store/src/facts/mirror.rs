@@ -33,6 +33,8 @@ pub struct Mirror {
     /// The names of which the store has lost the last change.
     lost: BTreeSet<String>,
     extent: Extent,
+    /// Every fact up to this name has been renewed since the accepted loss of this revision.
+    renewed: (u64, String),
 }
 
 /// What one mirror holds, for another that cannot get it from the store.
@@ -305,9 +307,12 @@ impl Mirror {
 
     /// The next transaction that an accepted loss calls for. Each fact gets a later revision than any that
     /// was given up, and then all else is purged. So this log outranks the lost one wherever the two meet.
-    pub fn renewal(&self, cluster: u64) -> Option<Append> {
+    pub fn renewal(&mut self, cluster: u64) -> Option<Append> {
         let loss = Some(self.marker(ACCEPTED_LOSS)).filter(|it| *it > self.marker(RENEWED))?;
-        let old = self.after("").filter(|it| it.revision < loss).take(PAGE_RECORDS);
+        let from = if self.renewed.0 == loss { &self.renewed.1 } else { "" };
+        let last = self.after(from).take_while(|it| it.revision > loss).last();
+        self.renewed = (loss, last.map_or(from, |it| &it.name).to_owned());
+        let old = self.after(&self.renewed.1).filter(|it| it.revision < loss).take(PAGE_RECORDS);
         let old = Vec::from_iter(old.map(|it| (it.name.clone(), it.value.clone())));
         Some(match old.is_empty() {
             true => self.purging(self.append(cluster, 0, [(RENEWED.into(), None)]), loss),
