@@ -164,6 +164,22 @@ fn the_store_keeps_an_operator_from_resuming_on_an_old_coordinator_and_its_rows_
 }
 
 #[test]
+fn no_word_vouches_for_an_old_coordinator_while_the_store_that_knows_better_is_silent() {
+    let mut rig = copy_the_coordinator_and_lose_a_server();
+    change_and_stop(&mut rig);
+    copy(&rig, "old", "coordinator");
+    (1..4).for_each(|server| fs::remove_dir_all(&rig.configs[server].data).unwrap());
+    rig.kill_store();
+    (0..3).for_each(|server| rig.start(server));
+    assert_stalls(&rig, 1, "server 3 has not answered; servers 0, 1, 2 have crashed");
+    for word in ["resume", "accept-loss"] {
+        let answer = say(&rig, 1, word);
+        assert!(rig.admin(1).status().unwrap().coordinator_in_doubt, "{word}: {answer:?}");
+        assert!(answer.unwrap_err().contains("the player store does not answer"));
+    }
+}
+
+#[test]
 fn servers_that_run_while_the_coordinator_is_restored_play_on_and_let_no_other_use_it() {
     let mut rig = copy_the_coordinator_and_lose_a_server();
     let player = Player::playing(&rig.admin(1), SessionId(1));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use surefoot_coordinator::roll_call::{ASK_EVERY, Doubt};
 use surefoot_coordinator::{Map, OpenDoubt};
+use surefoot_game::Era;
 use surefoot_node::OUTLAST_LEASES;
 use surefoot_node::status::{ShardHealth, ShardStatus, StoreHealth};
 use surefoot_node::store::Description;
@@ -41,16 +42,24 @@ pub async fn lasting_doubt(hub: &Hub) -> Answer<Option<OpenDoubt>> {
     }
 }
 
-/// Moves every shard to a new era, and then vouches. Returns the shards.
-pub async fn vouch(
-    hub: &Arc<Hub>,
-    open: OpenDoubt,
-    accepts_loss: bool,
-    absent_are_stopped: bool,
-) -> Answer<BTreeSet<ShardId>> {
+/// Fails unless the store answers, and has no objection. Returns its highest era.
+async fn hear_store(hub: &Arc<Hub>, doubt: &Doubt, accepts_loss: bool) -> Answer<Era> {
+    let check_epochs = |is_one_forgotten: bool| {
+        let why = "nothing was done: a shard has written to the player store in an epoch that the \
+                   coordinator lacks. Bring its latest data back, or run `surefoot accept-loss`";
+        (accepts_loss || !is_one_forgotten)
+            .then_some(())
+            .ok_or(Refusal::new(StatusCode::CONFLICT, why))
+    };
+    check_epochs(!doubt.contradicted.is_empty())?;
     let asking = hub.clone();
-    let stored =
-        spawn_blocking(move || asking.store.describe().ok().flatten()).await.ok().flatten();
+    let stored = spawn_blocking(move || asking.store.describe()).await;
+    let stored = stored.map_err(Refusal::unavailable)?.map_err(|why| {
+        Refusal::unavailable(format!(
+            "nothing was done: the player store does not answer, and it may know that the \
+             coordinator is an old copy: {why}"
+        ))
+    })?;
     let stored = stored.filter(|it| it.cluster.id == hub.cluster.id);
     let is_foreign =
         |it: &Description| hub.coordinator.read(|map| it.has_unlisted_mark(&map.store_runs));
@@ -69,12 +78,18 @@ pub async fn vouch(
         })?;
     }
     let forgotten = stored.as_ref().and_then(|it| forgotten_epoch(&hub.coordinator, it));
-    if !accepts_loss && (forgotten.is_some() || !open.doubt.contradicted.is_empty()) {
-        let why = "nothing was done: a shard has written to the player store in an epoch that the \
-                   coordinator lacks. Bring its latest data back, or run `surefoot accept-loss`";
-        return Err(Refusal::new(StatusCode::CONFLICT, why));
-    }
-    let highest = stored.map(|it| it.highest_era()).unwrap_or_default();
+    check_epochs(forgotten.is_some())?;
+    Ok(stored.map(|it| it.highest_era()).unwrap_or_default())
+}
+
+/// Moves every shard to a new era, and then vouches. Returns the shards.
+pub async fn vouch(
+    hub: &Arc<Hub>,
+    open: OpenDoubt,
+    accepts_loss: bool,
+    absent_are_stopped: bool,
+) -> Answer<BTreeSet<ShardId>> {
+    let highest = hear_store(hub, &open.doubt, accepts_loss).await?;
     let era = super::eras::next_era(hub, highest).await?;
     tracing::warn!(era = era.0, accepts_loss, "an operator is vouching, though {}", open.doubt);
     let deadline = Instant::now() + PATIENCE;
