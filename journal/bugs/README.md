@@ -267,6 +267,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`repair-makes-half-a-change`](repair-makes-half-a-change.md) | Mended |
 | [`starter-takes-slow-clock`](starter-takes-slow-clock.md) | Mended |
 | [`stolen-time-bars-return`](stolen-time-bars-return.md) | Mended |
+| [`silent-store-vouches`](silent-store-vouches.md) | Mended |
 
 ## Found before `9f52cbd2`
 
