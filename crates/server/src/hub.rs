@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use reqwest::Method;
 use surefoot_coordinator::{Coordinator, OpenDoubt};
 use surefoot_node::map::{Cluster, Member, ServerId};
-use surefoot_node::status::{ServerStatus, ShardHealth, Status};
+use surefoot_node::status::{Condition, ServerStatus, ShardHealth, Status};
 use tokio::sync::Mutex;
 
 use crate::failovers::Failovers;
@@ -72,7 +72,13 @@ impl Hub {
     /// The servers as they were a moment ago, so that a storm of logins costs the worker nothing.
     pub async fn recent_servers(&self) -> Option<Arc<[ServerStatus]>> {
         let mut recent = self.recent_servers.lock().await;
-        if recent.as_ref().is_none_or(|(at, _)| at.elapsed() > Duration::from_millis(100)) {
+        let is_stale = |(at, servers): &(Instant, Arc<[ServerStatus]>)| {
+            // Nobody is fit at a start. No token may be refused for that once shards are served.
+            let mut loads = servers.iter().flat_map(|it| &it.loads);
+            at.elapsed() > Duration::from_millis(100)
+                || !loads.any(|it| it.condition == Condition::Fit)
+        };
+        if recent.as_ref().is_none_or(is_stale) {
             *recent = Some((Instant::now(), self.status().await?.servers.into()));
         }
         recent.as_ref().map(|(_, servers)| servers.clone())
