@@ -268,6 +268,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`starter-takes-slow-clock`](starter-takes-slow-clock.md) | Mended |
 | [`stolen-time-bars-return`](stolen-time-bars-return.md) | Mended |
 | [`silent-store-vouches`](silent-store-vouches.md) | Mended |
+| [`no-token-after-patch`](no-token-after-patch.md) | Mended |
 
 ## Found before `9f52cbd2`
 
