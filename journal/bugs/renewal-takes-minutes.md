@@ -10,11 +10,11 @@ On three shared cores, with 410,000 facts, the acceptance got 503, and facts wer
 
 ## Cause
 
-The fix of [`merge-undoes-loss-of-facts`](merge-undoes-loss-of-facts.md) rewrites every fact. By reading: reads wait for all of that, the servers race for each page, and `Mirror::renewal` scans from the first name each time.
+The fix of [`merge-undoes-loss-of-facts`](merge-undoes-loss-of-facts.md) rewrites every fact. By reading: reads wait for all of that, and the servers race for each page.
 
 ## Proposed cure
 
-None has been proposed.
+Each page scanned from the first name, and now goes on from the last. That gained little: 12.1 s became 9.5 to 11.2 s, on three quiet cores. To let one server do all pages is not tried.
 
 ## Test
 
