@@ -95,7 +95,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`kick-hidden-by-expiry`](kick-hidden-by-expiry.md) | Mended |
 | [`marshalled-mirror`](marshalled-mirror.md) | Open |
 | [`incident-lacks-inputs`](incident-lacks-inputs.md) | Open |
-| [`loan-undoes-half-a-loss`](loan-undoes-half-a-loss.md) | Partly mended |
+| [`loan-undoes-half-a-loss`](loan-undoes-half-a-loss.md) | Mended |
 | [`kick-held-in-transit`](kick-held-in-transit.md) | Open |
 | [`lost-command-returns`](lost-command-returns.md) | Open |
 | [`minority-starts-first`](minority-starts-first.md) | Mended |
