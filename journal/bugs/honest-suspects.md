@@ -1,31 +1,28 @@
 # `honest-suspects`
 
-Open. After their packets were lost for 6 s, honest players are in `/v1/suspects`.
+Mended. After their packets were lost for 6 s, honest players were in `/v1/suspects`.
 
-A tester, a model, found it with real processes. It takes one ordinary fault, on the player's link.
+## How it showed
 
-## How it shows
-
-Ten players run the project's client, and make inputs only when it says that they are due. What they send is lost for 10 s, while they still receive. Afterwards `/v1/suspects` lists all ten, with over 20 strikes each. An outage of 6 s is enough. A studio that acts on that list would ban honest players.
-
-Runs that showed it: 3 of 3, and 0 of 3 with an outage of 2 s.
-
-## The promise
-
-A15: "Suspects are the online players who have sent what no honest client does" (`docs/api.md`). A strike is "an authentic packet that an honest client would not have sent" (`docs/glossary.md`).
+A tester, a model, found it with real processes. What ten players sent was lost for 10 s. Afterwards all ten were listed, with over 20 strikes each.
 
 ## Cause
 
-The owner's states of fillers keep arriving until it closes the session. So the client's own timeout of 5 s only begins then, and it predicts 235 ticks beyond the last state. Its next login gets 15 ticks of credit. The client sends its whole backlog, and `handle_inputs` in `crates/node/src/serve/inputs.rs` gives a strike for each packet that is over `SUSPICIOUS_LEAD` ahead. The protocol itself says to carry on from an earlier connection's state.
+A client comes back from an outage with up to 235 inputs, and a login gives it 15 ticks of credit. Every packet that was over 50 ticks ahead earned a strike.
+
+## Fix
+
+Such a packet earns one only once the lead has lasted for 600 of the session's ticks (`node/src/serve/lead.rs`). An honest client stops making inputs until its backlog is stepped, so its lead ends well before.
+Ticks are counted, and not time, because a stalled shard grants no credit. A new login does not end a lead.
 
 ## Elsewhere
 
-In random runs, three players were also listed after other outages, one of them after a plain sleep of 11 s. Each had a lasting cut to some servers, and the cores were short.
+[`suspects-after-a-fault`](suspects-after-a-fault.md) had this cause. The other strikes are for malformed inputs, and for confirming a state that does not exist. A deposed leader can give the latter to an honest client, but can confirm no list.
 
-## Proposed cure
+## Tests
 
-Give no strike for a lead until the client's first inputs of that connection have been stepped, or count only a lead that grows. A client that keeps running fast must still be listed, so the strike cannot simply go.
+`honest_players_get_no_strike_after_their_packets_were_lost` and `a_client_that_stays_far_ahead_of_its_credit_gets_strikes`, in `crates/node/tests/behaviour/suspects.rs`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/clients/honest-suspects.py) is expected to fail.
+A client that runs fast is listed 6 s later, and not at all if it lets its lead lapse for a second in every seven. It gains nothing either way.

@@ -1,27 +1,11 @@
 # `skipped-numbers-earn-replies`
 
-Open. A client that skips packet numbers gets up to ten times its limit of replies.
+Mended. A client that skipped packet numbers got up to ten times its limit of replies.
 
-A tester, a model, found it with real processes. It takes one logged-in client.
+A tester, a model, found it with real processes. It sent 1,000 empty Inputs a second, each after a gap of 12 numbers, and got 152 to 347 whole States a second where the limit is 33.
 
-## How it shows
+Each gap passed for the end of a silence. That has the lease renewed and then a State sent, which ignored the reply timer. So did the State that a repeated Join gets.
 
-A client sends 1,000 empty Inputs a second, and skips 12 packet numbers before each. It got 152 to 347 whole States a second that had no new tick, and three to five times the bytes that it sent. This showed in 4 runs of 4. Without the skips it got 31 or 32, in 3 runs of 3. By reading, the rate is that of the lease's renewals, so idle servers would give more.
+Both now wait for that timer unless they have a new tick (`HotSession::may_tell`). A client that waits asks for no further renewal, so that traffic is bounded too.
 
-## The promise
-
-"A packet that brings no step costs one decryption. It earns at most 33 replies and 100 notices a second" (SECURITY.md).
-
-## Cause
-
-Each such packet counts as the end of a silence (`count_unanswered`, crates/node/src/serve/hot_session.rs). `awaiting_lease::add` then makes the worker ask its peers for a renewal, and `awaiting_lease::answer` calls `reply_unasked`, which ignores the reply timer. So one client also drives traffic between servers.
-
-`finish_login` (serve/handshake.rs) has the same gap: 450 repeated Joins a second earned 124 whole States a second, in one run.
-
-## Proposed cure
-
-Let every State that has no new tick wait for the one timer of 30 ms, whatever caused it.
-
-## Test
-
-[Its script](../../testing/reproductions/guards/skipped-numbers-earn-replies.py) is expected to fail. It shows only in some runs.
+The tests are `skipping_packet_numbers_earns_no_more_replies` and `repeating_a_join_earns_no_more_replies`, in `crates/node/tests/behaviour/suspects.rs`. An ordinary input pays nothing.

@@ -49,6 +49,8 @@ fn read_pem<T: PemObject>(path: &Path, kind: &str) -> Result<Vec<T>> {
     // Text between sections may be in any encoding, and files that were joined with `cat` have
     // byte order marks in the middle too.
     let text = encoding_rs::UTF_8.decode(&file::read(path)?).0.replace('\u{feff}', "");
+    // The first of two such files may lack its last newline.
+    let text = text.replace("----------BEGIN ", "-----\n-----BEGIN ");
     let lines = Vec::from_iter(text.split(['\r', '\n']).map(str::trim)).join("\n");
     let name = path.display();
     // The parser's own messages would quote a key's bytes.

@@ -65,6 +65,16 @@ fn files_work_as_editors_and_shells_save_them() {
 }
 
 #[test]
+fn authorities_that_are_joined_with_no_newline_all_count() {
+    let (dir, (certificate, secret)) = (tempfile::tempdir().unwrap(), pair());
+    let [chain, key, ca] = files(&dir);
+    fs::write(&chain, &certificate).and(fs::write(&key, secret)).unwrap();
+    let identity = Identity::follow(&chain, &key).unwrap();
+    fs::write(&ca, pair().0.trim_end().to_owned() + &certificate).unwrap();
+    handshake(&identity, &Authorities::follow(&ca).unwrap()).unwrap();
+}
+
+#[test]
 fn an_error_names_the_file_and_the_cause() {
     let (dir, (certificate, secret)) = (tempfile::tempdir().unwrap(), pair());
     let [chain, key, absent] = files(&dir);

@@ -120,3 +120,20 @@ fn no_other_user_may_read_a_disk_the_store_or_a_backup_even_if_they_could_before
     rig.cli(&["backup", "saved"]).unwrap();
     assert_private();
 }
+
+#[test]
+fn a_server_ends_although_nobody_reads_its_log() {
+    for is_closed in [false, true] {
+        let rig = Rig::new(1);
+        let _in_its_way = std::net::TcpListener::bind(rig.configs[0].admin.bind).unwrap();
+        let (reader, mut writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        writer.set_nonblocking(true).unwrap();
+        while std::io::Write::write(&mut writer, &[0; 512]).is_ok() {}
+        writer.set_nonblocking(false).unwrap();
+        let _reader = (!is_closed).then_some(reader);
+        let server = rig.serve(0).stderr(std::os::fd::OwnedFd::from(writer)).spawn();
+        let mut server = crate::views::Running(server.unwrap());
+        crate::wait_until("it has ended", || server.0.try_wait().unwrap().is_some());
+        assert_eq!(server.0.wait().unwrap().code(), Some(1));
+    }
+}

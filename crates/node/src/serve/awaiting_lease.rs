@@ -7,7 +7,8 @@
 use surefoot_game::Game;
 use surefoot_wire::Slot;
 
-use super::reply::{reply_in_farewell, reply_unasked};
+use super::players::Players;
+use super::reply::{reply, reply_in_farewell, reply_unasked};
 use super::serving::Serving;
 
 /// One that waits already keeps its place, or slow renewals might never release it.
@@ -33,12 +34,20 @@ pub fn answer<G: Game>(serving: &mut Serving<G>) {
     if serving.players.awaiting_lease.is_empty() {
         return;
     }
-    let lease = serving.lease;
-    let due =
-        serving.players.awaiting_lease.extract_if(.., |_, since| lease.was_renewed_since(*since));
+    let (lease, now, sessions) = (serving.lease, serving.cx.env.now, &serving.replica.sessions);
+    let Players { awaiting_lease, locals, .. } = &mut *serving.players;
+    // A client can feign a silence with every packet.
+    let may_tell = |slot: Slot| {
+        sessions.get(slot).is_none_or(|it| locals[usize::from(slot.0)].hot.may_tell(now, it.tick))
+    };
+    let due = awaiting_lease
+        .extract_if(.., |slot, since| lease.was_renewed_since(*since) && may_tell(*slot));
     for (slot, _) in Vec::from_iter(due) {
         if serving.local(slot).hot.set_awaits_lease(false) {
-            reply_unasked(serving, slot);
+            match serving.local(slot).hot.replied_tick() < serving.session(slot).tick {
+                true => reply_unasked(serving, slot),
+                false => reply(serving, slot),
+            }
         }
     }
 }

@@ -17,6 +17,9 @@ use crate::settings::Replies;
 /// is that it cannot expand the short ones.
 const MAX_SHORT_LAG: u64 = 64;
 
+/// A packet that brings no step is answered at most this often, in case a reply was lost.
+pub(super) const REPEAT_REPLY_EVERY: Duration = Duration::from_millis(30);
+
 /// The order of the fields keeps the small ones together, at the start of a cache line.
 #[repr(C)]
 pub(super) struct HotSession {
@@ -178,6 +181,11 @@ impl HotSession {
     #[inline]
     pub fn reply_timer(&mut self) -> &mut Interval {
         &mut self.reply_timer
+    }
+
+    /// Whether the state at `tick` is news to the client, or may be sent again by now.
+    pub fn may_tell(&self, now: Time, tick: Tick) -> bool {
+        self.replied_tick < tick || self.reply_timer.is_due(now, REPEAT_REPLY_EVERY)
     }
 
     #[inline]

@@ -230,10 +230,22 @@ struct FactsInDoubt;
 
 /// The whole of a game's server program: `fn main() -> ExitCode { surefoot_server::main::<G>() }`.
 pub fn main<G: Served>() -> ExitCode {
-    match signals::handle().map_err(Into::into).and_then(|()| run::<G>(Command::parse())) {
+    let (handled, command) = (signals::handle(), Command::parse());
+    let is_service = matches!(
+        command,
+        Command::Serve(_) | Command::Relay(_) | Command::View(_) | Command::Store(_)
+    );
+    match handled.map_err(Into::into).and_then(|()| run::<G>(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            let line = format!("error: {error:#}\n");
+            let write = move || _ = std::io::stderr().write_all(line.as_bytes());
+            // Any other command may be writing to a pager.
+            if is_service {
+                crate::serve::process::write_last_words(write)
+            } else {
+                write()
+            }
             match error {
                 _ if error.is::<Unserved>() => Unserved::EXIT_CODE.into(),
                 _ if error.is::<NotSaving>() || error.is::<FactsInDoubt>() => {

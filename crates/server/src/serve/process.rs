@@ -22,6 +22,7 @@ use crate::config::Log;
 
 /// A disk turns a panic on these threads, which a damaged file can cause, into a disk fault.
 const DISK_THREADS: [&str; 2] = [OPENING_THREAD, "journal"];
+const LAST_WORDS_WITHIN: Duration = Duration::from_millis(1_200);
 
 /// The other threads take about a fifteenth as much time as the workers.
 const WORKERS_PER_OTHER_CORE: usize = 8;
@@ -101,7 +102,7 @@ fn read_filter(text: &str) -> Result<EnvFilter> {
 
 /// Lines are written by a thread of their own, and dropped if it falls far behind, so that a full
 /// pipe or a stalled disk never holds up a worker. Dropping the guard flushes them.
-pub fn start_logging(log: &Log) -> Result<WorkerGuard> {
+pub fn start_logging(log: &Log) -> Result<Logging> {
     let filter = read_filter(&log.filter).context("bad log.filter")?;
     let queue = NonBlockingBuilder::default().buffered_lines_limit(8_192).thread_name("log");
     let (writer, guard) = queue.finish(io::stderr());
@@ -111,7 +112,28 @@ pub fn start_logging(log: &Log) -> Result<WorkerGuard> {
     } else {
         builder.with_ansi(io::stderr().is_terminal()).with_target(false).init();
     }
-    Ok(guard)
+    Ok(Logging(Some(guard)))
+}
+
+pub struct Logging(Option<WorkerGuard>);
+
+impl Drop for Logging {
+    fn drop(&mut self) {
+        // The library's guard prints a complaint of its own if the queue is full.
+        let guard = self.0.take();
+        write_last_words(move || drop(guard));
+    }
+}
+
+/// Waits only briefly for `write`, since a process must end even if nobody reads its log.
+pub fn write_last_words(write: impl FnOnce() + Send + 'static) {
+    let (done, is_done) = std::sync::mpsc::channel::<()>();
+    let writing = move || {
+        write();
+        drop(done);
+    };
+    std::thread::Builder::new().spawn(writing).ok();
+    is_done.recv_timeout(LAST_WORDS_WITHIN).ok();
 }
 
 /// The cluster survives a server that is gone. It is not designed for half of one.
@@ -124,10 +146,17 @@ pub fn abort_on_panic() {
             let at = panic.location().map(ToString::to_string);
             return tracing::error!(at, why = panic.payload_as_str(), "the game's code panicked");
         }
-        report(panic);
-        if !std::thread::current().name().is_some_and(|name| DISK_THREADS.contains(&name)) {
-            std::process::abort();
+        if std::thread::current().name().is_some_and(|name| DISK_THREADS.contains(&name)) {
+            return tracing::error!("{panic}");
         }
+        // The report needs this thread's stack, and blocks if nobody reads the log.
+        let abort_soon = || {
+            std::thread::sleep(LAST_WORDS_WITHIN);
+            std::process::abort();
+        };
+        std::thread::Builder::new().spawn(abort_soon).ok();
+        report(panic);
+        std::process::abort();
     }));
 }
 

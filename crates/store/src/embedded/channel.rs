@@ -46,9 +46,13 @@ impl Channel {
         Ok(Channel(tls::connect(stream, ours).await?.into()))
     }
 
-    pub async fn accept(stream: TcpStream, known: &[Arc<Identity>]) -> Result<Channel> {
+    pub async fn accept(
+        stream: TcpStream,
+        known: &[Arc<Identity>],
+    ) -> Result<(Channel, Arc<Identity>)> {
         stream.set_nodelay(true)?;
-        Ok(Channel(tls::accept(stream, known).await?.into()))
+        let (stream, proved) = tls::accept(stream, known).await?;
+        Ok((Channel(stream.into()), proved))
     }
 
     pub async fn send(&mut self, message: &impl Serialize) -> Result<()> {

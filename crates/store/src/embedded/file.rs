@@ -20,6 +20,7 @@ use crate::record::{GameHistory, OwnerRecord};
 use crate::rules::{Outcome, Replacement, Span, admit, check_owner, written};
 
 const FILE_NAME: &str = "players.redb";
+const DRAFT_NAME: &str = "players.unfinished";
 const FORMAT: u32 = 2;
 const CACHE_BYTES: usize = 64 << 20;
 
@@ -53,6 +54,9 @@ impl File {
     /// Verifies every page, because a damaged key would make a player look new.
     pub fn open(dir: &Path) -> Result<File> {
         fs::create_dir_all(dir)?;
+        if !dir.join(FILE_NAME).try_exists()? {
+            create(dir)?;
+        }
         make_private(&dir.join(FILE_NAME))?;
         let mut builder = Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
@@ -141,6 +145,20 @@ impl File {
         let record = read_record(&self.database.begin_read()?.open_table(CLUSTER)?)?;
         Ok(record.map(|it| it.history).unwrap_or_default())
     }
+}
+
+/// The library sizes a file before it writes the header, so a kill could leave one that never opens.
+fn create(dir: &Path) -> Result<()> {
+    let (draft, lock) = (dir.join(DRAFT_NAME), fs::File::open(dir)?);
+    lock.lock()?;
+    if !dir.join(FILE_NAME).try_exists()? {
+        make_private(&draft)?;
+        fs::write(&draft, [])?;
+        drop(Database::create(&draft)?);
+        fs::File::open(&draft)?.sync_all()?;
+        fs::rename(draft, dir.join(FILE_NAME))?;
+    }
+    Ok(())
 }
 
 /// Creates the file if there is none. It holds every offline player, and the shard key.

@@ -1,18 +1,19 @@
 //! The threads of `surefoot store`: one for all connections, one that commits, and a few that read.
 
-use std::net::TcpListener;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, TcpListener};
 use std::panic::catch_unwind;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use rustix::net::sockopt;
 use surefoot_wire::Secret;
 use tokio::net::TcpStream;
 use tokio::runtime::Builder;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use super::channel::{Call, Channel};
@@ -39,7 +40,7 @@ type Confirm = Box<dyn FnOnce()>;
 /// An open file, and the keys of those who may use it.
 pub struct Server {
     file: File,
-    keys: Mutex<Vec<Arc<Identity>>>,
+    keys: watch::Sender<Vec<Arc<Identity>>>,
     /// The cluster that each connection reads for. An entry dies with its connection.
     readers: Mutex<Vec<Weak<u64>>>,
 }
@@ -47,15 +48,15 @@ pub struct Server {
 impl Server {
     /// Opens the file in `dir`, or creates it. A damaged file is refused, and is not deleted.
     pub fn open(dir: &Path, peers: &[Secret]) -> Result<Arc<Server>> {
-        let keys = identities(peers)?.into();
+        let keys = watch::Sender::new(identities(peers)?);
         let file = catch_unwind(|| File::open(dir)).unwrap_or(Err(anyhow!("it is damaged")));
         let file = file.with_context(|| format!("cannot open the store in {}", dir.display()))?;
         Ok(Arc::new(Server { file, keys, readers: Mutex::default() }))
     }
 
-    /// Lets later connections in by these secrets.
+    /// Lets connections in by these secrets, and ends those that came by any other.
     pub fn set_secrets(&self, peers: &[Secret]) -> Result<()> {
-        *self.keys.lock() = identities(peers)?;
+        self.keys.send_replace(identities(peers)?);
         Ok(())
     }
 
@@ -94,38 +95,60 @@ impl Server {
         listener: tokio::net::TcpListener,
         changes: mpsc::Sender<Change>,
     ) -> Result<()> {
-        let strangers = Arc::new(Semaphore::new(STRANGERS));
+        let mut strangers = Strangers::default();
         loop {
-            let place = strangers.clone().acquire_owned().await?;
             // Accepting fails while the process has no file descriptor left.
             let Ok((stream, from)) = listener.accept().await else {
                 tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
                 continue;
             };
-            let talk = self.clone().talk(stream, place, changes.clone());
+            let talk = self.clone().talk(stream, strangers.admit(from.ip()), changes.clone());
             tokio::spawn(async move {
                 talk.await.inspect_err(|error| tracing::debug!(%from, "{error:#}")).ok()
             });
+            // Lets the newcomer be read, and a displaced connection close, before the next.
+            tokio::task::yield_now().await;
         }
     }
 
     async fn talk(
         self: Arc<Self>,
         stream: TcpStream,
-        place: OwnedSemaphorePermit,
+        displaced: oneshot::Receiver<()>,
         changes: mpsc::Sender<Change>,
     ) -> Result<()> {
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE_AFTER)?;
         sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_EVERY)?;
         sockopt::set_tcp_user_timeout(&stream, VANISHED_AFTER_MS)?;
-        let keys = self.keys.lock().clone();
-        let mut channel = within(HANDSHAKE_LIMIT, Channel::accept(stream, &keys)).await?;
-        drop(place);
+        let (keys, mut later_keys) = (self.keys.borrow().clone(), self.keys.subscribe());
+        let (mut channel, proved) = tokio::select! {
+            accepted = within(HANDSHAKE_LIMIT, Channel::accept(stream, &keys)) => accepted?,
+            _ = displaced => bail!("a newcomer has taken its place"),
+        };
         let mut reader = None;
         loop {
-            self.clone().answer(&mut channel, &changes, &mut reader).await?;
+            tokio::select! {
+                biased;
+                _ = later_keys.wait_for(|it| !it.contains(&proved)) => bail!("its secret is gone"),
+                answered = self.clone().answer(&mut channel, &changes, &mut reader) => answered?,
+            }
         }
+    }
+
+    /// After an error of the disk, the library refuses everything. An empty commit then fails too,
+    /// which ends the process. After one damaged record it does not.
+    async fn read<T: Send + 'static>(
+        self: Arc<Self>,
+        changes: &mpsc::Sender<Change>,
+        work: impl FnOnce(&File) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let outcome = spawn_blocking(move || work(&self.file)).await?;
+        if let Err(why) = &outcome {
+            tracing::error!("cannot read the store's file: {why:#}");
+            commit(changes, |_| Ok(())).await?;
+        }
+        outcome
     }
 
     fn add_reader(&self, cluster: u64) -> Arc<u64> {
@@ -155,23 +178,26 @@ impl Server {
                 if let Some(first) = it.first() {
                     reader.get_or_insert_with(|| self.add_reader(first.cluster));
                 }
-                channel.send(&spawn_blocking(move || self.file.read(&it)).await??).await
+                channel.send(&self.read(changes, move |file| file.read(&it)).await?).await
             }
             Call::CountVersions(shard) => {
-                channel.send(&spawn_blocking(move || self.file.count_versions(shard)).await??).await
+                channel
+                    .send(&self.read(changes, move |file| file.count_versions(shard)).await?)
+                    .await
             }
             Call::ReadFacts { cluster, after } => {
-                let page = spawn_blocking(move || self.file.read_facts(cluster, after)).await?;
-                channel.send(&page.inspect_err(|why| tracing::error!("{why:#}"))?).await
+                channel
+                    .send(&self.read(changes, move |file| file.read_facts(cluster, after)).await?)
+                    .await
             }
             Call::AppendFacts(it) => {
                 channel.send(&commit(changes, move |to| to.append_facts(&it)).await?).await
             }
             Call::GameHistory => {
-                channel.send(&spawn_blocking(move || self.file.game_history()).await??).await
+                channel.send(&self.read(changes, move |file| file.game_history()).await?).await
             }
             Call::Describe => {
-                channel.send(&spawn_blocking(move || self.file.describe()).await??).await
+                channel.send(&self.read(changes, move |file| file.describe()).await?).await
             }
             Call::Write(it) => channel.send(&commit(changes, move |to| to.write(&it)).await?).await,
             Call::Assign(it) => {
@@ -181,6 +207,27 @@ impl Server {
                 channel.send(&commit(changes, move |to| to.replace(&it)).await?).await
             }
         }
+    }
+}
+
+/// The connections that have yet to prove themselves, oldest first.
+#[derive(Default)]
+struct Strangers(Vec<(IpAddr, oneshot::Sender<()>)>);
+
+impl Strangers {
+    /// Returns what tells the newcomer that it has been displaced in its turn. The address that has
+    /// the most gives way, so a flood displaces only itself.
+    fn admit(&mut self, from: IpAddr) -> oneshot::Receiver<()> {
+        self.0.retain(|(_, place)| !place.is_closed());
+        if self.0.len() >= STRANGERS {
+            let mut counts = BTreeMap::<_, usize>::new();
+            self.0.iter().for_each(|(address, _)| *counts.entry(*address).or_default() += 1);
+            let oldest = (0..self.0.len()).rev().max_by_key(|at| counts[&self.0[*at].0]);
+            self.0.remove(oldest.expect("it is full"));
+        }
+        let (place, displaced) = oneshot::channel();
+        self.0.push((from, place));
+        displaced
     }
 }
 

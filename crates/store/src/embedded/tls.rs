@@ -50,7 +50,11 @@ pub async fn connect(stream: TcpStream, ours: Arc<Identity>) -> Result<TlsStream
     Ok(opened.context("it refused: does it have this server's build and `peers` secrets?")?.into())
 }
 
-pub async fn accept(stream: TcpStream, known: &[Arc<Identity>]) -> Result<TlsStream<TcpStream>> {
+/// Also gives the identity that the client has proved.
+pub async fn accept(
+    stream: TcpStream,
+    known: &[Arc<Identity>],
+) -> Result<(TlsStream<TcpStream>, Arc<Identity>)> {
     let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
     let ours = known.iter().find(|it| start.client_hello().server_name() == Some(&it.name));
     let ours = ours.context("it has another secret")?;
@@ -59,7 +63,7 @@ pub async fn accept(stream: TcpStream, known: &[Arc<Identity>]) -> Result<TlsStr
         .with_client_cert_verifier(ours.clone())
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours.key.clone())));
     (config.alpn_protocols, config.send_tls13_tickets) = (vec![PROTOCOL.into()], 0);
-    Ok(start.into_stream(Arc::new(config)).await?.into())
+    Ok((start.into_stream(Arc::new(config)).await?.into(), ours.clone()))
 }
 
 impl Identity {
@@ -80,6 +84,12 @@ impl Identity {
             true => Ok(()),
             false => Err(CertificateError::UnknownIssuer.into()),
         }
+    }
+}
+
+impl PartialEq for Identity {
+    fn eq(&self, other: &Identity) -> bool {
+        self.key.cert == other.key.cert
     }
 }
 

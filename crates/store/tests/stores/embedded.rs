@@ -296,3 +296,63 @@ fn large_players_cross_a_slow_link_and_a_small_read_does_not_wait_for_them_all()
     assert!(answers.iter().all(|it| it.outcome.is_ok()));
     assert!(answers.iter().take(15).any(|it| it.serial.number == 99));
 }
+
+#[test]
+fn a_connection_ends_with_its_secret() {
+    let store = Embedded::start();
+    store.client().found();
+    let client = store.client();
+    let (port, listed) = (client.port(), client.listed());
+    let ask = || {
+        port.submit(Request { listed, ..fetch(1) });
+        wait_for("an answer", || port.poll()).outcome
+    };
+    assert_eq!(ask(), Ok(Vec::new()));
+    store.server.set_secrets(&[Secret([2; 32]), SECRET]).unwrap();
+    assert_eq!(ask(), Ok(Vec::new()));
+    store.server.set_secrets(&[Secret([2; 32])]).unwrap();
+    assert_eq!(ask(), Err(Unavailable));
+}
+
+#[test]
+fn a_newcomer_displaces_a_silent_stranger() {
+    let store = Embedded::start();
+    let _silent = Vec::from_iter((0..256).map(|nth| {
+        // The kernel queues fewer than these.
+        if nth % 64 == 63 {
+            store.client().describe().unwrap();
+        }
+        TcpStream::connect(store.address).unwrap()
+    }));
+    store.client().found();
+}
+
+#[test]
+fn a_new_file_has_its_name_only_once_it_is_whole() {
+    let dir = TempDir::new().unwrap();
+    let first_sight = std::thread::scope(|scope| {
+        scope.spawn(|| Server::open(dir.path(), &[SECRET]).unwrap());
+        let looks = std::iter::repeat_with(|| std::fs::File::open(dir.path().join("players.redb")));
+        let mut magic = [0; 4];
+        looks.flatten().next().unwrap().read_exact(&mut magic).map(|()| magic)
+    });
+    assert_eq!(&first_sight.unwrap(), b"redb");
+}
+
+#[test]
+fn a_failed_read_ends_it() {
+    let (first, dir) = (Embedded::start(), TempDir::new().unwrap());
+    first.client().found();
+    let rows = Vec::from_iter((0..2_000).map(|id| row(id, 1)));
+    first.client().ask(write(1, &rows)).unwrap();
+    let file = dir.path().join("players.redb");
+    std::fs::copy(first.dir.path().join("players.redb"), &file).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = client_of(listener.local_addr().unwrap(), SECRET);
+    let server = Server::open(dir.path(), &[SECRET]).unwrap();
+    let serving = std::thread::spawn(move || server.serve(listener));
+    std::fs::write(file, []).unwrap();
+    assert_eq!(client.ask(fetch(1_000)), Err(Unavailable));
+    wait_for("it ends", || serving.is_finished().then_some(()));
+    assert!(serving.join().unwrap().is_err());
+}
