@@ -1,25 +1,23 @@
 # `burst-fails-disks`
 
-Open. Hundreds of batches in flight can use up a server's descriptors. Its disk then counts as failed until it restarts.
+Mended. Hundreds of batches in flight could use up a server's descriptors. Its disk then counted as failed until it restarted.
 
-A tester, a model, found it with real processes. It takes plain use: a backend with many connections.
+## How it showed
 
-## How it shows
-
-Six servers had Linux's usual soft limit of 1,024. A backend kept 300 connections to each, and sent reads of 24 players. Every server ran out of descriptors. One to three of them logged "the disk has failed: giving every shard away until restarted … Too many open files". They were still `disk_trouble` 30 s after the last request, and `/healthz` gave 200, so nothing would restart them. That was 3 runs of 3, and 0 of 2 with 25 connections. The other servers played on. Two earlier runs with Skyreach, whose disks began a segment only about once, ran out of descriptors but lost no disk.
-
-## The promise
-
-"Starving the disks of file descriptors: HTTP connections may take half of the process's limit" (SECURITY.md). "An admin port may use half of the process's file descriptors" (docs/configuration.md).
+A tester, a model, found it with real processes. Six servers had a limit of 1,024, and a backend kept 300 connections to each.
 
 ## Cause
 
-`Limits::connections` (http/src/lib.rs) counts only accepted connections. `Hub::deliver` (server/src/route.rs) opens one more to every other server for each batch in flight, and the pool of `client` (server/src/http/mod.rs) has no bound. Even the control's 25 connections took 303 descriptors. `roll` (disk/src/journal.rs) then cannot open a segment, and that error is final. With the systemd unit's 65,536 and 58 servers, about 1,150 batches in flight at one server would do it, by arithmetic.
+Only accepted connections were counted. Each request opened one more to every other server, and a segment that could not be opened was a final error.
 
-## Proposed cure
+## Fix
 
-A cure bounds the connections to each peer, and lets the disk wait out `EMFILE`. The server could also raise its soft limit, as the relay does. The reloading of secrets failed in the same runs. The feed's subscribers need a bound too.
+Requests that are passed on share a quarter of the descriptors, evenly among the peers, and wait for a turn (`server/src/quotas.rs`). The disk waits for a descriptor. A server takes 256 subscribers to its feed.
 
-## Test
+## Tests
 
-[Its script](../../testing/reproductions/load/burst-fails-disks.py) is expected to fail. It shows only in some runs.
+`requests_that_wait_for_another_server_leave_the_disks_some_file_descriptors` and `a_feed_beyond_the_limit_is_refused_until_another_ends`, in `testing/end-to-end/server/requests.rs`. The disk's wait has none.
+
+## Cost
+
+With a low limit and many servers, requests for a stalled shard can hold up others for the same server. The systemd unit's limit gives each of 58 servers 287 turns.

@@ -1,31 +1,7 @@
 # `deletion-keys-collide`
 
-Open. Two deletions whose keys are not UTF-8 can count as one. The second gets 204, and deletes nothing.
+Mended. Two deletions whose keys were not UTF-8 could count as one. The second got 204, and deleted nothing.
 
-A tester, a model, found it with real processes. It takes plain use, with keys that are not UTF-8.
+A tester, a model, found it with real processes. The query's parser made U+FFFD of both `%FF` and `%FE`.
 
-## How it shows
-
-After the key `%FF`, a deletion with `%FE` got 204 and deleted nothing.
-
-Runs that showed it: 3 of 3, and 0 of 2.
-
-## The promise
-
-A deletion with a new key deletes a player who has started anew (`docs/api.md`).
-
-## Cause
-
-`delete` (`server/src/http/players.rs`) is given both as U+FFFD.
-
-## Elsewhere
-
-Every string in a query.
-
-## Proposed cure
-
-Refuse such a query with 400.
-
-## Test
-
-[Its script](../../testing/reproductions/leads/deletion-keys-collide.py) is expected to fail.
+Every route of the API now refuses such a query with 400, in the layer that mends [`ignored-keys`](ignored-keys.md), which also has the test.

@@ -1,25 +1,10 @@
 # `evicted-kick-stays-hidden`
 
-Open. A client that missed its kick, and whose token has expired, is told only of the expiry once the player has left the servers' memory. So is one that missed its quarantine.
+Mended. A client that had missed its kick or its quarantine, and whose token had expired, was told only of the expiry once the player had left memory.
 
-A reader, a model, pointed it out. It takes an expired token, and a link that is down for some seconds after a kick.
+A reader, a model, pointed out that [`kick-hidden-by-expiry`](kick-hidden-by-expiry.md) left this, and a script showed it.
 
-## How it shows
+Only the store knew of the kick, and an expired token caused no read, since whoever has ever had a token has one. A Join that resumes a login now gets that read, within a limit of two a second for each shard and a burst of nine (`handle_expired`, in `node/src/serve/handshake.rs`).
+Beyond that, or while the store is away, it is told of the expiry as before. A quarantine needs no read.
 
-It is what [`kick-hidden-by-expiry`](kick-hidden-by-expiry.md) leaves. The client goes on asking for a token.
-
-## The promise
-
-A client that missed the notice of a kick is dismissed at its next Join (docs/protocol.md).
-
-## Cause
-
-Only the store then knows of the kick, and an expired token must cause no read of the store.
-
-## Proposed cure
-
-None has been proposed.
-
-## Test
-
-[Its script](../../testing/reproductions/clients/evicted-kick-stays-hidden.py) is expected to fail.
+The tests are `an_expired_token_hides_no_kick_or_quarantine_of_a_player_who_has_left_memory` and `expired_tokens_get_few_reads_of_the_store`. Such a client hears of its expiry one read of the store later.

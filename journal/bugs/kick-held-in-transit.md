@@ -1,25 +1,31 @@
 # `kick-held-in-transit`
 
-Open. If a balancer or the network holds a kick back until its repeat has been answered, it kicks a player who has come back.
+Mended. If a balancer or the network held a kick back until its repeat had been answered, it kicked a player who had come back.
 
-A reader, a model, pointed it out. It takes a request that is held up for seconds before any server has it.
+## How it showed
 
-## How it shows
-
-It is what [`late-kick`](late-kick.md) leaves. The player logs in with a token from after the answer, and is kicked again.
-
-## The promise
-
-"Every request is safe to repeat", and a token "that is issued after the answer is good" (docs/api.md).
+A reader, a model, pointed out that [`late-kick`](late-kick.md) left this, and a script showed it.
 
 ## Cause
 
-A kick has no key, so a server cannot tell a late copy from a new kick.
+A kick had no key, so no server could tell a late copy from a new kick.
 
-## Proposed cure
+## Fix
 
-Take a key from the backend, as a deletion does. The script must then send it with both copies.
+A kick takes an `Idempotency-Key`, which `AdminClient` sends. Each shard logs the keys of its last 1,024 kicks and releases (`node/src/state/done_acts.rs`), and a known one does nothing.
 
-## Test
+A kick with no key is still a new kick each time that a server gets it. Its late copy has the very bytes of a new one, so no server can do better.
 
-[Its script](../../testing/reproductions/store/kick-held-in-transit.py) is expected to fail.
+Keeping the key among the player's commands, as a deletion does, was rejected: it would take a number from the pending ones.
+
+## Elsewhere
+
+[`late-copies`](late-copies.md) has the other requests.
+
+## Tests
+
+`a_late_copy_of_a_kick_is_known_by_its_key`, in `testing/end-to-end/server/requests.rs`. The script, with one key on both copies, was right too.
+
+## Cost
+
+One more small entry in the log for each kick, and up to 8 kB in a shard's snapshot.

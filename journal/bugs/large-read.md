@@ -1,25 +1,26 @@
 # `large-read`
 
-Open. One read of thousands of players, each with thousands of commands, takes over 2 GB.
+Mended. One read of thousands of players, each with thousands of commands, took over 2 GB.
 
-A tester, a model, found it with real processes. It takes one valid request for players with many commands.
+## How it showed
 
-## How it shows
-
-32 offline players had 4,000 pending commands each. One `/v1/read` named each of them 128 times, to stand for 4,096 such players. It took the server from 89 MB to 2,325 and 2,306 MB, in 2 runs of 2, and 900 MB were still held 12 s later. Reads of 64 at a time stayed under the limit in 2 of 2 (139 MB in one). No limit was applied, so the kill itself was not seen. Play and `/healthz` were not disturbed. With 2,000 commands it took 1,122 MB.
-
-## The promise
-
-`deploy/kubernetes/servers.yaml` gives a server 2 GiB. "Memory is small: 60 MB for a server of one worker, and 20 KB a session" (docs/capacity.md).
+A tester, a model, found it with real processes. A read of 4,096 players with 4,000 pending commands each took a server from 89 MB to 2,325 MB.
 
 ## Cause
 
-`check_bulk` (server/src/http/players.rs) bounds only the count. `read_many` holds every player and the whole JSON at once, and nothing bounds how many such requests run together. `command_outcomes` gathers whole logs likewise.
+Only the count was bounded. Every player and the whole JSON were held at once, by any number of requests.
 
-## Proposed cure
+## Fix
 
-A cure streams the answer, or bounds the bytes in flight.
+`server/src/http/bulk.rs` first asks for all on condition that they list at most 512 commands. It reads the others 256 at a time, and sends an answer of over 8 MiB while it makes it. Questions about commands go the same way.
+A server has 32,768 players in bulk reads at most, and four reads with large ones. Another waits for 10 s, and then gets 503.
 
-## Test
+Reading everybody in small pieces was rejected, since it would make every ordinary read take many round trips.
 
-[Its script](../../testing/reproductions/load/large-read.py) is expected to fail. It shows only in some runs.
+## Tests
+
+`a_read_of_many_large_players_takes_less_memory_than_its_answer_has_bytes`, in `testing/end-to-end/server/requests.rs`.
+
+## Cost
+
+In a request for over 256, a large player who is offline is read from the store twice. If one fails once 8 MiB have been sent, the connection breaks, with no status to say why.

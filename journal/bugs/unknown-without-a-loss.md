@@ -1,31 +1,25 @@
 # `unknown-without-a-loss`
 
-Open. Once a player has had over 4,096 commands pending at restarts or patches, in all, applied ones can be `unknown`.
+Mended. Once a player had had over 4,096 commands pending at restarts or patches, in all, applied ones could be `unknown`.
 
-A tester, a model, found it with real processes. It takes plain use: over its life, a player has had more than 4,096 commands pending at restarts or patches.
+## How it showed
 
-## How it shows
-
-A player had 2,100 pending at each of two orderly restarts, and played for over a minute between them. All 7,400 of its commands were in its state, but 704 were `unknown`, with `all_receipts`.
-
-Runs that showed it: 3 of 3, and 0 of 3 with 2,000 each time.
-
-## The promise
-
-Without a restore, `unknown` comes only if "More than 4,096 of the player's commands were pending, just applied, lost or sent again at one time" (`docs/api.md`).
+A tester, a model, found it with real processes. A player had 2,100 pending at each of two orderly restarts. All 7,400 of its commands were in its state, but 704 were `unknown`.
 
 ## Cause
 
-`leave_era` in `node/src/commands.rs` adds to `carried`, which never shrinks. When it overflows, `trim` and `dispute` put a whole era in doubt, although no loss has happened.
+A player's log keeps the keys of 4,096 commands that were pending at a new era. When that list overflows, it puts their eras in doubt, because it does not know which eras began with a loss.
 
-## Elsewhere
+## Fix
 
-`resent` and `salvaged` add up in the same way.
+The shard does know, and the answer now takes its last loss into account (`Outcomes::settle`). With no loss or restore since a receipt, a command that is not listed as lost is applied.
 
-## Proposed cure
+Noting no overflow in the log was rejected: a later restore needs to know of it. Stored rows are as they were, so existing players are answered rightly too.
 
-Note an overflow only for eras that a loss or restore has followed.
+## What is left
 
-## Test
+After a loss or a restore, commands from before it can still be `unknown` for such a player. That is [`unknown-after-a-loss`](unknown-after-a-loss.md).
 
-[Its script](../../testing/reproductions/store/unknown-without-a-loss.py) is expected to fail.
+## Tests
+
+`with_no_loss_commands_are_applied_however_many_were_pending_at_new_eras`, in `crates/node/src/commands/tests.rs`.

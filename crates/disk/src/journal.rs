@@ -191,20 +191,36 @@ fn open_segment(path: &Path) -> io::Result<File> {
     let open = |flags| {
         File::options().write(true).create(true).truncate(false).custom_flags(flags).open(path)
     };
-    open(DIRECT).or_else(|error| match error.kind() {
-        ErrorKind::InvalidInput => open(0),
-        _ => Err(error),
+    when_a_descriptor_is_free(|| {
+        open(DIRECT).or_else(|error| match error.kind() {
+            ErrorKind::InvalidInput => open(0),
+            _ => Err(error),
+        })
     })
+}
+
+/// A process that has run out of file descriptors has a slow disk for a moment, and not a failed one.
+fn when_a_descriptor_is_free(open: impl Fn() -> io::Result<File>) -> io::Result<File> {
+    loop {
+        match open() {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
+                std::thread::sleep(std::time::Duration::from_millis(5));
+            }
+            opened => return opened,
+        }
+    }
 }
 
 fn set_aside(directory: &Directory, batch: &Batch) -> io::Result<()> {
     for op in &batch.ops {
         let Op::SetAside { shard, bytes } = op else { continue };
         let kept_in = directory.new_place_aside()?;
-        let file = File::create(kept_in.join(format!("shard-{}.copy", shard.0)))?;
+        let file = when_a_descriptor_is_free(|| {
+            File::create(kept_in.join(format!("shard-{}.copy", shard.0)))
+        })?;
         file.write_all_at(&batch.bytes[bytes.clone()], 0)?;
         file.sync_all()?;
-        File::open(&kept_in)?.sync_all()?;
+        when_a_descriptor_is_free(|| File::open(&kept_in))?.sync_all()?;
         tracing::error!(shard = shard.0, kept_in = %kept_in.display(), "set a copy aside");
     }
     Ok(())

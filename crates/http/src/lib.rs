@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::Router;
@@ -37,6 +37,7 @@ use self::connections::{Connection, Connections};
 const DEAD_AFTER: Duration = Duration::from_secs(30);
 const KEEPALIVE_EVERY: Duration = Duration::from_secs(10);
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
+const SLOW_START: Duration = Duration::from_secs(1);
 /// Linux's own cap, by default. A short queue drops newcomers in a burst of connections.
 const BACKLOG: i32 = 4_096;
 
@@ -71,6 +72,7 @@ impl Default for Limits {
 pub struct Listener {
     socket: std::net::TcpListener,
     tls: Option<TlsAcceptor>,
+    bound_at: Instant,
 }
 
 impl Listener {
@@ -80,7 +82,7 @@ impl Listener {
         let socket = socket.with_context(|| format!("cannot bind {address}"))?;
         rustix::net::listen(&socket, BACKLOG)?;
         socket.set_nonblocking(true)?;
-        Ok(Listener { socket, tls: tls.map(|tls| Arc::new(tls).into()) })
+        Ok(Listener { socket, tls: tls.map(|tls| Arc::new(tls).into()), bound_at: Instant::now() })
     }
 
     /// The address that it is bound to.
@@ -90,6 +92,10 @@ impl Listener {
 
     /// Serves for ever, unless it cannot start. Handlers can ask for `ConnectInfo<SocketAddr>`.
     pub async fn serve(self, app: Router, limits: Limits) -> Result<()> {
+        // Whoever has waited through a slow start may have repeated its request elsewhere.
+        if self.bound_at.elapsed() > SLOW_START {
+            self.socket.incoming().take(BACKLOG as usize + 1).map_while(Result::ok).for_each(drop);
+        }
         let socket = TcpListener::from_std(self.socket)?;
         let (connections, mut failures) = (Connections::new(limits), Failures::default());
         loop {

@@ -121,3 +121,14 @@ async fn one_machines_crowd_evicts_only_its_own() {
     other.write_all(HEALTH.as_bytes()).await.unwrap();
     assert!(hears(&mut other, "healthy", 1).await);
 }
+
+#[tokio::test]
+async fn a_request_that_has_waited_through_a_slow_start_is_dropped() {
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut early = send(address, HEALTH).await;
+    sleep(Duration::from_millis(1_100)).await;
+    tokio::spawn(listener.serve(Router::new().route("/healthz", get("healthy")), patient(8)));
+    assert!(!hears(&mut early, "healthy", 1).await);
+    assert!(hears(&mut send(address, HEALTH).await, "healthy", 1).await);
+}

@@ -39,6 +39,8 @@ pub struct Rescued {
     pub incidents: Vec<Incident>,
     /// The last write that any of the disks saw the store confirm.
     pub stored: Serial,
+    /// How many events the backend had not acknowledged. No store takes those.
+    pub unread_events: usize,
 }
 
 impl<G: Game> Default for Rescue<G> {
@@ -91,6 +93,7 @@ impl<G: Game> Rescue<G> {
                 rewound: Vec::new(),
                 incidents,
                 stored: sessions.stored,
+                unread_events: sessions.events.unread(),
             };
             for (slot, id) in Vec::from_iter(sessions.iter().map(|(slot, it)| (slot, it.id))) {
                 let incident = sessions.quarantine.incidents.get(&id);

@@ -216,7 +216,9 @@ impl AdminClient {
 
     /// Ends a player's connection, and bars the tokens that it has used.
     pub fn kick(&self, session: SessionId) -> Result<(), AdminError> {
-        self.send(Method::POST, &format!("/v1/players/{session}/kick"), |it| it).map(drop)
+        let (path, key) =
+            (format!("/v1/players/{session}/kick"), hex::encode(crate::random::<16>()));
+        self.send(Method::POST, &path, |it| it.header("idempotency-key", &key)).map(drop)
     }
 
     /// Deletes a player, unless a deletion with this key has done so already.
@@ -241,6 +243,26 @@ impl AdminClient {
     /// How many players are online, by every leader's own count.
     pub fn online(&self) -> Result<u64, AdminError> {
         self.get("/v1/online")
+    }
+
+    /// How many of those have logged in, and so would be spared by a restore.
+    pub(crate) fn visitors(&self) -> Result<u64, AdminError> {
+        self.get("/v1/online?visitors=true")
+    }
+
+    /// The quarantined players of the shards that answer, and the shards that do not.
+    pub(crate) fn quarantine_within_reach(&self) -> anyhow::Result<(Vec<Incident>, Vec<ShardId>)> {
+        // This finds a server that answers.
+        self.status()?;
+        let url = format!("{}/v1/quarantine", self.urls[self.preferred.load(Relaxed)]);
+        let response = self.http.get(url).bearer_auth(self.token.reveal()).send()?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok((response.json()?, Vec::new()));
+        }
+        let Problem { error, partial, missing_shards, .. } = response.json()?;
+        let partial = partial.ok_or(AdminError::Refused(status, error))?;
+        Ok((serde_json::from_value(partial)?, missing_shards))
     }
 
     /// How many players the store has in each version of the game.

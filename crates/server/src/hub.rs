@@ -13,6 +13,7 @@ use surefoot_node::status::{Condition, ServerStatus, ShardHealth, Status};
 use tokio::sync::Mutex;
 
 use crate::failovers::Failovers;
+use crate::quotas::Quotas;
 use crate::route::Leaders;
 use crate::rules::Rules;
 use crate::staging::Release;
@@ -45,6 +46,7 @@ pub struct Hub {
     pub secrets: RwLock<Secrets>,
     pub failovers: Failovers,
     pub views: ViewServers,
+    pub quotas: Quotas,
     pub draining: AtomicBool,
     pub recent_servers: Mutex<Option<(Instant, Arc<[ServerStatus]>)>>,
     /// For calls to the other servers.

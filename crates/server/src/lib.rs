@@ -23,6 +23,7 @@ mod lookout;
 mod members;
 mod origin;
 mod parser;
+mod quotas;
 mod relay;
 mod route;
 mod rules;

@@ -24,6 +24,10 @@ use crate::hub::Hub;
 pub const FORWARDED_REQUESTS_PATH: &str = "/internal/v1/forwarded_requests";
 /// Where a server without the coordinator asks the others for their [`Leaders`]. Nor is this.
 pub const LEADERS_PATH: &str = "/internal/v1/leaders";
+/// The header with the date after which forwarded requests must not be taken.
+pub const EXPIRES_HEADER: &str = "surefoot-expires-unix-ms";
+/// The network can deliver a request minutes after its sender has given it up. It allows for the skew of two dates.
+const FORWARD_LIFE: Duration = Duration::from_secs(4);
 /// Several failovers long.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// What a byte takes on a link of 1 Mbit/s. Nothing tells how far requests have got on their way.
@@ -54,12 +58,9 @@ impl Progress {
 
     /// A command that is repeated after its key may have been forgotten could be applied twice.
     fn is_due(&self, request: &Request) -> bool {
-        let has_key = matches!(
-            request,
-            Request::Command { .. } | Request::ExpiringCommand { .. } | Request::Delete { .. }
-        );
         needs_repeating(&self.outcome)
-            && !(has_key && self.in_doubt_since.is_some_and(|it| it.elapsed() > REPEAT_WITHIN))
+            && !(has_key(request)
+                && self.in_doubt_since.is_some_and(|it| it.elapsed() > REPEAT_WITHIN))
     }
 }
 
@@ -139,6 +140,10 @@ impl Hub {
     /// Sends each request that is due to its present leader. An answer counts even if others never come.
     async fn attempt(&self, requests: &[Request], progress: &mut [Progress], deadline: &Deadline) {
         let (sent_at, groups) = (Instant::now(), self.address(requests, progress));
+        // This server may have been frozen since its last attempt.
+        if sent_at > deadline.at() {
+            return;
+        }
         let attempts = groups.iter().map(|(&server, group)| async move {
             let forwarded_requests =
                 group.iter().map(|(at, _, to)| (to.worker.index, requests[*at].clone()));
@@ -273,7 +278,17 @@ impl Hub {
         mut take: impl FnMut((usize, Outcome)),
     ) -> anyhow::Result<()> {
         let call = self.call(reqwest::Method::POST, server, FORWARDED_REQUESTS_PATH);
-        let call = call.context("it is no member")?.body(postcard::to_stdvec(forwarded_requests)?);
+        let (mut call, body) =
+            (call.context("it is no member")?, postcard::to_stdvec(forwarded_requests)?);
+        let peers = self.coordinator.read(|map| map.members.len().saturating_sub(1));
+        let _turn = self.quotas.forward_to(server, peers).await;
+        if forwarded_requests.iter().any(|(_, it)| can_be_too_late(it))
+            && let Some(today) = self.workers[0].date.unix_ms()
+        {
+            let life = FORWARD_LIFE + SLOWEST_BYTE * body.len() as u32;
+            call = call.header(EXPIRES_HEADER, today + life.as_millis() as u64);
+        }
+        let call = call.body(body);
         let (mut answer, mut frame) = (call.send().await?.error_for_status()?, Vec::new());
         while let Some(chunk) = answer.chunk().await? {
             for piece in chunk.split_inclusive(|byte| *byte == 0) {
@@ -314,6 +329,22 @@ pub async fn keep_leaders_known(hub: Arc<Hub>) {
         }
         sleep_until(next).await;
     }
+}
+
+/// Whether it is safe to repeat only for as long as its key is remembered.
+fn has_key(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Command { .. }
+            | Request::ExpiringCommand { .. }
+            | Request::Delete { .. }
+            | Request::Once { .. }
+    )
+}
+
+/// Whether a late copy could undo or repeat what has happened since.
+fn can_be_too_late(request: &Request) -> bool {
+    has_key(request) || matches!(request, Request::Bar { .. } | Request::GiveUpSteps { .. })
 }
 
 /// A worker that stops gives no response.

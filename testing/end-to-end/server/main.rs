@@ -29,6 +29,7 @@ mod player;
 mod poor_links;
 mod quarantine;
 mod relays;
+mod requests;
 mod returning;
 mod rig;
 mod routing;

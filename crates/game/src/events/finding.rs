@@ -76,7 +76,7 @@ impl EventsLayout {
     }
 
     /// The two states cannot tell: a respawn that emits what the last one did leaves the field as it
-    /// was. So the call is repeated on a copy whose last event is erased. If the event is back, the call
+    /// was. So the call is repeated on a copy whose last event is altered. If the event is back, the call
     /// has reset the field. Nothing else may differ in that copy, since rules may rely on the count and
     /// on every other field.
     fn was_reset<S: Pod>(self, before: &S, after: &S, repeat: impl FnOnce(&mut S) -> bool) -> bool {
@@ -86,11 +86,13 @@ impl EventsLayout {
             return has < had;
         }
         let (mut trial, last) = (*before, self.slot(had - 1));
-        let erased = &mut bytes_of_mut(&mut trial)[last.clone()];
-        let was_zeros = erased.iter().all(|it| *it == 0);
-        erased.fill(0);
-        let Some(first) = erased.first_mut() else { return false };
-        *first = was_zeros.into();
+        // Rules in C may clear their ring and keep its count.
+        if !self.is_announced && new[last.clone()].iter().all(|it| *it == 0) {
+            return false;
+        }
+        let Some(first) = bytes_of_mut(&mut trial)[last.clone()].first_mut() else { return false };
+        // They may also divide by an event, or index by it. So it stays close, and never becomes 0.
+        *first = if *first > 1 { *first - 1 } else { *first + 1 };
         old[last.clone()] != new[last.clone()]
             || repeat(&mut trial) && bytes_of(&trial)[self.bytes()] == new[self.bytes()]
     }
@@ -174,6 +176,52 @@ mod tests {
             *it = spawn();
         };
         assert_eq!(emitted_by(death).1, [1, 7]);
+    }
+
+    #[test]
+    fn a_reset_that_overflows_the_ring_or_looks_like_a_checkpoint_loses_nothing_in_silence() {
+        let burst = |it: &mut State| {
+            *it = State::zeroed();
+            (1..=3).for_each(|event| it.emit(event));
+        };
+        assert_eq!(emitted_by(burst), (1, vec![2, 3], false));
+        let (layout, before) = (EventsLayout::of(|it: &[State; 2]| &it[0]), [spawn(); 2]);
+        let mut state = [State::zeroed(), spawn()];
+        let _listener = layout.listen(&state);
+        state[0].emit(7);
+        assert_eq!(layout.emitted(&before, &state, |_| true), Some((0, vec![vec![7]])));
+    }
+
+    /// The same for rules that write a count and two slots themselves, and have had three events.
+    fn inferred_of(last: u64, step: fn(&mut [u64; 4])) -> Option<Found> {
+        let layout = EventsLayout {
+            offset: 0,
+            slots: 2,
+            event_bytes: 8,
+            is_announced: false,
+            to_json: |_| None,
+        };
+        let before = [3, last, 5, 0];
+        let mut after = before;
+        step(&mut after);
+        layout.emitted(&before, &after, |it| {
+            step(it);
+            true
+        })
+    }
+
+    #[test]
+    fn rules_that_clear_their_ring_and_keep_its_count_have_no_event_invented() {
+        assert_eq!(inferred_of(9, |it| *it = [3, 0, 0, 0]), None);
+        let died = Some((0, vec![6_u64.to_le_bytes().into()]));
+        assert_eq!(inferred_of(9, |it| *it = [4, 0, 6, 0]), died);
+    }
+
+    #[test]
+    fn rules_may_divide_by_their_last_event() {
+        for last in [1, 2, 255, 256] {
+            assert_eq!(inferred_of(last, |it| it[3] = 1_000 / it[1]), None);
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use surefoot_game::Era;
 
-use super::{CommandLog, Lineage, Receipt, fingerprint};
+use super::{CommandLog, Lineage, MAX_KEPT_KEYS, Receipt, fingerprint};
 
 /// What has become of a confirmed command. Of the outcomes by its several receipts, the least holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +74,23 @@ impl Outcomes<'_> {
             Outcome::Applied if !is_ours && self.by_name(key).is_none() => Outcome::Unknown,
             outcome => outcome,
         }
+    }
+
+    /// Settles an `outcome` that is unknown only because a list has overflowed. If the shard's `last_loss`
+    /// is from before the receipt, only a release or a migration can have dropped the command. Either
+    /// lists it as lost, and it leaves that list only for `resent`, or when those are full.
+    pub fn settle(
+        &self,
+        outcome: Outcome,
+        (key, receipt, lineage): (u128, Receipt, Option<Lineage>),
+        last_loss: Era,
+    ) -> Outcome {
+        let is_applied = outcome == Outcome::Unknown
+            && (last_loss == Era(0) || last_loss < receipt.tick.era())
+            && lineage.is_some_and(|it| it != Lineage::default() && it == self.log.lineage)
+            && self.log.lost.len() + self.log.resent.len() < MAX_KEPT_KEYS
+            && !self.by_key.contains_key(&key);
+        if is_applied { Outcome::Applied } else { outcome }
     }
 
     /// Of the command that was confirmed with this key and receipt, however long ago. One that was

@@ -213,3 +213,41 @@ fn a_dropped_command_that_was_sent_again_keeps_the_receipt_at_which_it_was_appli
         assert_eq!(restore(&log, &log).receipt(1, now), applied);
     }
 }
+
+/// Three eras each begin with 2,100 pending, and all are applied. Returns how many are not called so.
+fn unknown_after(last_loss: Era) -> usize {
+    let (mut log, mut tick) =
+        (CommandLog { lineage: Lineage(7), ..CommandLog::default() }, Tick(0));
+    let mut confirmed = Vec::new();
+    let mut send = |log: &mut CommandLog, tick: Tick, count: usize| {
+        for key in (confirmed.len() as u128..).take(count) {
+            log.push(key, [0; _], tick.era());
+            confirmed.push((key, log.listed_receipt(key, tick).unwrap(), Some(log.lineage)));
+        }
+    };
+    for era in [1, 2, 3].map(Era) {
+        send(&mut log, tick, 2_100);
+        log.leave_era(tick);
+        log.note_applied(era.first_tick() + 1);
+        tick = era.first_tick() + 7_000;
+        send(&mut log, tick, 600);
+        tick = tick + 1;
+        log.note_applied(tick);
+    }
+    let (outcomes, vouched) = (log.outcomes(), Vouched { all_receipts: true, one_history: false });
+    let answer = |&it: &(u128, _, _)| {
+        outcomes.settle(outcomes.answer(it.0, it.1, it.2, vouched), it, last_loss)
+    };
+    confirmed.iter().map(answer).filter(|it| *it != Outcome::Applied).count()
+}
+
+#[test]
+fn with_no_loss_commands_are_applied_however_many_were_pending_at_new_eras() {
+    assert_eq!(unknown_after(Era(0)), 0);
+}
+
+#[test]
+#[should_panic(expected = "unknown-after-a-loss")]
+fn after_a_loss_commands_that_were_pending_at_several_new_eras_are_known() {
+    assert_eq!(unknown_after(Era(4)), 0, "unknown-after-a-loss");
+}

@@ -30,6 +30,7 @@ pub(crate) struct Players {
     pub(super) awaiting_lease: BTreeMap<Slot, Time>,
     pub(super) void_cookies: VoidCookies,
     pub(super) reads: Reads,
+    pub(super) reads_for_expired: surefoot_game::RateLimiter<4_000>,
     pub(super) store: StoreSync,
     pub(super) sweep: Sweep,
     /// Whether its last follower is about to stop, or has.
@@ -55,6 +56,7 @@ impl Players {
             awaiting_lease: BTreeMap::new(),
             void_cookies: VoidCookies::default(),
             reads: Reads::default(),
+            reads_for_expired: Default::default(),
             store: StoreSync::new(now),
             sweep: Sweep::new(now),
             is_deserted: false,

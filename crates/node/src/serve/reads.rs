@@ -16,6 +16,8 @@ const MAX_OPERATIONS: usize = 16;
 
 pub(super) enum PendingOperation {
     Login(Login),
+    /// A login whose token has expired, and that may have missed its dismissal.
+    Expired(Login),
     Request(RequestId, Request),
     /// A read that has waited once for its player to be written.
     Reread(RequestId, SessionId),
@@ -25,7 +27,7 @@ impl PendingOperation {
     pub fn request_id(&self) -> Option<RequestId> {
         match *self {
             PendingOperation::Request(id, _) | PendingOperation::Reread(id, _) => Some(id),
-            PendingOperation::Login(_) => None,
+            PendingOperation::Login(_) | PendingOperation::Expired(_) => None,
         }
     }
 }

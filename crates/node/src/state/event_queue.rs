@@ -9,6 +9,8 @@ use surefoot_wire::codec::{Reader, Writer};
 
 use crate::events::{Event, EventCursor, EventPage, MAX_UNACKNOWLEDGED_EVENTS};
 
+const EVENT_HEAD_BYTES: usize = 24;
+
 #[derive(Default, PartialEq)]
 pub(crate) struct EventQueue {
     /// Each has the shard's count of events up to it. A count that is skipped was dropped.
@@ -27,6 +29,15 @@ impl EventQueue {
             self.events.pop_front();
         }
         self.events.push_back((count, event));
+    }
+
+    pub fn unread(&self) -> usize {
+        self.events.len()
+    }
+
+    /// About what they take in a snapshot.
+    pub fn rough_bytes(&self) -> usize {
+        self.last().map_or(0, |it| self.events.len() * (EVENT_HEAD_BYTES + it.bytes.len()))
     }
 
     pub fn last(&self) -> Option<&Event> {

@@ -42,3 +42,17 @@ fn a_deletion_forgets_no_key() {
     assert_eq!(answer(&mut cluster, command(OFFLINE, 0)), receipt);
     assert_eq!(read(&mut cluster, OFFLINE), None);
 }
+
+#[test]
+fn an_old_burst_keeps_no_command_out_after_a_new_era() {
+    let mut cluster = Cluster::playing();
+    let command = |key| Request::Command { session: SessionId(0), key, bytes: [0; _] };
+    for key in 0..8_192 {
+        cluster.ask(command(key));
+        cluster.run(if key % 1_024 == 1_023 { 5 } else { 0 });
+    }
+    (0..8).for_each(|_| cluster.run(250));
+    crate::restores::enter_new_era(&mut cluster);
+    let answer = crate::damage::answer(&mut cluster, command(9_999));
+    assert!(matches!(answer, surefoot_node::admin::Response::Commanded(..)), "{answer:?}");
+}

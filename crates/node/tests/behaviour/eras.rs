@@ -184,7 +184,7 @@ fn commands_stay_applied_and_pending_ones_survive() {
     restart_all(&mut cluster);
     play_in_next_era(&mut cluster);
 
-    let Response::Commands(log) = answer(&mut cluster, Request::Commands { session }) else {
+    let Response::Commands(log, _) = answer(&mut cluster, Request::Commands { session }) else {
         panic!()
     };
     assert_eq!(

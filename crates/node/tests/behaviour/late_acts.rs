@@ -2,7 +2,7 @@
 
 use surefoot_client::{Ending, Status};
 use surefoot_game::SessionId;
-use surefoot_node::admin::{Failure, Request, Response};
+use surefoot_node::admin::{Act, Failure, Request, Response};
 use surefoot_wire::ShardId;
 
 use crate::cluster::player::Player;
@@ -76,4 +76,28 @@ fn a_deposed_leader_does_not_turn_a_released_player_away() {
     cluster.players[0].log_in_again(cluster.now);
     run_cut_off(&mut cluster, deposed, 100);
     assert_ne!(cluster.players[0].client.status(cluster.now), Status::Ended(Ending::Quarantined));
+}
+
+#[test]
+fn a_late_copy_of_a_release_drops_no_later_command_even_at_a_follower_that_came_since() {
+    let (mut cluster, session) = (Cluster::playing(), SessionId(0));
+    let release = |key| Request::Once { session, key, act: Act::Release { drop_commands: true } };
+    report(&mut cluster, 1, 0);
+    assert_eq!(answer(&mut cluster, release(1)), Response::Done);
+    report(&mut cluster, 2, 0);
+    answer(&mut cluster, Request::Command { session, key: 9, bytes: [0; _] });
+    for server in 0..crate::cluster::SERVERS {
+        cluster.stop(server);
+        cluster.servers[server].disk = Default::default();
+        cluster.start(server);
+        (0..4).for_each(|_| cluster.run(250));
+    }
+    for (key, is_held) in [(1, true), (2, false)] {
+        assert_eq!(answer(&mut cluster, release(key)), Response::Done);
+        let player = crate::restores::read(&mut cluster, session).unwrap();
+        assert_eq!(
+            (player.quarantined, player.commands.unwrap().pending.len()),
+            (is_held, is_held.into())
+        );
+    }
 }

@@ -17,7 +17,7 @@ const DOOMED: u8 = 200;
 
 /// The keys and bytes of the pending commands, and the keys of the lost ones.
 fn commands(cluster: &mut Cluster) -> (Vec<(u128, u8)>, Vec<u128>) {
-    let Response::Commands(log) = answer(cluster, Request::Commands { session: OFFLINE }) else {
+    let Response::Commands(log, _) = answer(cluster, Request::Commands { session: OFFLINE }) else {
         panic!("no commands");
     };
     let pending = log.pending.iter().map(|(key, bytes)| (*key, bytes[0]));
@@ -53,7 +53,7 @@ fn ask_about_a_doomed_command(is_kept_later: bool) {
         KEEPS_COMMANDS.set(false);
         patch(&mut cluster, 2);
         match answer(&mut cluster, request) {
-            Response::Commands(log) => assert_eq!(log.lost.len(), 1),
+            Response::Commands(log, _) => assert_eq!(log.lost.len(), 1),
             Response::Players(all) => assert_eq!(all[0].commands.as_ref().unwrap().lost.len(), 1),
             other => assert_eq!(other, Response::Failed(Failure::UnknownKey)),
         }

@@ -296,3 +296,26 @@ fn a_flood_of_kicks_bars_the_tokens_from_before_it_and_none_from_after_it() {
         assert_eq!(cluster.count(Count::Logins) - logins, u64::from(is_fresh));
     }
 }
+
+/// The first player's token expires, and it sleeps through `news` until it has left memory.
+fn wakes_with_an_expired_token(news: fn(&mut Cluster)) -> Status {
+    let mut cluster = Cluster::playing();
+    let mut sleeper = cluster.players.remove(0);
+    give_expired_token(&mut sleeper, cluster.now);
+    news(&mut cluster);
+    run_s(&mut cluster, LONG_S);
+    cluster.players.insert(0, sleeper);
+    run_s(&mut cluster, 5);
+    cluster.players[0].client.status(cluster.now)
+}
+
+#[test]
+fn an_expired_token_hides_no_kick_or_quarantine_of_a_player_who_has_left_memory() {
+    let kick =
+        |it: &mut Cluster| it.ask(Request::Kick { session: SessionId(0), asked_unix_ms: u64::MAX });
+    assert_eq!(wakes_with_an_expired_token(kick), Status::Ended(Ending::Kicked));
+    let fail = |it: &mut Cluster| crate::quarantine::report(it, 1, 0);
+    assert_eq!(wakes_with_an_expired_token(fail), Status::Ended(Ending::Quarantined));
+    let expired = Status::Refused(surefoot_client::Refusal::Expired);
+    assert_eq!(wakes_with_an_expired_token(|_| {}), expired);
+}

@@ -130,7 +130,7 @@ fn a_player_who_has_left_while_the_store_is_away_is_told_if_every_replica_is_los
 fn no_crashes_touch_the_command_with_which_a_player_was_called_offline() {
     let mut cluster = Cluster::playing();
     command(&mut cluster, 1);
-    assert_eq!(answer(&mut cluster, Request::Online { shard: ShardId(0) }), Response::Online(2));
+    assert_eq!(answer(&mut cluster, Request::Visiting { shard: ShardId(0) }), Response::Online(2));
     assert!(!read(&mut cluster, OFFLINE).online);
     salvage(&mut cluster, Default::default());
     assert_eq!(read(&mut cluster, OFFLINE).commands.unwrap().pending.len(), 1);
@@ -282,4 +282,14 @@ fn a_goodbye_brings_the_inputs_that_have_not_been_sent() {
     cluster.run(200);
     let left = read(&mut cluster, SessionId(0));
     assert_eq!((left.state[9], left.online), (before ^ 0xff, false));
+}
+
+#[test]
+fn the_count_has_a_player_whose_command_the_store_lacks() {
+    let (mut cluster, shard) = (Cluster::playing(), ShardId(0));
+    cluster.store.takes_no_writes = true;
+    command(&mut cluster, 1);
+    assert!(read(&mut cluster, OFFLINE).online);
+    assert_eq!(answer(&mut cluster, Request::Online { shard }), Response::Online(3));
+    assert_eq!(answer(&mut cluster, Request::Visiting { shard }), Response::Online(2));
 }

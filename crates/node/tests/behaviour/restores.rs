@@ -63,7 +63,7 @@ pub fn outcome(
     (key, receipt, lineage): (u128, Receipt, Lineage),
 ) -> Outcome {
     match answer(cluster, Request::Commands { session: OFFLINE }) {
-        Response::Commands(log) => log.outcomes().of(key, receipt, Some(lineage)),
+        Response::Commands(log, _) => log.outcomes().of(key, receipt, Some(lineage)),
         other => panic!("{other:?}"),
     }
 }

@@ -99,7 +99,8 @@ impl Adopt {
         say(match found {
             Some(_) => {
                 "The store is another cluster's, which will be shut out of it. Every player goes \
-                 on from its last save there, in a new era, and is told so."
+                 on from its last save there, in a new era, and is told so. Any events that your \
+                 backend has not acknowledged are lost, unless you first start that cluster again."
             }
             None => {
                 "EVERY OFFLINE PLAYER will start anew. Those in memory are logged out, and kept."

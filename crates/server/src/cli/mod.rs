@@ -279,7 +279,11 @@ fn run<G: Served>(command: Command) -> Result<()> {
             say(&if env { format!("SUREFOOT_TOKEN={token} SUREFOOT_VIEWS={views}") } else { token })
         }
         Command::Quarantine { remote } => {
-            say(&serde_json::to_string_pretty(&remote.client()?.quarantine()?)?)
+            let (incidents, missing) = remote.client()?.quarantine_within_reach()?;
+            say(&serde_json::to_string_pretty(&incidents)?)?;
+            let missing = Vec::from_iter(missing.iter().map(|it| it.0.to_string())).join(", ");
+            anyhow::ensure!(missing.is_empty(), "the list lacks shards {missing}: see the status");
+            Ok(())
         }
         Command::Release { session, drop_commands, accept_loss, remote } => {
             remote.client()?.release(SessionId(session), Release { drop_commands, accept_loss })?;

@@ -114,6 +114,7 @@ impl SaveDisks {
         let with_players = shards.iter().filter(|it| it.rows.len() + it.rewound.len() > 0);
         note_salvage(&coordinator, &found, with_players.map(|it| it.shard).collect())?;
         hand_on_quarantines(&coordinator, &shards)?;
+        tell_of_unread_events(&shards)?;
         for Rescued { shard, mut rows, rewound, .. } in shards {
             match self.accept_loss {
                 true => rows.extend(rewound),
@@ -137,6 +138,15 @@ impl SaveDisks {
             left_out.join(", ")
         );
         Ok(())
+    }
+}
+
+fn tell_of_unread_events(shards: &[Rescued]) -> Result<()> {
+    match shards.iter().map(|it| it.unread_events).sum() {
+        0_usize => Ok(()),
+        count => say(&format!(
+            "The disks hold {count} unread events, which the new cluster will not have."
+        )),
     }
 }
 

@@ -68,6 +68,7 @@ async fn send(hub: &Hub, asked: Vec<Unread>) -> Answer<Vec<Answer<Commanded>>> {
         };
         prepared.push(verdict.and_then(|verdict| prepare(hub, command, verdict)));
     }
+    super::keys::check_remembered(hub)?;
     let requests = Vec::from_iter(prepared.iter().flatten().map(|(request, _)| request.clone()));
     let mut outcomes = hub.ask_while_answered(&requests).await.into_iter();
     let mut conclude =

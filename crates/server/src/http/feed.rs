@@ -20,6 +20,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use super::{Answer, Refusal, Shared, is_admitted};
 use crate::api::{Frame, Sighting, Subscription};
 use crate::hub::Hub;
+use crate::quotas::MAX_SUBSCRIBERS;
 use crate::translator::Calls;
 use crate::unix_ms;
 
@@ -34,6 +35,7 @@ struct Subscriber {
     frames: Interval,
     /// The latest. Its memory serves again.
     frame: Frame,
+    _place: tokio::sync::OwnedSemaphorePermit,
 }
 
 /// A stream of the saved states of the online players in a region, one `Frame` a line.
@@ -51,7 +53,10 @@ pub async fn feed(
     frames.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let region = std::array::from_fn(|axis| low[axis]..=high[axis]);
     let frame = Frame { unix_ms: 0, players: vec![], missing_shards: vec![] };
-    let subscriber = Subscriber { hub, headers, wants, region, frames, frame };
+    let full =
+        |_| Refusal::unavailable(format!("this server has {MAX_SUBSCRIBERS} subscribers already"));
+    let _place = hub.quotas.subscribers.clone().try_acquire_owned().map_err(full)?;
+    let subscriber = Subscriber { hub, headers, wants, region, frames, frame, _place };
     let lines = stream::unfold(subscriber, async |mut subscriber| {
         subscriber.take_frame().await;
         // A secret is often removed because it has leaked, and a stream could outlive it for ever.

@@ -1,15 +1,18 @@
 //! The HTTP API: its routes, who may use them, and how it fails.
 
 mod backup;
+mod bulk;
 mod cluster;
 mod commands;
 pub mod dashboard;
+mod declared;
 mod eras;
 mod events;
 mod facts;
 mod feed;
 mod figures;
 mod frame;
+mod keys;
 mod loss;
 mod metrics;
 pub mod patch;
@@ -93,11 +96,11 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .routes(routes!(players::token))
         .routes(routes!(players::locate))
         .routes(routes!(players::read_one, players::delete))
-        .routes(routes!(players::read_many))
+        .routes(routes!(bulk::read_many))
         .routes(routes!(commands::command))
         .routes(routes!(facts::time))
         .routes(routes!(facts::read_fact, facts::put_fact, facts::delete_fact))
-        .routes(routes!(players::command_outcomes))
+        .routes(routes!(bulk::command_outcomes))
         .routes(routes!(players::kick))
         .routes(routes!(players::suspects))
         .routes(routes!(players::online))
@@ -199,7 +202,11 @@ pub async fn decode_json(request: Request) -> Answer<Request> {
     Ok(Request::from_parts(head, text.into_owned().into()))
 }
 
-async fn forwarded_requests(State(hub): Shared, body: Bytes) -> Answer<Body> {
+async fn forwarded_requests(State(hub): Shared, headers: HeaderMap, body: Bytes) -> Answer<Body> {
+    let expires = headers.get(route::EXPIRES_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    if expires.is_some() && hub.workers[0].date.unix_ms() > expires {
+        return Err(Refusal::unavailable("the requests have been too long on their way"));
+    }
     let forwarded_requests = postcard::from_bytes(&body).map_err(Refusal::bad_request)?;
     let pieces = hub.run_forwarded_requests(forwarded_requests).map(|batch| {
         let frames: postcard::Result<Vec<_>> = batch.iter().map(postcard::to_stdvec_cobs).collect();
@@ -223,13 +230,12 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
     let batches = batch_routes()
         .route_layer(map_request(decode_json))
         .route_layer(from_fn_with_state(hub.clone(), yield_to_workers));
-    let guarded = guarded_routes()
-        .route_layer(map_request(decode_json))
-        .merge(batches)
+    let guarded = guarded_routes().route_layer(map_request(decode_json)).merge(batches);
+    let guarded = declared::refusing_the_rest(guarded)
         .route_layer(map_request(origin::require_between_servers))
         .route_layer(from_fn_with_state(hub.clone(), authorize));
-    let for_sources =
-        figure_routes().route_layer(from_fn_with_state(hub.clone(), figures::authorize));
+    let for_sources = declared::refusing_the_rest(figure_routes())
+        .route_layer(from_fn_with_state(hub.clone(), figures::authorize));
     let for_views = axum::Router::new()
         .route(view_feed::FRAME_PATH, get(view_feed::frame))
         .route(view_feed::FIGURES_PATH, get(view_feed::figures))

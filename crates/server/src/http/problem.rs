@@ -4,7 +4,9 @@ use std::fmt::Display;
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use serde::Serialize;
 use surefoot_node::admin::{self, Failure};
 
 use crate::api::Problem;
@@ -54,7 +56,7 @@ impl From<Failure> for Refusal {
             Failure::NotLeader => {
                 Refusal::unavailable("no leader answered in time: see the status")
             }
-            Failure::Busy => Refusal::unavailable(failure),
+            Failure::Busy | Failure::TooLarge => Refusal::unavailable(failure),
             Failure::BadImport => Refusal::bad_request(failure),
             Failure::UnknownKey => {
                 Refusal::new(StatusCode::GONE, "it has expired, or the player is offline")
@@ -75,10 +77,18 @@ impl IntoResponse for Refusal {
     }
 }
 
+/// A whole `answer`, unless there is a `refusal`. That then has what could be found, and what is `lacking`.
+pub fn partly(answer: impl Serialize, refusal: Option<Refusal>, lacking: Problem) -> Response {
+    let Some(Refusal(status, error)) = refusal else { return Json(answer).into_response() };
+    let partial = serde_json::to_value(answer).ok();
+    (status, Json(Problem { error, partial, ..lacking })).into_response()
+}
+
 /// Wraps the text of any failure, whether ours or that of axum's own parsers.
 pub async fn as_json(response: Response) -> Response {
     let status = response.status();
-    if status.is_success() || status.is_redirection() {
+    let is_json = response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/json");
+    if status.is_success() || status.is_redirection() || is_json {
         return response;
     }
     let text = axum::body::to_bytes(response.into_body(), 1 << 16).await.unwrap_or_default();
@@ -86,5 +96,5 @@ pub async fn as_json(response: Response) -> Response {
         [] => status.to_string(),
         text => String::from_utf8_lossy(text).into(),
     };
-    (status, Json(Problem { error })).into_response()
+    (status, Json(Problem { error, ..Problem::default() })).into_response()
 }

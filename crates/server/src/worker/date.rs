@@ -9,6 +9,8 @@ use surefoot_net::thread::BootInstant;
 use surefoot_node::admin::CLOCK_SKEW;
 
 const FREEZE_MS: u64 = CLOCK_SKEW.as_millis() as u64;
+/// With a server's own repeats, a request that has waited for longer could outlast its key.
+const LONG_FREEZE_MS: u64 = 5_000;
 /// So long after a freeze, the requests that came during it have been read.
 const BACKLOG_READ_MS: u64 = 1_000;
 
@@ -21,6 +23,7 @@ pub struct SharedDate {
     /// The worker's time at its last pass, and at its first after a freeze. The latter is 0 if it has had none.
     passed_ms: AtomicU64,
     thawed_ms: AtomicU64,
+    last_freeze_ms: AtomicU64,
 }
 
 impl SharedDate {
@@ -30,6 +33,7 @@ impl SharedDate {
         if now.millis() > self.passed_ms.load(Relaxed) + FREEZE_MS
             && self.passed_ms.load(Relaxed) > 0
         {
+            self.last_freeze_ms.store(now.millis() - self.passed_ms.load(Relaxed), Relaxed);
             self.thawed_ms.store(now.millis(), Relaxed);
         }
         self.passed_ms.store(now.millis(), Release);
@@ -37,9 +41,19 @@ impl SharedDate {
 
     /// Whether a request that is read now may have waited in its socket for a second or more.
     pub fn has_just_thawed(&self) -> bool {
+        self.recent_freeze_ms() > FREEZE_MS
+    }
+
+    pub fn has_just_thawed_from_long_freeze(&self) -> bool {
+        self.recent_freeze_ms() > LONG_FREEZE_MS
+    }
+
+    fn recent_freeze_ms(&self) -> u64 {
         let (passed_ms, thawed_ms) = (self.passed_ms.load(Acquire), self.thawed_ms.load(Relaxed));
         let now_ms = self.origin.get().map_or(0, |it| it.elapsed().as_millis() as u64);
-        now_ms > passed_ms + FREEZE_MS || (thawed_ms > 0 && now_ms < thawed_ms + BACKLOG_READ_MS)
+        let is_recent = now_ms < thawed_ms + BACKLOG_READ_MS;
+        let ended_ms = if is_recent { self.last_freeze_ms.load(Relaxed) } else { 0 };
+        now_ms.saturating_sub(passed_ms).max(ended_ms)
     }
 
     /// See [`surefoot_node::Worker::unix_ms`].

@@ -10,6 +10,8 @@ mod losses;
 mod refusals;
 #[path = "world/revisions.rs"]
 mod revisions;
+#[path = "world/unread_events.rs"]
+mod unread_events;
 #[path = "world/witnesses.rs"]
 mod witnesses;
 

@@ -1,0 +1,11 @@
+# `events-left-in-silence`
+
+Mended. An exit with 0, a backup and `adopt-store` all left unread events behind with no word to the operator.
+
+A reader, a model, pointed it out. The guide gave exit code 0 as the test for discarding disks, which are the only place that events are kept. The backend did get a gap in a new cluster.
+
+A stopping server now warns of the events that it holds, `backup` and `save-disks` count them, and `adopt-store` says before `--yes` that they will be lost. The runbook no longer advises deleting a copy that was set aside.
+
+Another exit code was rejected: a game whose backend reads no events would never stop with 0. The events are still not carried over.
+
+The test is `a_backup_a_stop_and_an_adoption_each_tell_of_unread_events`, in Puck's `world` tests.
