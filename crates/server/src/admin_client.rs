@@ -156,7 +156,7 @@ impl AdminClient {
 
     /// Every server and shard.
     pub fn status(&self) -> Result<ClusterStatus, AdminError> {
-        Ok(self.send(Method::GET, "/v1/status", |it| it.timeout(QUICK))?.json()?)
+        self.call(Method::GET, "/v1/status", |it| it.timeout(QUICK))
     }
 
     /// The cluster's constants, with the key that maps sessions to shards.
@@ -211,7 +211,7 @@ impl AdminClient {
     ) -> Result<Commanded, AdminError> {
         let path = format!("/v1/players/{session}/commands");
         let finish = |it: RequestBuilder| it.json(request).timeout(self.command_patience);
-        Ok(self.send(Method::POST, &path, finish)?.json()?)
+        self.call(Method::POST, &path, finish)
     }
 
     /// Ends a player's connection, and bars the tokens that it has used.
@@ -267,7 +267,7 @@ impl AdminClient {
 
     /// How many players the store has in each version of the game.
     pub fn versions(&self) -> Result<BTreeMap<u32, u64>, AdminError> {
-        Ok(self.send(Method::GET, "/v1/versions", |it| it.timeout(WHOLE_STORE))?.json()?)
+        self.call(Method::GET, "/v1/versions", |it| it.timeout(WHOLE_STORE))
     }
 
     /// Every quarantined player, and why it is so.
@@ -328,7 +328,7 @@ impl AdminClient {
     /// The next page of a shard's players, in order of ID. An empty page is the end.
     pub fn export(&self, shard: ShardId, page: Page) -> Result<Vec<Player>, AdminError> {
         let path = format!("/v1/shards/{}/players", shard.0);
-        Ok(self.send(Method::GET, &path, |it| it.query(&page))?.json()?)
+        self.call(Method::GET, &path, |it| it.query(&page))
     }
 
     /// Restores up to [`MAX_BULK`] exported players.
@@ -342,7 +342,7 @@ impl AdminClient {
                 .body(body.clone())
                 .timeout(patience)
         };
-        Ok(self.send(Method::POST, "/v1/import", finish)?.json()?)
+        self.call(Method::POST, "/v1/import", finish)
     }
 
     /// Subscribes to the feed. It ends when the connection does.
@@ -355,7 +355,7 @@ impl AdminClient {
     }
 
     pub(crate) fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, AdminError> {
-        Ok(self.send(Method::GET, path, |it| it)?.json()?)
+        self.call(Method::GET, path, |it| it)
     }
 
     fn post<T: DeserializeOwned>(
@@ -363,7 +363,7 @@ impl AdminClient {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, AdminError> {
-        Ok(self.send(Method::POST, path, |it| it.json(body))?.json()?)
+        self.call(Method::POST, path, |it| it.json(body))
     }
 
     /// A server may have to vouch for the coordinator before it ends a stall, and each takes its time.
@@ -372,7 +372,7 @@ impl AdminClient {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, AdminError> {
-        Ok(self.send(Method::POST, path, |it| it.json(body).timeout(2 * PATIENT))?.json()?)
+        self.call(Method::POST, path, |it| it.json(body).timeout(2 * PATIENT))
     }
 
     fn post_in_bulk<T: DeserializeOwned>(
@@ -384,18 +384,38 @@ impl AdminClient {
         for chunk in sessions.chunks(MAX_BULK) {
             let body = Sessions { sessions: chunk.to_vec() };
             let finish = |it: RequestBuilder| it.json(&body).timeout(self.command_patience);
-            all.extend(self.send(Method::POST, path, finish)?.json::<Vec<T>>()?);
+            all.extend(self.call::<Vec<T>>(Method::POST, path, finish)?);
         }
         Ok(all)
     }
 
-    /// Tries each server once, starting with the last that answered.
+    /// An answer that is cut short counts as none.
+    fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        finish: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, AdminError> {
+        self.try_each_server(method, path, finish, Response::json)
+    }
+
     fn send(
         &self,
         method: Method,
         path: &str,
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, AdminError> {
+        self.try_each_server(method, path, finish, Ok)
+    }
+
+    /// Starts with the last that answered.
+    fn try_each_server<T>(
+        &self,
+        method: Method,
+        path: &str,
+        finish: impl Fn(RequestBuilder) -> RequestBuilder,
+        read: fn(Response) -> reqwest::Result<T>,
+    ) -> Result<T, AdminError> {
         let first = self.preferred.load(Relaxed);
         let mut last_error = None;
         for index in (first..self.urls.len()).chain(0..first) {
@@ -415,8 +435,13 @@ impl AdminClient {
                         let told = Origin::of(response.headers()).ok_or_else(unnamed)?;
                         kept.get_or_init(|| told);
                     }
-                    self.preferred.store(index, Relaxed);
-                    return Ok(response);
+                    match read(response) {
+                        Ok(answer) => {
+                            self.preferred.store(index, Relaxed);
+                            return Ok(answer);
+                        }
+                        Err(cut) => last_error = Some(cut.into()),
+                    }
                 }
                 Err(error @ AdminError::Refused(status, _)) if status.is_client_error() => {
                     // A list of figures may be refused only because dead servers have used up its time.

@@ -221,3 +221,18 @@ fn a_read_of_many_large_players_takes_less_memory_than_its_answer_has_bytes() {
     let grown = peak_bytes().saturating_sub(before);
     assert!(bytes > 4_096 * 4_000 * 64 && grown < bytes / 2, "{grown} for {bytes}");
 }
+
+#[test]
+fn the_client_asks_another_server_if_an_answer_is_cut_short() {
+    let (rig, dying) = (Rig::started(2), TcpListener::bind("127.0.0.1:0").unwrap());
+    let admin =
+        rig.admin(0).with_servers(&[dying.local_addr().unwrap(), rig.configs[0].admin.bind]);
+    std::thread::spawn(move || {
+        let mut link = dying.accept().unwrap().0;
+        link.read_exact(&mut [0]).unwrap();
+        link.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n[").unwrap();
+        link.shutdown(std::net::Shutdown::Write).unwrap();
+        link.read_to_end(&mut Vec::new()).ok();
+    });
+    assert_eq!(admin.players(&[ALICE]).unwrap(), []);
+}

@@ -304,11 +304,11 @@ fn a_flood_by_many_accounts_keeps_nobody_from_being_carried() {
     }
 }
 
-/// A Join of `len` bytes that asks a follower to carry it.
+/// A Join of `len` bytes that asks a follower to carry it. Each pass gives a new one.
 fn padded_join(cluster: &Cluster, account: u8, len: usize) -> Datagram {
     let Player { token, address, .. } = Player::new(cluster.now, account);
     let (route, mut bytes) = (cluster.placement.0.0 as u8, Vec::new());
-    let echo = Echo { attempt: Attempt(1), sent_ms: 0 };
+    let echo = Echo { attempt: Attempt(1), sent_ms: cluster.now.millis() as u16 };
     let request = Request::new(echo, TOY.identity(), None, token.encrypted);
     request.write(Body::default(), &token.key, &mut Entropy::new([0; 32]), &mut bytes);
     // The header ends with 12 bytes of the nonce. Only the body is written anew.
@@ -326,14 +326,15 @@ fn padded_join(cluster: &Cluster, account: u8, len: usize) -> Datagram {
 fn joins_that_ask_to_be_carried_cannot_crowd_the_log_off_the_links() {
     for (accounts, len) in [(60, MAX_PACKET_BYTES), (250, REQUEST_BYTES)] {
         let mut cluster = warmed_up();
-        let joins = Vec::from_iter((2..accounts).map(|it| padded_join(&cluster, it, len)));
-        let pause = play_beside_a_flood(&mut cluster, |it| it.from_players.extend(joins.clone()));
+        let pause = play_beside_a_flood(&mut cluster, |cluster| {
+            let joins = Vec::from_iter((2..accounts).map(|it| padded_join(cluster, it, len)));
+            cluster.from_players.extend(joins);
+        });
         assert!(pause < 5, "a pause of {pause} passes with Joins of {len} bytes");
         assert!(len > REQUEST_BYTES || cluster.count(Count::Carried) > 30_000);
     }
 }
 
-/// `SECURITY.md` says that it takes 250.
 #[test]
 fn fewer_than_250_recorded_requests_leave_room_for_a_carried_login() {
     let mut cluster = warmed_up();

@@ -39,7 +39,7 @@ impl AdminClient {
             let request = key.iter().fold(request, |it, key| it.header(receipts::KEY, key));
             request.json(&body).timeout(self.command_patience)
         };
-        Ok(self.send(Method::POST, "/v1/facts", finish)?.json()?)
+        self.call(Method::POST, "/v1/facts", finish)
     }
 
     /// Goes on with the store's facts, even if it has lost confirmed changes of them.
@@ -59,12 +59,12 @@ impl AdminClient {
         let finish = |it: RequestBuilder| {
             it.json(asked).timeout(wait + self.command_patience.min(EVENTS_WITHIN))
         };
-        Ok(self.send(Method::POST, "/v1/events", finish)?.json()?)
+        self.call(Method::POST, "/v1/events", finish)
     }
 
     /// Sends up to 4,096 commands, and gives an answer for each.
     pub fn commands(&self, batch: &[BatchedCommand]) -> Result<Vec<CommandAnswer>, AdminError> {
         let finish = |it: RequestBuilder| it.json(batch).timeout(self.command_patience);
-        Ok(self.send(Method::POST, "/v1/commands", finish)?.json()?)
+        self.call(Method::POST, "/v1/commands", finish)
     }
 }
