@@ -74,8 +74,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 
 | Bug | State |
 | --- | --- |
-| [`honest-suspects`](honest-suspects.md) | Open |
-| [`suspects-after-a-fault`](suspects-after-a-fault.md) | Open |
+| [`honest-suspects`](honest-suspects.md) | Mended |
+| [`suspects-after-a-fault`](suspects-after-a-fault.md) | Mended |
 | [`thawed-date`](thawed-date.md) | Mended |
 | [`token-after-kick`](token-after-kick.md) | Mended |
 | [`late-kick`](late-kick.md) | Mended |
@@ -87,23 +87,24 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`rewind-misses-arrival`](rewind-misses-arrival.md) | Open |
 | [`local-feed-loses-shard`](local-feed-loses-shard.md) | Open |
 | [`released-missing-from-feed`](released-missing-from-feed.md) | Open |
-| [`online-count-omits-unsaved`](online-count-omits-unsaved.md) | Open |
-| [`deletion-keys-collide`](deletion-keys-collide.md) | Open |
-| [`ignored-keys`](ignored-keys.md) | Open |
-| [`unknown-without-a-loss`](unknown-without-a-loss.md) | Open |
+| [`online-count-omits-unsaved`](online-count-omits-unsaved.md) | Mended |
+| [`deletion-keys-collide`](deletion-keys-collide.md) | Mended |
+| [`ignored-keys`](ignored-keys.md) | Mended |
+| [`unknown-without-a-loss`](unknown-without-a-loss.md) | Mended |
 | [`refused-while-playing`](refused-while-playing.md) | Mended |
 | [`kick-hidden-by-expiry`](kick-hidden-by-expiry.md) | Mended |
 | [`marshalled-mirror`](marshalled-mirror.md) | Open |
 | [`incident-lacks-inputs`](incident-lacks-inputs.md) | Open |
 | [`loan-undoes-half-a-loss`](loan-undoes-half-a-loss.md) | Mended |
-| [`kick-held-in-transit`](kick-held-in-transit.md) | Open |
+| [`kick-held-in-transit`](kick-held-in-transit.md) | Mended |
 | [`lost-command-returns`](lost-command-returns.md) | Open |
 | [`minority-starts-first`](minority-starts-first.md) | Mended |
 | [`applied-change-gets-412`](applied-change-gets-412.md) | Mended |
 | [`repeat-refused-after-patch`](repeat-refused-after-patch.md) | Mended |
 | [`figure-in-two-places`](figure-in-two-places.md) | Open |
-| [`evicted-kick-stays-hidden`](evicted-kick-stays-hidden.md) | Open |
+| [`evicted-kick-stays-hidden`](evicted-kick-stays-hidden.md) | Mended |
 | [`tally-hides-fillers`](tally-hides-fillers.md) | Open |
+| [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
 
 ### Tools that mislead
 
@@ -132,7 +133,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`empty-zone-passes`](empty-zone-passes.md) | Open |
 | [`patch-undoes-drain`](patch-undoes-drain.md) | Open |
 | [`save-disks-after-patch`](save-disks-after-patch.md) | Mended |
-| [`joined-ca-drops-second`](joined-ca-drops-second.md) | Open |
+| [`joined-ca-drops-second`](joined-ca-drops-second.md) | Mended |
 
 ### Security holes
 
@@ -141,7 +142,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`view-keeps-old-rule`](view-keeps-old-rule.md) | Open |
 | [`view-misses-patch`](view-misses-patch.md) | Open |
 | [`unread-answers-fill-gateway`](unread-answers-fill-gateway.md) | Open |
-| [`skipped-numbers-earn-replies`](skipped-numbers-earn-replies.md) | Open |
+| [`skipped-numbers-earn-replies`](skipped-numbers-earn-replies.md) | Mended |
 
 ### Crashes
 
@@ -154,8 +155,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`job-thread-ends-all`](job-thread-ends-all.md) | Open |
 | [`large-json-ends-server`](large-json-ends-server.md) | Mended |
 | [`long-step-ends-two`](long-step-ends-two.md) | Open |
-| [`burst-fails-disks`](burst-fails-disks.md) | Open |
-| [`large-read`](large-read.md) | Open |
+| [`burst-fails-disks`](burst-fails-disks.md) | Mended |
+| [`large-read`](large-read.md) | Mended |
 | [`drain-calls-itself`](drain-calls-itself.md) | Mended |
 | [`replaced-program-cannot-restart`](replaced-program-cannot-restart.md) | Open |
 | [`bots-release-the-poison`](bots-release-the-poison.md) | Open |
@@ -187,9 +188,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`xdp-keeps-dead-link`](xdp-keeps-dead-link.md) | Open |
 | [`nonlocal-bind-mutes-server`](nonlocal-bind-mutes-server.md) | Open |
 | [`relay-keeps-first-family`](relay-keeps-first-family.md) | Open |
-| [`failed-read-hangs-store`](failed-read-hangs-store.md) | Open |
-| [`killed-at-first-start`](killed-at-first-start.md) | Open |
-| [`blocked-log-bars-exit`](blocked-log-bars-exit.md) | Open |
+| [`failed-read-hangs-store`](failed-read-hangs-store.md) | Mended |
+| [`killed-at-first-start`](killed-at-first-start.md) | Mended |
+| [`blocked-log-bars-exit`](blocked-log-bars-exit.md) | Mended |
 | [`lab-never-ends`](lab-never-ends.md) | Open |
 | [`up-ignores-ctrl-c`](up-ignores-ctrl-c.md) | Open |
 | [`etcd-login-cannot-roll-in`](etcd-login-cannot-roll-in.md) | Open |
@@ -208,7 +209,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 
 | Bug | State |
 | --- | --- |
-| [`unread-events-delay-repair`](unread-events-delay-repair.md) | Open |
+| [`unread-events-delay-repair`](unread-events-delay-repair.md) | Mended |
 | [`reserve-for-second-crash`](reserve-for-second-crash.md) | Open |
 | [`zones-one-by-one`](zones-one-by-one.md) | Open |
 | [`rival-refuses-logins`](rival-refuses-logins.md) | Open |
@@ -269,6 +270,19 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`stolen-time-bars-return`](stolen-time-bars-return.md) | Mended |
 | [`silent-store-vouches`](silent-store-vouches.md) | Mended |
 | [`no-token-after-patch`](no-token-after-patch.md) | Mended |
+| [`connection-outlives-secret`](connection-outlives-secret.md) | Mended |
+| [`cut-answer-ends-call`](cut-answer-ends-call.md) | Mended |
+| [`erased-event-ends-servers`](erased-event-ends-servers.md) | Mended |
+| [`events-left-in-silence`](events-left-in-silence.md) | Mended |
+| [`kept-count-invents-events`](kept-count-invents-events.md) | Mended |
+| [`kick-waits-at-starting-server`](kick-waits-at-starting-server.md) | Mended |
+| [`late-copies`](late-copies.md) | Mended |
+| [`one-fails-the-list`](one-fails-the-list.md) | Mended |
+| [`plain-fields-hide-events`](plain-fields-hide-events.md) | Mended |
+| [`recorded-logins`](recorded-logins.md) | Mended |
+| [`respawn-overflow-has-no-gap`](respawn-overflow-has-no-gap.md) | Mended |
+| [`restart-revives-old-burst`](restart-revives-old-burst.md) | Mended |
+| [`strangers-crowd-store`](strangers-crowd-store.md) | Mended |
 
 ## Found before `9f52cbd2`
 
