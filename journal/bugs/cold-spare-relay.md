@@ -1,10 +1,10 @@
 # `cold-spare-relay`
 
-Open. On a long link, a relay's death can pause a page for 2.5 s.
+Mended. On a long link, a relay's death could pause a page for 2.5 s.
 
 A tester, a model, found it with real processes. It takes one ordinary fault, a relay's crash.
 
-## How it shows
+## How it showed
 
 A page has a round trip of 250 ms and two relays. The spare's gateway drops the idle page every 10 s, and the page needs about 2 s to connect again. If the relay in use dies just after such a drop, the page pauses for about 2.5 s, gets about 200 fillers, and is corrected. If it dies 5 s later, the pause is 0.7 s and there is no filler. Among many pages, some will always be in that gap.
 
@@ -18,14 +18,14 @@ T3: "Across any single fault, the worst session pauses for 2 s at most" (`docs/p
 
 `ConnectionSlot::receive` in `crates/gateway/src/connection_slots.rs` ends a link on which the cluster has said nothing for 10 s, and a healthy client sends nothing to its spare relay. `Link.#keepOpen` in `sdk/js/src/link.js` then waits 500 ms, fetches the certificate's hash again, and goes through QUIC's retry, its handshake and the session's request.
 
-## Elsewhere
+## Fix
 
-`linkTo` in `worker.js` opens a link only for its first packet, so a page that has never tried its spare starts as cold. This is what is left of `browser-relay-death-pauses`, which was measured with no delay.
+A `Link` opens the successor of an idle connection before the gateway ends that. Where connecting took over 500 ms, the page also opens a link to one spare relay before it needs it.
 
-## Proposed cure
+## Tests
 
-Keep one spare link open, by a Probe every few seconds, or open the next before the gateway ends the last.
+`an idle link always has a connection that its gateway has not yet ended`, in `web/tests/links.test.js`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/clients/cold-spare-relay.py) is expected to fail. It shows only in some runs.
+An idle link connects every 5 to 9 s, not every 11. A page on a long link takes a slot at two gateways.

@@ -1,10 +1,10 @@
 # `restarted-relay-stays-dead`
 
-Open. If relays are restarted within 10 s of each other, pages pause for about 7 s.
+Mended. If relays were restarted within 10 s of each other, pages paused for about 7 s.
 
 A tester, a model, found it with real processes. It takes an operator's act, a rolling restart of relays.
 
-## How it shows
+## How it showed
 
 A page has WebTransport links to two relays. The operator restarts the spare one, waits for `/readyz` and 2 s more, and stops the other. The page pauses for about 7 s, gets over 500 fillers, is closed by its server, and logs in again. Without the restart it pauses for under 0.2 s.
 
@@ -18,14 +18,18 @@ R1: when a relay dies, its players "move to the first through which their server
 
 On SIGTERM, `Relay::run` in `crates/server/src/relay` exits without closing its QUIC connections. The new process has another key for stateless resets, so the browser cannot believe those. An idle link sends nothing while the port is closed, and so draws no ICMP error either. `Link` in `sdk/js/src/link.js` then writes into the dead session until its idle timeout of 10 s.
 
+## Fix
+
+The page [replaces a connection that does not answer](silent-websocket.md), after about half a second.
+
 ## Elsewhere
 
-A view server's gateway is the same. So is the relay in use, on a path that filters ICMP. Neither was tried.
+That needs no word from the gateway, so it also covers a crash, a view server, and a path that filters ICMP.
 
-## Proposed cure
+## Tests
 
-As for `silent-websocket`: the page must replace a link that does not answer. Closing the endpoint at a stop would help too, but not after a crash.
+`beside a silent connection a second is opened`, in `web/tests/links.test.js`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/clients/restarted-relay-stays-dead.py) is expected to fail. It shows only in some runs.
+As for that bug.

@@ -1,10 +1,10 @@
 # `stale-relay-url`
 
-Open. A page never takes up a relay's new URL.
+Mended. A page never took up a relay's new URL.
 
 A tester, a model, found it with real processes. It takes an operator's act.
 
-## How it shows
+## How it showed
 
 A relay is restarted with another `--browsers` port, and the backend gives the new URL from then on. The page fetches six tickets with that URL in 60 s, and is still `searching`. With the same port, it plays again within a second. A new host name, or a move from `http` to `https`, should have the same effect.
 
@@ -18,14 +18,18 @@ The page "reconnects by itself", and "calls your `ticket` function" again when i
 
 `linkTo` in `sdk/js/src/worker.js` makes one `Link` for each UDP address, with the URL of that moment, and keeps it for the life of the page. `take` stores the new URLs, and never compares them with those links.
 
+## Fix
+
+`reconcileLinks` closes each link whose URL the ticket no longer gives, unless it has brought something in the last 2 s. The next packet opens one to the new URL.
+
 ## Elsewhere
 
-View servers' URLs go the same way. Links to relays that later tickets no longer name are never ended, and try again twice a second. This is a neighbour of `client-never-asks-for-a-token` and `browser-cannot-follow-a-new-view-server`.
+That covers view servers, and ends the links to endpoints that a ticket no longer names.
 
-## Proposed cure
+## Tests
 
-Give `Link` a way to end, and have `take` end each link whose URL has changed.
+`a page that is sent to a view server which it has no URL for`, in `web/tests/links.test.js`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/clients/stale-relay-url.py) is expected to fail.
+None.

@@ -3,6 +3,7 @@
 import assert from 'node:assert/strict';
 import { mock, test } from 'node:test';
 
+import { Client } from '../../sdk/js/src/client.js';
 import { Link } from '../../sdk/js/src/link.js';
 import { Module } from '../../sdk/js/src/module.js';
 
@@ -22,14 +23,22 @@ Object.assign(globalThis, {
     constructor(url) {
       this.url = url;
       sockets.push(this);
-      queueMicrotask(() => this.onopen());
+      if (!url.includes('hangs')) queueMicrotask(() => this.onopen());
     }
     send() {
       this.isUsed = true;
     }
+    close() {
+      this.isClosed = true;
+      this.onerror();
+      this.onclose();
+    }
   },
 });
 mock.method(performance, 'now', () => now);
+
+const madeTo = (host) => sockets.filter(({ url }) => url === `ws://${host}/`);
+const openTo = (host) => madeTo(host).filter(({ isClosed }) => !isClosed);
 
 /** Runs `work` on a clock that moves only in `wait`. */
 async function withClock(work) {
@@ -89,4 +98,68 @@ test('a page that is sent to a view server which it has no URL for asks for a ti
     await wait(6000);
     assert.ok(!snapshot.needs_ticket);
     assert.ok(sockets.some(({ url, isUsed }) => url === 'ws://new/' && isUsed));
+
+    // The same endpoint gets another URL.
+    await onmessage({ data: ['renew', { ...ticket, views: { 'new:1': 'http://moved/' } }] });
+    await wait(100);
+    assert.ok(openTo('moved')[0].isUsed);
+    assert.deepEqual([...openTo('old'), ...openTo('new')], []);
+
+    // A backend's error is no ticket.
+    globalThis.reportError = mock.fn();
+    await onmessage({ data: ['renew', { error: 'try again' }] });
+    await wait(3000);
+    assert.ok(reportError.mock.callCount() === 1 && openTo('moved').length);
+  }));
+
+async function keepSending(link, ms, afterEach = () => {}) {
+  for (const end = now + ms; now < end; await wait(50)) {
+    link.send([]);
+    afterEach();
+  }
+}
+
+test('beside a silent connection a second is opened, ever less often, and whichever answers is kept', () =>
+  withClock(async () => {
+    for (const answerer of [0, 1]) {
+      const host = `silent-${answerer}`;
+      const link = new Link(`http://${host}/`, 'websocket', () => {});
+      await keepSending(link, 1000);
+      assert.equal(openTo(host).length, 2);
+      await keepSending(link, 30_000, () => assert.ok(openTo(host).length <= 2));
+      assert.ok(madeTo(host).length < 14);
+      await wait(10);
+
+      const [kept, made] = [openTo(host)[answerer], madeTo(host).length];
+      kept.onmessage({ data: [] });
+      await keepSending(link, 20_000, () => kept.onmessage({ data: [] }));
+      assert.deepEqual([openTo(host), madeTo(host).length], [[kept], made]);
+    }
+  }));
+
+test('an idle link always has a connection that its gateway has not yet ended', () =>
+  withClock(async () => {
+    new Link('http://idle/', 'websocket', () => {});
+    await wait(9500);
+    assert.deepEqual(openTo('idle'), madeTo('idle').slice(1));
+    assert.equal(openTo('idle').length, 1);
+  }));
+
+test('a WebSocket that never opens is given up for another', () =>
+  withClock(async () => {
+    new Link('http://hangs/', 'websocket', () => {});
+    await wait(6000);
+    assert.deepEqual([madeTo('hangs').length, openTo('hangs').length], [2, 1]);
+  }));
+
+test('a request for a ticket that never ends does not prevent the next', () =>
+  withClock(async () => {
+    const worker = { postMessage() {} };
+    globalThis.Worker = function () {
+      return worker;
+    };
+    let asked = 0;
+    new Client({ ticket: () => (asked++ ? new Promise(() => {}) : {}) });
+    for (let second = 0; second < 15; second++, await wait(1000)) worker.onmessage({ data: { snapshot: { needs_ticket: true } } });
+    assert.equal(asked, 3);
   }));

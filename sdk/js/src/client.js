@@ -10,6 +10,10 @@ const DRAW_BEHIND_MS = 16;
 const NEIGHBOURS_BEHIND_MS = 32;
 
 const RETRY_TICKET_AFTER_MS = 1000;
+/** A client that plays is in no hurry, and a failing backend must not be asked by all of them each second. */
+const RETRY_IN_PLAY_AFTER_MS = 5000;
+/** A request on a dead connection may never end. */
+const TICKET_WITHIN_MS = 10_000;
 
 const sharedNow = () => performance.timeOrigin + performance.now();
 
@@ -36,7 +40,7 @@ export class Client {
   #figures = new Map();
   #progressAt = Infinity;
   #ticket;
-  #isRenewing = false;
+  #renewAt = 0;
   latest = { status: 'joining' };
   longestPauseMs = 0;
   onsnapshot = null;
@@ -115,17 +119,17 @@ export class Client {
       if (confirmed.tick !== this.latest.confirmed?.tick) this.#progressAt = at;
     }
     this.latest = snapshot;
-    if (snapshot.needs_ticket && !this.#isRenewing) this.#renew();
+    if (snapshot.needs_ticket && performance.now() >= this.#renewAt) this.#renew();
     this.onsnapshot?.(snapshot);
   }
 
   async #renew() {
-    this.#isRenewing = true;
+    this.#renewAt = performance.now() + TICKET_WITHIN_MS;
     try {
       this.#tell('renew', await this.#ticket());
     } catch (error) {
       console.warn('Surefoot could not get a fresh ticket, and will ask again.', error);
     }
-    setTimeout(() => (this.#isRenewing = false), RETRY_TICKET_AFTER_MS);
+    this.#renewAt = performance.now() + (this.latest.status === 'playing' ? RETRY_IN_PLAY_AFTER_MS : RETRY_TICKET_AFTER_MS);
   }
 }

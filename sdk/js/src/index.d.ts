@@ -33,7 +33,7 @@ export interface Snapshot<Fields = {}> {
   /** In milliseconds of `performance.timeOrigin + performance.now()`. */
   at: number;
   transport?: 'WebTransport' | 'WebSocket';
-  /** Whether the client wants a fresh ticket, which it asks for by itself: its token is spent or has brought no state for 10 s, or a URL is missing. */
+  /** Whether the client wants a fresh ticket, which it asks for by itself: its token is spent or has brought no state for 10 s, it has long had no view, or a URL is missing. */
   needs_ticket: boolean;
   /** Whether the cluster has other rules, another world or another protocol, as after a patch. Load the page anew. */
   needs_update: boolean;
