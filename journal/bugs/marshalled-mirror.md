@@ -1,10 +1,10 @@
 # `marshalled-mirror`
 
-Open. In C#, a struct with a marshalled array sends wrong inputs, or crashes the client.
+Mended. In C#, a struct with a marshalled array sent wrong inputs, or crashed the client.
 
 A tester, a model, found it with real processes. It takes a newcomer's slip in C#.
 
-## How it shows
+## How it showed
 
 Puck has `[i16; 2]` in its input and `[i32; 2]` in its state. The usual mirror of a C array is `[MarshalAs(UnmanagedType.ByValArray, SizeConst = 2)]`. On Mono, the client takes such a struct. In the input, the array's reference is sent in place of its numbers: the puck moved, but no shot arrived. In the state, `Predicted` writes 204 bytes over a managed struct of 16, and the program ends with SIGSEGV.
 
@@ -18,14 +18,18 @@ Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 `Client` (sdk/unity/Runtime/Client.cs) checks `Marshal.SizeOf`, the marshalled size, but passes the pinned managed bytes. Mono pins any array.
 
+## Fix
+
+The client copies both structs with `Marshal.StructureToPtr` and `PtrToStructure`, so the bytes are those whose size it checks.
+
 ## Elsewhere
 
-A `bool` for a `u32`, or a `char`, by reading.
+A `bool` or a `char` is marshalled in the same way.
 
-## Proposed cure
+## Tests
 
-Constrain both types to `unmanaged` and compare the managed size, or copy with `Marshal.StructureToPtr` and `PtrToStructure`.
+`PlayWithMarshalledArrays`, in `sdk/tests/csharp/Play.cs`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/studio/marshalled-mirror.py) is expected to fail.
+A small allocation for each frame, and for each read of a state.

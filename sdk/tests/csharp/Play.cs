@@ -3,11 +3,27 @@
 using System;
 using System.Diagnostics;
 using System.Linq;
+using System.Runtime.InteropServices;
 using System.Threading;
 using Surefoot;
 
 static class Play
 {
+    [DllImport("surefoot")]
+    static extern IntPtr puck_game();
+
+    [StructLayout(LayoutKind.Sequential)]
+    struct StateOfArrays
+    {
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = 51)] public int[] Words;
+    }
+
+    [StructLayout(LayoutKind.Sequential)]
+    struct InputOfArrays
+    {
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = 8)] public byte[] Bytes;
+    }
+
     static void Main(string[] arguments)
     {
         var token = Environment.GetEnvironmentVariable("SUREFOOT_TOKEN");
@@ -39,6 +55,27 @@ static class Play
             Expect(client.Neighbours.Any(it => it.Position.X != 0 || it.Position.Z != 0), "neighbours have left the centre");
             Expect(client.Figures.All(it => it.Session == 9 && it.Position.Z == -2500 && it.Appearance == 0x201), "the figure is as it was streamed");
             Console.WriteLine($"tick {view.ConfirmedTick}, corrections {view.Corrections}, longest pause {longestPause} ms, neighbours {client.Neighbours.Count}, figures {client.Figures.Count}");
+        }
+        PlayWithMarshalledArrays(token, views);
+    }
+
+    /// <summary>It turns round twice, which no reference that was sent in place of its array would do.</summary>
+    static void PlayWithMarshalledArrays(string token, string[] views)
+    {
+        using (var game = Game.FromExport(puck_game()))
+        using (var client = new Client<StateOfArrays, InputOfArrays>(game, token, views))
+        {
+            var clock = Stopwatch.StartNew();
+            foreach (int sign in new[] { 1, -1, 1, -1 })
+            {
+                var input = new InputOfArrays { Bytes = new byte[] { (byte)(64 - 64 * sign), 255, 0, 0, 0, 0, 0, 0 } };
+                while (!client.Frame(input).HasState || client.Predicted.Value.Words[2] * sign <= 0)
+                {
+                    Expect(clock.ElapsedMilliseconds < 30000, "the puck obeys a marshalled input");
+                    Thread.Sleep(16);
+                }
+                Expect(client.Frame(input).Position.Z == client.Predicted.Value.Words[1], "a marshalled state is where the view says");
+            }
         }
     }
 

@@ -9,15 +9,14 @@ namespace Surefoot
     /// One player, with its own socket and clock. Call <see cref="Frame"/> once a frame, from one thread at a time.
     /// No call blocks.
     /// </summary>
-    /// <typeparam name="TState">The game's state, as a sequential struct of numbers.</typeparam>
+    /// <typeparam name="TState">The game's state, as a sequential struct of numbers and marshalled arrays of them.</typeparam>
     /// <typeparam name="TInput">The game's input, likewise. A wrong size throws.</typeparam>
     public sealed class Client<TState, TInput> : IDisposable where TState : struct where TInput : struct
     {
         readonly ClientHandle client;
         readonly Stopwatch clock = Stopwatch.StartNew();
-        // Arrays of one, which can be pinned without unsafe code.
-        readonly TState[] state = new TState[1];
-        readonly TInput[] input = new TInput[1];
+        // Marshalled, since an array or a bool has other bytes in a managed struct. They can be pinned without unsafe code.
+        readonly byte[] state = new byte[Marshal.SizeOf<TState>()], input = new byte[Marshal.SizeOf<TInput>()];
         readonly UIntPtr stateSize = (UIntPtr)Marshal.SizeOf<TState>(), inputSize = (UIntPtr)Marshal.SizeOf<TInput>();
         readonly Neighbour[] seen = new Neighbour[Native.MaxNeighbours];
 
@@ -44,9 +43,9 @@ namespace Surefoot
         {
             ulong now = Now;
             Native.Check(Native.surefoot_client_receive(client, now));
-            input[0] = held;
             using (var pinned = new Pinned(input))
             {
+                Marshal.StructureToPtr(held, pinned.Address, false);
                 for (TicksInLastFrame = 0; Native.Check(Native.surefoot_client_input_due(client, now)); TicksInLastFrame++)
                     Native.Check(Native.surefoot_client_push_input(client, now, pinned.Address, inputSize));
             }
@@ -65,13 +64,13 @@ namespace Surefoot
         /// <summary>The state after every input so far, once there is one.</summary>
         public TState? Predicted
         {
-            get { using (var pinned = new Pinned(state)) return Copied(Native.surefoot_client_predicted(client, pinned.Address, stateSize)); }
+            get { using (var pinned = new Pinned(state)) return Copied(pinned, Native.surefoot_client_predicted(client, pinned.Address, stateSize)); }
         }
 
         /// <summary>The newest state that the cluster has saved, once there is one.</summary>
         public TState? Confirmed
         {
-            get { using (var pinned = new Pinned(state)) return Copied(Native.surefoot_client_confirmed(client, pinned.Address, stateSize)); }
+            get { using (var pinned = new Pinned(state)) return Copied(pinned, Native.surefoot_client_confirmed(client, pinned.Address, stateSize)); }
         }
 
         /// <summary>Gives it a fresh token for the same player, when <see cref="View.NeedsToken"/>.</summary>
@@ -108,7 +107,7 @@ namespace Surefoot
             for (int i = 0; i < (int)count; i++) to.Add(seen[i]);
         }
 
-        TState? Copied(Result result) => Native.Check(result) ? state[0] : (TState?)null;
+        TState? Copied(Pinned pinned, Result result) => Native.Check(result) ? Marshal.PtrToStructure<TState>(pinned.Address) : (TState?)null;
     }
 
     /// <summary>Keeps an array where it is, while native code uses it.</summary>
