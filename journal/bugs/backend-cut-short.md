@@ -1,10 +1,10 @@
 # `backend-cut-short`
 
-Open. With `--backend 'a && b'`, only `a` runs, and the trial passes.
+Mended. With `--backend 'a && b'`, only `a` ran, and the trial passed.
 
 A tester, a model, found it with real processes. It takes plain use.
 
-## How it shows
+## How it showed
 
 With `--backend './put-facts && ./check-events'`, only the first program runs. The check never does, the report has "ok backend", and the trial passes. A shell reads the line, so nothing is refused.
 
@@ -18,10 +18,14 @@ Runs that showed it: 4 of 4, and 0 of 3 with `--control`.
 
 `Backend::start` (testing/lab/src/trial/backend.rs) runs `sh -c "exec {script}"`. By reading, `cd dir && ./backend` and `KEY=1 ./backend` cannot start for the same reason.
 
-## Proposed cure
+## Fix
 
-Leave `exec` out, and end the process group afterwards.
+The shell gets the line as it is, and the lab ends its process group afterwards.
 
-## Test
+## Tests
 
-[Its script](../../testing/reproductions/studio/backend-cut-short.py) is expected to fail.
+`the_whole_line_of_a_backend_is_run`, in `testing/end-to-end/lab/commands.rs`.
+
+## Cost
+
+If the lab itself gets SIGKILL, the kernel ends the shell, but not what that has started.

@@ -71,6 +71,14 @@ fn the_lab_catches_rules_that_remember() {
     std::fs::write(studio.path("leaky.c"), format!("static int calls;\n{leaky}")).unwrap();
     let game = studio.cc("leaky.so", "-shared -fPIC", &[&studio.path("leaky.c")]);
     assert!(run(hosting(LAB, &game).arg("determinism"), 1).contains("the replay differs"));
+
+    // After a kill, its players are quarantined, and no release frees them.
+    let scenario =
+        "duration_s = 5\ndefaults = { join_s = 0 }\nfault = [{ at_s = 3, action = 'kill' }]";
+    std::fs::write(studio.path("kill.toml"), scenario).unwrap();
+    let mut lab = hosting("timeout", &game);
+    lab.args(["120", LAB, "trial"]).arg(studio.path("kill.toml")).env("TMPDIR", studio.path(""));
+    assert!(run(lab.args(["--sessions=12", "--no-pin", "--rigour=safety"]), 1).contains("S5"));
 }
 
 #[test]

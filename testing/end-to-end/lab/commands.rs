@@ -70,6 +70,40 @@ fn the_parts_of_a_load_merge_into_one_report() {
     assert!(run(&mut bench.lab("merge 1.json 1.json"), 2).contains("parts 1 to 2"));
 }
 
+#[test]
+fn a_load_fails_if_its_kill_never_struck_and_passes_if_it_did() {
+    let bench = Bench::new();
+    let mut up = Command::new(env!("CARGO_BIN_EXE_surefoot"));
+    up.args(["up", "--port", "29500", "--dir"]).arg(bench.path("up")).stdout(Stdio::null());
+    let up = Interruptible(up.spawn().unwrap());
+    let addresses = || fs::read_to_string(bench.path("up/cluster")).unwrap_or_default();
+    eventually("`up` listed its servers", || !addresses().is_empty());
+    bench.write_scenario("duration_s = 7\nfault = [{ id = 'it', at_s = 2, action = 'kill' }]");
+    let flags = "--secrets up/secrets.toml --sessions 8 --rigour safety_and_pause --struck it=2";
+    let load = || bench.lab(&format!("load scenario.toml --cluster {} {flags}", addresses()));
+    assert!(run(&mut load(), 1).contains("`it` never struck"));
+
+    let mut lab = load().stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(lab.stderr.take().unwrap()).lines();
+    assert!(progress.nth(2).is_some());
+    let threads = fs::read_dir(format!("/proc/{}/task", up.0.id())).unwrap();
+    let children = threads.flat_map(|it| fs::read_to_string(it.unwrap().path().join("children")));
+    let children = String::from_iter(children);
+    let is_it = |id: &&str| {
+        fs::read_to_string(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.contains("server-2"))
+    };
+    signal("KILL", children.split_whitespace().find(is_it).unwrap());
+    assert!(lab.wait().unwrap().success());
+}
+
+#[test]
+fn the_whole_line_of_a_backend_is_run() {
+    let bench = Bench::new();
+    let mut trial = bench.trial_command("--sessions 4", "duration_s = 2");
+    let printed = run(trial.args(["--backend", "cd . && true && echo it was checked && false"]), 1);
+    assert!(printed.contains("it was checked"));
+}
+
 /// Gets a Ctrl-C when it is dropped.
 struct Interruptible(Child);
 

@@ -17,6 +17,7 @@ mod patch;
 mod rig;
 mod search;
 mod trial;
+mod unseen;
 mod wait;
 
 use std::path::Path;

@@ -30,6 +30,8 @@ pub(crate) struct Stage<G: Playtest> {
     /// The size of each population, over all parts.
     pub sizes: Vec<u32>,
     pub sessions_may_exist: bool,
+    /// Whether any quarantined player is released, and not only a poisoner.
+    pub releases_everyone: bool,
     /// The players that the world held before the run.
     pub offline: OfflinePlayers,
     /// Whether players are read through the admin API too.

@@ -10,7 +10,7 @@ use surefoot_wire::state::{Account, Form, Mark, Reply};
 
 use crate::rig::{CHEATER, HONEST, SESSION};
 
-/// It forgets to clamp the speed to 10.
+/// It forgets to clamp the speed to 10, and that a player at 7 can move on.
 struct Careless;
 
 impl Game for Careless {
@@ -28,6 +28,9 @@ impl Game for Careless {
     }
     fn step(&self, place: &mut u8, speed: &u8) {
         *place += speed;
+    }
+    fn footprint(place: &u8) -> Blocks {
+        Blocks((*place != 7).into())
     }
     fn filler(&self, _: &u8) -> u8 {
         11
@@ -94,6 +97,22 @@ fn s5_a_client_that_changes_an_input_is_caught_unless_its_prediction_is_trusted(
         let found = audit.findings().violations.first().map(|it| it.promise);
         assert_eq!(found, (!is_trusted).then_some(Promise::S5));
     }
+}
+
+#[test]
+fn s5_a_step_that_writes_outside_its_footprint_though_replies_are_whole() {
+    let mut audit = Audit::new(Arc::new(Careless));
+    let mut checker = Checker::new(&mut audit, SESSION, HONEST);
+    for (tick, place, now) in [(Tick(1), [7], Time(0)), (Tick(2), [14], Time(0))] {
+        assert_eq!(audit.findings().violations, []);
+        checker.input_sent(&mut audit, Sent { tick, scheduled: now, sent: now, client: 0 }, &7);
+        let reply = whole(Account { tick, ..Account::default() }, Vec::new(), &place);
+        checker.client_event(&mut audit, now, 0, ([0; 4], 0).into(), &Event::Heard(&reply, None));
+    }
+    assert_eq!(
+        audit.findings().violations[0].detail,
+        "a step changed byte 0, outside its footprint"
+    );
 }
 
 /// Its state is the highest input so far, so a higher one wipes out what the earlier ones were.

@@ -56,6 +56,8 @@ pub struct Plan<'a> {
     pub start_at: Option<Duration>,
     /// Whether these sessions may have played in this cluster before.
     pub returning: bool,
+    /// Whether a studio's backend may send them commands.
+    pub has_backend: bool,
     /// The players that were put into the world for this run.
     pub offline: OfflinePlayers,
     /// The cores of each thread.
@@ -122,7 +124,7 @@ impl Generators {
             let setup = Setup { part: plan.part_of_thread(index), ..setup.clone() };
             let record = plan.play.record.as_deref().map(|dir| create_record(dir, setup.part));
             let record = record.transpose()?;
-            let (own_news, news) = unbounded();
+            let ((own_news, news), has_backend) = (unbounded(), plan.has_backend);
             let (game, status, connect) =
                 (game.clone(), all.status.clone(), plan.way.connect.clone());
             let (ready, signal, admin_calls) =
@@ -146,6 +148,9 @@ impl Generators {
                     }
                     if returning {
                         crowd.allow_returning_sessions();
+                    }
+                    if has_backend {
+                        crowd.audit().expect_foreign_commands();
                     }
                     touch_memory(crowd.users() as usize * BYTES_PER_USER, start_at);
                     let transport = connect(Lane { index, count, users: crowd.users() })?;

@@ -85,7 +85,9 @@ impl<G: Playtest> VirtualUser<G> {
             Phase::Away | Phase::Playing | Phase::Done => NEVER,
             Phase::Leaving { .. } if self.device.meter.is_settled() => Time(0),
             Phase::Leaving { by, .. } => by,
-            Phase::Reading { .. } if !self.device.is_joining() => Time(0),
+            Phase::Reading { .. } if !self.device.is_joining() || self.device.is_quarantined => {
+                Time(0)
+            }
             Phase::Reading { since } if self.device.was_refused() => {
                 since + READ_PATIENCE_IF_REFUSED
             }
@@ -105,6 +107,7 @@ impl<G: Playtest> VirtualUser<G> {
                     .add(now + link.map_or(Duration::ZERO, |it| it.slow_round_trip()), act);
             }
             Phase::Reading { .. } => {
+                self.device.is_quarantined = false;
                 self.count_unread(u64::from(is_unread), stage);
                 self.repeat_unshown_commands(now, stage);
                 self.read_from(self.current + 1, now, stage);
@@ -193,6 +196,7 @@ impl<G: Playtest> VirtualUser<G> {
             has_joined: false,
             is_being_read: false,
             was_wronged: false,
+            releases: 0,
             page: stage.ledger.as_ref().map(|ledger| ledger.open_page(id, self.device.mtu)),
         });
     }

@@ -1,5 +1,6 @@
-//! What a virtual user does when its player is quarantined: it counts that for S12, has the player
-//! released as an operator would, and logs in again. The checker then sees whether the state was kept.
+//! What a virtual user does when its player is quarantined. It counts that for S12. A poisoner has
+//! itself released as an operator would, and logs in again, so the checker sees whether the state was
+//! kept. Anybody else stays out, since whatever the game failed on may end a server at each release.
 
 use std::time::Duration;
 
@@ -14,13 +15,33 @@ use crate::stage::{AdminCall, Stage};
 
 /// If the release takes longer, the login is refused and all this happens again.
 const RETURN_AFTER: Duration = Duration::from_millis(500);
+/// So many take as long as a read-back may.
+const MOST_RELEASES: u8 = 30;
 
 impl<G: Playtest> VirtualUser<G> {
     #[inline]
     pub(super) fn follow_quarantine(&mut self, now: Time, stage: &mut Stage<G>) {
         if std::mem::take(&mut self.device.is_quarantined) {
             self.count_quarantine(stage);
-            self.seek_release(now, stage);
+            let kind = &stage.scenario.populations[self.device.meter.population()];
+            let is_poisoner = kind.behaviour == Some(Behaviour::Poison);
+            let has_tries = self.sessions[self.current].releases < MOST_RELEASES;
+            match stage.releases_everyone || is_poisoner && has_tries {
+                true => self.seek_release(now, stage),
+                false => self.stay_out(now, stage),
+            }
+        }
+    }
+
+    fn stay_out(&mut self, now: Time, stage: &mut Stage<G>) {
+        match self.phase {
+            Phase::Playing => {
+                self.device.stop(now, false, &mut self.sessions[self.current], stage);
+                self.phase = Phase::Away;
+            }
+            // That ends this read-back at the virtual user's next turn.
+            Phase::Reading { .. } => self.device.is_quarantined = true,
+            _ => {}
         }
     }
 
@@ -46,6 +67,7 @@ impl<G: Playtest> VirtualUser<G> {
 
     fn seek_release(&mut self, now: Time, stage: &mut Stage<G>) {
         let session = &mut self.sessions[self.current];
+        session.releases = session.releases.saturating_add(1);
         stage.admin_calls.push_front(AdminCall {
             user: self.number as usize,
             session: session.id,
