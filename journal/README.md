@@ -126,6 +126,7 @@ An entry tells what was true when it was written. Its status says whether a late
 | [Documents for a stranger](decisions/documents.md) | What moved out of the guides, and where the README's picture and table come from | Current |
 | [Reading the guides as a studio](decisions/reading-the-docs.md) | What a first reader understood, and where the pages misled | Current |
 | [Views](decisions/views.md) | How the world is divided with no coordinator, and why a view server holds no token secret | Current |
+| [What a view server may believe](decisions/view-origins.md) | How a view server follows patches and new clusters, and which builds may serve views | Current |
 | [What a studio installs](decisions/sdk.md) | Why the browser's binding is JSON, how floating point is tested, and why the image starts from nothing | Current |
 | [One crate to import](decisions/layout.md) | The facade, and what moved to `testing/` | Current |
 | [The browser](decisions/browser.md), [the C ABI](decisions/c-abi.md), [the feed](decisions/feed.md) | The real client in a page, rules that are loaded at run time, and what a subscriber costs | Partly superseded by [parts](decisions/parts.md) |

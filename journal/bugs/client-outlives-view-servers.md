@@ -1,10 +1,10 @@
 # `client-outlives-view-servers`
 
-Open. Once all the view servers in its ticket are replaced, a player may see nobody.
+Mended. Once all the view servers in its ticket were replaced, a player might see nobody.
 
 A tester, a model, found it with real processes. It takes an operator's act, with no fault.
 
-## How it shows
+## How it showed
 
 Two view servers are replaced in turn by two at new addresses, and two or three run at all times. Players whose tile stayed with the last old one see nobody from then on, though a newcomer sees them. That should be a quarter of all tiles.
 
@@ -18,10 +18,14 @@ V4 and V5. "You start another: it takes its share of the tiles at once, and thei
 
 A watcher learns of a view server only when its own tile moves there, and never asks for another ticket, as in `ticket-without-views`. This is what is left of `browser-cannot-follow-a-new-view-server`.
 
-## Proposed cure
+## Fix
 
-Ask for a fresh ticket, at a limited rate, while the watcher has long been searching.
+A client that has long had no view [asks for a fresh ticket](ticket-without-views.md).
 
-## Test
+## Tests
 
-[Its script](../../testing/reproductions/views/client-outlives-view-servers.py) is expected to fail.
+`a_player_whose_ticket_names_no_view_server_that_runs_asks_for_another`, in `testing/end-to-end/server/views.rs`.
+
+## Cost
+
+Such a player sees nobody for 5 to 10 s.

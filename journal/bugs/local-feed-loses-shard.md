@@ -1,10 +1,10 @@
 # `local-feed-loses-shard`
 
-Open. While a shard moves, its players can be in no server's `local` feed, and in no `missing_shards`.
+Mended. While a shard moved, its players could be in no server's `local` feed, and in no `missing_shards`.
 
 A tester, a model, found it with real processes. It takes a drain while another server stops hearing etcd.
 
-## How it shows
+## How it showed
 
 5 to 12 of 60 playing players were in no server's frames, and in no `missing_shards`, for up to 1.4 s. All three servers sent frames meanwhile.
 
@@ -18,14 +18,18 @@ Runs that showed it: 4 of 4, the first with SIGTERM for the drain, and 0 of 2. T
 
 `take_frame` (`server/src/http/feed.rs`) picks shards by its server's copy of etcd's map.
 
+## Fix
+
+A `local` feed asks its server's workers what they lead. It lists as missing each shard that the map gives the server and that no worker answers for, and each that has left within 2 s, which is the longest failover.
+
 ## Elsewhere
 
-Any handover may do it for a frame.
+The view feed chose its shards by the map too, and so lacked those of a leader that acts while the coordinator is away. Both now use `ask_led_shards`. A dead server's shards are in no frame until they have an heir, but its subscriber sees the silence.
 
-## Proposed cure
+## Tests
 
-Ask the server's own workers what they lead, and list a shard that has just left as missing.
+`a_local_feed_names_each_shard_that_leaves_as_missing_for_a_while`, in `testing/end-to-end/server/feeds.rs`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/leads/local-feed-loses-shard.py) is expected to fail. It shows only in some runs.
+One more question to each worker for each frame. For 2 s after a move, a shard is missing in one feed though another has it.

@@ -1,10 +1,10 @@
 # `ticket-without-views`
 
-Open. A player whose token was issued while no view server was heard sees nobody for its whole session.
+Mended. A player whose token was issued while no view server was heard saw nobody for its whole session.
 
 A tester, a model, found it with real processes. It takes a login while the server that issues the token has heard no view server for 600 ms.
 
-## How it shows
+## How it showed
 
 The only view server is killed, and is back a second later. Four players who logged in meanwhile got `"views": []`. 30 s later they are `PLAYING` and are seen, but see nobody, and `needs_token` has never been set.
 A plain staged **patch** with two view servers gave such tokens too, for up to 80 ms, in 2 of 6 patches of a tiny world. That is when everybody fetches a token. That probe looked only at the tokens, and has no script here. A server's restart (6 times) or freeze (4 times) did not give one.
@@ -19,14 +19,18 @@ V4: "Each client gets its nearest 32 ten times a second". F4: clients get figure
 
 `/v1/tokens` (`crates/server/src/http/players.rs`) gives `hub.views.live()`, as it is at that instant. `Watcher::poll_transmit` then has nobody to ask. `Player::needs_token` (`sdk/player/src/player.rs`) never looks at the watcher.
 
+## Fix
+
+`Player::needs_token` is also set once a playing client has had no view for 5 to 10 s, by its ID. Each ticket that brings no view doubles that wait, up to 128 times.
+
 ## Elsewhere
 
-Every binding. The page's `lacksUrl` is never set, since no packet is made. By reading: a start of all with view servers last, and a server that is cut from them.
+Every binding is built on `Player`, and it does not matter why the ticket lacked them.
 
-## Proposed cure
+## Tests
 
-Ask for a fresh ticket, at a limited rate, while the watcher has long been searching. Have tokens name recent view servers too.
+`a_player_whose_ticket_names_no_view_server_that_runs_asks_for_another`, in `testing/end-to-end/server/views.rs`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/views/ticket-without-views.py) is expected to fail.
+A client cannot tell a game without view servers from one whose view servers are away. So it fetches about nine more tickets in its first hour. A C client that never names view servers asks for none.

@@ -1,10 +1,10 @@
 # `view-keeps-old-rule`
 
-Open. After a patch of only `may_see`, a view server that lacks the release goes on showing hidden players.
+Mended. After a patch of only `may_see`, a view server that lacked the release went on showing hidden players.
 
 A tester, a model, found it with real processes. It takes plain use, with a view server that lacks the release or `--releases`.
 
-## How it shows
+## How it showed
 
 A patch changes only `may_see`, as one that closes a leak would. The view server neither exits nor follows. Eight seconds later, a client of the new build is still sent the player whom the game now hides. Right is that it exits, as it does if a step has changed too.
 
@@ -18,14 +18,14 @@ Runs that showed it: 3 of 3, and 0 of 3 with `--control`.
 
 `View::follow_patches` (crates/server/src/view/mod.rs) compares only the `Identity`. That leaves out `may_see`, `may_see_figure` and `view_range_mm`, which are the very parts of the game that a view server runs.
 
-## Elsewhere
+## Fix
 
-By reading: the check at a view server's start is the same, so the old build is also let in after a restart.
+A view server names its build when it asks what the cluster serves, and the server says whether that build is admitted. If not, it becomes the staged release, or exits. Every patch makes it start afresh, so that one check covers the start and the patch. See [what a view server may believe](../decisions/view-origins.md).
 
-## Proposed cure
+## Tests
 
-Hold view servers to the cluster's admitted builds, as servers are. `ServedGame` already names the release.
+`a_patch_that_keeps_the_identity_ends_a_view_server_and_keeps_its_build_out`, in `testing/end-to-end/server/views.rs`.
 
-## Test
+## Cost
 
-[Its script](../../testing/reproductions/patch/view-keeps-old-rule.py) is expected to fail.
+A view server that was built apart from the servers needs `--same-rules-as`. One without the release exits at an upgrade too.

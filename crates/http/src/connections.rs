@@ -24,7 +24,7 @@ pub(crate) struct Connections {
 
 #[derive(Default)]
 struct Table {
-    /// The requests that are in progress.
+    /// The spared requests that are in progress.
     busy: usize,
     /// The other connections, by a number that rises with the time at which each fell idle.
     idle: BTreeMap<u64, (IpAddr, Arc<Notify>)>,
@@ -40,7 +40,7 @@ pub(crate) struct Connection {
     state: Mutex<(u64, bool)>,
 }
 
-/// A request in progress. Its connection is not evicted meanwhile.
+/// A spared request in progress. Its connection is not evicted meanwhile.
 pub(crate) struct Busy(Arc<Connection>);
 
 impl Connections {
@@ -48,7 +48,7 @@ impl Connections {
         Arc::new(Connections { limits, table: Mutex::default() })
     }
 
-    /// `None` only if the port is full of requests in progress.
+    /// `None` only if the port is full of spared requests in progress.
     pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Arc<Connection>> {
         let (machine, mut table) = (machine_of(from), self.table.lock());
         let its_own = table.idle_by_machine.get(&machine);
@@ -93,11 +93,15 @@ impl Table {
 }
 
 impl Connection {
-    pub fn begin_request(self: &Arc<Self>) -> Busy {
+    /// Any other request leaves the connection in its place among the idle.
+    pub fn begin_request(self: &Arc<Self>, is_spared: bool) -> Option<Busy> {
         let (mut table, mut state) = (self.all.table.lock(), self.state.lock());
-        table.remove_idle(state.0);
-        (table.busy, state.1) = (table.busy + 1, true);
-        Busy(self.clone())
+        state.1 = true;
+        is_spared.then(|| {
+            table.remove_idle(state.0);
+            table.busy += 1;
+            Busy(self.clone())
+        })
     }
 
     pub fn has_asked(&self) -> bool {

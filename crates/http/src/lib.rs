@@ -2,6 +2,7 @@
 //!
 //! Anyone can connect and then say nothing, or half of something. So every wait for a client has a
 //! limit, and a newcomer to a full port takes the place of the connection that has been idle longest.
+//! A stranger can keep a request in progress, so only one that shows a secret counts as work.
 
 mod connections;
 
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::extract::{ConnectInfo, Request};
+use axum::http::HeaderMap;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -47,7 +49,7 @@ pub struct Limits {
     /// The most connections at once. One that has become a WebSocket no longer counts. This is
     /// asked each time, since the limit on file descriptors can be changed while a program runs.
     pub connections: fn() -> usize,
-    /// The most from one [machine](machine_of) that have no request in progress.
+    /// The most from one [machine](machine_of) that have no [spared](Listener::sparing) request in progress.
     pub idle_per_machine: usize,
     /// For the TLS handshake and the first request's headers together, and for each piece of a body.
     pub patience: Duration,
@@ -68,11 +70,14 @@ impl Default for Limits {
     }
 }
 
+type Spares = Arc<dyn Fn(&HeaderMap) -> bool + Send + Sync>;
+
 /// A bound port, so that a mistake in its address shows before the program goes further.
 pub struct Listener {
     socket: std::net::TcpListener,
     tls: Option<TlsAcceptor>,
     bound_at: Instant,
+    spares: Spares,
 }
 
 impl Listener {
@@ -82,7 +87,17 @@ impl Listener {
         let socket = socket.with_context(|| format!("cannot bind {address}"))?;
         rustix::net::listen(&socket, BACKLOG)?;
         socket.set_nonblocking(true)?;
-        Ok(Listener { socket, tls: tls.map(|tls| Arc::new(tls).into()), bound_at: Instant::now() })
+        Ok(Listener {
+            socket,
+            tls: tls.map(|tls| Arc::new(tls).into()),
+            bound_at: Instant::now(),
+            spares: Arc::new(|_| false),
+        })
+    }
+
+    /// No connection is evicted in the middle of a request whose headers `show_secret`.
+    pub fn sparing(self, show_secret: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static) -> Self {
+        Listener { spares: Arc::new(show_secret), ..self }
     }
 
     /// The address that it is bound to.
@@ -102,7 +117,13 @@ impl Listener {
             match socket.accept().await {
                 Ok((stream, from)) => {
                     let Some(connection) = connections.admit(from.ip()) else { continue };
-                    let client = Client { from, connection, app: app.clone(), limits };
+                    let client = Client {
+                        from,
+                        connection,
+                        app: app.clone(),
+                        limits,
+                        spares: self.spares.clone(),
+                    };
                     tokio::spawn(client.serve(stream, self.tls.clone()));
                     // Lets the newcomer be read, and an evicted connection close, before the next.
                     tokio::task::yield_now().await;
@@ -125,6 +146,7 @@ struct Client {
     connection: Arc<Connection>,
     app: Router,
     limits: Limits,
+    spares: Spares,
 }
 
 impl Client {
@@ -156,7 +178,8 @@ impl Client {
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let service = service_fn(|request: Request<Incoming>| {
-            let (busy, app) = (self.connection.begin_request(), self.app.clone());
+            let is_spared = (self.spares)(request.headers());
+            let (busy, app) = (self.connection.begin_request(is_spared), self.app.clone());
             let mut request = request.map(|body| TimeoutBody::new(self.limits.patience, body));
             request.extensions_mut().insert(ConnectInfo(self.from));
             async move {

@@ -14,7 +14,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 const HEALTH: &str = "GET /healthz HTTP/1.1\r\n\r\n";
-const STREAM: &str = "GET /stream HTTP/1.1\r\n\r\n";
+const STREAM: &str = "GET /stream HTTP/1.1\r\nSecret: yes\r\n\r\n";
 const NEVER: Duration = Duration::from_secs(3_600);
 
 fn start(tls: Option<ServerConfig>, limits: Limits) -> SocketAddr {
@@ -31,7 +31,7 @@ fn start(tls: Option<ServerConfig>, limits: Limits) -> SocketAddr {
         .route("/stream", get(async move || ticks()));
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), tls).unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(listener.serve(app, limits));
+    tokio::spawn(listener.sparing(|headers| headers.contains_key("secret")).serve(app, limits));
     address
 }
 
@@ -131,4 +131,18 @@ async fn a_request_that_has_waited_through_a_slow_start_is_dropped() {
     tokio::spawn(listener.serve(Router::new().route("/healthz", get("healthy")), patient(8)));
     assert!(!hears(&mut early, "healthy", 1).await);
     assert!(hears(&mut send(address, HEALTH).await, "healthy", 1).await);
+}
+
+#[tokio::test]
+async fn a_strangers_requests_in_progress_neither_fill_the_port_nor_exceed_its_share() {
+    for (share, evicted) in [(usize::MAX, 12), (4, 16)] {
+        let (address, mut crowd) = (start(None, patient(share)), Vec::new());
+        for _ in 0..20 {
+            let mut stranger = send(address, "GET /stream HTTP/1.1\r\n\r\n").await;
+            assert!(hears(&mut stranger, "tick", 1).await);
+            crowd.push(stranger);
+        }
+        assert!(hears(&mut send(address, HEALTH).await, "healthy", 1).await);
+        assert!(!hears(&mut crowd[evicted], "tick", 400).await);
+    }
 }

@@ -16,7 +16,6 @@ use tokio::sync::mpsc::unbounded_channel;
 
 use crate::api::Failover;
 use crate::hub::Hub;
-use crate::unix_ms;
 
 /// Gossip takes this long to agree that a silent worker is down, and longer on a busy machine.
 const JUDGE_AFTER: Duration = Duration::from_millis(1_300);
@@ -75,7 +74,7 @@ impl Failovers {
 }
 
 impl History {
-    fn update(&mut self, record: Record) -> Option<Move> {
+    fn update(&mut self, now: u64, record: Record) -> Option<Move> {
         if let Record::Member(member) = &record {
             self.incarnations.insert(member.id, member.incarnation);
         }
@@ -84,7 +83,7 @@ impl History {
         else {
             return None;
         };
-        let (leader, now) = (replica_set.leader, unix_ms());
+        let leader = replica_set.leader;
         let before = self.replica_sets.remove(&shard);
         let claimed_unix_ms = before.as_ref().and_then(|(_, claimed)| *claimed).unwrap_or(now);
         self.replica_sets.insert(shard, (replica_set, claim.map(|_| claimed_unix_ms)));
@@ -100,8 +99,9 @@ impl History {
 pub async fn track(hub: Arc<Hub>) {
     let (sender, mut moves) = unbounded_channel();
     let mut history = History::default();
+    let dating = hub.clone();
     hub.coordinator.subscribe(move |record| {
-        history.update(record).map(|moved| sender.send(moved));
+        history.update(dating.shown_unix_ms(), record).map(|moved| sender.send(moved));
     });
     let mut batch = Vec::new();
     while moves.recv_many(&mut batch, usize::MAX).await > 0 {

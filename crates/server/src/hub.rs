@@ -95,6 +95,11 @@ impl Hub {
         date.unix_ms()
     }
 
+    /// For a date that is only shown, and decides nothing: this machine's, while none is agreed.
+    pub fn shown_unix_ms(&self) -> u64 {
+        self.workers[0].date.unix_ms().unwrap_or_else(crate::unix_ms)
+    }
+
     /// Every worker's figures, unless one is stuck or has stopped.
     pub async fn reports(&self) -> Option<Vec<Report>> {
         join_all(self.workers.iter().map(Handle::report)).await.into_iter().collect()

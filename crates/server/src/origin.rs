@@ -9,6 +9,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName};
 use axum::middleware::Next;
 use axum::response::Response;
+use serde::{Deserialize, Serialize};
 use surefoot_node::map::ServerId;
 
 use crate::http::problem::{Answer, Refusal};
@@ -21,7 +22,7 @@ const SERVER: HeaderName = HeaderName::from_static("surefoot-server");
 const BETWEEN_SERVERS: &str = "/internal/v1/";
 
 /// One cluster between two patches. Its builds may differ, since `admit_build` mixes them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub cluster: u64,
     pub patches: u32,

@@ -6,7 +6,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use surefoot_game::{EventsLayout, Game, SessionId, SurroundingsLayout, bytemuck};
-use surefoot_wire::view::Range;
 
 /// A [`Game`] whose states can be shown, and whose commands can be written, as JSON.
 /// Deriving the two serde traits is all that it takes.
@@ -22,8 +21,6 @@ pub(crate) trait Rules: Send + Sync {
     fn command_bytes(&self) -> usize;
     fn parse_command(&self, json: Value) -> serde_json::Result<Vec<u8>>;
     fn view(&self, state: &[u8]) -> Option<Value>;
-    fn position_mm(&self, state: &[u8]) -> Option<[i64; 3]>;
-    fn view_range(&self) -> Range;
     /// The game's surroundings, if they have room for any fact.
     fn facts(&self) -> Option<SurroundingsLayout>;
     fn migrate_fact(&self, from_version: u32, old: &[u8]) -> Result<Vec<u8>, String>;
@@ -61,15 +58,6 @@ impl<G: Served> Rules for G {
     fn view(&self, state: &[u8]) -> Option<Value> {
         let state = bytemuck::try_pod_read_unaligned::<G::State>(state).ok()?;
         serde_json::to_value(state).ok()
-    }
-
-    fn position_mm(&self, state: &[u8]) -> Option<[i64; 3]> {
-        let state = bytemuck::try_pod_read_unaligned(state).ok()?;
-        Some(self.position(&state))
-    }
-
-    fn view_range(&self) -> Range {
-        Range::new(self.view_range_mm())
     }
 
     fn facts(&self) -> Option<SurroundingsLayout> {

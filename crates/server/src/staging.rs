@@ -93,6 +93,11 @@ impl Staging {
     /// Replaces this process with the same command of the release `name`. It returns if that is not
     /// staged or cannot be started, or if this process is that release already.
     pub fn start(&self, name: &str) {
+        self.start_with(name, &[]);
+    }
+
+    /// The same, with `more` in its environment.
+    pub fn start_with(&self, name: &str, more: &[(&str, String)]) {
         let Ok(dir) = std::path::absolute(self.0.join(name)) else { return };
         if !self.names().iter().any(|it| it == name) || staged_dir().as_ref() == Some(&dir) {
             return;
@@ -101,7 +106,7 @@ impl Staging {
         let text = |path: &Path| path.display().to_string();
         let variables =
             [(STAGED_VARIABLE, text(&dir)), (LIBRARY_VARIABLE, text(&dir.join(LIBRARY)))];
-        start_as(&dir.join(PROGRAM), &variables);
+        start_as(&dir.join(PROGRAM), &[&variables, more].concat());
     }
 }
 

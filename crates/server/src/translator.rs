@@ -165,11 +165,6 @@ impl Calls {
         self.look_at(session, || self.guard.step(session, Call::Json, || self.rules.view(state)))
     }
 
-    pub fn position_mm(&self, session: SessionId, state: &[u8]) -> Option<[i64; 3]> {
-        let position = || self.rules.position_mm(state);
-        self.look_at(session, || self.guard.run_uncharged(session, Call::Position, position))
-    }
-
     pub fn parse_command(&self, session: SessionId, json: Value) -> Result<Parsed> {
         if matches!(self.reported_call(session), Some(Call::Json | Call::Parse)) {
             bail!("the game's JSON code has failed on this player: release it, or give `hex`");

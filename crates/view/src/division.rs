@@ -40,6 +40,11 @@ pub fn home_of(Tile([x, z]): Tile, servers: &[ViewServer]) -> Option<usize> {
     (0..servers.len()).max_by_key(|&index| weight(servers[index].players))
 }
 
+/// A point's range is as wide as a tile, so it touches this tile and the next three.
+pub(crate) fn least_tile_in_range(range: Range, point_mm: [i64; 3]) -> Tile {
+    range.tile_of(point_mm.map(|along| along.saturating_sub(range.leave_mm() as i64)))
+}
+
 /// Answers for many points, and so hashes each tile only once.
 pub(crate) struct Division<'a> {
     range: Range,
@@ -53,18 +58,23 @@ impl<'a> Division<'a> {
         Division { range, servers, homes: HashMap::default(), onlookers: HashMap::default() }
     }
 
-    /// The index of the server whose tile holds a point.
-    pub fn home(&mut self, point_mm: [i64; 3]) -> Option<usize> {
-        let tile = self.range.tile_of(point_mm);
-        *self.homes.entry(tile).or_insert_with(|| home_of(tile, self.servers))
+    /// The servers that may serve a client at a point: that of its tile, and those of tiles that it is
+    /// just outside. So one who dodges across a border stays with its server, which knows all in range.
+    pub fn hosts(&mut self, point_mm: [i64; 3]) -> [Option<usize>; 4] {
+        let slack = (self.range.leave_mm() - self.range.enter_mm()) as i64 / 2;
+        let [Tile(low), Tile(high)] =
+            [-slack, slack].map(|by| self.range.tile_of(point_mm.map(|it| it.saturating_add(by))));
+        let mut home =
+            |tile| *self.homes.entry(tile).or_insert_with(|| home_of(tile, self.servers));
+        if low == high {
+            return [home(Tile(low)); 4];
+        }
+        [low, [low[0], high[1]], [high[0], low[1]], high].map(Tile).map(home)
     }
 
     /// Each server from whose tiles a point can be seen, once.
-    pub fn onlookers(&mut self, [x, y, z]: [i64; 3]) -> impl Iterator<Item = usize> + use<> {
-        // Its range is as wide as a tile, so it touches the tile of its least corner and the next three.
-        let reach = self.range.leave_mm() as i64;
-        let least @ Tile([x, z]) =
-            self.range.tile_of([x.saturating_sub(reach), y, z.saturating_sub(reach)]);
+    pub fn onlookers(&mut self, point_mm: [i64; 3]) -> impl Iterator<Item = usize> + use<> {
+        let least @ Tile([x, z]) = least_tile_in_range(self.range, point_mm);
         let homes = self.onlookers.entry(least).or_insert_with(|| {
             let home = |[a, b]: [i32; 2]| {
                 home_of(Tile([x.wrapping_add(a), z.wrapping_add(b)]), self.servers)

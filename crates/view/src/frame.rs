@@ -11,14 +11,14 @@ use crate::division::Division;
 use crate::{Revision, ViewServer};
 
 /// Raised whenever a frame's layout changes.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 /// An online player, as a view server knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Member {
     /// Its latest saved state.
     pub presence: Presence,
-    /// Its view key. Only the server that has its tile is given that, so only that one can serve it.
+    /// Its view key. Only a server whose tile it is in, or just outside, is given that and can serve it.
     pub key: Option<Key>,
 }
 
@@ -31,6 +31,19 @@ pub struct Part {
     pub read_at: WorldTime,
     /// The players.
     pub members: Vec<Member>,
+    /// How many of the shard's players, near or not, are at each world time.
+    pub times: Vec<(Tick, u32)>,
+    /// `None` if the sender has given this view server no recent read of the shard.
+    pub crossings: Option<Crossings>,
+}
+
+/// The players of whom some view server is told at only one of two reads, or who pass it between them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Crossings {
+    /// The time of the earlier read.
+    pub since: WorldTime,
+    /// Each one's state at both reads.
+    pub ends: Vec<[Presence; 2]>,
 }
 
 /// One answer of the feed.
@@ -53,13 +66,18 @@ pub type ShardRead = (ShardId, WorldTime, Vec<(Presence, Key)>);
 /// Deals the players of `shards` out. Returns the parts for each of `views`, in the same order.
 pub fn divide(range: Range, views: &[ViewServer], shards: &[ShardRead]) -> Vec<Vec<Part>> {
     let mut division = Division::new(range, views);
-    let empty = |&(shard, read_at, _): &ShardRead| Part { shard, read_at, members: Vec::new() };
+    let empty = |(shard, read_at, players): &ShardRead| {
+        let mut ticks = Vec::from_iter(players.iter().map(|(it, _)| it.tick));
+        ticks.sort_unstable();
+        let times = ticks.chunk_by(Tick::eq).map(|same| (same[0], same.len() as u32)).collect();
+        Part { shard: *shard, read_at: *read_at, members: Vec::new(), times, crossings: None }
+    };
     let mut parts = vec![Vec::from_iter(shards.iter().map(empty)); views.len()];
     for (index, (.., players)) in shards.iter().enumerate() {
         for &(presence, key) in players {
-            let own = division.home(presence.position_mm);
+            let hosts = division.hosts(presence.position_mm);
             for view in division.onlookers(presence.position_mm) {
-                let key = (Some(view) == own).then_some(key);
+                let key = hosts.contains(&Some(view)).then_some(key);
                 parts[view][index].members.push(Member { presence, key });
             }
         }
@@ -81,12 +99,16 @@ impl Frame {
             out.put_u16(part.shard.0);
             out.put_varint(part.read_at.0);
             out.put_list(&part.members, |out, Member { presence, key }| {
-                out.put_u64(presence.session.0);
-                out.put_varint(presence.tick.0);
-                put_position(out, presence.position_mm);
-                out.put(&presence.appearance);
-                out.put_varint(presence.visibility);
+                put_presence(out, presence);
                 out.put_option(*key, |out, key| out.put(&key.0));
+            });
+            out.put_list(&part.times, |out, (tick, count)| {
+                out.put_varint(tick.0);
+                out.put_varint(*count);
+            });
+            out.put_option(part.crossings.as_ref(), |out, Crossings { since, ends }| {
+                out.put_varint(since.0);
+                out.put_list(ends, |out, both| both.iter().for_each(|it| put_presence(out, it)));
             });
         });
         out.put_varint(self.figures.0);
@@ -100,14 +122,15 @@ impl Frame {
             return Err(Rejected::Malformed);
         }
         let member = |it: &mut Reader| {
-            let presence = Presence {
-                session: SessionId(it.u64()?),
-                tick: Tick(it.varint()?),
-                position_mm: read_position(it)?,
-                appearance: it.array()?,
-                visibility: it.varint()?,
-            };
+            let presence = read_presence(it)?;
             Ok(Member { presence, key: it.option(|it| it.array().map(Key))? })
+        };
+        let crossings = |it: &mut Reader| {
+            let since = WorldTime(it.varint()?);
+            Ok(Crossings {
+                since,
+                ends: it.list(|it| Ok([read_presence(it)?, read_presence(it)?]))?,
+            })
         };
         Ok(Frame {
             servers: reader.list(Reader::address)?,
@@ -123,9 +146,29 @@ impl Frame {
                     shard: ShardId(it.u16()?),
                     read_at: WorldTime(it.varint()?),
                     members: it.list(member)?,
+                    times: it.list(|it| Ok((Tick(it.varint()?), it.varint()?)))?,
+                    crossings: it.option(crossings)?,
                 })
             })?,
             figures: Revision(reader.varint()?),
         })
     }
+}
+
+fn put_presence(out: &mut Vec<u8>, presence: &Presence) {
+    out.put_u64(presence.session.0);
+    out.put_varint(presence.tick.0);
+    put_position(out, presence.position_mm);
+    out.put(&presence.appearance);
+    out.put_varint(presence.visibility);
+}
+
+fn read_presence(reader: &mut Reader) -> Result<Presence, Rejected> {
+    Ok(Presence {
+        session: SessionId(reader.u64()?),
+        tick: Tick(reader.varint()?),
+        position_mm: read_position(reader)?,
+        appearance: reader.array()?,
+        visibility: reader.varint()?,
+    })
 }

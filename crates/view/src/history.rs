@@ -5,6 +5,7 @@
 //! unless [`History::index_newest`] has done so.
 
 mod layer;
+mod seam;
 mod search;
 mod tree;
 
@@ -17,6 +18,7 @@ use surefoot_wire::ShardId;
 use surefoot_wire::view::Range;
 
 use self::layer::{Layer, Read};
+use self::seam::Seam;
 use self::search::Search;
 pub use self::search::{Placed, Question};
 use crate::{Frame, ViewServer, home_of};
@@ -24,7 +26,7 @@ use crate::{Frame, ViewServer, home_of};
 /// A shot is up to a second old when it is fired, and its event may then wait out a failover.
 const KEEP_FOR: Duration = Duration::from_secs(3);
 /// No line is drawn between reads that are more ticks apart than the longest failover.
-const LONGEST_GAP: u64 = 200;
+pub(crate) const LONGEST_GAP: u64 = 200;
 /// No player's time is more ticks ahead of the cluster's (W1). So a read is the last word on later
 /// times only from this far on.
 const MOST_LEAD: u64 = 30;
@@ -42,8 +44,8 @@ pub struct History {
     /// The oldest first, each with when it came.
     layers: VecDeque<(Time, Arc<Layer>)>,
     division: Division,
-    /// Every player's latest world time, in order.
-    latest_times: OnceLock<Arc<[Tick]>>,
+    /// Every player's latest world time, in order, each with how many are there or earlier in this list.
+    latest_times: OnceLock<Arc<[(Tick, usize)]>>,
 }
 
 /// One shard's reads since the last long gap.
@@ -53,6 +55,7 @@ struct Series {
     came_at: Time,
     /// Each with the first read that is kept of it, the oldest first.
     divisions: Vec<(WorldTime, Division)>,
+    seams: Vec<Arc<Seam>>,
 }
 
 /// The answer to a [`Question`].
@@ -119,9 +122,15 @@ impl History {
                 let (since, _) = divisions.iter().rev().take_while(|it| is_mine(&it.1)).last()?;
                 Some((*since + MOST_LEAD, latest.at))
             });
+            let seams = series.iter().flat_map(|it| &it.seams);
+            let seam = seams.rev().find(|it| it.may_hide(self.range, question));
             match known {
                 Some((from, _)) if question.time < from.0 as f64 => {
                     missing.known_from = missing.known_from.max(Some(from));
+                }
+                Some(_) if seam.is_some() => {
+                    missing.known_from =
+                        missing.known_from.max(seam.map(|it| it.until + MOST_LEAD));
                 }
                 Some((_, until)) if question.time <= until.0 as f64 => continue,
                 _ => {}
@@ -140,17 +149,15 @@ impl History {
             layer.search(&mut search, may_have_latest.then_some(|read: &_| self.is_latest(read)));
         }
         let times = self.latest_times.get_or_init(|| {
-            let players = self.latest_reads().flat_map(|read| &read.players);
-            let mut times = Vec::from_iter(players.map(|it| it.tick));
+            let counts = self.latest_reads().flat_map(|read| &read.times);
+            let mut times = Vec::from_iter(counts.map(|&(tick, count)| (tick, count as usize)));
             times.sort_unstable();
+            (1..times.len()).for_each(|at| times[at].1 += times[at - 1].1);
             times.into()
         });
+        let earlier = &times[..times.partition_point(|(it, _)| (it.0 as f64) < question.time)];
         let (players, more) = search.finish();
-        Rewound {
-            players,
-            more,
-            trailing: times.partition_point(|it| (it.0 as f64) < question.time),
-        }
+        Rewound { players, more, trailing: earlier.last().map_or(0, |(_, count)| *count) }
     }
 
     fn add(&mut self, now: Time, read: Arc<Read>, layer: &mut Layer) {
@@ -160,21 +167,26 @@ impl History {
             return;
         }
         let series = place.take().filter(|it| read.at <= it.latest.at + LONGEST_GAP);
-        let (previous, divisions) = series.map(|it| (it.latest, it.divisions)).unzip();
-        let mut divisions = divisions.unwrap_or_default();
+        let (previous, mut divisions, mut seams) =
+            series.map(|it| (Some(it.latest), it.divisions, it.seams)).unwrap_or_default();
+        let is_shared =
+            self.division.len() > 1 || divisions.last().is_some_and(|it| it.1.len() > 1);
+        let unlinked = previous.as_ref().filter(|it| is_shared && read.follows != Some(it.at));
+        seams.extend(unlinked.map(|previous| Seam::between(previous, &read).into()));
         match divisions.last_mut().filter(|(_, last)| *last == self.division) {
             Some((_, same)) => *same = self.division.clone(),
             None => divisions.push((read.at, self.division.clone())),
         }
         layer.add(previous, read.clone());
-        *place = Some(Series { latest: read, came_at: now, divisions });
+        *place = Some(Series { latest: read, came_at: now, divisions, seams });
     }
 
     /// The lines that end at `read` are gone. Those that begin there are kept with the next read.
     fn forget(&mut self, read: &Arc<Read>) {
         let place = &mut self.shards[usize::from(read.shard.0)];
         place.take_if(|it| Arc::ptr_eq(&it.latest, read));
-        let Some(Series { divisions, .. }) = place else { return };
+        let Some(Series { divisions, seams, .. }) = place else { return };
+        seams.retain(|it| it.until > read.at);
         let ended = divisions[1..].partition_point(|(since, _)| *since <= read.at);
         divisions.drain(..ended);
         divisions[0].0 = divisions[0].0.max(read.at);

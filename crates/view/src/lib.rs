@@ -3,11 +3,12 @@
 //!
 //! ```text
 //!  owners ── Frame ──▶ World ── Snapshot ──▶ Watchers ── View ──▶ client
-//!            (divide) │                  └─▶ who is near a point
+//!            (Dealer) │                  └─▶ who is near a point
 //!                     └─▶ History ──▶ who was near a point
 //!  Sources ── FigureNews ──▶ Figures ── Snapshot ──▶ Watchers
 //! ```
 
+mod dealer;
 mod division;
 mod figures;
 mod frame;
@@ -16,12 +17,13 @@ mod snapshot;
 mod watchers;
 mod world;
 
+pub use dealer::Dealer;
 pub use division::{ViewServer, home_of};
 pub use figures::{
     BadList, FigureList, FigureNews, Figures, LIST_LIFE, MAX_HELD_FIGURES, MAX_LIST_FIGURES,
     Revision, Sources,
 };
-pub use frame::{Frame, Member, Part, ShardRead, divide};
+pub use frame::{Crossings, Frame, Member, Part, ShardRead, divide};
 pub use history::{History, Missing, Placed, Question, Rewound};
 pub use snapshot::Snapshot;
 pub use watchers::{Count, Counters, Kind, MAX_NEAREST, Settings, Watchers};

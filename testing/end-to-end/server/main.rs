@@ -16,6 +16,7 @@ mod eras;
 #[path = "../../../crates/coordinator/tests/kv/etcd_cluster.rs"]
 #[allow(dead_code, reason = "the coordinator's own tests use the rest")]
 mod etcd_cluster;
+mod feeds;
 mod figures;
 mod going_back;
 mod lifecycle;

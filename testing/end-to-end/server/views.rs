@@ -2,14 +2,19 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use reqwest::blocking::Client;
+use rustix::process::Signal;
 use serde_json::Value;
 use surefoot_game::SessionId;
 use surefoot_server::api::TokenRequest;
 use surefoot_server::{AdminClient, Secrets};
 use surefoot_wire::Secret;
 
+use crate::brittle_game::brittle;
+use crate::crowd::Crowd;
+use crate::patches::{UPGRADED, patch};
 use crate::player::Player;
 use crate::rig::{Rig, run};
 use crate::wait_until;
@@ -99,4 +104,125 @@ fn a_token_names_every_view_server() {
     let _views = [0, 1, 2, 3, 4].map(start);
     let request = TokenRequest::new(SessionId(9));
     wait_until("tokens name all", || rig.admin(0).token(&request).unwrap().views.len() == 5);
+}
+
+/// The status of a `/v1/near` that is asked of a lone view server, and how many shards it lacks.
+fn ask_near(rig: &Rig, number: u16, more: &str) -> Option<(u16, u16)> {
+    let url = format!("http://{}/v1/near?at_mm=0,0,0{more}", address(number));
+    let request = Client::builder().no_proxy().build().unwrap().get(url);
+    let answer = request.bearer_auth(rig.secrets.views[0].reveal()).send().ok()?;
+    let missing = answer.headers().get("surefoot-missing-shards");
+    Some((answer.status().into(), missing.map_or(0, |it| it.to_str().unwrap().parse().unwrap())))
+}
+
+fn serving(rig: &Rig, number: u16, flags: &[&str]) -> Running {
+    let mut command = view(rig, number, &rig.secrets.views[0]);
+    let running = Running(command.args(flags).current_dir(rig.file("")).spawn().unwrap());
+    wait_until("it has every shard", || ask_near(rig, number, "") == Some((200, 0)));
+    running
+}
+
+/// Stops the only server that view servers are given.
+fn stop_the_seed(rig: &mut Rig) {
+    rig.signal(0, Signal::TERM);
+    assert!(rig.wait(0).success());
+    wait_until("all is protected", || rig.admin(1).status().is_ok_and(|it| it.is_protected()));
+}
+
+#[test]
+fn a_patch_that_keeps_the_identity_ends_a_view_server_and_keeps_its_build_out() {
+    let rig = Rig::started(3);
+    let mut old = serving(&rig, 0, &[]);
+    patch(&rig, UPGRADED);
+    wait_until("it ends", || old.0.try_wait().unwrap().is_some());
+    let flag = format!("--same-rules-as {}", run(Command::new(UPGRADED).arg("build")).unwrap());
+    let error = run(&mut view(&rig, 0, &rig.secrets.views[0])).unwrap_err();
+    assert!(error.contains(flag.trim()), "{error}");
+    serving(&rig, 0, &Vec::from_iter(flag.split_whitespace()));
+}
+
+#[test]
+fn a_view_server_whose_seed_is_gone_follows_a_patch_and_finds_the_cluster_again() {
+    let mut rig = Rig::started(4);
+    let running = serving(&rig, 0, &["--releases=views"]);
+    run(Command::new(UPGRADED).current_dir(rig.file("")).args(["stage", "--releases=views"]))
+        .unwrap();
+    stop_the_seed(&mut rig);
+    wait_until("it is retired", || rig.cli(&["retire", "0"]).is_ok());
+    patch(&rig, UPGRADED);
+    let program = || std::fs::read_link(format!("/proc/{}/exe", running.0.id()));
+    wait_until("it is the new build", || {
+        program().is_ok_and(|it| it.starts_with(rig.file("views")))
+    });
+    wait_until("it has every shard", || ask_near(&rig, 0, "") == Some((200, 0)));
+}
+
+#[test]
+fn a_view_server_whose_seed_is_gone_forgets_no_server_in_a_long_silence() {
+    let mut rig = Rig::started(4);
+    let _running = serving(&rig, 0, &[]);
+    stop_the_seed(&mut rig);
+    (1..4).for_each(|server| rig.signal(server, Signal::STOP));
+    std::thread::sleep(Duration::from_secs(13));
+    assert_eq!(ask_near(&rig, 0, ""), Some((503, 0)));
+    (1..4).for_each(|server| rig.signal(server, Signal::CONT));
+    wait_until("it has every shard", || ask_near(&rig, 0, "") == Some((200, 0)));
+}
+
+#[test]
+fn a_view_server_takes_a_new_cluster_as_it_would_at_its_start() {
+    let mut rig = Rig::started(2);
+    let mut running = serving(&rig, 0, &[]);
+    rig.stop_and_erase_all();
+    rig.configs.iter_mut().for_each(|it| it.cluster.shards = Some(16));
+    rig.start_all();
+    let request = TokenRequest::new(SessionId(9));
+    wait_until("it is fed", || rig.admin(0).token(&request).is_ok_and(|it| it.views.len() == 1));
+    wait_until("it has every shard", || ask_near(&rig, 0, "") == Some((200, 0)));
+    rig.stop_and_erase_all();
+    rig.program = UPGRADED;
+    rig.start_all();
+    wait_until("it ends", || running.0.try_wait().unwrap().is_some());
+}
+
+#[test]
+fn who_is_near_is_refused_while_shards_are_unknown_unless_a_part_is_asked_for() {
+    let mut rig = Rig::started(3);
+    let _running = serving(&rig, 0, &[]);
+    // Without the coordinator, nobody takes the shards over.
+    std::fs::rename(rig.file("coordinator"), rig.file("away")).unwrap();
+    wait_until("all know", || (0..3).all(|it| rig.log(it).contains("it has been deleted")));
+    rig.kill(2);
+    wait_until("it says so", || matches!(ask_near(&rig, 0, "&partial=true"), Some((200, 1..32))));
+    assert_eq!(ask_near(&rig, 0, ""), Some((503, 0)));
+}
+
+#[test]
+fn a_player_whose_ticket_names_no_view_server_that_runs_asks_for_another() {
+    let rig = brittle(2);
+    let admin = rig.admin(0);
+    let mut crowd = Crowd::playing(&admin, 0..2);
+    let mut play_until_each_sees = |count: usize| {
+        let sees = |crowd: &mut Crowd| {
+            crowd.play(1, |_| {});
+            let now = crowd.now();
+            for (member, id) in crowd.members.iter_mut().zip(0..) {
+                if member.player.needs_token(now) {
+                    let issued = admin.token(&TokenRequest::new(SessionId(id))).unwrap();
+                    member.player.set_token(now, issued.token.parse().unwrap()).unwrap();
+                    member.player.set_view_servers(issued.views);
+                    assert!(!member.player.needs_token(now));
+                }
+            }
+            crowd.members.iter_mut().all(|it| it.player.neighbours(now).count() == count)
+        };
+        assert!((0..40).any(|_| sees(&mut crowd)), "they never see {count}");
+    };
+    for number in [0, 1] {
+        let mut command = view_of(rig.program, &rig, number, &rig.secrets.views[0]);
+        let running = Running(command.spawn().unwrap());
+        play_until_each_sees(1);
+        drop(running);
+        play_until_each_sees(0);
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use surefoot_check::rewind::{check_answer, is_owed, on_the_line};
 use surefoot_game::{Playtest, Presence, SessionId, Time};
 use surefoot_node::admin::Request;
-use surefoot_view::{Frame, History, Question, Rewound, ShardRead, ViewServer, divide};
+use surefoot_view::{Dealer, Frame, History, Question, Rewound, ShardRead, ViewServer};
 use surefoot_wire::ShardId;
 use surefoot_wire::view::Range;
 
@@ -25,6 +25,7 @@ const REDIVIDED: f64 = 0.02;
 
 #[derive(Default)]
 pub(crate) struct Rewinds {
+    dealer: Option<Dealer>,
     history: Option<History>,
     other_view_servers: u16,
     /// Each shard's reads in full, whether or not the view server had their tiles.
@@ -62,7 +63,8 @@ impl<G: Playtest> World<G> {
     pub fn take_presences(&mut self, asked_at: Time, read: ShardRead) -> Result<(), String> {
         let (range, shard) = (Range::new(self.game.view_range_mm()), read.0);
         let has_lost = self.highest_era(shard).0 > 0;
-        let Rewinds { history, other_view_servers, reads, latest_shown, .. } = &mut self.rewinds;
+        let Rewinds { dealer, history, other_view_servers, reads, latest_shown, .. } =
+            &mut self.rewinds;
         for (player, _) in read.2.iter().filter(|_| !has_lost) {
             if let Some((shown, _)) = latest_shown.get(&player.session).filter(|it| it.1 < asked_at)
                 && (1..=WRONGLY_AHEAD).contains(&shown.tick.0.saturating_sub(player.tick.0))
@@ -71,7 +73,9 @@ impl<G: Playtest> World<G> {
             }
         }
         let views = Vec::from_iter((0..=*other_view_servers).map(view_server));
-        let parts = divide(range, &views, std::slice::from_ref(&read)).swap_remove(0);
+        let dealer = dealer.get_or_insert_with(|| Dealer::new(range));
+        let parts = dealer.deal(&views, vec![read.clone()]).swap_remove(0);
+        dealer.note_taken(view_server(0));
         history
             .get_or_insert_with(|| History::new(view_server(0), range, self.plan.shards))
             .handle_frames(self.now, [&Frame { views, parts, ..Frame::default() }]);
@@ -98,7 +102,7 @@ impl<G: Playtest> World<G> {
         check_answer(&question, &answer)?;
         for (shard, reads) in &self.rewinds.reads {
             if !missing.shards.contains(shard) && self.highest_era(*shard).0 == 0 {
-                check_complete(range, (&question, &answer), reads)?;
+                check_complete((&question, &answer), reads)?;
             }
         }
         for shown in answer.players.iter().flat_map(|it| it.after.into_iter().chain([it.before])) {
@@ -115,16 +119,13 @@ impl<G: Playtest> World<G> {
 
 /// Tries every line between two successive reads of a shard, and each player of the last.
 fn check_complete(
-    range: Range,
     (question, answer): (&Question, &Rewound),
     reads: &VecDeque<ShardRead>,
 ) -> Result<(), String> {
     let is_earlier = |it: &Presence| (it.tick.0 as f64) < question.time;
-    let is_in_range = |it: &Presence| it.distance_squared(question.at_mm) < range.leave_mm().pow(2);
     let (mut waiting, mut placed) = (Vec::<Presence>::new(), Vec::new());
     for (.., players) in reads {
-        let (earlier, later) =
-            players.iter().map(|it| it.0).filter(is_in_range).partition(is_earlier);
+        let (earlier, later) = players.iter().map(|it| it.0).partition(is_earlier);
         for before in std::mem::replace(&mut waiting, earlier) {
             let after = later.iter().find(|it| it.session == before.session);
             placed.extend(after.map(|after| on_the_line(&before, after, question.time)));

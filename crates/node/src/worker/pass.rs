@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use surefoot_game::{Game, TICK, Time};
+use surefoot_wire::ShardId;
 
 use super::Worker;
 use crate::context::Context;
@@ -67,6 +68,11 @@ impl<G: Game> Worker<G> {
         cx.command_runs.end_pass(now);
         hand_to_carriers(cx, out);
         cx.io.links.flush(now, cx.vitals.load.calm, &cx.env.keys.peers, &mut out.to_peers);
+    }
+
+    /// The shards that it leads. The map may not say so yet, or any longer.
+    pub fn led_shards(&self) -> Vec<ShardId> {
+        self.shards.maybe_mine().filter(|it| it.is_leader()).map(|it| it.core.id).collect()
     }
 
     /// Whether every shard is dormant, so that no player depends on its timers.

@@ -3,6 +3,7 @@
 //! A frame is taken only when the subscriber's connection has room for one, so a slow subscriber
 //! skips frames and costs the workers less, not more.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,20 +13,22 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use surefoot_node::admin::{Player, Request, Response};
 use surefoot_wire::ShardId;
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout_at};
 
 use super::{Answer, Refusal, Shared, is_admitted};
 use crate::api::{Frame, Sighting, Subscription};
 use crate::hub::Hub;
 use crate::quotas::MAX_SUBSCRIBERS;
 use crate::translator::Calls;
-use crate::unix_ms;
 
 /// A frame goes without the shards that take longer than this.
 pub(super) const PATIENCE: Duration = Duration::from_millis(250);
+/// A shard that has left this server may have no other owner yet, for as long as a failover takes.
+const MISSED_FOR: Duration = Duration::from_secs(2);
 
 struct Subscriber {
     hub: Arc<Hub>,
@@ -36,6 +39,8 @@ struct Subscriber {
     /// The latest. Its memory serves again.
     frame: Frame,
     _place: tokio::sync::OwnedSemaphorePermit,
+    /// The shards that a `local` feed accounts for, and when each was first found to have left.
+    local: BTreeMap<ShardId, Option<Instant>>,
 }
 
 /// A stream of the saved states of the online players in a region, one `Frame` a line.
@@ -56,7 +61,8 @@ pub async fn feed(
     let full =
         |_| Refusal::unavailable(format!("this server has {MAX_SUBSCRIBERS} subscribers already"));
     let _place = hub.quotas.subscribers.clone().try_acquire_owned().map_err(full)?;
-    let subscriber = Subscriber { hub, headers, wants, region, frames, frame, _place };
+    let subscriber =
+        Subscriber { hub, headers, wants, region, frames, frame, _place, local: BTreeMap::new() };
     let lines = stream::unfold(subscriber, async |mut subscriber| {
         subscriber.take_frame().await;
         // A secret is often removed because it has leaked, and a stream could outlive it for ever.
@@ -79,33 +85,50 @@ pub fn point(text: &str) -> Answer<[i64; 3]> {
     point.ok_or_else(|| Refusal::bad_request("a point is x,y,z in whole millimetres"))
 }
 
+/// Asks about each shard that this server's workers say they lead. The map can be late, or away.
+pub(super) async fn ask_led_shards(
+    hub: &Hub,
+    request: impl Fn(ShardId) -> Request,
+) -> BTreeMap<ShardId, Option<Response>> {
+    let (deadline, request) = (Instant::now() + PATIENCE, &request);
+    let by_worker = hub.workers.iter().map(|worker| async move {
+        let led = timeout_at(deadline, worker.led_shards()).await.unwrap_or_default();
+        let ask = |shard| async move {
+            (shard, timeout_at(deadline, worker.ask(request(shard))).await.ok())
+        };
+        join_all(led.into_iter().map(ask)).await
+    });
+    join_all(by_worker).await.into_iter().flatten().collect()
+}
+
 impl Subscriber {
     async fn take_frame(&mut self) {
         self.frames.tick().await;
-        let mut shards: Vec<_> = (0..self.hub.cluster.shards).map(ShardId).collect();
-        if self.wants.local == Some(true) {
-            self.hub.coordinator.read(|map| {
-                let server_of = |shard| Some(map.leader(shard)?.worker.server);
-                shards.retain(|&shard| server_of(shard) == Some(self.hub.me.id));
-            });
-        }
         let wants_states = self.wants.view == Some(true) || self.wants.state == Some(true);
-        let survey = |&shard| match wants_states {
-            true => Request::Survey { shard, region: self.region.clone() },
-            false => Request::Glance { shard, region: self.region.clone() },
+        let region = self.region.clone();
+        let survey = |shard| match wants_states {
+            true => Request::Survey { shard, region: region.clone() },
+            false => Request::Glance { shard, region: region.clone() },
         };
-        let requests: Vec<_> = shards.iter().map(survey).collect();
         let mut players = std::mem::take(&mut self.frame.players);
         players.clear();
-        let mut frame = Frame { unix_ms: unix_ms(), players, missing_shards: vec![] };
-        let responses = self.hub.ask(&requests, PATIENCE).await;
-        for (shard, response) in shards.into_iter().zip(responses) {
+        let mut frame =
+            Frame { unix_ms: self.hub.shown_unix_ms(), players, missing_shards: vec![] };
+        let responses = if self.wants.local == Some(true) {
+            self.ask_locally(survey).await
+        } else {
+            let shards = (0..self.hub.cluster.shards).map(ShardId);
+            let requests = Vec::from_iter(shards.clone().map(survey));
+            let responses = self.hub.ask(&requests, PATIENCE).await;
+            shards.zip(responses.into_iter().map(Result::ok)).collect()
+        };
+        for (shard, response) in responses {
             match response {
-                Ok(Response::Players(players)) => match self.sightings(players).await {
+                Some(Response::Surveyed(players)) => match self.sightings(players).await {
                     Some(sightings) => frame.players.extend(sightings),
                     None => frame.missing_shards.push(shard),
                 },
-                Ok(Response::Positions(seen)) => {
+                Some(Response::Positions(seen)) => {
                     frame.players.extend(seen.into_iter().map(|(session, tick, position_mm)| {
                         Sighting { session, tick, position_mm, view: None, state: None }
                     }));
@@ -116,19 +139,35 @@ impl Subscriber {
         self.frame = frame;
     }
 
-    async fn sightings(&self, players: Vec<Player>) -> Option<Vec<Sighting>> {
+    /// There is no response for a shard that is on its way to or from this server.
+    async fn ask_locally(
+        &mut self,
+        request: impl Fn(ShardId) -> Request,
+    ) -> BTreeMap<ShardId, Option<Response>> {
+        let mut responses = ask_led_shards(&self.hub, request).await;
+        let mapped = self.hub.coordinator.read(|map| {
+            let server_of = |shard| Some(map.leader(shard)?.worker.server);
+            let shards = (0..self.hub.cluster.shards).map(ShardId);
+            Vec::from_iter(shards.filter(|&shard| server_of(shard) == Some(self.hub.me.id)))
+        });
+        let now = Instant::now();
+        self.local.retain(|_, left_at| now - *left_at.get_or_insert(now) < MISSED_FOR);
+        self.local.extend(responses.keys().chain(&mapped).map(|shard| (*shard, None)));
+        self.local.keys().for_each(|shard| _ = responses.entry(*shard).or_default());
+        responses
+    }
+
+    async fn sightings(&self, players: Vec<(Player, [i64; 3])>) -> Option<Vec<Sighting>> {
         let (wants_view, wants_state) =
             (self.wants.view == Some(true), self.wants.state == Some(true));
-        let sighting = move |game: &Calls, Player { session, tick, state, .. }| {
-            Some(Sighting {
+        let sighting =
+            move |game: &Calls, (Player { session, tick, state, .. }, position_mm)| Sighting {
                 session,
                 tick,
-                position_mm: game.position_mm(session, &state)?,
+                position_mm,
                 view: wants_view.then(|| game.view(session, &state)).flatten(),
                 state: wants_state.then(|| hex::encode(state)),
-            })
-        };
-        let all = self.hub.translator.run_each(players, sighting).await?;
-        Some(all.into_iter().flatten().collect())
+            };
+        self.hub.translator.run_each(players, sighting).await
     }
 }

@@ -247,7 +247,13 @@ pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(from_fn_with_state(hub.clone(), origin::check))
         .layer(map_response(problem::as_json))
-        .with_state(hub);
+        .with_state(hub.clone());
+    let listener = listener.sparing(move |headers| {
+        let secrets = hub.secrets.read();
+        let opens =
+            |it| secrets.admits(it) || secrets.admits_view(it) || secrets.admits_figures(it);
+        bearer(headers).is_some_and(opens)
+    });
     listener.serve(app, Limits::default()).await.context("the HTTP API failed")
 }
 

@@ -11,6 +11,7 @@ use surefoot_service::Reloaded;
 use surefoot_view::{Counters, Snapshot, ViewServer};
 
 use super::bars::Bars;
+use super::bearings::Bearings;
 use crate::Secrets;
 use crate::http::bearer;
 use crate::http::problem::{Answer, Refusal};
@@ -23,6 +24,7 @@ pub struct Board {
     pub figures: Mutex<Arc<Snapshot>>,
     pub report: Mutex<Report>,
     pub bars: Mutex<Bars>,
+    pub bearings: Mutex<Bearings>,
     pub feed_bytes: AtomicU64,
     started_at: Instant,
 }
@@ -45,6 +47,7 @@ impl Board {
             figures: Mutex::default(),
             report: Mutex::default(),
             bars: Bars::inherited().into(),
+            bearings: Bearings::inherited().into(),
             feed_bytes: 0.into(),
             started_at: Instant::now(),
         }

@@ -1,4 +1,6 @@
 //! The view server's end of the view feed: it asks every server for frames, and makes snapshots.
+//!
+//! Each request names the origin whose game this process runs, so no frame of another is ever shown.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -15,20 +17,22 @@ use surefoot_service::Failures;
 use surefoot_view::{FigureNews, Frame, Revision, ViewServer, World};
 use tokio::sync::mpsc::{Sender, channel};
 use tokio::sync::watch;
-use tokio::task::{JoinHandle, block_in_place};
+use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
+use super::bearings::Bearings;
 use super::board::Board;
 use super::figures::{Indexer, start_indexer};
 use super::rewind::Rewinder;
-use crate::http::view_feed::{Asker, FIGURES_PATH, FRAME_PATH, GAME_PATH, ServedGame};
+use crate::http::view_feed::{Asker, Builds, FIGURES_PATH, FRAME_PATH, GAME_PATH, ServedGame};
+use crate::origin::Origin;
 
 /// A dead machine closes no connection.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The servers' frames of one round come within about this of each other.
 pub const GATHER: Duration = Duration::from_millis(5);
-/// A server that no frame has named for this long has left the cluster.
+/// A server that frames leave out, and that none has named for this long, has left the cluster.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 pub const QUEUED_FRAMES: usize = 256;
 
@@ -36,74 +40,118 @@ pub const QUEUED_FRAMES: usize = 256;
 pub struct Feed {
     board: Arc<Board>,
     seeds: Vec<String>,
+    builds: Builds,
     http: Client,
     scheme: &'static str,
 }
 
+/// What a server has answered.
+enum Heard {
+    /// With when it was asked for.
+    Frame(Time, Frame),
+    /// The game of a later patch, or of a new cluster.
+    Successor(ServedGame),
+}
+
 impl Feed {
-    pub fn new(board: Arc<Board>, seeds: Vec<String>, ca: Option<&Path>) -> Result<Feed> {
+    pub fn new(
+        board: Arc<Board>,
+        seeds: Vec<String>,
+        builds: Builds,
+        ca: Option<&Path>,
+    ) -> Result<Feed> {
         let builder = crate::http::client(ca).context("bad --ca")?.timeout(PATIENCE);
         let scheme = if ca.is_some() { "https" } else { "http" };
-        Ok(Feed { board, seeds, http: builder.build()?, scheme })
+        Ok(Feed { board, seeds, builds, http: builder.build()?, scheme })
     }
 
-    /// Waits for any server to answer. Fails if one refuses the secret.
-    pub async fn served_game(&self) -> Result<ServedGame> {
+    /// Waits for any server to answer, and keeps to its origin. Fails if a seed refuses the secret.
+    pub async fn join(&self) -> Result<ServedGame> {
+        let known =
+            Vec::from_iter(self.board.bearings.lock().servers.iter().map(|it| it.to_string()));
+        let seeds = self.seeds.iter().map(|it| (it, true));
         let mut failures = Failures::default();
-        for seed in self.seeds.iter().cycle() {
-            let asked = async { self.get(seed, GAME_PATH).send().await?.error_for_status() };
-            match async { asked.await?.json().await }.await {
-                Ok(game) => return Ok(game),
+        for (server, is_seed) in known.iter().map(|it| (it, false)).chain(seeds).cycle() {
+            match self.served_game(server).await {
+                Ok(game) if self.board.bearings.lock().admit(game.origin(), is_seed) => {
+                    self.board.bearings.lock().origin = Some(game.origin());
+                    return Ok(game);
+                }
+                Ok(_) => {}
                 Err(error) => {
-                    let is_refused = error.status() == Some(StatusCode::UNAUTHORIZED);
-                    ensure!(!is_refused, "{seed} does not have this `views` secret");
+                    let is_refused = is_seed && error.status() == Some(StatusCode::UNAUTHORIZED);
+                    ensure!(!is_refused, "{server} does not have this `views` secret");
                     let error = anyhow::Error::from(error);
                     if failures.is_new(&error) {
-                        tracing::warn!(seed, "waiting for the cluster: {error:#}");
+                        tracing::warn!(server, "waiting for the cluster: {error:#}");
                     }
                 }
             }
-            sleep(RETRY_AFTER).await;
+            if is_seed {
+                sleep(RETRY_AFTER).await;
+            }
         }
         anyhow::bail!("--cluster names no server")
     }
 
-    /// Keeps the board's snapshot and the history up to date for ever.
-    pub async fn follow(self, rewinder: &Rewinder) -> Result<()> {
+    async fn served_game(&self, server: &str) -> reqwest::Result<ServedGame> {
+        let request = self.get(server, GAME_PATH).query(&self.builds);
+        request.send().await?.error_for_status()?.json().await
+    }
+
+    /// Keeps the board's snapshot and the history up to date, until another origin has taken the place
+    /// of its own. Returns that one's game, and where to find it.
+    pub async fn follow(self, rewinder: &Rewinder) -> Result<(ServedGame, Bearings)> {
         let (sender, mut frames) = channel(QUEUED_FRAMES);
         let indexer = start_indexer(self.board.clone())?;
-        let mut askers = BTreeMap::<SocketAddr, (Instant, JoinHandle<()>)>::new();
+        let start = |server: SocketAddr| {
+            let asker = self.clone().keep_asking(server, sender.clone(), indexer.clone());
+            (Instant::now(), tokio::spawn(asker))
+        };
+        let known = self.board.bearings.lock().servers.clone();
+        let mut askers = BTreeMap::from_iter(known.into_iter().map(|it| (it, start(it))));
         let (mut world, mut seeds) = (World::default(), self.seeds.iter().cycle());
         loop {
             let patience = if askers.is_empty() { RETRY_AFTER } else { PATIENCE };
             let first = match tokio::time::timeout(patience, frames.recv()).await {
                 Ok(frame) => frame,
                 // It knows no server yet, or all that it knew have gone.
-                Err(_) => self.ask(seeds.next().context("--cluster names no server")?).await.ok(),
+                Err(_) => {
+                    self.ask(seeds.next().context("--cluster names no server")?, true).await.ok()
+                }
             };
             sleep(GATHER).await;
             let others = std::iter::from_fn(|| frames.try_recv().ok());
-            let gathered = Vec::from_iter(first.into_iter().chain(others));
+            let mut gathered = Vec::new();
+            for heard in first.into_iter().chain(others) {
+                match heard {
+                    Heard::Frame(asked_at, frame) => gathered.push((asked_at, frame)),
+                    Heard::Successor(game) => {
+                        let (origin, servers) = (Some(game.origin()), askers.into_keys().collect());
+                        return Ok((game, Bearings { origin, servers }));
+                    }
+                }
+            }
+            let has_news = !gathered.is_empty();
             rewinder.handle_frames(gathered.iter().map(|(_, frame)| frame));
             for (asked_at, frame) in gathered {
                 for &server in &frame.servers {
-                    let start = || {
-                        let (frames, indexer) = (sender.clone(), indexer.clone());
-                        tokio::spawn(self.clone().keep_asking(server, frames, indexer))
-                    };
-                    askers.entry(server).or_insert_with(|| (Instant::now(), start())).0 =
-                        Instant::now();
+                    askers.entry(server).or_insert_with(|| start(server)).0 = Instant::now();
                 }
                 world.handle_frame(asked_at, frame);
             }
-            let gone = askers.extract_if(.., |_, (named_at, _)| named_at.elapsed() > FORGET_AFTER);
-            gone.for_each(|(_, (_, asker))| asker.abort());
+            if has_news {
+                let gone =
+                    askers.extract_if(.., |_, (named_at, _)| named_at.elapsed() > FORGET_AFTER);
+                gone.for_each(|(_, (_, asker))| asker.abort());
+                self.board.bearings.lock().servers = askers.keys().copied().collect();
+            }
             let snapshot = block_in_place(|| world.snapshot(self.board.now()));
             *self.board.snapshot.lock() = Arc::new(snapshot);
         }
     }
 
-    async fn keep_asking(self, server: SocketAddr, frames: Sender<(Time, Frame)>, to: Indexer) {
+    async fn keep_asking(self, server: SocketAddr, frames: Sender<Heard>, to: Indexer) {
         let (server, (announce, announced)) = (server.to_string(), watch::channel(Revision(0)));
         tokio::join!(
             self.keep_asking_for_frames(&server, frames, announce),
@@ -145,16 +193,18 @@ impl Feed {
     async fn keep_asking_for_frames(
         &self,
         server: &str,
-        frames: Sender<(Time, Frame)>,
+        frames: Sender<Heard>,
         announce: watch::Sender<Revision>,
     ) {
         let mut failures = Failures::default();
         while !frames.is_closed() {
-            match self.ask(server).await {
-                Ok(frame) => {
+            match self.ask(server, false).await {
+                Ok(heard) => {
                     failures.clear();
-                    announce.send_replace(frame.1.figures);
-                    frames.send(frame).await.ok();
+                    if let Heard::Frame(_, frame) = &heard {
+                        announce.send_replace(frame.figures);
+                    }
+                    frames.send(heard).await.ok();
                 }
                 Err(error) => {
                     if failures.is_new(&error) {
@@ -166,18 +216,34 @@ impl Feed {
         }
     }
 
-    /// One frame, and when it was asked for.
-    async fn ask(&self, server: &str) -> Result<(Time, Frame)> {
-        let (asked_at, bytes) = self.fetch(server, FRAME_PATH, Revision::default()).await?;
-        Ok((asked_at, Frame::read(&bytes).context("the frame cannot be read")?))
+    /// Asks for one frame, and if that is refused, for the server's origin.
+    async fn ask(&self, server: &str, is_seed: bool) -> Result<Heard> {
+        match self.fetch(server, FRAME_PATH, Revision::default()).await {
+            Ok((asked_at, bytes)) => {
+                Ok(Heard::Frame(asked_at, Frame::read(&bytes).context("the frame cannot be read")?))
+            }
+            Err(error) if error.is_status() => {
+                let game = self.served_game(server).await.map_err(reqwest::Error::without_url)?;
+                let (bearings, theirs) = (self.board.bearings.lock(), game.origin());
+                ensure!(bearings.origin != Some(theirs) && bearings.admit(theirs, is_seed), error);
+                Ok(Heard::Successor(game))
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 
-    async fn fetch(&self, server: &str, path: &str, heard: Revision) -> Result<(Time, Bytes)> {
+    async fn fetch(
+        &self,
+        server: &str,
+        path: &str,
+        heard: Revision,
+    ) -> reqwest::Result<(Time, Bytes)> {
         let (ViewServer { players, players_ipv6, admin }, asked_at) =
             (self.board.me, self.board.now());
         let barred = self.board.bars.lock().players();
         let asker = Asker { players, players_ipv6, admin, barred, heard: heard.0 };
-        let request = self.get(server, path).query(&asker);
+        let origin = self.board.bearings.lock().origin.map(Origin::headers);
+        let request = self.get(server, path).headers(origin.expect("it has joined")).query(&asker);
         let answer = async { request.send().await?.error_for_status()?.bytes().await };
         let bytes = answer.await.map_err(reqwest::Error::without_url)?;
         self.board.feed_bytes.fetch_add(bytes.len() as u64, Relaxed);

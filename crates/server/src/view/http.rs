@@ -21,6 +21,8 @@ use super::rewind::Rewinder;
 use crate::http::problem::{self, Answer, Refusal};
 use crate::http::{Scrape, point};
 
+/// The header that says of how many shards an answer may lack players.
+const MISSING_SHARDS: &str = "surefoot-missing-shards";
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 1_000;
 /// A thread that has left no report for this long is stuck.
@@ -34,6 +36,8 @@ struct Near {
     at_mm: String,
     radius_mm: Option<u64>,
     limit: Option<usize>,
+    #[serde(default)]
+    partial: bool,
 }
 
 /// 64-bit numbers are decimal strings, as in the servers' API.
@@ -46,24 +50,29 @@ struct Nearby {
     visibility: String,
 }
 
-pub async fn serve(board: Arc<Board>, range: Range, rewinder: Arc<Rewinder>) -> Result<()> {
+pub async fn serve(
+    board: Arc<Board>,
+    (range, shards): (Range, u16),
+    rewinder: Arc<Rewinder>,
+) -> Result<()> {
     let listener = Listener::bind(board.me.admin, None)?;
-    let near = move |board, uri, headers, asked| near(range, board, uri, headers, asked);
+    let near = move |board, uri, headers, asked| near((range, shards), board, uri, headers, asked);
     let rewinds = rewinder.clone().routes();
     let routes = Router::new()
         .route("/v1/near", get(near))
         .route("/healthz", get(healthz))
         .route("/readyz", get(readyz))
         .route("/metrics", get(move |board| metrics(board, rewinder)))
-        .with_state(board)
+        .with_state(board.clone())
         .merge(rewinds)
         .layer(map_response(problem::as_json));
+    let listener = listener.sparing(move |headers| board.authorize(headers).is_ok());
     listener.serve(routes, Limits::default()).await
 }
 
 /// The game hides nobody from a gameplay server.
 async fn near(
-    range: Range,
+    (range, shards): (Range, u16),
     State(board): Shared,
     uri: Uri,
     headers: HeaderMap,
@@ -83,6 +92,13 @@ async fn near(
     if home != board.me {
         return Ok(Redirect::temporary(&format!("http://{}{uri}", home.admin)).into_response());
     }
+    let known = world.known_shards(board.now(), board.me, range.tile_of(at));
+    let missing = usize::from(shards).saturating_sub(known);
+    if missing > 0 && !asked.partial {
+        return Err(Refusal::unavailable(format!(
+            "{missing} of {shards} shards are not known at that place: ask again, or give `partial`"
+        )));
+    }
     let nearby = |(_, it): (u64, &Presence)| Nearby {
         session: it.session.to_string(),
         tick: it.tick.0.to_string(),
@@ -91,7 +107,8 @@ async fn near(
         visibility: it.visibility.to_string(),
     };
     let found = world.nearest(at, radius_mm, limit, |_| true);
-    Ok(Json(Vec::from_iter(found.into_iter().map(nearby))).into_response())
+    let found = Json(Vec::from_iter(found.into_iter().map(nearby)));
+    Ok(([(MISSING_SHARDS, missing)], found).into_response())
 }
 
 async fn healthz(State(board): Shared) -> Answer<&'static str> {

@@ -141,7 +141,8 @@ impl<G: Game> Watchdog<G> {
         }
         tracing::error!("starting afresh");
         std::thread::sleep(TELL_SERVERS_FOR);
-        start_afresh(&[(bars::VARIABLE, self.board.bars.lock().to_variable())]);
+        let bearings = self.board.bearings.lock().to_variable();
+        start_afresh(&[(bars::VARIABLE, self.board.bars.lock().to_variable()), bearings]);
         std::process::abort();
     }
 

@@ -25,8 +25,9 @@ impl Revision {
 pub struct FigureNews {
     /// How far it reaches.
     pub revision: Revision,
-    /// Each with how much longer it lasts. One that is empty still replaces its source's last.
-    pub lists: Vec<(Duration, FigureList)>,
+    /// Each with how much longer it lasts, and the IDs of its figures that are out of this view server's
+    /// range. One that is empty still replaces its source's last.
+    pub lists: Vec<(Duration, FigureList, Vec<SessionId>)>,
 }
 
 impl FigureNews {
@@ -37,7 +38,7 @@ impl FigureNews {
     }
 }
 
-/// Writes the figures at `places` of a list.
+/// Writes the figures at `places` of a list, which are in order, and the IDs of the rest.
 pub(super) fn put_list(out: &mut Vec<u8>, lasts: Duration, list: &FigureList, places: &[u16]) {
     out.put_u16(lasts.as_millis() as u16);
     out.put_list(list.source.as_bytes(), |out, byte| out.put_u8(*byte));
@@ -49,9 +50,13 @@ pub(super) fn put_list(out: &mut Vec<u8>, lasts: Duration, list: &FigureList, pl
         out.put(&figure.appearance);
         out.put_varint(figure.visibility);
     });
+    let mut shared = places.iter().copied().peekable();
+    let others =
+        list.figures.iter().zip(0..).filter(|(_, place)| shared.next_if_eq(place).is_none());
+    out.put_list(&Vec::from_iter(others), |out, (figure, _)| out.put_varint(figure.session.0));
 }
 
-fn read_list(reader: &mut Reader) -> Result<(Duration, FigureList), Rejected> {
+fn read_list(reader: &mut Reader) -> Result<(Duration, FigureList, Vec<SessionId>), Rejected> {
     let lasts = Duration::from_millis(reader.u16()?.into());
     let source = String::from_utf8(reader.list(Reader::u8)?).map_err(|_| Rejected::Malformed)?;
     let time = WorldTime(reader.varint()?);
@@ -64,5 +69,6 @@ fn read_list(reader: &mut Reader) -> Result<(Duration, FigureList), Rejected> {
             visibility: it.varint()?,
         })
     })?;
-    Ok((lasts, FigureList { source, time, figures }))
+    let elsewhere = reader.list(|it| it.varint().map(SessionId))?;
+    Ok((lasts, FigureList { source, time, figures }, elsewhere))
 }

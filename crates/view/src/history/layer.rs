@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use surefoot_game::{Presence, Region, WorldTime};
+use surefoot_game::{Presence, Region, Tick, WorldTime};
 use surefoot_wire::ShardId;
 
 use super::search::{Motion, Search};
@@ -22,6 +22,10 @@ pub(super) struct Read {
     pub shard: ShardId,
     pub at: WorldTime,
     pub players: Vec<Presence>,
+    pub times: Vec<(Tick, u32)>,
+    /// The time of the read at which the crossings begin.
+    pub follows: Option<WorldTime>,
+    crossings: Vec<[Presence; 2]>,
     span: Span,
 }
 
@@ -41,7 +45,8 @@ struct Group {
     tree: OnceLock<Tree<(Motion, Line)>>,
 }
 
-/// Indexes of a read in the layer, and of one player in the previous read and in that one.
+/// Indexes of a read in the layer, and of one player in the previous read and in that one. An
+/// `after` beyond the players counts on through the crossings.
 #[derive(Clone, Copy)]
 struct Line {
     read: u32,
@@ -56,8 +61,10 @@ struct Span(f64, f64);
 impl Read {
     pub fn of(part: &Part) -> Read {
         let players = Vec::from_iter(part.members.iter().map(|it| it.presence));
-        let span = players.iter().fold(Span::default(), Span::with);
-        Read { shard: part.shard, at: part.read_at, players, span }
+        let (follows, crossings) = part.crossings.clone().map(|it| (it.since, it.ends)).unzip();
+        let (crossings, times) = (crossings.unwrap_or_default(), part.times.clone());
+        let span = players.iter().chain(crossings.as_flattened()).fold(Span::default(), Span::with);
+        Read { shard: part.shard, at: part.read_at, players, times, follows, crossings, span }
     }
 }
 
@@ -117,10 +124,14 @@ impl Layer {
             earlier.clear();
             let players = previous.iter().flat_map(|it| &it.players);
             earlier.extend(players.zip(0..).map(|(it, index)| (it.session, (it.tick, index))));
-            for (player, after) in latest.players.iter().zip(0..) {
+            let of_players = latest.players.iter().zip(0..).map(|(player, after)| {
                 let before = earlier.get(&player.session).filter(|(tick, _)| *tick <= player.tick);
-                let line = Line { read, before: before.map(|(_, index)| *index), after };
-                let group = groups.entry(player.tick.0 / GROUP_TICKS).or_default();
+                Line { read, before: before.map(|(_, index)| *index), after }
+            });
+            let places = (latest.players.len() as u32..).take(latest.crossings.len());
+            let of_crossings = places.map(|after| Line { read, before: None, after });
+            for line in of_players.chain(of_crossings) {
+                let group = groups.entry(self.ends(line)[1].tick.0 / GROUP_TICKS).or_default();
                 group.span = self.ends(line).into_iter().fold(group.span, Span::with);
                 group.lines.push(line);
             }
@@ -132,7 +143,9 @@ impl Layer {
     #[inline]
     fn ends(&self, line: Line) -> [&Presence; 2] {
         let (previous, read) = &self.reads[line.read as usize];
-        let after = &read.players[line.after as usize];
+        let Some(after) = read.players.get(line.after as usize) else {
+            return read.crossings[line.after as usize - read.players.len()].each_ref();
+        };
         let before = previous.as_ref().zip(line.before);
         [before.map_or(after, |(read, index)| &read.players[index as usize]), after]
     }

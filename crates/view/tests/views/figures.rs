@@ -110,7 +110,7 @@ fn a_view_server_is_sent_each_list_once_and_again_only_when_the_tiles_are_dealt_
         sources.revision().is_news_since(heard).then(|| {
             let news = FigureNews::read(&sources.news(Time(0), views[0], heard).unwrap()).unwrap();
             heard = news.revision;
-            String::from_iter(news.lists.into_iter().map(|(_, it)| it.source))
+            String::from_iter(news.lists.into_iter().map(|(_, it, _)| it.source))
         })
     };
     assert_eq!(hear(&mut sources, 1), None);
@@ -119,4 +119,14 @@ fn a_view_server_is_sent_each_list_once_and_again_only_when_the_tiles_are_dealt_
         assert_eq!([hear(&mut sources, 1), hear(&mut sources, 1)], [Some(name.into()), None]);
     }
     assert_eq!(hear(&mut sources, 2), Some("ab".into()));
+}
+
+#[test]
+fn a_figure_is_not_shown_from_an_earlier_list_if_a_later_has_it_in_another_view_servers_tiles() {
+    let mut rig = Rig::new(6, [[0; 3]]);
+    rig.stream("town", in_a_row(16));
+    rig.run(1, |_| {});
+    rig.stream("cave", (1..16).map(|id| (id, [id as i64 * 5_000_000, 0, 0])));
+    rig.run(50, |_| {});
+    assert_eq!(drawn(&rig), [(0, 0.0)]);
 }

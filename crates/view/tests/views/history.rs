@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use surefoot_game::fixed::Rng;
 use surefoot_game::{Presence, SessionId, Tick, WorldTime};
-use surefoot_view::{Frame, History, Missing, Placed, Question, ViewServer, divide, home_of};
+use surefoot_view::{Dealer, Frame, History, Missing, Placed, Question, ViewServer, home_of};
 use surefoot_wire::view::{Range, Tile};
 use surefoot_wire::{Key, ShardId};
 
@@ -12,6 +12,7 @@ use surefoot_wire::{Key, ShardId};
 const START: u64 = 180_000_000_000;
 
 struct Rig {
+    dealer: Dealer,
     history: History,
     views: Vec<ViewServer>,
 }
@@ -38,6 +39,7 @@ fn missing(shards: &[u16], known_from: Option<u64>) -> Missing {
 impl Rig {
     fn new(shards: u16) -> Rig {
         Rig {
+            dealer: Dealer::new(Range::new(200_000)),
             history: History::new(server(0), Range::new(200_000), shards),
             views: vec![server(0)],
         }
@@ -46,7 +48,8 @@ impl Rig {
     fn read(&mut self, shard: u16, time: u64, players: &[Presence]) {
         let players = players.iter().map(|it| (*it, Key([0; 16]))).collect();
         let read = (ShardId(shard), WorldTime(START + time), players);
-        let parts = divide(Range::new(200_000), &self.views, &[read]).swap_remove(0);
+        let parts = self.dealer.deal(&self.views, vec![read]).swap_remove(0);
+        self.dealer.note_taken(server(0));
         let bytes = Frame { views: self.views.clone(), parts, ..Frame::default() }.write();
         let now = Duration::from_millis(10 * time).into();
         self.history.handle_frames(now, [&Frame::read(&bytes).unwrap()]);
@@ -198,4 +201,69 @@ fn in_a_crowd_whose_times_differ_it_finds_whom_a_search_of_everybody_finds() {
         assert_eq!(found, Vec::from_iter(near.iter().take(limit).map(|it| it.1)));
         assert_eq!(answer.more, near.len() > limit);
     }
+}
+
+/// It has the tile of the origin, and is told of nobody who is 221 to 660 m along the negative x axis.
+fn sharing_the_world() -> Rig {
+    let mut rig = Rig::new(1);
+    let fits = |other: &ViewServer| {
+        let homes = [[0, 0], [-1, 0], [-1, -1], [-2, 0], [-2, -1]]
+            .map(|tile| home_of(Tile(tile), &[server(0), *other]).unwrap());
+        homes == [0, 1, 1, 1, 1]
+    };
+    rig.views.extend((1..).map(server).find(fits));
+    rig.read(0, 0, &[]);
+    rig
+}
+
+#[test]
+fn a_player_who_is_teleported_from_another_view_servers_tiles_is_found_from_the_last_read_on() {
+    let mut rig = sharing_the_world();
+    let (before, after) = (player(1, 90, -600_000), player(1, 110, 7));
+    rig.read(0, 100, &[before]);
+    assert_eq!(rig.history.rewind(&question(95.0)).trailing, 1);
+    let skipped = vec![(player(1, 105, 7), Key([0; 16]))];
+    rig.dealer.deal(&rig.views, vec![(ShardId(0), WorldTime(START + 105), skipped)]);
+    rig.read(0, 110, &[after]);
+    let placed = Placed { position_mm: [7, 0, 0], before, after: Some(after) };
+    assert_eq!(rig.history.rewind(&question(95.0)).players, [placed]);
+    assert_eq!(rig.missing(95.0), missing(&[], None));
+}
+
+#[test]
+fn a_rewind_of_the_whole_range_finds_who_comes_from_beyond_it_or_goes_there_or_else_says_so() {
+    for (is_handed_over, [from, to]) in [false, true]
+        .into_iter()
+        .flat_map(|it| [(it, [-230_000, -160_000]), (it, [-160_000, -230_000])])
+    {
+        let mut rig = sharing_the_world();
+        rig.read(0, 100, &[player(1, 100, from)]);
+        if is_handed_over {
+            rig.dealer = Dealer::new(Range::new(200_000));
+        }
+        rig.read(0, 140, &[player(1, 140, to)]);
+        let asked = Question { radius_mm: 200_000, ..question(120.0) };
+        let found =
+            Vec::from_iter(rig.history.rewind(&asked).players.iter().map(|it| it.position_mm));
+        let expected = match is_handed_over {
+            true => (vec![], missing(&[0], Some(170))),
+            false => (vec![[-195_000, 0, 0]], missing(&[], None)),
+        };
+        assert_eq!((found, rig.history.missing(&asked)), expected);
+    }
+}
+
+#[test]
+fn across_a_failover_a_shard_is_missing_only_where_somebody_may_have_arrived() {
+    let mut rig = sharing_the_world();
+    rig.read(0, 100, &[player(1, 100, -600_000), player(2, 100, 0)]);
+    rig.dealer = Dealer::new(Range::new(200_000));
+    rig.read(0, 140, &[player(1, 140, 50_000), player(2, 140, 0)]);
+    assert_eq!(
+        [120.0, 140.0].map(|it| rig.missing(it)),
+        [missing(&[0], Some(170)), missing(&[], None)]
+    );
+    let at_the_other = Question { radius_mm: 1_000, ..question(120.0) };
+    assert_eq!(rig.history.missing(&at_the_other), missing(&[], None));
+    assert_eq!(rig.history.rewind(&at_the_other).players.len(), 1);
 }
