@@ -82,18 +82,18 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`clock-ahead-at-start`](clock-ahead-at-start.md) | Mended |
 | [`deposed-has-no-events`](deposed-has-no-events.md) | Mended |
 | [`restore-skips-validate`](restore-skips-validate.md) | Mended |
-| [`view-keeps-old-cluster`](view-keeps-old-cluster.md) | Open |
-| [`near-says-nobody`](near-says-nobody.md) | Open |
-| [`rewind-misses-arrival`](rewind-misses-arrival.md) | Open |
-| [`local-feed-loses-shard`](local-feed-loses-shard.md) | Open |
-| [`released-missing-from-feed`](released-missing-from-feed.md) | Open |
+| [`view-keeps-old-cluster`](view-keeps-old-cluster.md) | Mended |
+| [`near-says-nobody`](near-says-nobody.md) | Mended |
+| [`rewind-misses-arrival`](rewind-misses-arrival.md) | Mended |
+| [`local-feed-loses-shard`](local-feed-loses-shard.md) | Mended |
+| [`released-missing-from-feed`](released-missing-from-feed.md) | Mended |
 | [`online-count-omits-unsaved`](online-count-omits-unsaved.md) | Mended |
 | [`deletion-keys-collide`](deletion-keys-collide.md) | Mended |
 | [`ignored-keys`](ignored-keys.md) | Mended |
 | [`unknown-without-a-loss`](unknown-without-a-loss.md) | Mended |
 | [`refused-while-playing`](refused-while-playing.md) | Mended |
 | [`kick-hidden-by-expiry`](kick-hidden-by-expiry.md) | Mended |
-| [`marshalled-mirror`](marshalled-mirror.md) | Open |
+| [`marshalled-mirror`](marshalled-mirror.md) | Mended |
 | [`incident-lacks-inputs`](incident-lacks-inputs.md) | Open |
 | [`loan-undoes-half-a-loss`](loan-undoes-half-a-loss.md) | Mended |
 | [`kick-held-in-transit`](kick-held-in-transit.md) | Mended |
@@ -101,7 +101,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`minority-starts-first`](minority-starts-first.md) | Mended |
 | [`applied-change-gets-412`](applied-change-gets-412.md) | Mended |
 | [`repeat-refused-after-patch`](repeat-refused-after-patch.md) | Mended |
-| [`figure-in-two-places`](figure-in-two-places.md) | Open |
+| [`figure-in-two-places`](figure-in-two-places.md) | Mended |
 | [`evicted-kick-stays-hidden`](evicted-kick-stays-hidden.md) | Mended |
 | [`tally-hides-fillers`](tally-hides-fillers.md) | Open |
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
@@ -121,10 +121,10 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`merge-across-patch`](merge-across-patch.md) | Mended |
 | [`no-standby-passes`](no-standby-passes.md) | Mended |
 | [`damaged-file-goes-back`](damaged-file-goes-back.md) | Mended |
-| [`shot-ends-play`](shot-ends-play.md) | Open |
-| [`backend-cut-short`](backend-cut-short.md) | Open |
-| [`load-passes-without-fault`](load-passes-without-fault.md) | Open |
-| [`lab-misses-footprint`](lab-misses-footprint.md) | Open |
+| [`shot-ends-play`](shot-ends-play.md) | Mended |
+| [`backend-cut-short`](backend-cut-short.md) | Mended |
+| [`load-passes-without-fault`](load-passes-without-fault.md) | Mended |
+| [`lab-misses-footprint`](lab-misses-footprint.md) | Mended |
 | [`quarantine-outlives-patch`](quarantine-outlives-patch.md) | Open |
 | [`drained-takes-shards`](drained-takes-shards.md) | Open |
 | [`old-coordinator-undoes-patch`](old-coordinator-undoes-patch.md) | Mended |
@@ -139,9 +139,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 
 | Bug | State |
 | --- | --- |
-| [`view-keeps-old-rule`](view-keeps-old-rule.md) | Open |
-| [`view-misses-patch`](view-misses-patch.md) | Open |
-| [`unread-answers-fill-gateway`](unread-answers-fill-gateway.md) | Open |
+| [`view-keeps-old-rule`](view-keeps-old-rule.md) | Mended |
+| [`view-misses-patch`](view-misses-patch.md) | Mended |
+| [`unread-answers-fill-gateway`](unread-answers-fill-gateway.md) | Mended |
 | [`skipped-numbers-earn-replies`](skipped-numbers-earn-replies.md) | Mended |
 
 ### Crashes
@@ -159,7 +159,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`large-read`](large-read.md) | Mended |
 | [`drain-calls-itself`](drain-calls-itself.md) | Mended |
 | [`replaced-program-cannot-restart`](replaced-program-cannot-restart.md) | Open |
-| [`bots-release-the-poison`](bots-release-the-poison.md) | Open |
+| [`bots-release-the-poison`](bots-release-the-poison.md) | Mended |
 | [`ignored-file-ends-all`](ignored-file-ends-all.md) | Open |
 | [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Mended |
 
@@ -181,9 +181,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`restore-stops-at-bad-row`](restore-stops-at-bad-row.md) | Mended |
 | [`nested-prefix`](nested-prefix.md) | Open |
 | [`new-etcd-members-unseen`](new-etcd-members-unseen.md) | Open |
-| [`view-forgets-servers`](view-forgets-servers.md) | Open |
-| [`silent-websocket`](silent-websocket.md) | Open |
-| [`stale-relay-url`](stale-relay-url.md) | Open |
+| [`view-forgets-servers`](view-forgets-servers.md) | Mended |
+| [`silent-websocket`](silent-websocket.md) | Mended |
+| [`stale-relay-url`](stale-relay-url.md) | Mended |
 | [`client-loops-in-new-world`](client-loops-in-new-world.md) | Open |
 | [`xdp-keeps-dead-link`](xdp-keeps-dead-link.md) | Open |
 | [`nonlocal-bind-mutes-server`](nonlocal-bind-mutes-server.md) | Open |
@@ -191,7 +191,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`failed-read-hangs-store`](failed-read-hangs-store.md) | Mended |
 | [`killed-at-first-start`](killed-at-first-start.md) | Mended |
 | [`blocked-log-bars-exit`](blocked-log-bars-exit.md) | Mended |
-| [`lab-never-ends`](lab-never-ends.md) | Open |
+| [`lab-never-ends`](lab-never-ends.md) | Mended |
 | [`up-ignores-ctrl-c`](up-ignores-ctrl-c.md) | Open |
 | [`etcd-login-cannot-roll-in`](etcd-login-cannot-roll-in.md) | Open |
 | [`upgrade-cannot-go-back`](upgrade-cannot-go-back.md) | Open |
@@ -201,9 +201,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`renewal-takes-minutes`](renewal-takes-minutes.md) | Open |
 | [`upgrade-without-store`](upgrade-without-store.md) | Mended |
 | [`deaf-zone-bars-facts`](deaf-zone-bars-facts.md) | Mended |
-| [`ticket-without-views`](ticket-without-views.md) | Open |
-| [`client-outlives-view-servers`](client-outlives-view-servers.md) | Open |
-| [`strafing-stops-views`](strafing-stops-views.md) | Open |
+| [`ticket-without-views`](ticket-without-views.md) | Mended |
+| [`client-outlives-view-servers`](client-outlives-view-servers.md) | Mended |
+| [`strafing-stops-views`](strafing-stops-views.md) | Mended |
 
 ### Broken promises of time
 
@@ -216,8 +216,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`slow-disk-keeps-shards`](slow-disk-keeps-shards.md) | Open |
 | [`deserted-with-a-spare`](deserted-with-a-spare.md) | Open |
 | [`long-probation`](long-probation.md) | Open |
-| [`restarted-relay-stays-dead`](restarted-relay-stays-dead.md) | Open |
-| [`cold-spare-relay`](cold-spare-relay.md) | Open |
+| [`restarted-relay-stays-dead`](restarted-relay-stays-dead.md) | Mended |
+| [`cold-spare-relay`](cold-spare-relay.md) | Mended |
 | [`expired-token-not-carried`](expired-token-not-carried.md) | Open |
 | [`carried-after-family-change`](carried-after-family-change.md) | Open |
 | [`far-link-drops-inputs`](far-link-drops-inputs.md) | Open |
@@ -283,6 +283,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`respawn-overflow-has-no-gap`](respawn-overflow-has-no-gap.md) | Mended |
 | [`restart-revives-old-burst`](restart-revives-old-burst.md) | Mended |
 | [`strangers-crowd-store`](strangers-crowd-store.md) | Mended |
+| [`bad-ticket-stops-page`](bad-ticket-stops-page.md) | Mended |
+| [`feed-dated-by-one-clock`](feed-dated-by-one-clock.md) | Mended |
 
 ## Found before `9f52cbd2`
 
