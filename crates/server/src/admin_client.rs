@@ -104,7 +104,7 @@ impl AdminClient {
     }
 
     /// A client for servers given as `host:port`. With `ca`, it speaks HTTPS and trusts the
-    /// certificates in that PEM file. Panics if there are no servers.
+    /// certificates in that PEM file. Blank addresses are skipped, and it fails if none is left.
     pub fn connect(
         servers: impl IntoIterator<Item = String>,
         token: &Secret,
@@ -113,9 +113,13 @@ impl AdminClient {
         let builder = crate::http::client(ca).map_err(AdminError::BadAuthorities)?;
         let builder = ClientBuilder::from(builder).timeout(PATIENT);
         let scheme = if ca.is_some() { "https" } else { "http" };
-        let urls: Vec<_> =
-            servers.into_iter().map(|at| format!("{scheme}://{}", at.trim())).collect();
-        assert!(!urls.is_empty(), "a client needs a server");
+        // With a blank address, the path's first word would pass for a host, and be sent the secret.
+        let servers = servers.into_iter().filter(|at| !at.trim().is_empty());
+        let urls = Vec::from_iter(servers.map(|at| format!("{scheme}://{}", at.trim())));
+        if urls.is_empty() {
+            let why = "no server's address was given";
+            return Err(AdminError::Refused(StatusCode::BAD_REQUEST, why.into()));
+        }
         let (token, preferred) = (token.clone(), Arc::default());
         Ok(AdminClient {
             http: builder.build()?,
@@ -466,4 +470,21 @@ fn accepted(response: Response) -> Result<Response, AdminError> {
     let text = response.text()?;
     let reason = serde_json::from_str(&text).map_or(text, |problem: Problem| problem.error);
     Err(AdminError::Refused(status, reason))
+}
+
+#[cfg(test)]
+mod address_tests {
+    use super::*;
+
+    #[test]
+    fn a_blank_address_names_no_server() {
+        let token = Secret([7; 32]);
+        let urls = |list: &str| {
+            AdminClient::connect(list.split(',').map(Into::into), &token, None)
+                .ok()
+                .map(|it| it.urls)
+        };
+        assert_eq!(urls("127.0.0.1:7600, ").unwrap(), ["http://127.0.0.1:7600"]);
+        assert_eq!(urls(""), None);
+    }
 }

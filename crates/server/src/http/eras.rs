@@ -155,9 +155,10 @@ async fn end_stalls(hub: &Arc<Hub>, word: Word, absent: AbsentServers) -> Answer
         moved = vouching::vouch(hub, doubt, word == Word::AcceptLoss, absent_are_stopped).await?;
     }
     let deadline = Instant::now() + PATIENCE;
-    await_two_servers(hub, deadline).await?;
     // Once shards have moved, it is too late to refuse, and all these checks have been made.
+    let two_are_up = await_two_servers(hub, deadline).await;
     if moved.is_empty() {
+        two_are_up?;
         refuse_if_absent_may_run(hub, absent_are_stopped).await?;
     }
     let mut judged = status(hub).await?;

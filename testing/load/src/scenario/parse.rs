@@ -91,6 +91,7 @@ fn check_populations(scenario: &Scenario, source: &Source) -> Result<(), Scenari
             (is_zero(it.stay_s), "stay_s", "must be above 0"),
             (is_zero(Some(it.every_s)), "every_s", "must be above 0"),
             (it.rejoin_s.is_some() && it.leave_s.is_none(), "rejoin_s", "needs `leave_s`"),
+            (it.join_s.low >= scenario.duration_s, "join_s", "the run is over by then"),
         ];
         if let Some((_, key, problem)) = rules.into_iter().find(|(broken, ..)| *broken) {
             return Err(source.error("population", index, key, problem.into()));

@@ -55,6 +55,7 @@ fn a_mistake_is_named_with_its_key_and_line() {
         ("[[population]]\n[[population]]\n\nsendhz = 3", 4, "sendhz"),
         ("[defaults]\njoin_s = [3, 1]", 2, "join_s"),
         ("[defaults]\njoin_s = nan", 2, "join_s"),
+        ("[[population]]\nname = 'late'\njoin_s = 9000", 3, "join_s"),
         ("[defaults]\njoin_s = 'soon'", 2, "join_s"),
         ("[defaults]\nsend_hz = 0", 2, "send_hz"),
         ("[defaults]\nsilent_windows_s = 4", 2, "silent_windows_s"),
