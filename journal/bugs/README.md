@@ -143,6 +143,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`view-misses-patch`](view-misses-patch.md) | Mended |
 | [`unread-answers-fill-gateway`](unread-answers-fill-gateway.md) | Mended |
 | [`skipped-numbers-earn-replies`](skipped-numbers-earn-replies.md) | Mended |
+| [`backup-forgets-old-kick`](backup-forgets-old-kick.md) | Open |
 
 ### Crashes
 
@@ -285,6 +286,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`strangers-crowd-store`](strangers-crowd-store.md) | Mended |
 | [`bad-ticket-stops-page`](bad-ticket-stops-page.md) | Mended |
 | [`feed-dated-by-one-clock`](feed-dated-by-one-clock.md) | Mended |
+| [`blank-address-names-a-host`](blank-address-names-a-host.md) | Mended |
+| [`population-never-joins`](population-never-joins.md) | Mended |
 
 ## Found before `9f52cbd2`
 
