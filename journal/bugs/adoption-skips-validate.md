@@ -1,10 +1,10 @@
 # `adoption-skips-validate`
 
-Open. A cluster that has adopted a store forgets that it was patched. An import without `game_version` is taken for the present version, and `restore --quarantine` lets states play that `validate` refuses.
+Mended. A cluster that had adopted a store forgot that it was patched. An import without `game_version` was taken for the present version, and `restore --quarantine` let states play that `validate` refuses.
 
 A tester, a model, found it with real processes. It takes a patch, and then a new cluster on the store.
 
-## How it shows
+## How it showed
 
 A restored player plays from outside the level. With `--version`, an export without a version is saved as version 2, and never migrated. Each showed in 2 runs of 2.
 
@@ -16,10 +16,16 @@ A restored player plays from outside the level. With `--version`, an export with
 
 `version_of` goes by the count of patches, which is 0 in a new cluster. Nothing validates a state of the present version at a login, as [`moved-after-dry-run`](moved-after-dry-run.md) tells.
 
-## Proposed cure
+## Fix
 
-Go by the store's list of former games.
+`adopt-store` notes in the coordinator that the store has been patched, and `version_of` heeds that. `restore --quarantine` imports the players that it has listed as quarantined. And [each release validates a player once](../decisions/validating-once.md), whoever imported it.
 
-## Test
+`9f52cbd2` left no trace of its patches in the store. So after an adoption of a store that only it has patched, an import without `game_version` is still taken for the present version, as it is in a new cluster.
 
-[Its script](../../testing/reproductions/migrations/adoption-skips-validate.py) is expected to fail.
+## Tests
+
+`a_cluster_that_adopts_a_store_remembers_that_the_game_was_patched`, in `sdk/host/tests/tally/validation.rs`.
+
+## Cost
+
+None.

@@ -12,7 +12,7 @@ A question about outcomes or a receipt did not migrate the player.
 
 ## Fix
 
-Each request that looks at pending commands is answered from a migrated copy. [`lost-command-returns`](lost-command-returns.md) is what that leaves.
+Each request that looks at pending commands is answered from a migrated copy. [`lost-command-returns`](lost-command-returns.md) is what that left.
 
 ## Tests
 

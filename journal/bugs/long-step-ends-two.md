@@ -1,10 +1,10 @@
 # `long-step-ends-two`
 
-Open. A step that takes 60 to 100 ms and then returns can end two servers, and leave its player unreadable.
+Mended. A step that took 60 to 100 ms and then returned could end two servers, and leave its player unreadable.
 
 A tester, a model, found it with real processes. It takes one input whose step is long and then returns. A brief delay of etcd makes it likely, but is not needed.
 
-## How it shows
+## How it showed
 
 One step takes 100 ms, and etcd pauses for 160 ms. **Two of four servers abort.** Their common shards stall until one is restarted: 7 of 20 other players stood still in the first run. The player is quarantined for `replay`, and a read gets 409. By the runbook, a plain release may then end a third server, and `--accept-loss` gives up saved steps.
 
@@ -22,10 +22,16 @@ S12: "If the code loops, hangs or crashes, one server at most is lost for that p
 
 Steps of up to 74 ms also passed the leader's watchdog unnoticed. They stay in the log for up to 5 s, where an ordinary failover or handover can meet them.
 
-## Proposed cure
+## Fix
 
-Let no blamed call be logged, and log the state after any call that the watchdog saw to be long. Count a report as the first only if the player has no unreleased one.
+When the watchdog sees a long call, it has that step logged by its result, so that no heir replays it. It sets a mask that every step reads anyway. That also covers steps which are too short to be blamed.
 
-## Test
+And a server that fails on a player with an unreleased report starts afresh, and does not end.
 
-[Its script](../../testing/reproductions/disks/long-step-ends-two.py) is expected to fail. It shows only in some runs.
+## Tests
+
+`a_step_that_only_the_watchdog_saw_to_be_long_is_logged_by_its_result`, in `crates/node/src/guard.rs`.
+
+## Cost
+
+None.

@@ -1,10 +1,10 @@
 # `old-world-returns`
 
-Open. A second `patch` without `--world` brings back the level that the configuration names.
+Mended. A second `patch` without `--world` brought back the level that the configuration names.
 
 A tester, a model, found it with real processes. It takes a patch of the level, and then another patch without `--world`.
 
-## How it shows
+## How it showed
 
 The second patch brought the first level back. It printed only "another world file".
 
@@ -18,10 +18,18 @@ docs/patching.md admits this, but a patch that names no world should not change 
 
 Without `--world`, `server/src/cli/patch/mod.rs` takes the file that the configuration names.
 
-## Proposed cure
+## Fix
 
-Take the world from the cluster's release.
+Without `--world`, `patch` refuses a world that the cluster has had and left. `--earlier-world` goes on all the same, which is also the way back to no file at all.
 
-## Test
+Taking the world from the cluster's release would have ignored an operator who names a new file in the configuration, as the guide allows.
 
-[Its script](../../testing/reproductions/leads/old-world-returns.py) is expected to fail.
+`9f52cbd2` kept no list of former worlds. Of those that its patches replaced, only the cluster's first is known.
+
+## Tests
+
+`a_patch_brings_an_earlier_world_back_only_when_it_is_asked_to`, in `sdk/host/tests/tally/patches.rs`.
+
+## Cost
+
+None.

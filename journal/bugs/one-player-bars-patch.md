@@ -1,10 +1,10 @@
 # `one-player-bars-patch`
 
-Open. If a player's steps do not replay, the dry run passes. The patch then closes the world for two minutes, and fails.
+Mended. If a player's steps did not replay, the dry run passed. The patch then closed the world for two minutes, and failed.
 
 A tester, a model, found it with real processes. It takes a step that is not deterministic, one crash, and then the patch that mends the step. The account below also covers [`up-ignores-ctrl-c`](up-ignores-ctrl-c.md).
 
-## How it shows
+## How it showed
 
 After the kill, one player is quarantined because its steps do not replay. The dry run says "This build could take every player". The patch then closes the world for everybody, stays at "0 of 256 shards are settled" for all of `--wait-s`, which is 120 s by default, and fails. Only then does it name the cause, which the cluster knew beforehand. Meanwhile `surefoot quarantine` gets 503.
 
@@ -20,10 +20,14 @@ Runs that showed it: 3 of 3, and 0 of 2 with `--control`. For Ctrl-C, 2 of 2 and
 
 `Run::check` (crates/server/src/cli/patch/stages.rs) does not ask for such players, although `settle` cannot succeed while there is one. `Up::run` (cli/up/mod.rs) calls `bring_world_along` without its `Stop`, and `self.stop(...)?` replaces that error with its own.
 
-## Proposed cure
+## Fix
 
-Refuse in `check`, by the players' IDs. Have `wait_for` heed a stop, and print both errors. The check must also refuse while a server lacks etcd.
+The check reads the quarantine, and refuses with the IDs of those whose steps do not replay. Just before it closes the world, `patch` also refuses if a server that holds a replica cannot use the coordinator.
 
-## Test
+## Tests
 
-[Its script](../../testing/reproductions/studio/one-player-bars-patch.py) is expected to fail.
+`a_player_whose_steps_do_not_replay_is_named_before_the_world_closes`, in `sdk/host/tests/tally/patches.rs`.
+
+## Cost
+
+None.

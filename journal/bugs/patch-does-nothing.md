@@ -1,10 +1,10 @@
 # `patch-does-nothing`
 
-Open. After a rolling restart with `admit_build`, the earlier build's `patch` succeeds and changes nothing.
+Mended. After a rolling restart with `admit_build`, the earlier build's `patch` succeeded and changed nothing.
 
 A tester, a model, found it with real processes. It takes plain use.
 
-## How it shows
+## How it showed
 
 Build B replaces A on every server by `admit_build`, as docs/operations.md describes. To go back, the operator runs A's `patch`. It prints "The cluster runs this build already", and exits with 0. Every server goes on running B.
 
@@ -18,10 +18,14 @@ A patch moves the cluster to the build that it is run from, and to go back, "If 
 
 `stages::run` (crates/server/src/cli/patch/stages.rs) takes `has_admitted` for "is running", and earlier builds stay admitted. By reading, the same keeps B's `patch` from finishing a rolling restart, or from ending A's admission.
 
-## Proposed cure
+## Fix
 
-Go by the builds that the members have registered.
+`patch` has nothing to do only if the cluster's record names its build, and no member has registered with another that is admitted. Otherwise it switches, which ends every other admission.
 
-## Test
+## Tests
 
-[Its script](../../testing/reproductions/patch/patch-does-nothing.py) is expected to fail.
+`a_patch_replaces_a_build_that_was_only_admitted`, in `sdk/host/tests/tally/patches.rs`.
+
+## Cost
+
+None.

@@ -1,10 +1,10 @@
 # `patch-undoes-drain`
 
-Open. A patch makes drained servers take shards again.
+Mended. A patch made drained servers take shards again.
 
 A tester, a model, found it with real processes. It takes no fault. A patch comes between a drain and the power switch.
 
-## How it shows
+## How it showed
 
 `drain` said "It can be stopped" of two servers of five. After the patch they held 29 to 37 of 40 shards. When they were killed, 9 to 16 shards stalled, which by default takes `accept-loss`.
 
@@ -23,10 +23,16 @@ Runs that showed it: 3 of 3. Control 0 of 3.
 
 Every `start_afresh`.
 
-## Proposed cure
+## Fix
 
-None has been proposed.
+A drained process says so in the environment of whichever program replaces it, and that starts drained. One function replaces the process, so this covers every fresh start too.
 
-## Test
+A server of `9f52cbd2` passes nothing on, so drain it again after the upgrade.
 
-[Its script](../../testing/reproductions/upgrades/patch-undoes-drain.py) is expected to fail.
+## Tests
+
+`a_drain_outlasts_a_patch`, in `sdk/host/tests/tally/patches.rs`.
+
+## Cost
+
+None.

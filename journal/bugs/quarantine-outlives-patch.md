@@ -1,10 +1,10 @@
 # `quarantine-outlives-patch`
 
-Open. Players stay quarantined for a `patch --quarantine` that was taken back.
+Mended. Players stayed quarantined for a `patch --quarantine` that was taken back.
 
 A tester, a model, found it with real processes. It takes an operator's documented acts.
 
-## How it shows
+## How it showed
 
 `patch --quarantine --keep-closed` to a smaller level was taken back. All five players stayed quarantined as "outside the level", in a level that holds them. The patch back did not mention them.
 
@@ -22,10 +22,16 @@ Going back before the new build has been open "loses nothing" (`docs/patching.md
 
 A patch that gives up or is cut short.
 
-## Proposed cure
+## Fix
 
-Let such a report name its release, and count only once that has opened.
+The check only keeps its findings in the coordinator, under the name of the release. The run that opens that release turns them into crash reports, just before it opens the world.
 
-## Test
+A patch that gives up has therefore quarantined nobody. One that is killed between those two writes, and then taken back, leaves players to release.
 
-[Its script](../../testing/reproductions/leads/quarantine-outlives-patch.py) is expected to fail.
+## Tests
+
+`a_patch_that_is_taken_back_has_quarantined_nobody`, in `sdk/host/tests/tally/validation.rs`.
+
+## Cost
+
+None.

@@ -1,10 +1,10 @@
 # `replaced-program-cannot-restart`
 
-Open. A process whose program file was replaced aborts when it should start afresh.
+Mended. A process whose program file had been replaced aborted when it should start afresh.
 
 A tester, a model, found it with real processes. It takes an operator who installs the program again while it runs, and then a `may_see` that crashes.
 
-## How it shows
+## How it showed
 
 The file was replaced by the same bytes, with `install`. The view server logged `starting afresh`, and then aborted. The shipped unit would start it again.
 
@@ -22,10 +22,14 @@ Runs that showed it: 3 of 3, and 0 of 2 if the file is left alone.
 
 By reading, a server that meets a crash which another has reported then ends too, so one player costs two servers, against S12. A server whose patch was taken back calls the same function.
 
-## Proposed cure
+## Fix
 
-Run `/proc/self/exe`, as `server/src/parser.rs` does.
+`start_afresh` runs `/proc/self/exe`, for servers and view servers alike.
 
-## Test
+## Tests
 
-[Its script](../../testing/reproductions/outside/replaced-program-cannot-restart.py) is expected to fail.
+`a_view_server_whose_program_was_installed_again_can_start_afresh`, in `testing/end-to-end/server/brittle_game.rs`.
+
+## Cost
+
+Afterwards the kernel's short name for the process is `exe`. Its command line stays.

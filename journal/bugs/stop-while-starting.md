@@ -1,10 +1,10 @@
 # `stop-while-starting`
 
-Open. In a game with facts, SIGTERM while a starting server waits for the store stalls every shard at the next start.
+Mended. In a game with facts, SIGTERM while a starting server waited for the store stalled every shard at the next start.
 
 A tester, a model, found it with real processes. It takes a game with facts, a player store that is out of reach, and SIGTERM in the first seconds of a start that follows an orderly stop.
 
-## How it shows
+## How it showed
 
 Three servers stopped with 0. They were started without the store, and got SIGTERM once they had registered. They died of the signal. At the next start, with the store back, all 16 shards were still stalled after 30 s, and `status` said that the servers "have crashed or lost a disk". They had served nobody in between, so play should have resumed.
 
@@ -22,10 +22,16 @@ Runs that showed it: 3 of 3, and 0 of 3 if the signal comes once they answer the
 
 Without facts the gap is a synced file and up to one write to etcd. Any error between those two lines has the same effect.
 
-## Proposed cure
+## Fix
 
-A cure is to take the signals from before the registration, or to load the facts first and register last.
+A server takes the signals from just before it registers. It finishes its start, and then stops in good order.
 
-## Test
+What can still fail between those lines is the writing of a file or the start of a thread. That counts as a crash.
 
-[Its script](../../testing/reproductions/core/stop-while-starting.py) is expected to fail.
+## Tests
+
+`a_stop_while_the_servers_wait_for_their_facts_leaves_their_disks_sealed`, in `sdk/host/tests/tally/failures.rs`.
+
+## Cost
+
+Such a stop waits for the rest of the start, which can take 20 s.

@@ -1,10 +1,10 @@
 # `two-quick-kills`
 
-Open. Two quick presses of **Kill my server** kill two servers. After Ctrl-C, every start has all shards stalled.
+Mended. Two quick presses of **Kill my server** killed two servers. After Ctrl-C, every start had all shards stalled.
 
 A tester, a model, found it with real processes. It takes plain use of the README's first command.
 
-## How it shows
+## How it showed
 
 A second press within about a second kills a second server. After Ctrl-C, every later start has all 256 shards stalled, until `surefoot resume --yes`. The page says only "searching" or "joining".
 
@@ -18,10 +18,14 @@ Runs that showed it: 2 of 2 in Chromium, 2 of 2 by the script, and 0 of 1 with `
 
 By reading: `is_whole` (crates/server/src/cli/up/backend.rs) passes before the dead server is marked as down. `Up::stop` revives a killed server only if there is exactly one.
 
-## Proposed cure
+## Fix
 
-None has been tried. `is_whole` should count a server as down from the moment of its kill, and `Up::stop` should revive every killed one.
+Kills take turns, and each waits until the last victim has registered anew. `Up::stop` revives every server that is down.
 
-## Test
+## Tests
 
-[Its script](../../testing/reproductions/studio/two-quick-kills.py) is expected to fail. It shows only in some runs.
+`a_second_kill_waits_until_the_first_server_is_back`, in `sdk/host/tests/tally/up.rs`.
+
+## Cost
+
+None.

@@ -1,10 +1,10 @@
 # `up-ignores-ctrl-c`
 
-Open. `up` ignores Ctrl-C for up to two minutes, while a patch cannot succeed.
+Mended. `up` ignored Ctrl-C for up to two minutes, while a patch could not succeed.
 
 A tester, a model, found it with real processes. It takes a step that is not deterministic, one crash, and then the patch that mends the step. The account below also covers [`one-player-bars-patch`](one-player-bars-patch.md).
 
-## How it shows
+## How it showed
 
 After the kill, one player is quarantined because its steps do not replay. The dry run says "This build could take every player". The patch then closes the world for everybody, stays at "0 of 256 shards are settled" for all of `--wait-s`, which is 120 s by default, and fails. Only then does it name the cause, which the cluster knew beforehand. Meanwhile `surefoot quarantine` gets 503.
 
@@ -20,10 +20,14 @@ Runs that showed it: 3 of 3, and 0 of 2 with `--control`. For Ctrl-C, 2 of 2 and
 
 `Run::check` (crates/server/src/cli/patch/stages.rs) does not ask for such players, although `settle` cannot succeed while there is one. `Up::run` (cli/up/mod.rs) calls `bring_world_along` without its `Stop`, and `self.stop(...)?` replaces that error with its own.
 
-## Proposed cure
+## Fix
 
-Refuse in `check`, by the players' IDs. Have `wait_for` heed a stop, and print both errors.
+The patch's waits heed the stop, and `up` prints both errors. The next `up` goes on with the patch. This script's obstacle is now also refused at once.
 
-## Test
+## Tests
 
-[Its script](../../testing/reproductions/studio/up-ignores-ctrl-c.py) is expected to fail.
+`ctrl_c_ends_a_patch_that_cannot_finish`, in `sdk/host/tests/tally/up.rs`.
+
+## Cost
+
+None.

@@ -1,12 +1,12 @@
 # `upgrade-cannot-go-back`
 
-Open. Nothing refuses a patch back to `9f52cbd2` after the world has opened. Its servers cannot read the replicas, and most shards stall. CI lacks that release, so it does not run this script.
+Mended. Nothing refused a patch back to `9f52cbd2` after the world had opened. Its servers could not read the replicas, and most shards stalled.
 
 A tester, a model, found it with real processes. It takes an upgrade from `9f52cbd2` by `patch`, a few seconds of play, and the old build's `patch`.
 
-## How it shows
+## How it showed
 
-The old servers set their replicas aside as unreadable, and 12 or 13 of 16 shards stalled, in 4 runs of 4. Neither patching forward nor `resume` helped. Going back from `--keep-closed` works. The script needs the old programs in `$OLD`.
+The old servers set their replicas aside as unreadable, and 12 or 13 of 16 shards stalled, in 4 runs of 4. Neither patching forward nor `resume` helped. Going back from `--keep-closed` works.
 
 ## The promise
 
@@ -16,10 +16,18 @@ The old servers set their replicas aside as unreadable, and 12 or 13 of 16 shard
 
 The replicas' format has changed, and nothing checks that a staged release can read it. Which field matters was not traced.
 
-## Proposed cure
+## Fix
 
-Let a server list only those staged releases that say that they read its format. The old `patch` then refuses by itself.
+`stage` writes the number of its format into the release. A server lists one that lacks it only as the way back from a patch that has not opened, so the old `patch` refuses by itself. Its words are that the release "is not staged".
 
-## Test
+With `--unstaged` it closes the world all the same. The servers see that an earlier release wrote the record, and never settle, so it opens the world again after `--wait-s`.
 
-[Its script](../../testing/reproductions/migrations/upgrade-cannot-go-back.py) is expected to fail.
+Writing only what the old build reads was no option: kicks' bars and the marks of releases have no place in its format.
+
+## Tests
+
+`a_release_of_an_earlier_format_is_the_way_back_only_until_the_world_has_opened`, in `sdk/host/tests/tally/patches.rs`. CI lacks the old programs. With them, the tester's script was refused as described, and going back from `--keep-closed` worked.
+
+## Cost
+
+Once the world has opened, there is no way back to `9f52cbd2` but a backup.

@@ -3,14 +3,17 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use surefoot_game::Identity;
-use surefoot_node::map::Cluster;
+use surefoot_game::{Digest, Identity};
+use surefoot_node::incident::Incident;
+use surefoot_node::map::{Cluster, ReleaseMark};
 
 use crate::Coordinator;
 use crate::records::write;
 
 pub(crate) const CLUSTER_KEY: &str = "cluster";
 const FIRST_BUILD_KEY: &str = "build/first";
+const PLANNED_QUARANTINE_KEY: &str = "build/quarantine";
+const ADOPTED_PATCHES_KEY: &str = "adopted/patches";
 
 /// What the key `cluster` holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +40,20 @@ pub struct Patch {
     pub stage: Stage,
     /// The game that the cluster was founded with, which its disks go on naming.
     pub founded_as: Identity,
+    /// See [`Coordinator::release_mark`].
+    #[serde(default)]
+    mark: ReleaseMark,
+    /// `None` if the `patch` of an earlier release of Surefoot wrote this record.
+    #[serde(default)]
+    last_open: Option<LastOpen>,
+}
+
+/// What the record said before the world was last closed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct LastOpen {
+    count: u32,
+    build: String,
+    mark: ReleaseMark,
 }
 
 /// Nobody plays unless it is [`Stage::Open`].
@@ -66,6 +83,24 @@ impl ClusterRecord {
         self.patch.as_ref().map_or(&Stage::Open, |it| &it.stage)
     }
 
+    /// Whether a patch has switched builds, and has yet to open the world.
+    pub fn has_switched(&self) -> bool {
+        matches!(self.stage(), Stage::SwitchedFrom(_))
+    }
+
+    /// The game that was last open. No saved state is of a later version.
+    pub fn last_played(&self) -> Identity {
+        match self.stage() {
+            Stage::SwitchedFrom(game) => *game,
+            _ => self.cluster.game,
+        }
+    }
+
+    /// Whether the last `patch` was of a release of Surefoot that cannot read what this one saves.
+    pub fn is_from_earlier_release(&self) -> bool {
+        self.patch.as_ref().is_some_and(|it| it.last_open.is_none())
+    }
+
     /// The cluster with the game that it was founded with.
     pub fn as_founded(&self) -> Cluster {
         let game = self.patch.as_ref().map_or(self.cluster.game, |it| it.founded_as);
@@ -88,17 +123,80 @@ impl Coordinator {
         stage: Stage,
         switch_to: Option<(&str, Identity)>,
     ) -> Result<ClusterRecord> {
-        let (count, build, game) = match (switch_to, &record.patch) {
-            (Some((build, game)), _) => (record.patches() + 1, build.into(), game),
-            (None, Some(last)) => (last.count, last.build.clone(), record.cluster.game),
-            (None, None) => (0, self.first_build().unwrap_or_default(), record.cluster.game),
+        let (count, build, game) = match switch_to {
+            Some((build, game)) => (record.patches() + 1, build.into(), game),
+            None => (record.patches(), self.named_build(record), record.cluster.game),
         };
-        let patch = Some(Patch { count, build, stage, founded_as: record.as_founded().game });
+        let last_open = self.last_open(record);
+        let mark = match (switch_to, &last_open) {
+            (None, _) => self.release_mark(record),
+            (_, Some(last))
+                if self.was_last_open(record, &build, game) && record.has_switched() =>
+            {
+                last.mark
+            }
+            _ => mark_of(&build, game),
+        };
+        let founded_as = record.as_founded().game;
+        let patch = Some(Patch { count, build, stage, founded_as, mark, last_open });
         let cluster = Cluster { game, ..record.cluster.clone() };
         let next = ClusterRecord { cluster, patch, version: record.version + 1 };
         let write = write(CLUSTER_KEY.into(), record.version, &next);
         ensure!(self.kv.settle(&write)?.value == write.value, "another `patch` is running");
         Ok(next)
+    }
+
+    /// The build that the cluster last switched to, or else its first.
+    pub fn named_build(&self, record: &ClusterRecord) -> String {
+        record.patch.as_ref().map(|it| it.build.clone()).or(self.first_build()).unwrap_or_default()
+    }
+
+    fn last_open(&self, record: &ClusterRecord) -> Option<LastOpen> {
+        if record.has_switched() {
+            return record.patch.as_ref()?.last_open.clone();
+        }
+        let (build, mark) = (self.named_build(record), self.release_mark(record));
+        Some(LastOpen { count: record.patches(), build, mark })
+    }
+
+    /// Whether this build could serve this game when the world was last open.
+    pub fn was_last_open(&self, record: &ClusterRecord, build: &str, game: Identity) -> bool {
+        let admits =
+            |it: LastOpen| it.build == build || self.first_admission(build) == Some(it.count);
+        game == record.last_played() && self.last_open(record).is_some_and(admits)
+    }
+
+    /// Each patch changes it, unless that is taken back before it has opened.
+    pub fn release_mark(&self, record: &ClusterRecord) -> ReleaseMark {
+        match &record.patch {
+            Some(patch) => patch.mark,
+            None if self.has_adopted_patches() => {
+                mark_of(&self.named_build(record), record.cluster.game)
+            }
+            None => ReleaseMark::default(),
+        }
+    }
+
+    /// Notes that the game was patched in the cluster whose player store this one adopts.
+    pub fn note_adopted_patches(&self) -> Result<()> {
+        self.set(ADOPTED_PATCHES_KEY, &true)
+    }
+
+    /// Whether that has been noted. The record's own count of patches begins again at 0.
+    pub fn has_adopted_patches(&self) -> bool {
+        self.kv.get(ADOPTED_PATCHES_KEY).is_some()
+    }
+
+    /// Keeps the failures that a dry run has found, in place of any earlier release's.
+    pub fn plan_quarantine(&self, release: &str, incidents: &[Incident]) -> Result<()> {
+        self.set(PLANNED_QUARANTINE_KEY, &(release, incidents))
+    }
+
+    /// Those that were kept for this release.
+    pub fn planned_quarantine(&self, release: &str) -> Result<Vec<Incident>> {
+        let Some(entry) = self.kv.get(PLANNED_QUARANTINE_KEY) else { return Ok(Vec::new()) };
+        let (planned_for, incidents): (String, _) = serde_json::from_str(&entry.value)?;
+        Ok(if planned_for == release { incidents } else { Vec::new() })
     }
 
     /// Notes that `ours` is the first build to serve in this cluster, unless another was.
@@ -129,4 +227,10 @@ impl Coordinator {
     pub fn admit_build(&self, record: &ClusterRecord, build: &str) -> Result<()> {
         self.kv.settle(&write(format!("build/{build}"), 0, &record.patches())).map(drop)
     }
+}
+
+/// It is never 0, and is the same in a cluster that adopts the store with the same release.
+fn mark_of(build: &str, game: Identity) -> ReleaseMark {
+    let [a, b, c, d, ..] = Digest::of(&[build.as_bytes(), &game.world.0]).0;
+    ReleaseMark(u32::from_le_bytes([a, b, c, d]).max(1))
 }

@@ -39,6 +39,6 @@ impl<G: Game> SavedPlayer<G> {
         if let Some(migrated) = self.0.migrated(game, guard)? {
             return Ok(migrated.commands.iter().filter(|it| it.is_none()).count());
         }
-        self.0.validate(game, guard).map(|()| 0)
+        self.0.validate(&self.0.state, game, guard).map(|()| 0)
     }
 }

@@ -63,7 +63,7 @@ pub enum Call {
     Json,
     /// To read a command from JSON.
     Parse,
-    /// To migrate an earlier version's state and pending commands, and validate the result.
+    /// To migrate an earlier version's state and pending commands, or to validate a state.
     Migrate,
 }
 

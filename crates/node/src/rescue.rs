@@ -43,6 +43,28 @@ pub struct Rescued {
     pub unread_events: usize,
 }
 
+/// A player whom [`Rescue::finish`] would give to the game's code, and whether that includes `position`.
+pub struct RescuedPlayer<G: Game>(Session<G>, bool);
+
+impl<G: Game> RescuedPlayer<G> {
+    /// Who it is.
+    pub fn id(&self) -> SessionId {
+        self.0.id
+    }
+
+    /// Makes those calls.
+    pub fn try_with(&self, game: &G, guard: &Guard) -> Result<(), Box<Incident>> {
+        let RescuedPlayer(session, is_located) = self;
+        let state =
+            if session.is_current() { session.state } else { replay_with(game, guard, session)? };
+        if *is_located {
+            guard
+                .run(session.id, Call::Position, || std::hint::black_box(game.position(&state)))?;
+        }
+        Ok(())
+    }
+}
+
 impl<G: Game> Default for Rescue<G> {
     fn default() -> Self {
         Rescue(BTreeMap::new())
@@ -81,6 +103,24 @@ impl<G: Game> Rescue<G> {
         both.is_some_and(|(theirs, (best, _))| theirs < *best)
     }
 
+    /// Try these under a watchdog first, since [`Rescue::finish`] survives only panics.
+    pub fn players(&self) -> impl Iterator<Item = RescuedPlayer<G>> {
+        self.0.values().flat_map(|(_, sessions)| {
+            sessions.iter().filter_map(|(_, it)| {
+                let incident = sessions.quarantine.incidents.get(&it.id);
+                (!would_end_us(incident))
+                    .then(|| RescuedPlayer(it.duplicate(), may_locate(it, incident)))
+            })
+        })
+    }
+
+    /// Keeps a player from the call that has looped or crashed on it.
+    pub fn quarantine(&mut self, cluster: &Cluster, incident: Incident) {
+        if let Some((_, sessions)) = self.0.get_mut(&cluster.shard_of(incident.session)) {
+            sessions.quarantine.incidents.insert(incident.session, incident);
+        }
+    }
+
     /// Each shard that any disk held. `cluster` is the one that wrote the disks.
     pub fn finish(self, game: &G, cluster: &Cluster) -> Vec<Rescued> {
         let guard = Guard::new(size_of::<G::Input>());
@@ -97,10 +137,8 @@ impl<G: Game> Rescue<G> {
             };
             for (slot, id) in Vec::from_iter(sessions.iter().map(|(slot, it)| (slot, it.id))) {
                 let incident = sessions.quarantine.incidents.get(&id);
-                let is_quarantined = incident.is_some();
-                let would_end_us = incident.is_some_and(|it| {
-                    it.call == Call::Replay && matches!(it.cause, Cause::Loop | Cause::Crash)
-                });
+                let may_ask = sessions.get(slot).is_some_and(|it| may_locate(it, incident));
+                let would_end_us = would_end_us(incident);
                 let session = sessions.get_mut(slot).expect("it was just listed");
                 let replayed = match session.is_current() {
                     true => Some(session.state),
@@ -115,9 +153,6 @@ impl<G: Game> Rescue<G> {
                 }
                 session.set_state(replayed.unwrap_or(session.state));
                 let session = sessions.get(slot).expect("it was just listed");
-                // The game's code has failed on a quarantined player, perhaps in this very call.
-                let may_ask =
-                    !is_quarantined && !session.is_deleted && session.earlier_version().is_none();
                 let position = may_ask.then(|| locate(game, &guard, id, &session.state)).flatten();
                 let mut row =
                     session.to_row(cluster, sessions.last_term_of(session.tick.era()), position);
@@ -179,6 +214,16 @@ pub fn lift<G: Game>(
 
 fn version_on_disk(row: &Row) -> Result<(Tick, u32), Rejected> {
     Ok(read_rescued_version(&mut Reader::new(&row.rest))?.unwrap_or(row.version()))
+}
+
+fn would_end_us(incident: Option<&Incident>) -> bool {
+    incident
+        .is_some_and(|it| it.call == Call::Replay && matches!(it.cause, Cause::Loop | Cause::Crash))
+}
+
+/// The game's code has failed on a quarantined player, perhaps in that very call.
+fn may_locate<G: Game>(session: &Session<G>, incident: Option<&Incident>) -> bool {
+    incident.is_none() && !session.is_deleted && session.earlier_version().is_none()
 }
 
 fn locate<G: Game>(game: &G, guard: &Guard, id: SessionId, state: &G::State) -> Option<[i64; 3]> {

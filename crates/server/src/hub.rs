@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::RwLock;
 use reqwest::Method;
 use surefoot_coordinator::{Coordinator, OpenDoubt};
-use surefoot_node::map::{Cluster, Member, ServerId};
+use surefoot_node::map::{Cluster, Member, ReleaseMark, ServerId};
 use surefoot_node::status::{Condition, ServerStatus, ShardHealth, Status};
 use tokio::sync::Mutex;
 
@@ -34,6 +34,7 @@ pub struct Hub {
     /// How many times the cluster had switched builds when this process started.
     pub patches: u32,
     pub release: Release,
+    pub release_mark: ReleaseMark,
     pub me: Member,
     pub rules: Arc<dyn Rules>,
     pub translator: Translator,
@@ -108,6 +109,7 @@ impl Hub {
     pub fn drain(&self) {
         if !self.draining.swap(true, Relaxed) {
             tracing::info!("draining");
+            crate::serve::process::pass_drain_on();
             self.workers.iter().for_each(|worker| worker.tell(Control::Drain));
         }
     }

@@ -1,8 +1,10 @@
 //! Looking at a thread that runs the game's code, for a call that crashes, never returns, or is long.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use surefoot_net::thread::{Watched, sleep};
+use surefoot_net::thread::{Watched, become_watchdog, sleep};
+use surefoot_node::guard::Guard;
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A call that has run for this long is taken for a loop. A step takes about a microsecond.
@@ -38,6 +40,11 @@ pub enum Finding<Call> {
     Crashed(String),
 }
 
+/// Watches the calling thread, which calls the game under `guard`, and any threads that those calls wait for.
+pub fn watch_under(guard: Arc<Guard>) -> std::io::Result<Watched> {
+    Ok(Watched::this_thread()?.hold_helpers(move || guard.current_call().map(|it| it.0)))
+}
+
 impl<Call: Copy + PartialEq> Lookout<Call> {
     pub fn new(thread: Watched, hung_after: Duration) -> Self {
         let (running, sleeping) = (Stopwatch::NEW, Stopwatch::NEW);
@@ -54,6 +61,7 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
 
     /// Waits until the next look is due, and takes it.
     pub fn look(&mut self, current_call: impl Fn() -> Option<Call>) -> Finding<Call> {
+        become_watchdog();
         std::thread::sleep(LOOK_EVERY - std::mem::take(&mut self.overran));
         if let Some(how) = self.thread.crash() {
             return Finding::Crashed(how);
@@ -72,7 +80,12 @@ impl<Call: Copy + PartialEq> Lookout<Call> {
             (self.running.observe(call, user_time), self.sleeping.observe(call, self.slept));
         let all_time = self.thread.user_and_system_time().unwrap_or_default();
         let ran_anywhere = self.running_anywhere.observe(call, all_time);
-        let stuck = |after| format!("it had not returned after {after}");
+        let stuck = |after| match self.thread.helpers_crash() {
+            Some(how) => {
+                format!("it had not returned after {after}, and another thread has crashed: {how}")
+            }
+            None => format!("it had not returned after {after}"),
+        };
         match call {
             Some(call) if ran >= LOOP_AFTER => {
                 Finding::Stuck(call, stuck(format!("{LOOP_AFTER:?} of CPU time")))

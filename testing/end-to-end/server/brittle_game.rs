@@ -303,6 +303,28 @@ fn players_who_crash_may_see_among_themselves_cost_one_fresh_start_each_at_most(
 }
 
 #[test]
+fn a_view_server_whose_program_was_installed_again_can_start_afresh() {
+    let rig = brittle(3);
+    let (log, program) = (rig.file("view.log"), rig.file("installed"));
+    let install = || Command::new("install").arg(rig.program).arg(&program).status().unwrap();
+    assert!(install().success());
+    let mut command = view_of(program.to_str().unwrap(), &rig, 22, &rig.secrets.views[0]);
+    let _view = Running(command.stderr(File::create(&log).unwrap()).spawn().unwrap());
+    let request = TokenRequest::new(SessionId(0));
+    wait_until("tokens name it", || rig.admin(0).token(&request).unwrap().views.len() == 1);
+    assert!(install().success());
+    let mut crowd = Crowd::playing(&rig.admin(0), 0..4);
+    crowd.members[0].input = CRASHES_MAY_SEE;
+    wait_until("it has started again", || {
+        crowd.play(1, |_| {});
+        let logged = fs::read_to_string(&log).unwrap();
+        logged
+            .split_once("starting afresh")
+            .is_some_and(|(_, since)| since.contains("serving views"))
+    });
+}
+
+#[test]
 fn a_group_on_whom_may_see_is_slow_is_barred_although_nobody_else_is_near() {
     // Each pair has four slow bystanders, so no trial with one of those can tell who is at fault.
     const SLOW: usize = 6;

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use skyreach_bin::next::Next;
 use surefoot_game::SessionId;
 use surefoot_node::status::StoreHealth;
@@ -57,6 +58,30 @@ fn no_server_starts_on_a_coordinator_from_before_the_stores_last_patch() {
     rig.start(0);
     assert!(!rig.wait(0).success());
     assert!(rig.log(0).contains("has had a patch that the coordinator lacks"));
+}
+
+#[test]
+fn servers_that_start_without_the_store_end_once_it_shows_a_patch_that_the_coordinator_lacks() {
+    const PARTS: [&str; 4] = ["coordinator", "data-0", "data-1", "data-2"];
+    let mut rig = Rig::started(3);
+    Player::playing(&rig.admin(0), PLAYER).leave();
+    let stop = |rig: &mut Rig| {
+        (0..3).for_each(|server| rig.signal(server, Signal::TERM));
+        (0..3).for_each(|server| assert!(rig.wait(server).success()));
+    };
+    stop(&mut rig);
+    PARTS.iter().for_each(|it| copy_dir(&rig, it, &format!("old-{it}")));
+    rig.start_all();
+    patch(&rig, NEXT);
+    stop(&mut rig);
+    PARTS.iter().for_each(|it| copy_dir(&rig, &format!("old-{it}"), it));
+    rig.signal_store(Signal::STOP);
+    (0..3).for_each(|server| rig.start(server));
+    wait_until("all have started", || (0..3).all(|it| rig.admin(it).status().is_ok()));
+    rig.signal_store(Signal::CONT);
+    wait_until("all have noticed", || {
+        (0..3).all(|it| rig.log(it).contains("error: the player store has had a patch"))
+    });
 }
 
 #[test]

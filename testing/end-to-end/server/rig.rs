@@ -156,6 +156,10 @@ impl Rig {
         command.stderr(log.unwrap()).spawn().unwrap()
     }
 
+    pub fn signal_store(&self, signal: Signal) {
+        kill_process(Pid::from_child(self.store.as_ref().unwrap()), signal).unwrap();
+    }
+
     pub fn kill_store(&mut self) {
         if let Some(mut store) = self.store.take() {
             store.kill().and_then(|()| store.wait()).unwrap();

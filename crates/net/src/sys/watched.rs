@@ -3,8 +3,9 @@
 use std::cell::Cell;
 use std::io;
 use std::mem::offset_of;
-use std::sync::atomic::AtomicI32;
-use std::sync::atomic::Ordering::Release;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicI32};
 use std::time::Duration;
 
 use super::check;
@@ -22,9 +23,38 @@ const FATAL_SIGNALS: [libc::c_int; 7] = [
     libc::SIGSYS,
 ];
 
-// It is constant at first and has no destructor, so a signal handler may read it.
+// They are constant at first and have no destructors, so a signal handler may read them.
 thread_local! {
     static CRASH: Cell<Option<&'static AtomicI32>> = const { Cell::new(None) };
+    pub(crate) static IS_WATCHDOG: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A thread whose calls may wait for other threads. They form a list that only grows, so that a signal
+/// handler may walk it.
+pub(crate) struct Caller {
+    pub is_watched: AtomicBool,
+    current_call: Box<dyn Fn() -> Option<u64> + Send + Sync>,
+    next: OnceLock<&'static Caller>,
+}
+
+static CALLERS: OnceLock<&Caller> = OnceLock::new();
+/// Why a thread that nobody watches is being held, or 0.
+pub(crate) static HELPERS_CRASH: AtomicI32 = AtomicI32::new(0);
+
+/// See [`Watched::hold_helpers`](crate::thread::Watched::hold_helpers).
+pub(crate) fn add_caller(
+    current_call: Box<dyn Fn() -> Option<u64> + Send + Sync>,
+) -> &'static Caller {
+    let ours = &*Box::leak(Box::new(Caller {
+        is_watched: true.into(),
+        current_call,
+        next: OnceLock::new(),
+    }));
+    let mut link = &CALLERS;
+    while link.set(ours).is_err() {
+        link = &link.wait().next;
+    }
+    ours
 }
 
 /// The time that a thread of this process has spent in user space.
@@ -131,6 +161,19 @@ fn hold(why: i32) {
         loop {
             // SAFETY: it only sleeps, and it is async-signal-safe.
             unsafe { libc::pause() };
+        }
+    }
+    // These two end the process on purpose, and perhaps while a call is stuck.
+    if IS_WATCHDOG.get() || rustix::thread::gettid() == rustix::process::getpid() {
+        return;
+    }
+    // A call that waits for this thread never returns, and its watchdog then knows whom to blame.
+    let callers = std::iter::successors(CALLERS.get(), |it| it.next.get());
+    for caller in callers.filter(|it| it.is_watched.load(Acquire)) {
+        let call = (caller.current_call)();
+        while call.is_some() && (caller.current_call)() == call {
+            HELPERS_CRASH.store(why, Release);
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 }

@@ -62,7 +62,10 @@ pub(super) fn restore<G: Game>(
         }
     }
     if is_quarantined && !serving.replica.sessions.quarantine.holds(id) {
-        let incident = Incident::refusal(id, "it was in quarantine when the backup was taken");
+        let incident = Incident::refusal(
+            id,
+            "it was in quarantine when the backup was taken, or its restore found it unfit",
+        );
         quarantine::quarantine(serving, Incident { call: Call::Step, ..incident });
     }
     Ok(())

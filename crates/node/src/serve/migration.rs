@@ -2,6 +2,10 @@
 //!
 //! It happens when the state is needed, and not before. The result is logged only if the player then
 //! comes into memory. Otherwise the old bytes stay, and give the same result again.
+//!
+//! A patch may also keep the version, and yet forbid a state. So each release validates a player once.
+
+use std::task::Poll;
 
 use surefoot_game::bytemuck::bytes_of;
 use surefoot_game::{Game, Migrated};
@@ -10,7 +14,8 @@ use surefoot_wire::Slot;
 use super::quarantine;
 use super::reads::Found;
 use super::serving::Serving;
-use crate::admin::Request;
+use crate::admin::{Failure, Request};
+use crate::context::Context;
 use crate::incident::{Call, Incident};
 use crate::state::entry::Change;
 use crate::state::packing::pack_state;
@@ -108,4 +113,63 @@ pub(super) fn enter<G: Game>(
         serving.change(slot, Change::Migrate { state: &packed, commands });
     }
     Some(slot)
+}
+
+/// Logs which commands a migration loses, and leaves the old state. A backend that is told of a loss
+/// makes up for it, so no later version may apply that command.
+pub(super) fn log_losses<G: Game>(
+    serving: &mut Serving<G>,
+    found: Found<G>,
+    migrated: &Migrated<G>,
+) -> Result<(), Failure> {
+    if migrated.commands.contains(&None) {
+        let slot = serving.enter(found).ok_or(Failure::Busy)?;
+        let are_lost = migrated.commands.iter().map(Option::is_none).collect();
+        serving.change(slot, Change::LoseCommands(are_lost));
+    }
+    Ok(())
+}
+
+/// Brings a player into memory with a state that this release allows, or else quarantines it.
+/// `None` if its waiting commands need another turn, which the client's repeat will give them.
+pub(super) fn enter_to_play<G: Game>(
+    serving: &mut Serving<G>,
+    found: Found<G>,
+) -> Result<Option<Slot>, Failure> {
+    let migrated = attempt(serving, &found).map_err(|_| Failure::Quarantined)?;
+    let session = serving.session_of(&found);
+    if migrated.is_none() && session.allowed_by != serving.cx.env.release {
+        match validate(&session.duplicate(), serving.cx) {
+            Ok(Poll::Ready(())) => {}
+            Ok(Poll::Pending) => return Ok(None),
+            Err(incident) => {
+                quarantine::quarantine(serving, *incident);
+                return Err(Failure::Quarantined);
+            }
+        }
+    }
+    let slot = enter(serving, found, migrated).ok_or(Failure::Busy)?;
+    note_allowed(serving, slot);
+    Ok(Some(slot))
+}
+
+/// A state also passes if its waiting commands mend it, as a teleport out of a new wall does.
+fn validate<G: Game>(session: &Session<G>, cx: &mut Context<G>) -> Result<Poll<()>, Box<Incident>> {
+    let (game, guard) = (&*cx.env.game, &*cx.env.guard);
+    let verdict = session.validate(&session.state, game, guard);
+    if verdict.is_ok() || !session.has_pending_commands() {
+        return verdict.map(Poll::Ready);
+    }
+    match cx.command_runs.advance((game, guard), cx.env.now, session, Call::Filler)? {
+        Some(commanded) => session.validate(&commanded.state, game, guard).map(Poll::Ready),
+        None => Ok(Poll::Pending),
+    }
+}
+
+/// For a state that this release has validated, or has made itself.
+pub(super) fn note_allowed<G: Game>(serving: &mut Serving<G>, slot: Slot) {
+    let release = serving.cx.env.release;
+    if serving.session(slot).allowed_by != release {
+        serving.change(slot, Change::Allow(release));
+    }
 }

@@ -8,7 +8,7 @@ use surefoot_wire::{Epoch, ShardId};
 use super::Worker;
 use crate::context::Context;
 use crate::incident::{Incident, ReportNumber};
-use crate::map::{Member, Placement, Version};
+use crate::map::{Member, Placement, ReleaseMark, Version};
 use crate::outbox::Outbox;
 use crate::store::ListedRun;
 
@@ -17,6 +17,11 @@ impl<G: Game> Worker<G> {
     /// come before any placement.
     pub fn set_epochs_at_move(&mut self, epochs: BTreeMap<ShardId, Epoch>) {
         self.cx.epochs_at_move = epochs;
+    }
+
+    /// Tells it the mark of the cluster's release. Without that, the count of patches serves as one.
+    pub fn set_release(&mut self, release: ReleaseMark) {
+        self.cx.env.release = release;
     }
 
     /// Takes a member's record from the coordinator: every one, this server's too, and each change.

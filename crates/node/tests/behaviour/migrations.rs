@@ -38,7 +38,6 @@ fn a_command_that_the_migration_drops_is_called_lost_and_its_player_keeps_its_ol
 }
 
 #[test]
-#[should_panic(expected = "lost-command-returns")]
 fn a_command_that_was_called_lost_stays_so_although_a_later_version_would_keep_it() {
     ask_about_a_doomed_command(true);
 }
@@ -92,7 +91,6 @@ fn a_restore_keeps_the_pending_commands_of_any_later_version() {
 }
 
 #[test]
-#[should_panic(expected = "moved-after-dry-run")]
 fn nobody_plays_from_a_saved_or_restored_state_that_the_patched_level_forbids() {
     for is_restored in [false, true] {
         let mut cluster = Cluster::playing();

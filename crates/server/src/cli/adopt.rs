@@ -139,6 +139,11 @@ impl Adopt {
         }
         if let Some(found) = &found {
             coordinator.note_adoption(found.cluster.id, era, LastWrites::of(found))?;
+            let history = store.game_history()?;
+            let (_, patches) = history.stamp;
+            if patches > 0 || !history.former_games.is_empty() || found.cluster.game != to.game {
+                coordinator.note_adopted_patches()?;
+            }
         }
         let from = found.map(|found| found.cluster.id);
         let patches = coordinator.cluster_record().map_or(0, |it| it.patches());

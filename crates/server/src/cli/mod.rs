@@ -11,6 +11,7 @@ mod restore_players;
 mod save_disks;
 mod store;
 mod summary;
+mod tester;
 mod up;
 
 use std::io::{self, IsTerminal, Write};

@@ -1,9 +1,11 @@
 //! Trying a backup's players on the cluster's game before a restore replaces anybody. The dry run of a
 //! patch has seen only the states of its own time.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 
 use anyhow::{Context, Result, ensure};
+use surefoot_game::SessionId;
 
 use super::backup_file::Reader;
 use super::say;
@@ -17,14 +19,16 @@ pub fn try_all(
     status: &ClusterStatus,
     file: &File,
     accepts: bool,
-) -> Result<()> {
-    let ((world, chunks), mut unfit) = (Reader::open(file)?, 0);
+) -> Result<BTreeSet<SessionId>> {
+    let ((world, chunks), mut unfit) = (Reader::open(file)?, BTreeSet::new());
     // One request at a time, so that states which crash the migration do not end all servers at once.
     for chunk in chunks {
         let (mut players, _) = chunk?.parse()?;
         // One who was in quarantine must come back all the same.
         players.retain(|it| {
-            let is_of_this_game = world.identity == Some(status.identity)
+            // A patch can change `validate`, and leave the identity as it was.
+            let is_of_this_game = status.patches == 0
+                && world.identity == Some(status.identity)
                 && it.game_version.is_none_or(|version| version == world.version);
             !(it.deleted || it.quarantined || is_of_this_game)
         });
@@ -35,13 +39,14 @@ pub fn try_all(
         for page in players.chunks(MAX_BULK) {
             for (session, why) in client.try_players(page).context("cannot try the players")? {
                 say(&format!("Player {session} could not play: {why}"))?;
-                unfit += 1;
+                unfit.insert(SessionId(session.parse()?));
             }
         }
     }
     ensure!(
-        unfit == 0 || accepts,
-        "the game cannot take {unfit} of the backup's players. Patch it with a mended migration, or add --quarantine"
+        unfit.is_empty() || accepts,
+        "the game cannot take {} of the backup's players. Patch it with a mended migration, or add --quarantine",
+        unfit.len()
     );
-    Ok(())
+    Ok(unfit)
 }

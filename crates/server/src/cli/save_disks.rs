@@ -17,7 +17,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use surefoot_coordinator::Coordinator;
-use surefoot_game::Era;
+use surefoot_game::{Era, Loaded};
+use surefoot_node::incident::Cause;
 use surefoot_node::incident::ReportNumber;
 use surefoot_node::map::{Cluster, Placement, Proposal, ServerId, WorkerId};
 use surefoot_node::rescue::{Rescue, Rescued, lift};
@@ -27,6 +28,7 @@ use surefoot_store::Port;
 use surefoot_wire::{Epoch, ShardId};
 
 use super::say;
+use super::tester::Tester;
 use crate::facts::seen;
 use crate::founding::load_game;
 use crate::serve::devices::{cluster_id, is_of_cluster, of_cluster, worker_id};
@@ -78,7 +80,8 @@ impl SaveDisks {
             store.describe_saved()?.context("the player store is empty: correct `store.url`")?;
         let game = load_game::<G>(&config, &found.cluster)?;
 
-        let (rescue, old, given) = read_disks::<G>(&self.disks, &found.cluster)?;
+        let (mut rescue, old, given) = read_disks::<G>(&self.disks, &found.cluster)?;
+        set_fatal_players_aside(&mut rescue, &game, &old)?;
         let shards = rescue.finish(&game.shared(), &old);
         let confirmed = || confirmed_writes(&self.disks, &old, &shards);
         if old.id == found.cluster.id {
@@ -148,6 +151,25 @@ fn tell_of_unread_events(shards: &[Rescued]) -> Result<()> {
             "The disks hold {count} unread events, which the new cluster will not have."
         )),
     }
+}
+
+/// One player on whom the game's code loops or crashes must not keep all others from being saved.
+fn set_fatal_players_aside<G: Served>(
+    rescue: &mut Rescue<G>,
+    game: &Loaded<G>,
+    old: &Cluster,
+) -> Result<()> {
+    let outcomes = Tester::start(game.shared())?.try_all(rescue.players().collect())?;
+    for incident in outcomes.into_iter().filter_map(Result::err) {
+        if matches!(incident.cause, Cause::Loop | Cause::Crash) {
+            say(&format!(
+                "The game's code fails on player {}: {}",
+                incident.session, incident.message
+            ))?;
+            rescue.quarantine(old, *incident);
+        }
+    }
+    Ok(())
 }
 
 /// Writes those of `old`'s `rows` that are later than the store's.

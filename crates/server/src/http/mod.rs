@@ -114,6 +114,7 @@ fn guarded_routes() -> OpenApiRouter<Arc<Hub>> {
         .route(dashboard::FIGURES_PATH, get(dashboard::figures))
         .route(route::FORWARDED_REQUESTS_PATH, post(forwarded_requests))
         .route(patch::PROGRESS_PATH, post(patch::progress))
+        .route(patch::REHEARSAL_PATH, post(patch::rehearse))
         .route(seen::SEEN_PATH, post(facts::exchange_positions))
         .route(witnesses::WITNESS_PATH, post(facts::witness))
         .route(loans::LOAN_PATH, post(facts::lend))
@@ -221,9 +222,13 @@ async fn leaders(State(hub): Shared) -> Json<route::Leaders> {
 
 /// The API's port, bound early so that a mistake shows before the server joins the cluster.
 pub fn bind(config: &Config) -> Result<Listener> {
+    Listener::bind(config.admin.bind, identity(config)?.map(|it| tls::server(it)))
+}
+
+/// The API's certificate and key, if it has any.
+pub fn identity(config: &Config) -> Result<Option<Arc<Identity>>> {
     let identity = config.tls.as_ref().map(|it| Identity::follow(&it.cert, &it.key));
-    let identity = identity.transpose().context("bad tls.cert or tls.key")?;
-    Listener::bind(config.admin.bind, identity.map(|it| tls::server(it)))
+    identity.transpose().context("bad tls.cert or tls.key")
 }
 
 pub async fn serve(listener: Listener, hub: Arc<Hub>) -> Result<()> {

@@ -6,13 +6,16 @@ use axum::Json;
 use axum::extract::State;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use surefoot_coordinator::Stage;
+use surefoot_coordinator::{ClusterRecord, Stage};
 use surefoot_node::map::{Incarnation, ServerId};
 use tokio::task::spawn_blocking;
 
 use super::{Answer, Refusal, Shared};
+use crate::hub::Hub;
+use crate::staging::Release;
 
 pub const PROGRESS_PATH: &str = "/internal/patch";
+pub const REHEARSAL_PATH: &str = "/internal/patch/rehearsal";
 
 /// A later release of Surefoot reads this from an earlier one, so fields may only be added.
 #[derive(Serialize, Deserialize)]
@@ -23,7 +26,7 @@ pub struct Progress {
     pub patches: u32,
     /// The version of the cluster's record, if the coordinator is vouched for.
     pub vouched_record: Option<u32>,
-    /// The releases that are staged.
+    /// The releases that are staged, and could read what has been saved.
     pub staged: Vec<String>,
     /// Whether the world is closed, and any version of the game could read this server's disks.
     pub is_settled: bool,
@@ -32,7 +35,11 @@ pub struct Progress {
 /// While the world is closed for a switch, to ask is also what makes the workers settle their disks.
 pub async fn progress(State(hub): Shared) -> Json<Progress> {
     let record = hub.coordinator.cluster_record();
-    let is_closed = record.as_ref().is_some_and(|it| matches!(it.stage(), Stage::ClosedFor(_)));
+    // An earlier release's `patch --unstaged` has asked nobody. It gives up, and opens the world again.
+    let is_closed = record.as_ref().is_some_and(|it| {
+        matches!(it.stage(), Stage::ClosedFor(_)) && !it.is_from_earlier_release()
+    });
+    let staged = record.as_ref().map(|it| usable_releases(&hub, it)).unwrap_or_default();
     let is_settled =
         is_closed && !join_all(hub.workers.iter().map(|it| it.settle())).await.contains(&false);
     Json(Progress {
@@ -40,9 +47,29 @@ pub async fn progress(State(hub): Shared) -> Json<Progress> {
         incarnation: hub.me.incarnation,
         patches: hub.patches,
         vouched_record: record.map(|it| it.version).filter(|_| hub.coordinator.is_reachable()),
-        staged: hub.config.staging().names(),
+        staged,
         is_settled,
     })
+}
+
+/// Until this release has been open, it has saved nothing that the last one could not read.
+fn usable_releases(hub: &Hub, record: &ClusterRecord) -> Vec<String> {
+    let is_way_back = |name: &str| {
+        let release = Release::named(name, record.last_played()).filter(|_| record.has_switched());
+        release.is_some_and(|it| hub.coordinator.was_last_open(record, &it.build, it.game))
+    };
+    let staging = hub.config.staging();
+    staging
+        .names()
+        .into_iter()
+        .filter(|it| staging.reads_our_format(it) || is_way_back(it))
+        .collect()
+}
+
+/// Says why the staged release that the body names could not start here, if it could not.
+pub async fn rehearse(State(hub): Shared, release: String) -> Answer<Json<Option<String>>> {
+    let outcome = spawn_blocking(move || hub.config.staging().rehearse(&release)).await;
+    Ok(Json(outcome.map_err(Refusal::unavailable)?.err().map(|why| format!("{why:#}"))))
 }
 
 /// How many players the store has in each version of the game.

@@ -1,9 +1,10 @@
 //! A server's part in a patch: it runs the release that the cluster's record names, or else becomes it.
 
+use anyhow::{Context, Result, ensure};
 use surefoot_coordinator::Coordinator;
 
 use crate::staging::Release;
-use crate::{Config, build};
+use crate::{Config, build, founding, http};
 
 /// The stop was orderly, and the disks are sealed.
 #[derive(Debug, thiserror::Error)]
@@ -35,4 +36,19 @@ pub fn start_clusters_release(config: &Config, coordinator: &Coordinator) {
     if let Some(release) = admitted.max_by_key(is_patched_to) {
         staging.start(&release.name());
     }
+}
+
+/// The last checks of a start that is only [rehearsed](crate::staging::Staging::rehearse). The running
+/// server has the ports and the disks, so this takes neither.
+pub fn finish_rehearsal(
+    config: &Config,
+    coordinator: &Coordinator,
+    ours: &Release,
+    expected: &str,
+) -> Result<()> {
+    let record = coordinator.cluster_record().context("its coordinator holds no cluster")?;
+    founding::check_constants(config, &record.cluster)?;
+    ensure!(ours.name() == expected, "the staged files are damaged: run `stage` again");
+    http::identity(config)?;
+    http::client(config.tls.as_ref().map(|tls| &*tls.ca)).context("bad tls.ca").map(drop)
 }

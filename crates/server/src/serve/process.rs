@@ -2,9 +2,11 @@
 
 use std::cell::{Cell, OnceCell};
 use std::io::{self, IsTerminal};
+use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +20,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 use super::devices::OPENING_THREAD;
+use crate::build::RUNNING_PROGRAM;
 use crate::config::Log;
 
 /// A disk turns a panic on these threads, which a damaged file can cause, into a disk fault.
@@ -29,6 +32,10 @@ const WORKERS_PER_OTHER_CORE: usize = 8;
 
 /// Time for the log's thread to write the last lines.
 pub const LAST_WORDS: Duration = Duration::from_millis(10);
+
+/// Tells a server that it was drained before it replaced itself. Only a restart ends a drain.
+const DRAINED_VARIABLE: &str = "SUREFOOT_DRAINED";
+static IS_DRAINED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// The guard of the worker that runs on this thread.
@@ -176,20 +183,31 @@ pub fn catch_panic<T>(code: impl FnOnce() -> T) -> Option<T> {
 /// Replaces the process with a new run of the same command, with these variables added to its
 /// environment. Returns only if that fails.
 pub fn start_afresh(variables: &[(&str, String)]) {
-    match std::env::current_exe() {
-        Ok(program) => start_as(&program, variables),
-        Err(error) => tracing::error!("cannot start afresh: {error}"),
-    }
+    start_as(Path::new(RUNNING_PROGRAM), variables);
 }
 
 /// The same, as another `program`.
 pub fn start_as(program: &Path, variables: &[(&str, String)]) {
     std::thread::sleep(LAST_WORDS);
     let mut command = std::process::Command::new(program);
+    if program == RUNNING_PROGRAM {
+        command.arg0(std::env::args_os().next().unwrap_or_default());
+    }
     command.args(std::env::args_os().skip(1)).envs(variables.iter().cloned());
+    command.envs(IS_DRAINED.load(Relaxed).then_some((DRAINED_VARIABLE, "true")));
     // The new run would inherit this thread's cores, which leave out those of the workers.
     let error = unpin().map_or_else(|error| error, |()| signals::exec(&mut command));
     tracing::error!("cannot start {}: {error}", program.display());
+}
+
+/// Has any program that replaces this process start drained.
+pub fn pass_drain_on() {
+    IS_DRAINED.store(true, Relaxed);
+}
+
+/// Whether the process that this one has replaced did that.
+pub fn inherits_drain() -> bool {
+    std::env::var_os(DRAINED_VARIABLE).is_some()
 }
 
 /// Keeps this thread, and all that it starts, off the workers' cores, where each would make a few

@@ -8,7 +8,7 @@ use futures::future::select_all;
 use surefoot_service::Failures;
 use tokio::task::spawn_blocking;
 
-use crate::founding::{check_no_patch_is_forgotten, is_a_clones};
+use crate::founding::{ForgottenPatch, check_no_patch_is_forgotten, is_a_clones};
 use crate::hub::Hub;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -30,6 +30,28 @@ pub async fn keep_listed(hub: Arc<Hub>) {
             Err(_) => {}
         }
         tokio::time::sleep(outcome.unwrap_or(REVIEW_EVERY)).await;
+    }
+}
+
+/// A server may have started while the store was out of reach. If that was only cut off, its run is still
+/// listed, and no review would come. This never returns unless the coordinator lacks a patch.
+pub async fn find_forgotten_patch(hub: Arc<Hub>) -> ForgottenPatch {
+    loop {
+        let hub = hub.clone();
+        let check = move || {
+            let Hub { coordinator, store, me, .. } = &*hub;
+            store
+                .describe()?
+                .map_or(Ok(()), |it| check_no_patch_is_forgotten(coordinator, me.id, store, &it))
+        };
+        // The runtime would wait for one of its own threads as the server stops.
+        let (tell, told) = tokio::sync::oneshot::channel();
+        std::thread::spawn(move || tell.send(check()));
+        match told.await {
+            Ok(Ok(())) => return std::future::pending().await,
+            Ok(Err(why)) if why.is::<ForgottenPatch>() => return ForgottenPatch,
+            _ => tokio::time::sleep(REVIEW_EVERY).await,
+        }
     }
 }
 

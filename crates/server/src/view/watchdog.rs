@@ -102,8 +102,9 @@ pub fn watch_this_thread<G: Game>(
     board: Arc<Board>,
     asking: Arc<Asking>,
 ) -> Result<()> {
-    let lookout =
-        Lookout::new(Watched::this_thread().context("cannot watch for crashes")?, HUNG_AFTER);
+    let (thread, calls) =
+        (Watched::this_thread().context("cannot watch for crashes")?, asking.clone());
+    let lookout = Lookout::new(thread.hold_helpers(move || calls.current_call()), HUNG_AFTER);
     let watchdog = Watchdog { game, board, asking, has_lost_thread: false };
     let thread = std::thread::Builder::new().name("watchdog".into());
     thread.spawn(move || watchdog.run(lookout)).context("cannot start a watchdog")?;
@@ -205,7 +206,13 @@ impl<G: Game> Watchdog<G> {
         let (asking, game) = (Arc::<Asking>::default(), self.game.clone());
         let (shared, (introduce, introduced)) = (asking.clone(), mpsc::channel());
         let trial = move || {
-            introduce.send(Watched::this_thread()).ok();
+            let calls = Arc::downgrade(&shared);
+            introduce
+                .send(
+                    Watched::this_thread()
+                        .map(|it| it.hold_helpers(move || calls.upgrade()?.current_call())),
+                )
+                .ok();
             trap_exits().ok();
             // It stops early once the watchdog has let go.
             for _ in (0..TRIAL_CALLS).take_while(|_| Arc::strong_count(&shared) > 1) {

@@ -10,7 +10,7 @@ use surefoot_wire::state::Mark;
 
 use super::{Connection, Session, snapshot_every};
 use crate::commands::CommandLog;
-use crate::map::Cluster;
+use crate::map::{Cluster, ReleaseMark};
 use crate::state::format::{StateFormat, Unmigrated};
 use crate::store::{Row, Term};
 
@@ -28,6 +28,7 @@ const HAS_DISMISSED: u64 = 1 << 33;
 const IS_NEWCOMER: u64 = 1 << 34;
 const HAS_CONTINUES_FROM: u64 = 1 << 35;
 const HAS_BAR: u64 = 1 << 36;
+const HAS_RELEASE_MARK: u64 = 1 << 37;
 /// In the place of the flag that says whether a session is deleted: its state's format follows. It has
 /// no bytes if the session is deleted.
 const IS_UNMIGRATED: u8 = 2;
@@ -155,7 +156,8 @@ impl<G: Game> Session<G> {
             + HAS_DISMISSED * u64::from(self.dismissed.is_some())
             + IS_NEWCOMER * u64::from(self.is_newcomer)
             + HAS_CONTINUES_FROM * u64::from(self.continues_from > Tick(0))
-            + HAS_BAR * u64::from(self.barred_before_unix_ms > 0);
+            + HAS_BAR * u64::from(self.barred_before_unix_ms > 0)
+            + HAS_RELEASE_MARK * u64::from(self.allowed_by.0 > 0);
         out.put_varint(u64::from(self.last_login_era.0) | flags);
         if let Some((stamp, why)) = self.dismissed {
             stamp.write(out);
@@ -166,6 +168,9 @@ impl<G: Game> Session<G> {
         }
         if self.barred_before_unix_ms > 0 {
             out.put_varint(self.barred_before_unix_ms);
+        }
+        if self.allowed_by.0 > 0 {
+            out.put_varint(self.allowed_by.0);
         }
         out.put_varint(self.oldest_token_unix_ms);
         out.put_list(&self.marks, |out, mark| mark.write(self.tick, out));
@@ -192,6 +197,9 @@ impl<G: Game> Session<G> {
         }
         if era_and_flags & HAS_BAR != 0 {
             self.barred_before_unix_ms = reader.varint()?;
+        }
+        if era_and_flags & HAS_RELEASE_MARK != 0 {
+            self.allowed_by = ReleaseMark(reader.varint()?);
         }
         self.oldest_token_unix_ms = reader.varint()?;
         self.marks = reader.list(|reader| Mark::read(self.tick, reader))?;

@@ -63,9 +63,9 @@ impl<G: Game> Session<G> {
         Ok(Some(Migrated { state, commands: guard.run(id, call, || commands.collect())? }))
     }
 
-    /// Has the game judge a state of the cluster's version.
-    pub fn validate(&self, game: &G, guard: &Guard) -> Result<(), Box<Incident>> {
-        let verdict = guard.run(self.id, Call::Migrate, || game.validate(&self.state))?;
+    /// Has the game judge a state of this player's, in the cluster's version.
+    pub fn validate(&self, state: &G::State, game: &G, guard: &Guard) -> Result<(), Box<Incident>> {
+        let verdict = guard.run(self.id, Call::Migrate, || game.validate(state))?;
         verdict.map_err(|why| Incident::refusal(self.id, &why).into())
     }
 
@@ -75,6 +75,16 @@ impl<G: Game> Session<G> {
         self.set_state(state);
         self.unmigrated = None;
         self.change_commands(|log| log.migrate_pending(tick, commands));
+    }
+
+    /// Takes only the losses of its migration. The other commands keep their old bytes, as the state does.
+    pub fn lose_commands(&mut self, are_lost: &[bool]) {
+        let tick = self.tick;
+        self.change_commands(|log| {
+            let kept =
+                log.pending.iter().zip(are_lost).map(|(it, is_lost)| (!is_lost).then_some(it.1));
+            log.migrate_pending(tick, &Vec::from_iter(kept));
+        });
     }
 
     /// A patch that was taken back before it opened has left states of the cluster's own `version`.

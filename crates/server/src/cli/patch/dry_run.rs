@@ -14,8 +14,8 @@ use surefoot_store::Port;
 use surefoot_wire::ShardId;
 
 use super::fleet::Fleet;
-use super::tester::Tester;
 use crate::api::Subscription;
+use crate::cli::tester::Tester;
 use crate::cli::{show_progress, summary};
 
 /// Each has a connection to the store, which logins need meanwhile.
@@ -113,6 +113,7 @@ fn scan(
 ) -> Result<Vec<Row>> {
     let began = Instant::now();
     loop {
+        fleet.check_not_stopped()?;
         let listed =
             fleet.coordinator.read(|map| map.store_runs.last().copied().unwrap_or_default());
         let op = Op::Scan { after, limit: ROWS_PER_READ };

@@ -11,8 +11,8 @@ use surefoot_store::facts::Mirror;
 use surefoot_store::{Client, FactsPort};
 
 use super::fleet::Fleet;
-use super::tester::{Outcome, Subject, Tester};
 use crate::cli::say;
+use crate::cli::tester::{Outcome, Subject, Tester};
 use crate::facts::Atlas;
 
 /// A fact's place among all, its version and its bytes.

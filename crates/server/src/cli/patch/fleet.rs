@@ -1,27 +1,32 @@
 //! The cluster as `patch` sees it: the coordinator's map, and what each server says of itself.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_ok};
-use reqwest::{Method, Response, StatusCode};
+use reqwest::{Method, RequestBuilder, StatusCode};
 use surefoot_coordinator::{ClusterRecord, Coordinator};
 use surefoot_node::map::{Member, Peer, ReplicaSet, ServerId};
+use surefoot_service::signals::Stop;
 use tokio::runtime::Runtime;
 
 use crate::api::Problem;
-use crate::http::patch::{PROGRESS_PATH, Progress};
+use crate::http::patch::{PROGRESS_PATH, Progress, REHEARSAL_PATH};
 use crate::serve::process;
+use crate::staging::REHEARSED_WITHIN;
 use crate::{AdminClient, Config, Secrets, http, origin};
 
 /// A dead machine closes no connection, and players are waiting.
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Fleet<'a> {
     pub config: &'a Config,
     pub secrets: &'a Secrets,
     pub coordinator: Coordinator,
+    /// Of a command that must not simply end at a signal.
+    stop: Option<&'a Stop>,
     runtime: Runtime,
     http: reqwest::Client,
 }
@@ -36,12 +41,34 @@ pub struct Round {
 }
 
 impl<'a> Fleet<'a> {
-    pub fn connect(config: &'a Config, secrets: &'a Secrets) -> Result<Self> {
+    pub fn connect(
+        config: &'a Config,
+        secrets: &'a Secrets,
+        stop: Option<&'a Stop>,
+    ) -> Result<Self> {
         let coordinator =
             Coordinator::connect(&config.coordinator, secrets.etcd_password.as_deref())?;
         let http = http::client(config.tls.as_ref().map(|it| &*it.ca)).context("bad tls.ca")?;
         let http = http.timeout(ANSWER_WITHIN).build()?;
-        Ok(Fleet { config, secrets, coordinator, runtime: process::runtime()?, http })
+        Ok(Fleet { config, secrets, coordinator, stop, runtime: process::runtime()?, http })
+    }
+
+    /// Every wait asks this.
+    pub fn check_not_stopped(&self) -> Result<()> {
+        ensure!(!self.stop.is_some_and(Stop::is_requested), "it was told to stop");
+        Ok(())
+    }
+
+    /// Gives the first success, or the last failure once `limit` has passed.
+    pub fn retry<T>(&self, limit: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            match attempt() {
+                Err(_) if began.elapsed() < limit => self.check_not_stopped()?,
+                outcome => return outcome,
+            }
+            std::thread::sleep(RETRY_AFTER);
+        }
     }
 
     pub fn record(&self) -> Result<ClusterRecord> {
@@ -77,7 +104,7 @@ impl<'a> Fleet<'a> {
     /// Whether the game that runs has facts. It fails unless some server then believes the store's.
     pub fn has_facts(&self) -> Result<bool> {
         let ask = async |member: &Member| {
-            let response = self.call(Method::GET, member, "/v1/facts/any").await?;
+            let response = self.request(Method::GET, member, "/v1/facts/any")?.send().await?;
             match response.status() {
                 StatusCode::OK | StatusCode::NOT_FOUND => Ok(true),
                 StatusCode::BAD_REQUEST => Ok(false),
@@ -90,16 +117,56 @@ impl<'a> Fleet<'a> {
         Ok(first.context("no server gives the facts")?.0)
     }
 
-    async fn call(&self, method: Method, member: &Member, path: &str) -> Result<Response> {
+    /// Fails if the staged `release` could not start on one of these servers.
+    pub fn rehearse(&self, release: &str, servers: &[Member]) -> Result<()> {
+        let ask = async |member: &Member| {
+            let request = self.request(Method::POST, member, REHEARSAL_PATH)?;
+            let request =
+                request.body(release.to_owned()).timeout(REHEARSED_WITHIN + ANSWER_WITHIN);
+            let response = match request.send().await {
+                Ok(response) => response,
+                // A server that has just died follows when it starts, like any that is down.
+                Err(_) if self.ask(member).await.is_err() => return Ok(()),
+                Err(why) => bail!(why),
+            };
+            // An earlier release of Surefoot has no such route.
+            if response.status() != StatusCode::NOT_FOUND
+                && let Some(why) = response.error_for_status()?.json::<Option<String>>().await?
+            {
+                bail!(why);
+            }
+            Ok(())
+        };
+        let outcomes = self.runtime.block_on(join_all(servers.iter().map(ask)));
+        servers.iter().zip(outcomes).try_for_each(|(server, outcome)| {
+            outcome
+                .with_context(|| format!("this release could not start on server {}", server.id.0))
+        })
+    }
+
+    /// The members whose answers in a `round` are as `wanted`.
+    pub fn members_in(&self, round: &Round, wanted: impl Fn(&Progress) -> bool) -> Vec<Member> {
+        let is_wanted = |it: &Member| round.answers.get(&it.id).is_some_and(&wanted);
+        self.members().into_iter().filter(is_wanted).collect()
+    }
+
+    /// A client of all the servers that answer now.
+    pub fn client(&self) -> Result<AdminClient> {
+        let up = self.members_in(&self.ask_all(), |_| true);
+        let client = self.client_of(up.first().context("no server answers")?)?;
+        Ok(client.with_servers(&Vec::from_iter(up.iter().map(|it| it.admin))))
+    }
+
+    fn request(&self, method: Method, member: &Member, path: &str) -> Result<RequestBuilder> {
         let scheme = if self.config.tls.is_some() { "https" } else { "http" };
         let request = self.http.request(method, format!("{scheme}://{}{path}", member.admin));
         // A patch asks servers on both sides of its switch, so it names only their cluster.
         let request = request.header(origin::CLUSTER, self.record()?.cluster.id);
-        Ok(request.bearer_auth(self.secrets.admin[0].reveal()).send().await?)
+        Ok(request.bearer_auth(self.secrets.admin[0].reveal()))
     }
 
     async fn ask(&self, member: &Member) -> Result<Progress> {
-        let response = self.call(Method::POST, member, PROGRESS_PATH).await?;
+        let response = self.request(Method::POST, member, PROGRESS_PATH)?.send().await?;
         Ok(response.error_for_status()?.json().await?)
     }
 }
@@ -121,6 +188,15 @@ impl Round {
     pub fn settled(&self) -> usize {
         let is_settled = |peer| self.word_of(peer).is_some_and(|it| it.is_settled);
         self.replica_sets.iter().filter(|set| set.members().all(is_settled)).count()
+    }
+
+    /// A server that holds a replica, and could not hear that the world closes.
+    pub fn without_coordinator(&self) -> Option<ServerId> {
+        let replicas = self.replica_sets.iter().flat_map(|set| set.members());
+        replicas
+            .filter_map(|it| self.word_of(it))
+            .find(|it| it.vouched_record.is_none())
+            .map(|it| it.server)
     }
 
     /// Whether a server is sure of a coordinator that has this very record.

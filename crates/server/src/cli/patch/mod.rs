@@ -9,7 +9,6 @@ mod facts;
 mod fleet;
 mod stages;
 mod store;
-mod tester;
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -19,10 +18,11 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use surefoot_game::{Game, Loaded};
 use surefoot_node::map::ServerId;
+use surefoot_service::signals::Stop;
 
 use self::fleet::Fleet;
 pub use self::stages::Choices;
-use self::stages::{SERVED_WITHIN, retry};
+use self::stages::SERVED_WITHIN;
 use super::{say, up};
 use crate::config::read_world;
 use crate::staging::Release;
@@ -74,6 +74,9 @@ pub struct Patch {
     /// Stop once this build runs, and leave the world closed. Until it opens, going back loses nothing
     #[arg(long)]
     keep_closed: bool,
+    /// Go on without --world, although the configuration names a world that a patch has replaced
+    #[arg(long)]
+    earlier_world: bool,
     /// How long to wait for the servers at each stage
     #[arg(long, default_value_t = DEFAULT_WAIT_S, value_name = "SECONDS")]
     wait_s: u64,
@@ -92,14 +95,22 @@ pub struct Candidate<G> {
 }
 
 impl Target {
+    /// Whether `--set` gives this key, or any under it.
+    fn sets(&self, key: &str) -> bool {
+        self.set.iter().any(|it| it.split(['.', '=']).next().map(str::trim) == Some(key))
+    }
+
+    /// Whoever names a coordinator means that cluster, whatever `up` has left in the directory.
     fn file_of_up(&self) -> Option<PathBuf> {
-        Some(up::config_file(&self.dir, 1)).filter(|it| self.config.is_none() && it.exists())
+        let is_named =
+            self.config.is_some() || self.sets("coordinator") || is_coordinator_in_environment();
+        Some(up::config_file(&self.dir, 1)).filter(|it| !is_named && it.exists())
     }
 
     fn config(&self) -> Result<Config> {
         let file = self.config.clone().or_else(|| self.file_of_up());
         ensure!(
-            file.is_some() || !self.set.is_empty(),
+            file.is_some() || !self.set.is_empty() || is_coordinator_in_environment(),
             "`surefoot up` has not run in {}: give --config or --dir",
             self.dir.display()
         );
@@ -108,6 +119,11 @@ impl Target {
         let config = Config::load(file.as_deref(), &set)?;
         Ok(Config { world: self.world.clone().or(config.world), ..config })
     }
+}
+
+fn is_coordinator_in_environment() -> bool {
+    std::env::vars_os()
+        .any(|(name, _)| name.as_encoded_bytes().starts_with(b"SUREFOOT__COORDINATOR"))
 }
 
 impl Stage {
@@ -126,7 +142,16 @@ impl Stage {
 
 impl Patch {
     pub fn run<G: Game>(self) -> Result<()> {
-        let Patch { dry_run, quarantine, unstaged, keep_closed, wait_s, secrets, target } = self;
+        let Patch {
+            dry_run,
+            quarantine,
+            unstaged,
+            keep_closed,
+            earlier_world,
+            wait_s,
+            secrets,
+            target,
+        } = self;
         let config = target.config()?;
         let config = Config { secrets: secrets.or(config.secrets), ..config };
         let candidate = Candidate::<G>::load(&config)?;
@@ -134,8 +159,13 @@ impl Patch {
         if target.file_of_up().is_some() && !dry_run {
             candidate.stage(&config)?;
         }
+        let earlier_world = earlier_world || target.world.is_some();
         let wait = Duration::from_secs(wait_s);
-        candidate.patch(&config, Choices { dry_run, quarantine, unstaged, keep_closed, wait })
+        candidate.patch(
+            &config,
+            Choices { dry_run, quarantine, unstaged, keep_closed, earlier_world, wait },
+            None,
+        )
     }
 }
 
@@ -152,18 +182,18 @@ impl<G: Game> Candidate<G> {
         config.staging().add::<G>(&self.release, &self.world)
     }
 
-    pub fn patch(&self, config: &Config, choices: Choices) -> Result<()> {
+    pub fn patch(&self, config: &Config, choices: Choices, stop: Option<&Stop>) -> Result<()> {
         let secrets = Secrets::load(config.secrets.as_deref())?;
-        let fleet = Fleet::connect(config, &secrets).context("nothing was done")?;
+        let fleet = Fleet::connect(config, &secrets, stop).context("nothing was done")?;
         let tried = Cell::default();
         let close_facts = || {
             let (mut mirror, mut changed) = (tried.take(), Vec::new());
-            retry(choices.wait, || facts::fence(&fleet, &mut mirror, &mut changed))?;
+            fleet.retry(choices.wait, || facts::fence(&fleet, &mut mirror, &mut changed))?;
             if changed.is_empty() { Ok(()) } else { facts::try_all(&self.game, &mirror) }
         };
         let try_players = |with_online| {
             if with_online {
-                retry(SERVED_WITHIN, || fleet.has_facts())?;
+                fleet.retry(SERVED_WITHIN, || fleet.has_facts())?;
             }
             tried.set(facts::try_stored(&self.game, &fleet)?);
             dry_run::run(&self.game, &fleet, with_online)

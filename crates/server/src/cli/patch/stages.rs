@@ -1,22 +1,26 @@
 //! The stages of a patch: check, close, settle, switch, open.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use reqwest::StatusCode;
 use surefoot_coordinator::{ClusterRecord, Stage, Witness};
 use surefoot_game::Identity;
-use surefoot_node::map::ServerId;
+use surefoot_node::incident::Call;
+use surefoot_node::map::{Member, ServerId};
 
 use super::dry_run::Findings;
 use super::fleet::{Fleet, Round};
 use super::store;
+use crate::AdminError;
+use crate::api::Incident;
 use crate::cli::say;
 use crate::founding::check_order;
 use crate::staging::Release;
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
-const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// No failover takes this long.
 pub const SERVED_WITHIN: Duration = Duration::from_secs(5);
 /// A crash report stays in the coordinator for good.
@@ -31,6 +35,7 @@ pub struct Choices {
     pub quarantine: bool,
     pub unstaged: bool,
     pub keep_closed: bool,
+    pub earlier_world: bool,
     pub wait: Duration,
 }
 
@@ -42,6 +47,8 @@ struct Run<'a> {
     record: ClusterRecord,
     witness: Option<Witness>,
     closed_at: Instant,
+    /// The servers that have answered this run at any time.
+    answered: BTreeSet<ServerId>,
 }
 
 /// `try_players` makes the dry run, and is told whether any may be online. `close_facts` is called once
@@ -54,9 +61,16 @@ pub fn run(
     close_facts: &dyn Fn() -> Result<()>,
 ) -> Result<()> {
     let record = fleet.record()?;
-    let mut run = Run { fleet, ours, choices, record, witness: None, closed_at: Instant::now() };
-    let is_running = run.record.cluster.game == ours.game
-        && fleet.coordinator.has_admitted(&run.record, &ours.build);
+    let mut run = Run {
+        fleet,
+        ours,
+        choices,
+        record,
+        witness: None,
+        closed_at: Instant::now(),
+        answered: BTreeSet::new(),
+    };
+    let is_running = run.is_running();
     if is_running && *run.record.stage() == Stage::Open && !choices.dry_run {
         return say("The cluster runs this build already, and the world is open.");
     }
@@ -69,23 +83,28 @@ pub fn run(
     }
     if !is_running {
         // A dry run can take minutes.
-        run.await_store().context("the world stays open")?;
+        run.await_store().and_then(|()| run.await_coordinator()).context("the world stays open")?;
         run.switch(close_facts)?;
     }
     run.open().context(RUN_AGAIN)
 }
 
 impl Run<'_> {
-    /// The game that was last open. No saved state is of a later version.
-    fn last_played(&self) -> Identity {
-        match self.record.stage() {
-            Stage::SwitchedFrom(game) => *game,
-            _ => self.record.cluster.game,
-        }
+    /// Whether no switch is needed. `admit_build` may have put another build on a server since the last.
+    fn is_running(&self) -> bool {
+        let (coordinator, Release { build, game }) = (&self.fleet.coordinator, self.ours);
+        let is_admitted = |it: &str| coordinator.has_admitted(&self.record, it);
+        let mut builds =
+            self.fleet.members().into_iter().filter_map(|it| coordinator.build_of(it.id));
+        self.record.cluster.game == *game
+            && is_admitted(build)
+            && builds.all(|it| it == *build || !is_admitted(&it))
+            && (*self.record.stage() != Stage::Open
+                || coordinator.named_build(&self.record) == *build)
     }
 
     fn check(&mut self, try_players: &dyn Fn(bool) -> Result<Findings>) -> Result<()> {
-        let (old, new) = (self.last_played(), self.ours.game);
+        let (old, new) = (self.record.last_played(), self.ours.game);
         let (ours, theirs) = (self.fleet.config.cluster.world_seed, self.record.cluster.world_seed);
         ensure!(
             ours == theirs,
@@ -102,7 +121,13 @@ impl Run<'_> {
             self.check_servers()?;
         }
         self.await_store()?;
-        if old == new {
+        self.check_world()?;
+        if is_open {
+            self.check_replays()?;
+        } else if !self.choices.dry_run
+            && self.fleet.coordinator.was_last_open(&self.record, &self.ours.build, new)
+        {
+            // Nothing has changed since this build ran, and the way back must depend on nothing.
             return Ok(());
         }
         let findings = try_players(is_open)?;
@@ -112,11 +137,12 @@ impl Run<'_> {
             failed == 0 || (self.choices.quarantine && !self.choices.dry_run),
             "this build fails on {failed} players: mend it, or add --quarantine to patch without them"
         );
-        self.quarantine_ahead(&findings)
+        if self.choices.dry_run { Ok(()) } else { self.plan_quarantine(findings) }
     }
 
     fn check_servers(&self) -> Result<()> {
-        let (Round { answers, silent, .. }, name) = (self.fleet.ask_all(), self.ours.name());
+        let (round, name) = (self.fleet.ask_all(), self.ours.name());
+        let Round { answers, silent, .. } = &round;
         for (server, why) in silent {
             say(&format!(
                 "Server {} does not answer, and will follow when it starts: {why}",
@@ -130,41 +156,101 @@ impl Run<'_> {
             "this release is not staged on servers {lacking}: run this build's `stage` there, with \
              the same world file"
         );
-        let is_old = |it: &String| *it != name && Release::named(it, self.last_played()).is_some();
+        let is_old =
+            |it: &String| *it != name && Release::named(it, self.record.last_played()).is_some();
         let is_open = *self.record.stage() == Stage::Open;
         if is_open && !answers.values().all(|it| it.staged.iter().any(is_old)) {
             say("The old build is not staged on every server. To go back, run its `stage` first.")?;
         }
+        let staged = self.fleet.members_in(&round, |it| it.staged.contains(&name));
+        self.fleet.rehearse(&name, &staged)
+    }
+
+    fn await_coordinator(&self) -> Result<()> {
+        if *self.record.stage() != Stage::Open {
+            return Ok(());
+        }
+        self.fleet.retry(SERVED_WITHIN, || match self.fleet.ask_all().without_coordinator() {
+            Some(server) => {
+                bail!("server {} cannot use the coordinator: mend that, or stop it", server.0)
+            }
+            None => Ok(()),
+        })
+    }
+
+    /// A patch does not rewrite the configuration, which may therefore still name the world before it.
+    fn check_world(&self) -> Result<()> {
+        let ours = self.ours.game.world;
+        if self.choices.earlier_world
+            || [self.record.last_played().world, self.record.cluster.game.world].contains(&ours)
+        {
+            return Ok(());
+        }
+        ensure!(
+            ours != self.record.as_founded().game.world
+                && store::former_games(self.fleet)?.iter().all(|it| it.world != ours),
+            "the configuration gives a world that a patch has replaced. Name the present one with \
+             --world, or add --earlier-world to go back"
+        );
         Ok(())
     }
 
-    /// A leader quarantines most failing players when it meets them. The others are reported now.
-    fn quarantine_ahead(&self, findings: &Findings) -> Result<()> {
-        let ahead = Vec::from_iter(findings.failures.iter().filter(|it| !it.is_left_to_leader));
+    /// Such a player's replicas can never be settled, so the world would close in vain.
+    fn check_replays(&self) -> Result<()> {
+        let client = self.fleet.client()?;
+        let mut unreplayed = Vec::new();
+        for Incident { session, call, inputs, .. } in client.quarantine()? {
+            if (call == Call::Replay || !inputs.is_empty())
+                && let Err(AdminError::Refused(StatusCode::CONFLICT, why)) =
+                    client.players(&[session])
+                && why.contains("replay")
+            {
+                unreplayed.push(session.to_string());
+            }
+        }
         ensure!(
-            ahead.len() <= MAX_REPORTS,
+            unreplayed.is_empty(),
+            "the saved steps of players {} do not replay, and no other build could take them over. \
+             Run `surefoot release` for each first, with --accept-loss if need be",
+            unreplayed.join(", ")
+        );
+        Ok(())
+    }
+
+    /// A leader quarantines a player whose migration fails when it meets that. The others get crash
+    /// reports, but only as the world opens, since the patch may yet be taken back.
+    fn plan_quarantine(&self, findings: Findings) -> Result<()> {
+        let planned = findings.failures.into_iter().filter(|it| !it.is_left_to_leader);
+        let planned = Vec::from_iter(planned.map(|it| it.incident));
+        ensure!(
+            planned.len() <= MAX_REPORTS,
             "so many players can be quarantined only by a migration: raise the game's version"
         );
-        for failure in ahead {
-            let last = self.fleet.coordinator.read(|map| map.last_report);
-            self.fleet.coordinator.report_crash(ServerId(u16::MAX), last, &failure.incident)?;
+        self.fleet.coordinator.plan_quarantine(&self.ours.name(), &planned)
+    }
+
+    fn quarantine_as_planned(&self) -> Result<()> {
+        let (coordinator, name) = (&self.fleet.coordinator, self.ours.name());
+        let planned = coordinator.planned_quarantine(&name)?;
+        for incident in &planned {
+            let last = coordinator.read(|map| map.last_report);
+            coordinator.report_crash(ServerId(u16::MAX), last, incident)?;
         }
-        Ok(())
+        if planned.is_empty() { Ok(()) } else { coordinator.plan_quarantine(&name, &[]) }
     }
 
     fn switch(&mut self, close_facts: &dyn Fn() -> Result<()>) -> Result<()> {
         // A build that has never been open has left the disks as settled as it found them.
-        if !matches!(self.record.stage(), Stage::SwitchedFrom(_)) {
+        if !self.record.has_switched() {
             self.closed_at = Instant::now();
             self.write(Stage::ClosedFor(self.ours.name()), false).context(RUN_AGAIN)?;
             self.report("The world is closed, and clients are being told.")?;
-            let facts = if self.last_played() == self.ours.game { Ok(()) } else { close_facts() };
-            if let Err(why) = facts.and_then(|()| self.settle()) {
+            if let Err(why) = close_facts().and_then(|()| self.settle()) {
                 self.write(Stage::Open, false).context(RUN_AGAIN)?;
                 bail!("the world is open again, on the old build: {why:#}");
             }
         }
-        self.write(Stage::SwitchedFrom(self.last_played()), true).context(RUN_AGAIN)?;
+        self.write(Stage::SwitchedFrom(self.record.last_played()), true).context(RUN_AGAIN)?;
         self.report("The servers are switching to this build.")
     }
 
@@ -185,10 +271,33 @@ impl Run<'_> {
             return self
                 .report("This build serves every shard. Run `patch` again to open the world.");
         }
-        retry(self.choices.wait, || store::name_game(self.fleet, &self.record))
+        self.fleet
+            .retry(self.choices.wait, || store::name_game(self.fleet, &self.record))
             .context("cannot use the player store")?;
+        if self.record.has_switched() {
+            self.quarantine_as_planned()?;
+        }
         self.write(Stage::Open, false)?;
-        self.report("The world is open.")
+        self.report("The world is open.")?;
+        self.await_stragglers()
+    }
+
+    /// The world opens as soon as every shard is served. But the operator's next command may ask any server.
+    fn await_stragglers(&mut self) -> Result<()> {
+        let (fleet, patches) = (self.fleet, self.record.patches());
+        let serves = |member: &Member| {
+            let status = fleet.client_of(member).and_then(|it| Ok(it.status()?));
+            status.is_ok_and(|it| it.patches == patches && !it.patching && it.is_served())
+        };
+        let mut late = fleet.members();
+        late.retain(|it| self.answered.contains(&it.id));
+        let waited = fleet.retry(SERVED_WITHIN, || {
+            late.retain(|it| !serves(it));
+            let ids = Vec::from_iter(late.iter().map(|it| it.id.0.to_string())).join(", ");
+            ensure!(late.is_empty(), "Servers {ids} do not serve it yet: see `status`.");
+            Ok(())
+        });
+        waited.or_else(|why| self.report(&why.to_string()))
     }
 
     /// Nobody who is logged out could come back without the store, and a dry run needs all of it.
@@ -199,7 +308,9 @@ impl Run<'_> {
         let limit = if self.choices.dry_run { SERVED_WITHIN } else { self.choices.wait };
         store::check_ready(self.fleet).or_else(|why| {
             say(&format!("Waiting for the player store: {why:#}."))?;
-            retry(limit, || store::check_ready(self.fleet)).context("cannot use the player store")
+            self.fleet
+                .retry(limit, || store::check_ready(self.fleet))
+                .context("cannot use the player store")
         })
     }
 
@@ -225,10 +336,12 @@ impl Run<'_> {
                 self.witness = Some(witness);
             }
             self.witness.iter().for_each(Witness::answer);
+            self.answered.extend(round.answers.keys());
             let done = count(&round);
             if done == shards {
                 return Ok(());
             }
+            self.fleet.check_not_stopped()?;
             let progress = format!("{done} of {shards} shards are {what}");
             if began.elapsed() > limit {
                 let silent =
@@ -244,17 +357,6 @@ impl Run<'_> {
 
     fn report(&self, text: &str) -> Result<()> {
         say(&format!("{:5.1} s  {text}", self.closed_at.elapsed().as_secs_f64()))
-    }
-}
-
-/// Gives the first success, or the last failure once `limit` has passed.
-pub fn retry<T>(limit: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let began = Instant::now();
-    loop {
-        match attempt() {
-            Err(_) if began.elapsed() < limit => std::thread::sleep(RETRY_AFTER),
-            outcome => return outcome,
-        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use surefoot_coordinator::{ClusterRecord, Map};
+use surefoot_game::Identity;
 use surefoot_node::store::Assignment;
 
 use super::fleet::Fleet;
@@ -10,10 +11,7 @@ use crate::founding::check_owner;
 
 /// Fails unless the store answers, saves, and has every write that the servers rely on.
 pub fn check_ready(fleet: &Fleet) -> Result<()> {
-    let answers = fleet.ask_all().answers;
-    let up = Vec::from_iter(fleet.members().into_iter().filter(|it| answers.contains_key(&it.id)));
-    let client = fleet.client_of(up.first().context("no server answers")?)?;
-    let client = client.with_servers(&Vec::from_iter(up.iter().map(|it| it.admin)));
+    let client = fleet.client()?;
     let StoreLoss { behind, unanswered, .. } = client.preview_store_loss()?;
     ensure!(behind.is_empty(), "it has lost writes: see `surefoot accept-store-loss`");
     ensure!(unanswered.is_empty(), "{} shards have no leader to judge it", unanswered.len());
@@ -21,6 +19,15 @@ pub fn check_ready(fleet: &Fleet) -> Result<()> {
         Some(advice) => bail!(advice),
         None => Ok(()),
     }
+}
+
+/// The games that the store's players have had before patches.
+pub fn former_games(fleet: &Fleet) -> Result<Vec<Identity>> {
+    let store = surefoot_store::Client::new(&fleet.config.store, fleet.secrets.for_store())?;
+    let history = store
+        .game_history()
+        .context("cannot ask which worlds the cluster has had: give --world")?;
+    Ok(history.former_games)
 }
 
 /// `adopt-store` goes by the game that the store names, so no state may be of a later one. Even a

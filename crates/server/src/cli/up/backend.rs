@@ -17,9 +17,10 @@ use axum::{Json, Router};
 use serde_json::{Value, json};
 use surefoot_game::SessionId;
 use surefoot_http::{Limits, Listener};
-use surefoot_node::map::ServerId;
+use surefoot_node::map::{Member, ServerId};
 use surefoot_node::status::Condition;
 use surefoot_wire::Token;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tower_http::services::ServeDir;
 
@@ -27,26 +28,31 @@ use crate::api::{ClusterStatus, CommandRequest, Commanded, Location, TokenReques
 use crate::http::problem::{self, Answer, Refusal};
 use crate::http::{dashboard, decode_json};
 use crate::serve::process;
+use crate::staging::Staging;
 use crate::{AdminClient, AdminError};
 
-const REPAIR_WITHIN: Duration = Duration::from_secs(10);
+const REPAIR_WITHIN: Duration = Duration::from_secs(20);
 
 type Shared = State<Arc<Backend>>;
 
 pub struct Backend {
     pub cluster: AdminClient,
+    pub staging: Staging,
     /// Where the relay takes browsers.
     pub gateway: SocketAddr,
     /// The view server's address, and where it takes browsers.
     pub view: (SocketAddr, SocketAddr),
     /// To the loop that owns the processes.
     pub kills: mpsc::Sender<ServerId>,
+    /// The others take a moment to find it gone, and the status looks whole until then.
+    pub last_killed: Mutex<Option<Member>>,
 }
 
 impl Backend {
     /// Serves on other threads until the process ends.
     pub fn start(self, address: SocketAddr, page: Option<&FilePath>) -> Result<()> {
         let api = Router::new()
+            .route("/play/world", get(world))
             .route("/play/{session}/ticket", post(ticket))
             .route("/play/{session}/location", get(async |it, id| locate(it, id).await.map(Json)))
             .route("/play/{session}/command", post(command))
@@ -114,6 +120,12 @@ async fn ticket(State(backend): Shared, Path(session): Path<SessionId>) -> Answe
     })))
 }
 
+/// A patch may have replaced the file that `up` was given.
+async fn world(State(backend): Shared) -> Answer<Vec<u8>> {
+    let game = backend.ask(AdminClient::cluster).await?.game;
+    backend.staging.world_of(game).map_err(Refusal::unavailable)
+}
+
 async fn locate(State(backend): Shared, Path(session): Path<SessionId>) -> Answer<Location> {
     let found = backend.ask(move |cluster| cluster.locate(&[session])).await?.pop();
     found.ok_or_else(|| Refusal::unavailable("the cluster did not say"))
@@ -130,15 +142,21 @@ async fn command(
 /// The promise is for one crash at a time, so it waits for the last to be repaired.
 async fn kill_owner(backend: Shared, session: Path<SessionId>) -> Answer<Json<ServerId>> {
     let deadline = Instant::now() + REPAIR_WITHIN;
-    while !is_whole(&backend.ask(AdminClient::status).await?) {
-        if Instant::now() > deadline {
+    let mut last_killed = backend.last_killed.lock().await;
+    let status = loop {
+        let status = backend.ask(AdminClient::status).await?;
+        let is_back = status.servers.iter().all(|it| Some(&it.member) != last_killed.as_ref());
+        if is_back && is_whole(&status) {
+            break status;
+        } else if Instant::now() > deadline {
             return Err(Refusal::unavailable("the cluster is still repairing itself"));
         }
         sleep(Duration::from_millis(100)).await;
-    }
+    };
     let owner = locate(backend.clone(), session).await?.owner;
     let server = owner.ok_or_else(|| Refusal::unavailable("the player has no owner"))?.server;
     backend.kills.send(server).map_err(Refusal::unavailable)?;
+    *last_killed = status.servers.into_iter().map(|it| it.member).find(|it| it.id == server);
     Ok(Json(server))
 }
 

@@ -62,6 +62,7 @@ impl Process {
         let out = OpenOptions::new().create(true).append(true).open(&log)?;
         // Its own group, so that Ctrl-C reaches only `up`, which stops things in order.
         command.stdin(Stdio::null()).stdout(out.try_clone()?).stderr(out).process_group(0);
+        surefoot_net::thread::stop_with_this_thread(&mut command);
         Ok(Process { command, log, child: None, restart_at: None })
     }
 
@@ -133,12 +134,14 @@ impl Server {
         self.client.status().is_ok_and(|status| !status.coordinator_in_doubt)
     }
 
-    /// Restarts it now if it has ended, and waits a while for it to trust the coordinator.
-    pub fn revive(&mut self) -> Result<()> {
+    /// Restarts those that have ended, and waits a while for all to trust the coordinator.
+    pub fn revive(servers: &mut [&mut Server]) -> Result<()> {
         let began = Instant::now();
-        while !self.trusts_coordinator() && began.elapsed() < REVIVE_WITHIN {
-            self.process.restart_at = Some(began);
-            self.supervise()?;
+        while !servers.iter().all(|it| it.trusts_coordinator()) && began.elapsed() < REVIVE_WITHIN {
+            for server in servers.iter_mut() {
+                server.process.restart_at = Some(began);
+                server.supervise()?;
+            }
             std::thread::sleep(Duration::from_millis(50));
         }
         Ok(())

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use surefoot_game::Game;
 use surefoot_node::map::ServerId;
@@ -90,7 +90,14 @@ impl Up {
         configs.iter_mut().for_each(|it| it.store = StoreConfig::embedded(store_address));
         let view = (free_ports(&mut next, 1)?, free_ports(&mut next, 1)?);
         let (kills, doomed) = mpsc::channel();
-        let backend = Backend { cluster: client.clone(), gateway, view, kills };
+        let backend = Backend {
+            cluster: client.clone(),
+            staging: configs[0].staging(),
+            gateway,
+            view,
+            kills,
+            last_killed: Default::default(),
+        };
         backend.start(site, self.page.as_deref())?;
 
         // If the saved world is of an earlier game, its servers start as the release that last ran it.
@@ -119,7 +126,7 @@ impl Up {
             if let Ok(status) = client.status() {
                 let is_ours = status.identity == ours.release.game && !status.patching;
                 if status.is_served() && !std::mem::replace(&mut is_patched, true) {
-                    outcome = bring_world_along(&ours, &config, &status);
+                    outcome = bring_world_along(&ours, &config, &status, &stop);
                 } else if !is_ours {
                     bots.stop();
                 } else if status.is_served() {
@@ -134,16 +141,16 @@ impl Up {
         }
         say("\nStopping.").ok();
         drop((bots, game_backend, relay, view));
-        self.stop(servers, store)?;
-        outcome
+        match (outcome, self.stop(servers, store)) {
+            (Err(cause), Err(why)) => bail!("{cause:#}\nand then: {why:#}"),
+            (outcome, stopped) => outcome.and(stopped),
+        }
     }
 
     fn stop(&self, mut servers: Vec<Server>, store: Store) -> Result<()> {
         // If a server's last run ended in a crash, the next start would wait for an operator.
         let mut crashed = Vec::from_iter(servers.iter_mut().filter(|it| !it.trusts_coordinator()));
-        if let [server] = &mut crashed[..] {
-            server.revive()?;
-        }
+        Server::revive(&mut crashed)?;
         servers.iter_mut().for_each(Server::ask_to_stop);
         let stopped = Vec::from_iter(servers.iter_mut().map(Server::wait));
         // The servers save their players to the store as they stop, so it goes last.
@@ -212,11 +219,12 @@ fn bring_world_along<G: Game>(
     ours: &Candidate<G>,
     config: &Config,
     status: &ClusterStatus,
+    stop: &Stop,
 ) -> Result<()> {
     let Release { build, game } = &ours.release;
     if status.patching || status.identity != *game || status.builds.values().any(|it| it != build) {
         let wait = Duration::from_secs(DEFAULT_WAIT_S);
-        ours.patch(config, Choices { wait, ..Choices::default() })
+        ours.patch(config, Choices { wait, earlier_world: true, ..Choices::default() }, Some(stop))
             .context("cannot patch the saved world, which --fresh would erase")?;
     }
     config.staging().keep_only(&ours.release)

@@ -1,4 +1,4 @@
-//! Runs the dry run's calls on a thread of their own, which is left behind if one loops or crashes.
+//! Runs a command's calls of the game on a thread of their own, which is left behind if one loops or crashes.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -6,12 +6,13 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use surefoot_game::{Game, SessionId};
-use surefoot_net::thread::{Watched, trap_exits};
+use surefoot_net::thread::trap_exits;
 use surefoot_node::dry_run::SavedPlayer;
 use surefoot_node::guard::{CallId, Guard};
 use surefoot_node::incident::{Cause, Incident};
+use surefoot_node::rescue::RescuedPlayer;
 
-use crate::lookout::{Finding, HUNG_AFTER, LOOK_EVERY, Lookout};
+use crate::lookout::{Finding, HUNG_AFTER, LOOK_EVERY, Lookout, watch_under};
 use crate::serve::process::catch_panics_under;
 
 /// Each may spin until the process ends.
@@ -38,6 +39,18 @@ impl<G: Game> Subject<G> for SavedPlayer<G> {
     }
 }
 
+impl<G: Game> Subject<G> for RescuedPlayer<G> {
+    type Output = ();
+
+    fn id(&self) -> SessionId {
+        RescuedPlayer::id(self)
+    }
+
+    fn try_with(&self, game: &G, guard: &Guard) -> Outcome<()> {
+        RescuedPlayer::try_with(self, game, guard)
+    }
+}
+
 pub type Outcome<T> = Result<T, Box<Incident>>;
 /// Some subjects, and the place of the first to try.
 type Job<S> = (Arc<Vec<S>>, usize);
@@ -61,7 +74,7 @@ impl<G: Game, S: Subject<G>> Tester<G, S> {
         let shared = (game.clone(), guard.clone(), outcomes.clone());
         std::thread::Builder::new().name("dry-run".into()).spawn(move || {
             let (game, guard, outcomes) = shared;
-            watch.send(Watched::this_thread()).ok();
+            watch.send(watch_under(guard.clone())).ok();
             catch_panics_under(guard.clone());
             // Without the filter, a call that exits only ends the dry run.
             trap_exits().ok();

@@ -1,0 +1,145 @@
+//! What `patch` refuses before it closes the world, and what it leaves as it was.
+
+use std::fs;
+
+use surefoot::server::api::Release;
+
+use crate::studio::wait_until;
+use crate::world::{Fault, NARROW, PLAYER, World};
+
+#[test]
+fn every_server_serves_the_open_world_once_patch_has_returned() {
+    let world = World::new();
+    let slow = world.build("-DSLOW_START");
+    world.patch(&slow, &[], 0);
+    for server in 0..4 {
+        let status = world.studio.client_of(server).status().unwrap();
+        assert!(status.patches == 1 && !status.patching);
+    }
+}
+
+#[test]
+fn a_player_whose_steps_do_not_replay_is_named_before_the_world_closes() {
+    let mut world = World::new();
+    world.send(0, Fault::ThrowsDice);
+    let _playing = world.first.play(&world.admin);
+    // A kill just after the whole state was logged leaves nothing to replay.
+    while !world.is_quarantined() {
+        let before = world.steps();
+        wait_until("it plays", || world.steps() != before);
+        let owner = world.admin.locate(&[PLAYER]).unwrap()[0].owner.unwrap().server.0 as u8;
+        world.studio.restart(owner, || world.first.server());
+        let restarted = world.studio.client_of(owner);
+        wait_until("it is back", || restarted.status().is_ok_and(|it| it.is_protected()));
+    }
+    let next = world.build("-DVERSION=2");
+    for flag in ["--dry-run", "--wait-s=20"] {
+        let refusal = world.patch(&next, &[flag], 1);
+        assert!(refusal.contains("nothing was done: the saved steps of players 1 do"), "{refusal}");
+    }
+    world.admin.release(PLAYER, Release { accept_loss: true, drop_commands: false }).unwrap();
+    world.patch(&next, &[], 0);
+}
+
+#[test]
+fn a_patch_brings_an_earlier_world_back_only_when_it_is_asked_to() {
+    let world = World::new();
+    fs::write(world.studio.path("level"), "2").unwrap();
+    (0..4).for_each(|server| _ = world.as_server(server, &world.first, "stage --world level", 0));
+    world.as_server(0, &world.first, "patch --world level", 0);
+    let next = world.build(NARROW);
+    assert!(world.patch(&next, &[], 1).contains("a world that a patch has replaced"));
+    assert!(world.patch(&next, &["--earlier-world"], 0).contains("another world file"));
+}
+
+#[test]
+fn a_cluster_that_is_named_by_its_settings_gets_none_from_the_directory_of_up() {
+    let world = World::new();
+    fs::create_dir(world.studio.path(".surefoot")).unwrap();
+    fs::write(world.studio.path(".surefoot/server-1.toml"), "world = 'level'").unwrap();
+    fs::write(world.studio.path("level"), "2").unwrap();
+    assert!(world.as_server(0, &world.first, "patch --dry-run", 0).contains("the same game"));
+}
+
+#[test]
+fn a_patch_replaces_a_build_that_was_only_admitted() {
+    let mut world = World::new();
+    let other = world.build(NARROW);
+    let [ours, theirs] =
+        [&world.first, &other].map(|it| world.cli(it, "build", 0).trim().to_owned());
+    world.studio.settings.push(format!("admit_build={theirs}"));
+    world.studio.restart(0, || other.server());
+    let restarted = world.studio.client_of(0);
+    wait_until("it is back", || restarted.status().is_ok_and(|it| it.is_protected()));
+    world.patch(&world.first, &[], 0);
+    assert!(restarted.status().unwrap().builds.values().all(|it| *it == ours));
+}
+
+#[test]
+fn a_drain_outlasts_a_patch() {
+    let world = World::new();
+    world.cli(&world.first, "drain 3", 0);
+    world.patch(&world.build("-DVERSION=2"), &[], 0);
+    let status = world.studio.client_of(3).status().unwrap();
+    assert_eq!(format!("{:?}", status.servers[3].loads[0].condition), "Draining");
+    let mut replicas = status.shards.iter().flat_map(|it| it.leader.iter().chain(&it.followers));
+    assert!(replicas.all(|it| it.server.0 != 3));
+}
+
+#[test]
+fn servers_that_are_all_draining_still_serve_after_a_patch() {
+    let world = World::new();
+    world.walk(1);
+    for server in world.admin.status().unwrap().servers {
+        world.admin.drain(server.member.id).unwrap();
+    }
+    let next = world.build("-DVERSION=2");
+    world.patch(&next, &["--wait-s=20"], 0);
+    assert_ne!(world.steps(), [0; 4]);
+}
+
+#[test]
+fn a_patch_is_refused_if_a_server_could_not_start_again() {
+    let mut world = World::new();
+    let (next, file) = (world.build("-DVERSION=2"), world.studio.path("server.toml"));
+    fs::write(&file, "").unwrap();
+    world.studio.restart(2, || {
+        let mut command = world.first.server();
+        command.env("SUREFOOT_CONFIG", &file);
+        command
+    });
+    let restarted = world.studio.client_of(2);
+    wait_until("it is back", || restarted.status().is_ok_and(|it| it.is_protected()));
+    fs::write(&file, "wokers = 2").unwrap();
+    let refusal = world.patch(&next, &[], 1);
+    assert!(
+        refusal.contains("could not start on server 2") && refusal.contains("wokers"),
+        "{refusal}"
+    );
+    fs::write(&file, "").unwrap();
+
+    let staged = fs::read_dir(world.studio.path("data-1/releases")).unwrap().next().unwrap();
+    fs::write(staged.unwrap().path().join("world"), "another").unwrap();
+    assert!(
+        world.as_server(0, &next, "patch", 1).contains("server 1: the staged files are damaged")
+    );
+    world.patch(&next, &[], 0);
+    assert_eq!(world.studio.servers_lost(), 0);
+}
+
+/// A release from before this format is staged without the file that names one.
+#[test]
+fn a_release_of_an_earlier_format_is_the_way_back_only_until_the_world_has_opened() {
+    let world = World::new();
+    for server in 0..4 {
+        world.as_server(server, &world.first, "stage", 0);
+        let mut staged =
+            fs::read_dir(world.studio.path(&format!("data-{server}/releases"))).unwrap();
+        fs::remove_file(staged.next().unwrap().unwrap().path().join("format")).ok();
+    }
+    let next = world.build(NARROW);
+    world.patch(&next, &["--keep-closed"], 0);
+    world.as_server(0, &world.first, "patch", 0);
+    world.patch(&next, &[], 0);
+    assert!(world.as_server(0, &world.first, "patch", 1).contains("not staged"));
+}

@@ -1,0 +1,78 @@
+/* Tally: a player has one number, which commands move. Commands can also plant a fault in its steps.
+ * Each macro gives another build. */
+#include <pthread.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+#include "surefoot.h"
+
+#ifndef VERSION
+#define VERSION 1
+#endif
+#ifndef LEVEL /* The highest number that `validate` allows. */
+#define LEVEL 1000
+#endif
+#ifndef FACTS
+#define FACTS 0
+#endif
+#ifndef MIGRATES
+#define MIGRATES 1
+#endif
+
+enum { SOUND, CRASHES_IN_A_JOB, THROWS_DICE, LOOPS_IN_A_RESCUE };
+typedef struct {
+    int32_t x, fault, steps, padding;
+    SurefootClock clock;
+    SurefootFactHead head;
+    uint64_t fact;
+} State;
+typedef struct { int32_t dx, fault; } Command;
+
+static void *load_world(void *context, uint64_t seed, const uint8_t *file, size_t size) {
+    return "every world is alike";
+}
+
+static void spawn(const void *world, uint64_t session, void *state) {}
+static void *job(void *state) { abort(); }
+
+static void step(const void *world, void *state, const void *input) {
+    State *it = state;
+    pthread_t thread;
+    it->clock.now += FACTS;
+    it->steps += it->fault == THROWS_DICE ? getpid() % 1000 : 1;
+    if (it->fault == CRASHES_IN_A_JOB && !pthread_create(&thread, NULL, job, it)) pthread_join(thread, NULL);
+}
+
+static void command(const void *world, void *state, const void *bytes) {
+    ((State *)state)->x += ((const Command *)bytes)->dx;
+    ((State *)state)->fault = ((const Command *)bytes)->fault;
+}
+
+static void position(const void *world, const void *state, int64_t *mm) {
+    for (volatile bool loops = ((const State *)state)->fault == LOOPS_IN_A_RESCUE && !access("old-0", F_OK); loops;) {}
+}
+
+static const char *migrate(const void *world, uint32_t from, uint64_t session, const void *old, void *state) {
+    *(State *)state = *(const State *)old;
+    return MIGRATES ? NULL : "it is too old";
+}
+
+static const char *validate(const void *world, const void *state) {
+    return ((const State *)state)->x > LEVEL ? "it is outside the level" : NULL;
+}
+
+const SurefootRules *surefoot_rules(void) {
+    static const SurefootRules rules = {
+        .abi_version = SUREFOOT_ABI_VERSION, .version = VERSION, .name = "tally",
+        .state_bytes = sizeof(State), .input_bytes = 2, .command_bytes = sizeof(Command),
+        .load_world = load_world, .spawn = spawn, .step = step, .command = command, .position = position,
+        .migrate = migrate, .validate = validate,
+        .has_clock = FACTS, .clock_offset = offsetof(State, clock), .fact_slots = FACTS, .fact_bytes = 8,
+    };
+#ifdef SLOW_START /* The first server to switch is the last to serve. */
+    if (getenv("SUREFOOT_STAGED") && !getenv("SUREFOOT_REHEARSAL") && !symlink(".", "slow")) sleep(2);
+#elif defined NEVER_STARTS
+    if (getenv("SUREFOOT_STAGED") && !getenv("SUREFOOT_REHEARSAL")) sleep(60);
+#endif
+    return &rules;
+}

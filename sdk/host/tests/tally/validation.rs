@@ -1,0 +1,94 @@
+//! States that a patch forbids, although it keeps the version.
+
+use surefoot::server::api::{Page, Player, Restore};
+
+use crate::studio::wait_until;
+use crate::world::{FAR, Fault, NARROW, PLAYER, World};
+
+#[test]
+fn the_dry_run_tries_a_build_in_which_only_the_migration_differs() {
+    let world = World::new();
+    world.walk(1);
+    world.patch(&world.build("-DVERSION=2"), &[], 0);
+    let broken = world.build("-DVERSION=2 -DMIGRATES=0");
+    for flags in [&["--dry-run"][..], &[]] {
+        assert!(world.patch(&broken, flags, 1).contains("Player 1 fails (error): it is too old"));
+    }
+}
+
+#[test]
+fn a_patch_that_is_taken_back_has_quarantined_nobody() {
+    let world = World::new();
+    world.walk(FAR);
+    let printed = world.patch(&world.build(NARROW), &["--quarantine", "--keep-closed"], 0);
+    assert!(printed.contains("Player 1 fails"), "{printed}");
+    world.patch(&world.first, &[], 0);
+    assert!(world.visit(&world.first));
+}
+
+#[test]
+fn a_player_outside_the_new_level_is_quarantined_at_the_opening_until_it_is_teleported() {
+    let world = World::new();
+    let narrow = world.build(NARROW);
+    world.walk(FAR);
+    world.patch(&narrow, &["--quarantine", "--keep-closed"], 0);
+    world.patch(&narrow, &[], 0);
+    wait_until("it is quarantined", || world.is_quarantined());
+    for (dx, plays) in [(-1, false), (-FAR, true)] {
+        world.send(dx, Fault::None);
+        world.admin.release(PLAYER, Default::default()).unwrap();
+        assert_eq!(world.visit(&narrow), plays);
+    }
+}
+
+#[test]
+fn a_state_that_the_present_release_has_made_is_never_validated() {
+    let mut world = World::new();
+    let narrow = world.build(NARROW);
+    world.patch(&narrow, &[], 0);
+    world.send(FAR, Fault::None);
+    assert!(world.visit(&narrow) && world.visit(&narrow));
+    world.studio.stop();
+    world.adopt(&narrow);
+    world.studio.serve(|| narrow.server());
+    assert!(world.visit(&narrow));
+}
+
+#[test]
+fn a_restore_is_refused_if_the_level_has_shrunk_since_the_backup() {
+    let world = World::new();
+    let narrow = world.build(NARROW);
+    world.walk(FAR);
+    world.cli(&world.first, "backup all.jsonl", 0);
+    world.walk(-FAR);
+    world.patch(&narrow, &[], 0);
+    assert!(world.cli(&narrow, "restore all.jsonl", 1).contains("Player 1 could not play"));
+    assert!(world.visit(&narrow));
+}
+
+#[test]
+fn a_cluster_that_adopts_a_store_remembers_that_the_game_was_patched() {
+    let mut world = World::new();
+    let narrow = world.build(&format!("-DVERSION=2 {NARROW}"));
+    world.walk(FAR);
+    let page = Page { after: None, skip_unreadable: false, deleted: true, bars: false };
+    let shard = world.admin.cluster().unwrap().shard_of(PLAYER);
+    let exported = world.admin.export(shard, page).unwrap().remove(0);
+    world.cli(&world.first, "backup all.jsonl", 0);
+    world.walk(-FAR);
+    world.patch(&narrow, &[], 0);
+    world.studio.stop();
+    world.adopt(&narrow);
+    world.studio.serve(|| narrow.server());
+
+    let after = world.admin.status().unwrap().shards.iter().map(|it| it.era).max();
+    world.cli(&narrow, "restore all.jsonl --quarantine", 0);
+    assert!(world.is_quarantined());
+    world.admin.release(PLAYER, Default::default()).unwrap();
+    let import = |game_version| {
+        world.admin.import(&[Player { game_version, ..exported.clone() }], Restore { after })
+    };
+    assert!(import(None).unwrap_err().to_string().contains("`game_version`"));
+    assert_eq!(import(Some(2)).unwrap().saved, 1);
+    assert!(!world.visit(&narrow));
+}
