@@ -57,13 +57,13 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`merge-undoes-loss-of-facts`](merge-undoes-loss-of-facts.md) | Mended |
 | [`revision-by-one-clock`](revision-by-one-clock.md) | Mended |
 | [`crowded-by-nothing`](crowded-by-nothing.md) | Mended |
-| [`moved-after-dry-run`](moved-after-dry-run.md) | Open |
+| [`moved-after-dry-run`](moved-after-dry-run.md) | Mended |
 | [`two-zones-share-nothing`](two-zones-share-nothing.md) | Open |
 | [`restore-skips-dry-run`](restore-skips-dry-run.md) | Mended |
 | [`old-dump-bars-rescue`](old-dump-bars-rescue.md) | Mended |
 | [`reset-wipes-own-events`](reset-wipes-own-events.md) | Mended |
 | [`checkpoint-hides-events`](checkpoint-hides-events.md) | Mended |
-| [`adoption-skips-validate`](adoption-skips-validate.md) | Open |
+| [`adoption-skips-validate`](adoption-skips-validate.md) | Mended |
 | [`export-skips-migration`](export-skips-migration.md) | Mended |
 | [`tombstone-skips-migration`](tombstone-skips-migration.md) | Mended |
 | [`slow-link-voids-kick`](slow-link-voids-kick.md) | Mended |
@@ -94,10 +94,10 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`refused-while-playing`](refused-while-playing.md) | Mended |
 | [`kick-hidden-by-expiry`](kick-hidden-by-expiry.md) | Mended |
 | [`marshalled-mirror`](marshalled-mirror.md) | Mended |
-| [`incident-lacks-inputs`](incident-lacks-inputs.md) | Open |
+| [`incident-lacks-inputs`](incident-lacks-inputs.md) | Mended |
 | [`loan-undoes-half-a-loss`](loan-undoes-half-a-loss.md) | Mended |
 | [`kick-held-in-transit`](kick-held-in-transit.md) | Mended |
-| [`lost-command-returns`](lost-command-returns.md) | Open |
+| [`lost-command-returns`](lost-command-returns.md) | Mended |
 | [`minority-starts-first`](minority-starts-first.md) | Mended |
 | [`applied-change-gets-412`](applied-change-gets-412.md) | Mended |
 | [`repeat-refused-after-patch`](repeat-refused-after-patch.md) | Mended |
@@ -110,10 +110,10 @@ An open bug's page describes the code in which it was found. Its paths may leave
 
 | Bug | State |
 | --- | --- |
-| [`dry-run-skipped`](dry-run-skipped.md) | Open |
-| [`one-player-bars-patch`](one-player-bars-patch.md) | Open |
-| [`old-world-returns`](old-world-returns.md) | Open |
-| [`patch-does-nothing`](patch-does-nothing.md) | Open |
+| [`dry-run-skipped`](dry-run-skipped.md) | Mended |
+| [`one-player-bars-patch`](one-player-bars-patch.md) | Mended |
+| [`old-world-returns`](old-world-returns.md) | Mended |
+| [`patch-does-nothing`](patch-does-nothing.md) | Mended |
 | [`protected-across-a-cut`](protected-across-a-cut.md) | Open |
 | [`drained-by-an-old-map`](drained-by-an-old-map.md) | Open |
 | [`exit-0-without-seal`](exit-0-without-seal.md) | Mended |
@@ -125,13 +125,13 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`backend-cut-short`](backend-cut-short.md) | Mended |
 | [`load-passes-without-fault`](load-passes-without-fault.md) | Mended |
 | [`lab-misses-footprint`](lab-misses-footprint.md) | Mended |
-| [`quarantine-outlives-patch`](quarantine-outlives-patch.md) | Open |
+| [`quarantine-outlives-patch`](quarantine-outlives-patch.md) | Mended |
 | [`drained-takes-shards`](drained-takes-shards.md) | Open |
 | [`old-coordinator-undoes-patch`](old-coordinator-undoes-patch.md) | Mended |
 | [`patch-on-behind-store`](patch-on-behind-store.md) | Mended |
 | [`late-patch-stamps-store`](late-patch-stamps-store.md) | Mended |
 | [`empty-zone-passes`](empty-zone-passes.md) | Open |
-| [`patch-undoes-drain`](patch-undoes-drain.md) | Open |
+| [`patch-undoes-drain`](patch-undoes-drain.md) | Mended |
 | [`save-disks-after-patch`](save-disks-after-patch.md) | Mended |
 | [`joined-ca-drops-second`](joined-ca-drops-second.md) | Mended |
 
@@ -153,15 +153,15 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`extrapolate-ends-servers`](extrapolate-ends-servers.md) | Mended |
 | [`extrapolate-ends-page`](extrapolate-ends-page.md) | Mended |
 | [`read-runs-spawn`](read-runs-spawn.md) | Mended |
-| [`job-thread-ends-all`](job-thread-ends-all.md) | Open |
+| [`job-thread-ends-all`](job-thread-ends-all.md) | Mended |
 | [`large-json-ends-server`](large-json-ends-server.md) | Mended |
-| [`long-step-ends-two`](long-step-ends-two.md) | Open |
+| [`long-step-ends-two`](long-step-ends-two.md) | Mended |
 | [`burst-fails-disks`](burst-fails-disks.md) | Mended |
 | [`large-read`](large-read.md) | Mended |
 | [`drain-calls-itself`](drain-calls-itself.md) | Mended |
-| [`replaced-program-cannot-restart`](replaced-program-cannot-restart.md) | Open |
+| [`replaced-program-cannot-restart`](replaced-program-cannot-restart.md) | Mended |
 | [`bots-release-the-poison`](bots-release-the-poison.md) | Mended |
-| [`ignored-file-ends-all`](ignored-file-ends-all.md) | Open |
+| [`ignored-file-ends-all`](ignored-file-ends-all.md) | Mended |
 | [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Mended |
 
 ### Hangs
@@ -176,8 +176,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`offered-to-the-blind`](offered-to-the-blind.md) | Open |
 | [`misses-the-opening`](misses-the-opening.md) | Open |
 | [`restore-without-store`](restore-without-store.md) | Mended |
-| [`stop-while-starting`](stop-while-starting.md) | Open |
-| [`two-quick-kills`](two-quick-kills.md) | Open |
+| [`stop-while-starting`](stop-while-starting.md) | Mended |
+| [`two-quick-kills`](two-quick-kills.md) | Mended |
 | [`rotten-row-bars-backup`](rotten-row-bars-backup.md) | Mended |
 | [`restore-stops-at-bad-row`](restore-stops-at-bad-row.md) | Mended |
 | [`nested-prefix`](nested-prefix.md) | Open |
@@ -193,9 +193,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`killed-at-first-start`](killed-at-first-start.md) | Mended |
 | [`blocked-log-bars-exit`](blocked-log-bars-exit.md) | Mended |
 | [`lab-never-ends`](lab-never-ends.md) | Mended |
-| [`up-ignores-ctrl-c`](up-ignores-ctrl-c.md) | Open |
+| [`up-ignores-ctrl-c`](up-ignores-ctrl-c.md) | Mended |
 | [`etcd-login-cannot-roll-in`](etcd-login-cannot-roll-in.md) | Open |
-| [`upgrade-cannot-go-back`](upgrade-cannot-go-back.md) | Open |
+| [`upgrade-cannot-go-back`](upgrade-cannot-go-back.md) | Mended |
 | [`tie-bars-restart`](tie-bars-restart.md) | Open |
 | [`slow-leader-keeps-shards`](slow-leader-keeps-shards.md) | Open |
 | [`reordering-leader-stays-fit`](reordering-leader-stays-fit.md) | Open |
@@ -233,7 +233,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 
 | Bug | State |
 | --- | --- |
-| [`up-leaves-backend`](up-leaves-backend.md) | Open |
+| [`up-leaves-backend`](up-leaves-backend.md) | Mended |
 | [`dry-run-breaks-page`](dry-run-breaks-page.md) | Open |
 | [`tutorial-test-passes`](tutorial-test-passes.md) | Open |
 | [`page-hides-a-loss`](page-hides-a-loss.md) | Open |
@@ -288,6 +288,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`feed-dated-by-one-clock`](feed-dated-by-one-clock.md) | Mended |
 | [`blank-address-names-a-host`](blank-address-names-a-host.md) | Mended |
 | [`population-never-joins`](population-never-joins.md) | Mended |
+| [`patch-mixes-settings`](patch-mixes-settings.md) | Mended |
 
 ## Found before `9f52cbd2`
 
