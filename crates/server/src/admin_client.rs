@@ -256,10 +256,21 @@ impl AdminClient {
 
     /// The quarantined players of the shards that answer, and the shards that do not.
     pub(crate) fn quarantine_within_reach(&self) -> anyhow::Result<(Vec<Incident>, Vec<ShardId>)> {
-        // This finds a server that answers.
-        self.status()?;
-        let url = format!("{}/v1/quarantine", self.urls[self.preferred.load(Relaxed)]);
-        let response = self.http.get(url).bearer_auth(self.token.reveal()).send()?;
+        // Another server may reach more.
+        let mut best = Err(anyhow::anyhow!("no server was asked"));
+        for url in &self.urls {
+            match self.quarantine_at(url) {
+                Ok(whole) if whole.1.is_empty() => return Ok(whole),
+                partial => best = best.or(partial),
+            }
+        }
+        best
+    }
+
+    fn quarantine_at(&self, url: &str) -> anyhow::Result<(Vec<Incident>, Vec<ShardId>)> {
+        let request =
+            self.http.get(format!("{url}/v1/quarantine")).bearer_auth(self.token.reveal());
+        let response = request.send().map_err(AdminError::from)?;
         let status = response.status();
         if status.is_success() {
             return Ok((response.json()?, Vec::new()));

@@ -48,7 +48,7 @@ impl<G: Served> Rules for G {
     }
 
     fn command_bytes(&self) -> usize {
-        size_of::<G::Command>()
+        self.layout().command.into()
     }
 
     fn parse_command(&self, json: Value) -> serde_json::Result<Vec<u8>> {

@@ -96,7 +96,9 @@ fn a_callers_mistakes_get_their_results_and_commands_are_bytes() {
         admin.send_command(SessionId(3), &request)
     };
     assert!(send(&[0; 17]).unwrap_err().to_string().contains("16 bytes at most"));
+    assert!(send(&[1; 16]).unwrap_err().to_string().contains("commands have 8 bytes"));
     send(&[1, 2]).unwrap();
+    admin.command(SessionId(3), "in hex", &[1; 8]).unwrap();
 }
 
 /// Rover with one piece of its source replaced, and its version left as it was.

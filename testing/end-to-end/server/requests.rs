@@ -51,6 +51,8 @@ fn status_on(mut link: &TcpStream) -> u16 {
 fn with_calls_held_up() -> (Rig, TcpListener) {
     let mut rig = Rig::new(2);
     let network = TcpListener::bind((rig.configs[1].admin.bind.ip(), 0)).unwrap();
+    // The tests go by who owns a player, which a slow machine must not change.
+    rig.configs.iter_mut().for_each(|it| it.node.suspect_after_ms = 5_000);
     rig.configs[1].admin.advertise = Some(network.local_addr().unwrap());
     rig.start_all();
     (rig, network)
@@ -134,10 +136,7 @@ fn a_query_or_a_body_that_would_be_ignored_or_misread_is_refused() {
 
 #[test]
 fn a_list_that_lacks_some_shards_has_the_others_in_its_failure() {
-    let mut rig = Rig::new(2);
-    // The first server cannot pass a request on.
-    rig.configs[1].admin.advertise = Some((rig.configs[1].admin.bind.ip(), 1).into());
-    rig.start_all();
+    let (rig, _network) = with_calls_held_up();
     let [near, far] = [0, 1].map(|server| owned_by(&rig, server));
     let receipt = rig.admin(0).send_command(near, &teleport("k", 0.0)).unwrap();
     let [near, far] = [near, far].map(|it| it.to_string());
@@ -149,7 +148,8 @@ fn a_list_that_lacks_some_shards_has_the_others_in_its_failure() {
         request(&rig, Method::GET, "/v1/suspects"),
     ];
     let asking = asked.map(|it| std::thread::spawn(|| answer(it)));
-    let printed = rig.cli(&["quarantine"]).unwrap_err();
+    let printed =
+        rig.cli(&["quarantine", &format!("--cluster={}", rig.configs[0].admin.bind)]).unwrap_err();
     let [read, outcomes, lists @ ..] = asking.map(|it| {
         let (status, problem) = it.join().unwrap();
         assert!(status == 503 && problem["error"].is_string(), "{status} {problem}");
@@ -165,6 +165,7 @@ fn a_list_that_lacks_some_shards_has_the_others_in_its_failure() {
         assert!(list["partial"] == json!([]) && (1..32).contains(&missing), "{list}");
     }
     assert!(printed.contains("the list lacks shards"), "{printed}");
+    assert_eq!(rig.cli(&["quarantine"]).unwrap().trim(), "[]");
 }
 
 #[test]
