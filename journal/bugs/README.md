@@ -289,6 +289,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`blank-address-names-a-host`](blank-address-names-a-host.md) | Mended |
 | [`population-never-joins`](population-never-joins.md) | Mended |
 | [`patch-mixes-settings`](patch-mixes-settings.md) | Mended |
+| [`c-commands-have-16-bytes`](c-commands-have-16-bytes.md) | Mended |
 
 ## Found before `9f52cbd2`
 
