@@ -20,8 +20,13 @@ static double from_bits(uint64_t bits) {
 // Short fractions make ties. The exponents make results that are ordinary, subnormal or too large.
 static double number(void) {
   static const double corners[] = {0.0, -0.0, INFINITY, -INFINITY, NAN, 0x1p-1074, 0x1p-149, 0.5};
+  static const double near_halves[] = {0x1.fffffep-2, 0x1.fffffffffffffp-2, 0x1.000002p23, 0x1.0000000000001p52};
   static const int exponents[] = {0, 0, 0, 0, 0, 30, -50, 63, -70, -140, 511, -520, -1015, 1016};
   if (draw() % 16 == 0) return corners[draw() % 8];
+  if (draw() % 64 == 0) {
+    uint64_t which = draw();
+    return which & 4 ? near_halves[which % 4] : -near_halves[which % 4];
+  }
   uint64_t fraction = draw() >> 12, sign = draw() << 63;
   if (draw() % 2) fraction &= ~0ull << draw() % 53;
   uint64_t exponent = 1015 + exponents[draw() % 14];

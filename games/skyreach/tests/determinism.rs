@@ -24,3 +24,10 @@ fn mul_add_rounds_once() {
         assert_eq!((a as f32).mul_add(b as f32, -(c as f32)), exact as f32, "{a} {b} {c}");
     }
 }
+
+#[test]
+fn round_takes_only_a_half_for_a_tie() {
+    use std::hint::black_box;
+    assert_eq!(black_box([0.5f32.next_down(), 0.5, -2.5]).map(f32::round), [0.0, 1.0, -3.0]);
+    assert_eq!(black_box([0.5f64.next_down(), 0.5, -2.5]).map(f64::round), [0.0, 1.0, -3.0]);
+}
