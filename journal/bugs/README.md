@@ -290,6 +290,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`population-never-joins`](population-never-joins.md) | Mended |
 | [`patch-mixes-settings`](patch-mixes-settings.md) | Mended |
 | [`c-commands-have-16-bytes`](c-commands-have-16-bytes.md) | Mended |
+| [`round-differs-on-windows`](round-differs-on-windows.md) | Mended |
 
 ## Found before `9f52cbd2`
 
