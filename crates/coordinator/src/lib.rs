@@ -9,6 +9,7 @@ mod etcd;
 mod history;
 mod kv;
 mod mirror;
+mod nested;
 mod patch;
 mod records;
 pub mod roll_call;

@@ -128,6 +128,12 @@ impl<G: Game> Shards<G> {
         awake.chain(self.dormant_sets.values().map(|(set, _)| set))
     }
 
+    /// Whether this worker could stop without any shard noticing. Its map may be too old to name it.
+    pub fn holds_nothing(&self, now: Time) -> bool {
+        self.own_replica_sets().next().is_none()
+            && !self.maybe_mine().any(|it| it.is_mine(now) || it.core.is_following())
+    }
+
     /// The sum of the shards' eras, which rises with each of them.
     pub fn era_sum(&self) -> u64 {
         self.era_sum

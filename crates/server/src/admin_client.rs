@@ -163,6 +163,12 @@ impl AdminClient {
         self.call(Method::GET, "/v1/status", |it| it.timeout(QUICK))
     }
 
+    /// [`AdminClient::status`], in which no shard is protected by a server that has just died.
+    pub fn fresh_status(&self) -> Result<ClusterStatus, AdminError> {
+        let finish = |it: RequestBuilder| it.timeout(QUICK + Duration::from_millis(2_500));
+        Ok(self.send(Method::GET, "/v1/status?fresh=true", finish)?.json()?)
+    }
+
     /// The cluster's constants, with the key that maps sessions to shards.
     pub fn cluster(&self) -> Result<Cluster, AdminError> {
         self.get("/v1/cluster")

@@ -54,6 +54,20 @@ fn flags_override_the_environment_which_overrides_the_file() {
 }
 
 #[test]
+fn an_empty_variable_or_flag_overrides_nothing() {
+    let rig = Rig::new(1);
+    let serve = |flags: &[&str]| {
+        let mut command = rig.serve(0);
+        command.args(["--secrets", "/nowhere/e\u{301}"]).args(flags);
+        command
+    };
+    assert_fails(run(serve(&[]).env("SUREFOOT__ZONE", "")), "`zone` is empty");
+    assert_fails(run(serve(&[]).env("SUREFOOT__DATA", " ")), "`data` is empty");
+    assert_fails(run(&mut serve(&["--set", "zone=\"\""])), "`zone` is empty");
+    assert_fails(run(&mut serve(&[])), "cannot read /nowhere/e\u{301}");
+}
+
+#[test]
 fn it_does_not_start_without_all_its_secrets() {
     let mut rig = Rig::new(1);
     let file = rig.configs[0].secrets.take().unwrap();

@@ -1,11 +1,14 @@
 //! What a stop, a drain and the status say is safe, and the way back when etcd's data is lost.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::time::Duration;
 
 use rustix::process::Signal;
 use surefoot_game::SessionId;
-use surefoot_node::status::StoreHealth;
+use surefoot_node::map::WorkerId;
+use surefoot_node::status::{ShardHealth, StoreHealth};
 
 use crate::api::teleport;
 use crate::player::Player;
@@ -280,6 +283,48 @@ fn two_servers_are_not_called_protected_and_neither_can_be_drained() {
     let printed = rig.cli(&["status"]).unwrap();
     assert!(!printed.contains(" protected") && printed.contains("too few servers"), "{printed}");
     assert!(rig.cli(&["drain", "1"]).unwrap_err().contains("no other server"));
+}
+
+#[test]
+fn no_shard_is_called_protected_by_a_server_that_has_just_died() {
+    let mut rig = Rig::new(3);
+    rig.configs.iter_mut().for_each(|it| it.node.followers = 1);
+    rig.start_all();
+    rig.kill(2);
+    let printed = String::from_utf8(rig.command(&["status"]).output().unwrap().stdout).unwrap();
+    assert!(printed.contains("unprotected") && !printed.contains(" protected"), "{printed}");
+}
+
+/// Answers every request with `status`, as a server whose map has stopped would. Returns its address.
+fn answer_with(status: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let head = "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length";
+            write!(stream, "{head}: {}\r\n\r\n{status}", status.len()).ok();
+        }
+    });
+    address
+}
+
+#[test]
+fn a_drain_does_not_end_by_a_map_from_before_the_server_got_its_shards() {
+    let rig = Rig::started(3);
+    let mut old = rig.admin(0).status().unwrap();
+    let worker = |server: usize| WorkerId { server: rig.configs[server].id, index: 0 };
+    for shard in &mut old.shards {
+        (shard.leader, shard.followers) = (Some(worker(0)), vec![worker(1)]);
+        shard.health = ShardHealth::Unprotected;
+    }
+    for (is_reachable, why) in [(false, "may be old"), (true, "has not said that it is empty")] {
+        old.coordinator_reachable = is_reachable;
+        let mut drain = surefoot();
+        drain.args(["drain", "3", "--cluster", &answer_with(serde_json::to_string(&old).unwrap())]);
+        let error = run(drain.arg("--secrets").args(&rig.configs[0].secrets)).unwrap_err();
+        assert!(error.contains(why), "{error}");
+    }
 }
 
 #[test]

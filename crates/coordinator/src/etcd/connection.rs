@@ -21,6 +21,7 @@ use tonic::{Code, Request, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::proto::*;
+use crate::nested::is_nested;
 use crate::{Config, Entry, Write};
 
 const KEYS_PER_PAGE: i64 = 1_000;
@@ -90,8 +91,11 @@ impl Dialer {
         let grpc = grpc.max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut connection = Connection { grpc, token: None, prefix: self.prefix.clone() };
         if let Some(login) = self.login.clone() {
-            let granted: AuthenticateResponse = connection.call(AUTHENTICATE, login).await?;
-            connection.token = Some(granted.token.parse()?);
+            match connection.call::<_, AuthenticateResponse>(AUTHENTICATE, login).await {
+                // Servers get their password first. We log in once etcd asks for it.
+                Err(it) if it.0.message().contains("authentication is not enabled") => {}
+                granted => connection.token = Some(granted?.token.parse()?),
+            }
         }
         Ok(connection)
     }
@@ -127,7 +131,7 @@ impl Connection {
         let (mut entries, header) = (Vec::new(), page.header.clone());
         request.revision = header.revision;
         loop {
-            entries.extend(page.kvs.iter().map(|kv| self.entry(kv)));
+            entries.extend(page.kvs.iter().filter_map(|kv| self.entry(kv)));
             let Some(last) = page.kvs.last().filter(|_| page.more) else {
                 return Ok((entries, header));
             };
@@ -146,10 +150,8 @@ impl Connection {
         Connection { token: other.token.clone(), ..self.clone() }
     }
 
-    /// The client URLs that each of etcd's members advertises.
-    pub async fn members(&self) -> Result<Vec<Vec<String>>, Failure> {
-        let listed: MemberListResponse = self.call(MEMBER_LIST, ()).await?;
-        Ok(listed.members.into_iter().map(|member| member.client_urls).collect())
+    pub async fn members(&self) -> Result<Vec<ListedMember>, Failure> {
+        self.call(MEMBER_LIST, ()).await.map(|it: MemberListResponse| it.members)
     }
 
     /// Commits writes together, each of which wins or loses on its own.
@@ -180,13 +182,14 @@ impl Connection {
         Ok(stream.map_err(Failure)?.into_inner())
     }
 
-    pub fn entry(&self, kv: &KeyValue) -> Entry {
-        let key = kv.key.get(self.prefix.len()..).unwrap_or_default();
-        Entry {
-            key: String::from_utf8_lossy(key).into(),
+    /// `None` if the key is another cluster's.
+    pub fn entry(&self, kv: &KeyValue) -> Option<Entry> {
+        let key = String::from_utf8_lossy(kv.key.get(self.prefix.len()..).unwrap_or_default());
+        (!is_nested(&key)).then(|| Entry {
+            key: key.into(),
             version: kv.version as u32,
             value: String::from_utf8_lossy(&kv.value).into(),
-        }
+        })
     }
 
     /// From the prefix to the first key that does not start with it.
@@ -225,11 +228,13 @@ impl Connection {
 }
 
 impl Failure {
-    /// A token has expired, or etcd's users have changed. No write succeeds until we log in again.
+    /// A token has expired, etcd's users have changed, or it has begun to ask for one. No write succeeds
+    /// until we log in again.
     pub fn needs_login(&self) -> bool {
         // Older releases of etcd give the second no code of its own.
         self.0.code() == Code::Unauthenticated
             || self.0.message().contains("revision of auth store is old")
+            || self.0.message().contains("user name is empty")
     }
 
     /// Whether etcd has answered that it will not write: it is full or corrupt, the user may not, or

@@ -28,6 +28,8 @@ pub struct AuthenticateResponse {
 pub struct Header {
     #[prost(uint64, tag = "1")]
     pub cluster_id: u64,
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
@@ -75,6 +77,8 @@ pub struct MemberListResponse {
 
 #[derive(Clone, Message)]
 pub struct ListedMember {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
     /// Empty until the member has started.
     #[prost(string, repeated, tag = "4")]
     pub client_urls: Vec<String>,

@@ -72,7 +72,7 @@ impl Etcd {
         let first = self.preferred.load(Relaxed);
         let mut turns = (first..).map(|turn| turn % members.len());
         let attempt = |index: usize| {
-            let member = members[index];
+            let member = &members[index];
             let connection =
                 self.connection_to(member).filter(|_| self.mirror.breaks() == breaks)?;
             Some(async move { (index, connection.commit(writes).await) })
@@ -101,7 +101,7 @@ impl Etcd {
     pub(super) async fn keep_deleting_spent_keys(&self) {
         loop {
             sleep(DELETE_EVERY).await;
-            let Some(connection) = self.members().find_map(|it| self.connection_to(it)) else {
+            let Some(connection) = self.members().find_map(|it| self.connection_to(&it)) else {
                 continue;
             };
             for key in self.mirror.versions().into_keys() {

@@ -357,3 +357,43 @@ fn the_expiry_of_a_json_web_token_leaves_time_for_a_failover() {
     }
     assert_eq!(kv.breaks(), 1, "a new login was taken for a restore");
 }
+
+#[test]
+fn a_password_may_be_given_before_etcd_asks_for_it() {
+    let etcd = EtcdCluster::start(1);
+    let config = Config { user: Some("game".into()), ..etcd.config(0) };
+    let kv = Kv::connect(&config, Some("sesame")).unwrap();
+    kv.settle(&write("key", 0, "before")).unwrap();
+    add_user(&etcd, "READWRITE");
+    kv.settle(&write("key", 1, "after")).unwrap();
+}
+
+#[test]
+fn members_that_are_added_later_are_followed() {
+    let mut etcd = EtcdCluster::start(1);
+    let kv = connect(&etcd.config(0));
+    time_a_failover(&kv, &kv);
+    (0..2).for_each(|_| etcd.grow());
+    wait_until("both are followed", || etcd.is_watched(1) && etcd.is_watched(2));
+    etcd.signal(0, Signal::KILL);
+    time_a_failover(&kv, &kv);
+}
+
+#[test]
+fn a_cluster_whose_prefix_begins_with_ours_is_ignored() {
+    let etcd = EtcdCluster::start(1);
+    let ours = Coordinator::connect(&etcd.config(0), None).unwrap();
+    let mut theirs = surefoot_coordinator::Versions::new();
+    for more in ["cluster-2/", "0", "shard/"] {
+        let other = connect(&Config { prefix: format!("surefoot/{more}"), ..etcd.config(0) });
+        for key in ["cluster", "barrier/1.0"] {
+            other.settle(&write(key, 0, "1")).unwrap();
+            theirs.insert(format!("{more}{key}"), 1);
+        }
+    }
+    // That is `surefoot/0barrier/1.0`.
+    etcd.call("kv/deleterange", r#"{"key": "c3VyZWZvb3QvMGJhcnJpZXIvMS4w"}"#);
+    ours.catch_up(WorkerId { server: ServerId(1), index: 0 }).unwrap();
+    assert!(ours.versions().is_empty() && !ours.is_given_up());
+    assert_eq!(ours.lost_write(&theirs), None);
+}

@@ -63,6 +63,27 @@ impl EtcdCluster {
         cluster
     }
 
+    /// Adds a member at a new address, by etcd's own procedure.
+    pub fn grow(&mut self) {
+        let (new, url) = (self.members.len(), |at, port| format!("http://{}", address(at, port)));
+        let (clients, peer) = (url(new, PLAIN_PORT), url(new, PEER_PORT));
+        let add =
+            || http(0, "POST /v3/cluster/member/add", &format!(r#"{{"peerURLs":["{peer}"]}}"#));
+        wait_until("it is added", || add().starts_with("HTTP/1.0 200"));
+        let all = Vec::from_iter((0..=new).map(|it| format!("m{it}={}", url(it, PEER_PORT))));
+        let mut etcd = Command::new("etcd");
+        etcd.args(TIMING).args(["--name", &format!("m{new}"), "--listen-peer-urls", &peer]);
+        etcd.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
+        etcd.args(["--initial-advertise-peer-urls", &peer, "--initial-cluster", &all.join(",")]);
+        etcd.arg("--initial-cluster-state=existing").current_dir(self.dir.path());
+        self.members.push(etcd.stderr(Stdio::null()).spawn().unwrap());
+        wait_until("it is up", || http(new, "GET /health", "").contains("true"));
+    }
+
+    pub fn is_watched(&self, member: usize) -> bool {
+        http(member, "GET /metrics", "").contains("\netcd_debugging_mvcc_watcher_total 1")
+    }
+
     /// Kills every member, and then starts them all on their data.
     pub fn restart_all(&mut self) {
         self.kill_all();

@@ -176,6 +176,9 @@ pub(super) fn read(reader: &mut Reader, last: Option<Peer>) -> Result<(Peer, Tol
 }
 
 fn write_load(load: &Load, out: &mut Vec<u8>) {
+    let flags =
+        [load.lacks_date, load.is_drained, load.is_patching, load.is_saving, load.has_slow_disk];
+    out.put_u8(flags.iter().rfold(0, |bits, flag| bits << 1 | u8::from(*flag)));
     out.put_u8(load.condition as u8);
     out.put_varint(load.sessions);
     out.put_varint(load.shards);
@@ -194,12 +197,14 @@ fn write_load(load: &Load, out: &mut Vec<u8>) {
     out.put_u8(load.outvoted.into());
     out.put_u8(load.followers);
     out.put_u8(load.lacks_coordinator.into());
-    out.put_u8(load.lacks_date.into());
     out.put_varint(load.unserved.0);
     out.put_varint(load.unheard.0);
 }
 
 fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
+    let flags = reader.u8()?;
+    let [lacks_date, is_drained, is_patching, is_saving, has_slow_disk] =
+        std::array::from_fn(|bit| flags >> bit & 1 == 1);
     Ok(Load {
         condition: Condition::from_repr(reader.u8()?).ok_or(Rejected::Malformed)?,
         sessions: reader.varint()?,
@@ -219,7 +224,11 @@ fn read_load(reader: &mut Reader) -> Result<Load, Rejected> {
         outvoted: reader.bool()?,
         followers: reader.u8()?,
         lacks_coordinator: reader.bool()?,
-        lacks_date: reader.bool()?,
+        lacks_date,
+        is_drained,
+        is_patching,
+        is_saving,
+        has_slow_disk,
         unserved: IdFilter(reader.varint()?),
         unheard: IdFilter(reader.varint()?),
     })

@@ -2,6 +2,7 @@
 
 pub mod admission;
 pub mod controller;
+pub mod disk_watch;
 pub mod fitness;
 pub mod loss_watch;
 pub mod outlier;

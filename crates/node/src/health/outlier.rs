@@ -10,6 +10,7 @@ use std::time::Duration;
 use enum_map::{Enum, EnumMap};
 use surefoot_game::Time;
 
+use super::store_watch::RECONNECTED_WITHIN;
 use crate::gossip::ClusterView;
 use crate::status::Condition;
 use crate::tuning::{FIRST_EJECTION, GOSSIP_SPREADS_WITHIN, REFUSING_LEVEL};
@@ -30,10 +31,14 @@ pub(crate) enum Cause {
     Slowness,
     /// It cannot use the player store.
     Store,
+    /// The store confirms the others' writes, and not its own.
+    Saving,
     /// Its server's build has other rules.
     Rules,
     /// Its disk has stalled.
     Disk,
+    /// Its disk makes every reply late.
+    SlowDisk,
     /// It has heard no server outside its failure domain.
     Isolation,
 }
@@ -51,6 +56,10 @@ impl Cause {
             Cause::Players => Terms(Condition::CutOffFromPlayers, none, FIRST_EJECTION),
             Cause::Slowness => Terms(Condition::Ejected, none, FIRST_EJECTION),
             Cause::Store => Terms(Condition::CutOffFromStore, GOSSIP_SPREADS_WITHIN, none),
+            // Only a replica writes, so these too can be seen to have ended only by another try.
+            // After an outage of everybody's, some connect again sooner than others.
+            Cause::Saving => Terms(Condition::CutOffFromStore, RECONNECTED_WITHIN, FIRST_EJECTION),
+            Cause::SlowDisk => Terms(Condition::SlowDisk, ms(1_500), FIRST_EJECTION),
             Cause::Rules => Terms(Condition::OtherRules, none, none),
             Cause::Disk => Terms(Condition::DiskOnProbation, none, ms(5_000)),
             Cause::Isolation => Terms(Condition::Reconnected, none, ms(5_000)),

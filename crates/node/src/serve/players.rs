@@ -110,6 +110,11 @@ impl Players {
         self.store.is_superseded()
     }
 
+    /// Has the next write go, even if it is empty.
+    pub fn try_write(&mut self) {
+        self.store.is_trial_due = true;
+    }
+
     /// How a store that answers is serving this shard.
     pub fn store_health(&self, now: Time) -> StoreHealth {
         self.store.health(now)

@@ -31,6 +31,8 @@ pub(super) struct StoreSync {
     is_superseded: bool,
     /// When the first write was sent that the store has not confirmed, unless none is due any more.
     unconfirmed_since: Option<Time>,
+    /// Whether the next write goes even if it is empty, to show that the store takes writes.
+    pub is_trial_due: bool,
 }
 
 enum Write {
@@ -60,6 +62,7 @@ impl StoreSync {
             is_behind: false,
             is_superseded: false,
             unconfirmed_since: None,
+            is_trial_due: false,
         }
     }
 
@@ -126,7 +129,7 @@ impl StoreSync {
         matches!(self.write, Write::DueAt(_))
             && self.unconfirmed_since.is_none()
             && self.has_left(mark)
-            && !(self.is_behind || self.is_superseded)
+            && !(self.is_behind || self.is_superseded || self.is_trial_due)
     }
 
     pub fn is_write_due(&self, now: Time) -> bool {
@@ -165,7 +168,7 @@ impl StoreSync {
 
     pub fn note_sent(&mut self, now: Time, sent: SentWrite) {
         self.unconfirmed_since.get_or_insert(now);
-        self.write = Write::Sent(sent);
+        (self.write, self.is_trial_due) = (Write::Sent(sent), false);
     }
 
     /// Takes the answer to a request, and gives what the store now has if that confirms the write.

@@ -7,7 +7,7 @@ use super::{Role, Shard};
 use crate::context::Context;
 use crate::health::vitals::Census;
 use crate::placement::summary::ShardSummary;
-use crate::status::StoreHealth;
+use crate::status::{Condition, StoreHealth};
 
 impl<G: Game> Shard<G> {
     pub fn is_leader(&self) -> bool {
@@ -28,6 +28,7 @@ impl<G: Game> Shard<G> {
     pub fn is_stuck(&self, cx: &Context<G>) -> bool {
         self.leading().is_some_and(|it| {
             it.players.is_closed(&cx.vitals)
+                || cx.vitals.load.condition == Condition::StillClosed
                 || cx.vitals.store.is_foreign
                 || it.players.is_superseded()
                 || it.leader.commit().is_stuck(cx.env.now)
@@ -42,6 +43,13 @@ impl<G: Game> Shard<G> {
     /// How the store is serving it, if this worker leads it.
     pub fn store_health(&self, now: Time) -> Option<StoreHealth> {
         self.leading().map(|leading| leading.players.store_health(now))
+    }
+
+    /// Makes a write to the store soon, if this worker leads the shard.
+    pub fn try_write(&mut self) {
+        if let Role::Leader(leading) = &mut self.role {
+            leading.players.try_write();
+        }
     }
 
     /// How many sessions its leader steps, or about that if this worker does not lead it.

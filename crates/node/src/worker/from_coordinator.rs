@@ -49,7 +49,7 @@ impl<G: Game> Worker<G> {
         self.shards.handle_placement(&mut self.cx, shard, (version, placement), out);
     }
 
-    /// Says whether the coordinator answers, which only the status depends on.
+    /// Says whether the coordinator answers. A worker that lacks it is the last to be offered a shard.
     pub fn set_coordinator_reachable(&mut self, is_reachable: bool) {
         self.cx.vitals.load.lacks_coordinator = !is_reachable;
     }

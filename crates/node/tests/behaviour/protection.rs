@@ -2,11 +2,12 @@
 
 use surefoot_node::map::Peer;
 use surefoot_node::settings::Settings;
-use surefoot_node::status::{Exposure, ShardHealth};
+use surefoot_node::status::{Condition, Exposure, ShardHealth};
 
 use crate::cluster::{Cluster, SERVERS, ports};
 use crate::disks::fail_disk;
 use crate::lasting_faults::{SECOND, longest_pause, members};
+use crate::ranking::{load, replicas};
 
 #[track_caller]
 fn assert_all_say(cluster: &Cluster, health: ShardHealth, exposure: Option<Exposure>) {
@@ -194,4 +195,65 @@ fn a_leader_whose_only_follower_dies_with_its_zone_tries_no_other_server_there()
     // To suspect a peer takes 22 passes.
     let pause = longest_pause(&mut cluster, 2 * SECOND, |_| {});
     assert!(pause < 2 * 22, "{pause} passes");
+}
+
+fn health<const N: usize>(cluster: &Cluster<N>) -> ShardHealth {
+    cluster.servers[cluster.leader()].worker.as_ref().unwrap().status().shards.remove(0).health
+}
+
+/// Drops what passes between two of so many zones.
+fn cut_zones<const N: usize>(zones: usize, [one, other]: [usize; 2]) -> impl Fn(&mut Cluster<N>) {
+    let zone = move |ip| (0..N).find(|it| ports(*it).peers.ip() == ip).unwrap() % zones;
+    move |cluster| {
+        cluster.to_peers.retain(|it| {
+            ![[one, other], [other, one]].contains(&[zone(it.from.ip()), zone(it.to.ip())])
+        });
+    }
+}
+
+#[test]
+fn a_shard_that_a_cut_has_confined_to_one_of_two_zones_is_not_protected() {
+    let (mut cluster, is_inside) = in_zones(2);
+    assert_eq!(health(&cluster), ShardHealth::Protected);
+    cluster.proposes_in_vain = is_inside.map(|it| !it);
+    longest_pause(&mut cluster, 8 * SECOND, cut_zones(2, [0, 1]));
+    assert!(replicas(&cluster).iter().all(|it| is_inside[*it]));
+    assert_eq!(health(&cluster), ShardHealth::Unprotected);
+    cluster.run_until(|it| health(it) == ShardHealth::Protected);
+    assert!(replicas(&cluster)[1..].iter().all(|it| !is_inside[*it]));
+}
+
+/// A cluster is in this state while its servers are given zones one by one.
+#[test]
+fn a_second_zone_of_one_server_need_hold_only_one_follower() {
+    let mut cluster = Cluster::<3>::in_zones(2, Settings::default());
+    run_seconds(&mut cluster, 2);
+    assert_eq!(cluster.leader() % 2, 0);
+    assert_all_say(&cluster, ShardHealth::Protected, None);
+}
+
+#[test]
+fn no_shard_is_protected_while_two_of_three_zones_are_cut_apart() {
+    for apart in [[0, 1], [1, 2], [0, 2]] {
+        let (mut cluster, _) = in_zones(3);
+        longest_pause(&mut cluster, 2 * SECOND, cut_zones(3, apart));
+        for _ in 0..100 {
+            longest_pause(&mut cluster, SECOND / 10, cut_zones(3, apart));
+            assert_ne!(health(&cluster), ShardHealth::Protected, "{apart:?} are apart");
+        }
+        cluster.run_until(|it| health(it) == ShardHealth::Protected);
+    }
+}
+
+#[test]
+fn a_zone_whose_only_server_is_on_probation_protects_a_shard() {
+    let mut cluster = Cluster::<3>::in_zones(3, Settings::default());
+    let [leader, _, last] = members(&cluster);
+    let deafen = |it: &mut Cluster| it.to_peers.retain(|it| it.to != ports(last).peers);
+    longest_pause(&mut cluster, SECOND, deafen);
+    run_seconds(&mut cluster, 3);
+    assert_eq!(load(&cluster, last).condition, Condition::Reconnected);
+    assert_all_say(&cluster, ShardHealth::Protected, None);
+    cluster.servers[leader].worker = None;
+    assert!(longest_pause(&mut cluster, 2 * SECOND, |_| {}) < SECOND);
 }

@@ -22,7 +22,7 @@ use anyhow::Result;
 use clap::{Args, Parser};
 use surefoot_game::SessionId;
 use surefoot_node::map::ServerId;
-use surefoot_node::status::StoreHealth;
+use surefoot_node::status::{ShardHealth, StoreHealth};
 use surefoot_service::signals;
 
 use self::remote::Remote;
@@ -319,6 +319,10 @@ fn run<G: Served>(command: Command) -> Result<()> {
 
 fn status(remote: Remote, json: bool, versions: bool) -> Result<()> {
     let client = remote.client()?;
+    // Once the server has missed those that are dead, its later answers lack them too.
+    if client.status()?.shards.iter().any(|it| it.health == ShardHealth::Protected) {
+        client.fresh_status()?;
+    }
     let (status, is_served) = remote::settled_status(&client)?;
     say(&match json {
         true => serde_json::to_string_pretty(&status)?,
@@ -341,13 +345,13 @@ impl Serve {
         self.seccomp.check()?;
         let short_forms = [
             self.id.map(|id| format!("id={id}")),
-            self.zone.map(|zone| format!("zone={zone:?}")),
-            self.data.map(|data| format!("data={data:?}")),
-            self.world.map(|world| format!("world={world:?}")),
+            self.zone.map(|zone| format!("zone={}", serde_json::json!(zone))),
+            self.data.map(|data| format!("data={}", serde_json::json!(data))),
+            self.world.map(|world| format!("world={}", serde_json::json!(world))),
             self.workers.map(|workers| format!("workers={workers}")),
             self.io.map(|io| format!("io={io}")),
-            self.xdp_interface.map(|name| format!("xdp_interface={name:?}")),
-            self.secrets.map(|secrets| format!("secrets={secrets:?}")),
+            self.xdp_interface.map(|name| format!("xdp_interface={}", serde_json::json!(name))),
+            self.secrets.map(|secrets| format!("secrets={}", serde_json::json!(secrets))),
         ];
         let overrides: Vec<_> = short_forms.into_iter().flatten().chain(self.set).collect();
         serve::run::<G>(Config::load(self.config.as_deref(), &overrides)?)

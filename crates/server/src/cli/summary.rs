@@ -35,7 +35,11 @@ pub fn describe(status: &ClusterStatus) -> String {
     let exposures = BTreeSet::from_iter(status.shards.iter().filter_map(|it| it.exposure));
     for exposure in exposures {
         let count = status.shards.iter().filter(|it| it.exposure == Some(exposure)).count();
-        let failure = if exposure == Exposure::TooFewZones { "zone's loss" } else { "crash" };
+        let failure = if matches!(exposure, Exposure::TooFewZones | Exposure::OneZone) {
+            "zone's loss"
+        } else {
+            "crash"
+        };
         lines.push(format!("One {failure} could stop {count} shards: {}.", exposure.advice()));
     }
     let loads = status.servers.iter().flat_map(|it| &it.loads);

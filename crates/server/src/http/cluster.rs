@@ -1,17 +1,24 @@
 //! The routes about servers and shards, for operators.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use futures::future::join_all;
 use surefoot_coordinator::Stage;
-use surefoot_node::map::{Cluster, ServerId};
-use surefoot_node::status::{Condition, ShardStatus};
+use surefoot_node::map::{Cluster, ServerId, WorkerId};
+use surefoot_node::status::{Condition, ShardHealth, ShardStatus, Status};
 
 use super::{Answer, Refusal, Shared};
-use crate::api::{ClusterStatus, Readiness, ReadinessCheck, StoreStatus};
+use crate::api::{ClusterStatus, Readiness, ReadinessCheck, StatusQuery, StoreStatus};
+use crate::hub::Hub;
+use crate::worker::Control;
+
+const ANSWERS_WITHIN: Duration = Duration::from_millis(300);
+/// Gossip has called a silent server down by this long after it failed to answer.
+const CALLED_DOWN_WITHIN: Duration = Duration::from_millis(2_000);
 
 /// Whether every worker's loop is turning.
 #[utoipa::path(get, path = "/healthz", tag = "health", security(()), responses(
@@ -44,9 +51,15 @@ pub async fn readyz(State(hub): Shared, Query(asked): Query<Readiness>) -> Answe
 }
 
 /// Every server and shard, and recent failovers.
-#[utoipa::path(get, path = "/v1/status", tag = "operate",
+#[utoipa::path(get, path = "/v1/status", tag = "operate", params(StatusQuery),
     responses((status = 200, body = ClusterStatus)))]
-pub async fn status(State(hub): Shared) -> Answer<Json<ClusterStatus>> {
+pub async fn status(
+    State(hub): Shared,
+    Query(asked): Query<StatusQuery>,
+) -> Answer<Json<ClusterStatus>> {
+    if asked.fresh {
+        await_news_of_silent_servers(&hub).await.ok_or_else(Refusal::worker_is_silent)?;
+    }
     let seen = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
     let ids = seen.servers.iter().map(|it| it.member.id);
     let builds = ids.filter_map(|id| Some((id, hub.coordinator.build_of(id)?))).collect();
@@ -72,6 +85,29 @@ pub async fn status(State(hub): Shared) -> Answer<Json<ClusterStatus>> {
     }))
 }
 
+/// Gossip takes over a second to miss a server, and shards are called protected meanwhile.
+async fn await_news_of_silent_servers(hub: &Hub) -> Option<()> {
+    let relied_on = |status: Status| {
+        let protects = status.shards.iter().any(|it| it.health == ShardHealth::Protected);
+        let servers = status.servers.into_iter().filter(move |_| protects);
+        let up = servers.filter(|it| it.loads.iter().any(|it| it.condition != Condition::Down));
+        up.map(|it| it.member.id).filter(|it| *it != hub.me.id)
+    };
+    let if_silent = |server| async move {
+        let call = hub.call(reqwest::Method::GET, server, "/healthz")?.timeout(ANSWERS_WITHIN);
+        call.send().await.and_then(|it| it.error_for_status()).is_err().then_some(server)
+    };
+    let asked = Vec::from_iter(relied_on(hub.status().await?));
+    let silent = join_all(asked.into_iter().map(if_silent)).await;
+    let deadline = Instant::now() + CALLED_DOWN_WITHIN;
+    while relied_on(hub.status().await?).any(|it| silent.contains(&Some(it)))
+        && Instant::now() < deadline
+    {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    Some(())
+}
+
 /// What was fixed when the cluster was created, with the key that maps sessions to shards.
 #[utoipa::path(get, path = "/v1/cluster", tag = "operate",
     responses((status = 200, body = Object)))]
@@ -86,6 +122,7 @@ pub async fn constants(State(hub): Shared) -> Json<Cluster> {
 pub async fn drain(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCode> {
     if ServerId(id) == hub.me.id {
         hub.drain();
+        hub.workers.iter().for_each(|worker| worker.tell(Control::DrainForGood));
         return Ok(StatusCode::ACCEPTED);
     }
     let call = hub.call(reqwest::Method::POST, ServerId(id), &format!("/v1/servers/{id}/drain"));
@@ -108,6 +145,11 @@ pub async fn retire(State(hub): Shared, Path(id): Path<u16>) -> Answer<StatusCod
     if hub.coordinator.read(|map| map.retired.contains(&ServerId(id))) {
         return Ok(StatusCode::NO_CONTENT);
     }
+    // By an old map, a server that has since come back and taken shards is down and has none.
+    let (asking, caller) = (hub.clone(), WorkerId { server: hub.me.id, index: 0 });
+    let caught_up = tokio::task::spawn_blocking(move || asking.coordinator.catch_up(caller)).await;
+    (caught_up.unwrap_or_else(|error| Err(error.into())))
+        .map_err(|error| Refusal::unavailable(format!("{error:#}")))?;
     let status = hub.status().await.ok_or_else(Refusal::worker_is_silent)?;
     let server = status.servers.into_iter().find(|it| it.member.id == ServerId(id));
     let server = server.ok_or_else(|| Refusal::not_found(format!("there is no server {id}")))?;

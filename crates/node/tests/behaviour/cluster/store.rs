@@ -15,6 +15,8 @@ pub struct Store {
     pub is_away_for: [bool; SERVERS],
     /// The same happens to every write.
     pub takes_no_writes: bool,
+    /// Or to the writes of this server alone.
+    pub takes_no_writes_of: Option<usize>,
     /// A read times out if its rows have more bytes than this.
     pub bytes_in_time: Option<usize>,
     pub late_requests: Vec<Request>,
@@ -38,7 +40,7 @@ impl Store {
             let is_write = matches!(request.op, Op::Write(_));
             let is_held = self.holds_fetches && matches!(request.op, Op::Fetch(_));
             let outcome = if self.is_away_for.get(server) == Some(&true)
-                || (is_write && self.takes_no_writes)
+                || (is_write && (self.takes_no_writes || self.takes_no_writes_of == Some(server)))
             {
                 self.late_requests.push(request);
                 Err(Failure::Unavailable)

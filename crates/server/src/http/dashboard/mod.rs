@@ -59,7 +59,7 @@ pub fn page<S: Clone + Send + Sync + 'static>() -> Router<S> {
 }
 
 pub async fn figures(State(hub): Shared) -> Answer<Json<Figures>> {
-    let Json(status) = cluster::status(State(hub.clone())).await?;
+    let Json(status) = cluster::status(State(hub.clone()), Default::default()).await?;
     let scrapes = join_all(status.servers.iter().map(|it| scrape(&hub, it.member.id))).await;
     let totals = scrapes.into_iter().flatten().collect();
     Ok(Json(Figures { status, totals, bounds_us: &Durations::BOUNDS_US }))

@@ -1,0 +1,40 @@
+# One ranking of who can lead or follow
+
+## The problem
+
+A worker's `Condition` holds one trouble. Others were in further fields of its `Load`, or were not gossiped at all, and most choosers asked only whether the condition was `Fit`.
+Testers, who were models, found six bugs of that kind: `offered-to-the-blind`, `cannot-save-keeps-shards`, `misses-the-opening`, `deserted-with-a-spare`, `protected-across-a-cut` and `long-probation`.
+
+## The design
+
+`Load::as_leader` and `Load::as_follower`, in `crates/node/src/rank.rs`, each give an ordered `Rank`. The first names every field of `Load`, so that a new one does not compile until it is judged.
+Handovers, offers, recruiting, tidying, stand-ins and the status all compare ranks.
+
+| Rank | As leader | As follower |
+| --- | --- | --- |
+| `Unable` | Down, cut off, without a disk, or emptied by an operator | The same |
+| `Leaving` | Draining | The same |
+| `Aside` | Has stepped aside | The same, for any cause |
+| `LastResort` | Its disk is on probation | |
+| `Blind` | Lacks the coordinator | |
+| `Hampered` | Lacks the store or a date, loses packets, or is closed | |
+| `Good` | None of these | Fit |
+
+## Options
+
+None of these was built, so they have no numbers.
+
+| Option | Why not |
+| --- | --- |
+| A blind worker is unable, and declines offers | The flag trails etcd's return, and a worker that only cannot hear etcd can still claim. As the last choice it costs nothing |
+| A blind follower is replaced | Workers notice an outage of etcd, and its end, at different times. Each outage would copy shards |
+| Back off from a lapsed offer as from a stuck follower | The same. A lapse only orders the successors |
+| A worker steps aside whenever another outranks it | A blind leader serves its players well. Stepping aside stays with `OutlierPolicy`, which has the cap and the probations |
+| A worker whose writes fail steps aside unless others complain too | Others may have nothing to write. They must show a confirmed write |
+| Gossip the stage of a patch | A restored etcd counts versions anew, so a peer's word could open a world that is closed |
+
+`founder_of` still takes every fit worker. All servers lack the coordinator for a moment as they start, and the first to have it would found every shard.
+
+## The simulator
+
+It had never told a worker that it lacks the coordinator, so no seed could have met these ranks. It now does, after 3 s, as a real server notices.
