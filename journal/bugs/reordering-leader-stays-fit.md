@@ -24,7 +24,7 @@ T3, O23.
 
 ## Proposed cure
 
-None has been proposed.
+Counting dropped latecomers as lost was tried, and undone. On a simulated clock, the leader still had not stepped aside after 3 s. By reading, the delay makes it seem short of network, which `is_losing_alone` excuses.
 
 ## Test
 

@@ -25,7 +25,8 @@ Every other cause of stepping aside, and a drain.
 
 ## Proposed cure
 
-None has been proposed.
+Followers could treat a leader as lost if it is `ejected` and its round trip nears a second. That is not built.
+[One ranking](../decisions/one-ranking.md), and the mend of `far-follower-never-joins`, did not help: the server still kept 9 shards, and 17 players paused. A test with one shard on a simulated clock did not show the bug.
 
 ## Test
 
