@@ -3,11 +3,14 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use surefoot_game::SessionId;
+use surefoot_node::map;
 use surefoot_node::settings::{Saved, Settings};
 use surefoot_node::status::{Condition, Load, ShardHealth, StoreHealth};
+use surefoot_wire::ShardId;
 
 use crate::cluster::player::Player;
-use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports};
+use crate::cluster::{Cluster, Datagram, PASS, SERVERS, ports, record};
 use crate::disks::fail_disk;
 use crate::lasting_faults::{SECOND, longest_pause, members};
 
@@ -129,6 +132,13 @@ fn a_leader_that_misses_the_opening_after_a_patch_hands_over() {
     assert_ne!(cluster.leader(), leader);
 }
 
+/// Each server leads a shard, and the first three players are all in the first of those.
+fn with_empty_shards() -> Cluster {
+    let record = |key| map::Cluster { shards: SERVERS as u16, shard_key: [key; 16], ..record() };
+    let suits = |it: &map::Cluster| (0..3).all(|id| it.shard_of(SessionId(id)) == ShardId(0));
+    Cluster::found((0..=u8::MAX).map(record).find(suits).unwrap(), 1, Settings::default())
+}
+
 /// A new player's login waits for a write.
 fn add_newcomer(cluster: &mut Cluster) {
     cluster.players.push(Player::new(cluster.now, 2));
@@ -136,7 +146,7 @@ fn add_newcomer(cluster: &mut Cluster) {
 
 #[test]
 fn a_leader_that_alone_cannot_write_to_the_store_hands_over() {
-    let mut cluster = Cluster::with_empty_shards();
+    let mut cluster = with_empty_shards();
     let leader = cluster.leader();
     cluster.store.takes_no_writes_of = Some(leader);
     add_newcomer(&mut cluster);
@@ -146,7 +156,7 @@ fn a_leader_that_alone_cannot_write_to_the_store_hands_over() {
 
 #[test]
 fn no_shard_moves_while_the_store_takes_nobodys_writes() {
-    let mut cluster = Cluster::with_empty_shards();
+    let mut cluster = with_empty_shards();
     cluster.run(200);
     let before = cluster.placement.clone();
     cluster.store.takes_no_writes = true;
