@@ -58,7 +58,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`revision-by-one-clock`](revision-by-one-clock.md) | Mended |
 | [`crowded-by-nothing`](crowded-by-nothing.md) | Mended |
 | [`moved-after-dry-run`](moved-after-dry-run.md) | Mended |
-| [`two-zones-share-nothing`](two-zones-share-nothing.md) | Open |
+| [`two-zones-share-nothing`](two-zones-share-nothing.md) | Mended |
 | [`restore-skips-dry-run`](restore-skips-dry-run.md) | Mended |
 | [`old-dump-bars-rescue`](old-dump-bars-rescue.md) | Mended |
 | [`reset-wipes-own-events`](reset-wipes-own-events.md) | Mended |
@@ -114,8 +114,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`one-player-bars-patch`](one-player-bars-patch.md) | Mended |
 | [`old-world-returns`](old-world-returns.md) | Mended |
 | [`patch-does-nothing`](patch-does-nothing.md) | Mended |
-| [`protected-across-a-cut`](protected-across-a-cut.md) | Open |
-| [`drained-by-an-old-map`](drained-by-an-old-map.md) | Open |
+| [`protected-across-a-cut`](protected-across-a-cut.md) | Mended |
+| [`drained-by-an-old-map`](drained-by-an-old-map.md) | Mended |
 | [`exit-0-without-seal`](exit-0-without-seal.md) | Mended |
 | [`merge-calls-later-copy-old`](merge-calls-later-copy-old.md) | Mended |
 | [`merge-across-patch`](merge-across-patch.md) | Mended |
@@ -126,11 +126,11 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`load-passes-without-fault`](load-passes-without-fault.md) | Mended |
 | [`lab-misses-footprint`](lab-misses-footprint.md) | Mended |
 | [`quarantine-outlives-patch`](quarantine-outlives-patch.md) | Mended |
-| [`drained-takes-shards`](drained-takes-shards.md) | Open |
+| [`drained-takes-shards`](drained-takes-shards.md) | Mended |
 | [`old-coordinator-undoes-patch`](old-coordinator-undoes-patch.md) | Mended |
 | [`patch-on-behind-store`](patch-on-behind-store.md) | Mended |
 | [`late-patch-stamps-store`](late-patch-stamps-store.md) | Mended |
-| [`empty-zone-passes`](empty-zone-passes.md) | Open |
+| [`empty-zone-passes`](empty-zone-passes.md) | Mended |
 | [`patch-undoes-drain`](patch-undoes-drain.md) | Mended |
 | [`save-disks-after-patch`](save-disks-after-patch.md) | Mended |
 | [`joined-ca-drops-second`](joined-ca-drops-second.md) | Mended |
@@ -172,16 +172,16 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`slow-frames-lose-all`](slow-frames-lose-all.md) | Open |
 | [`sync-standby-not-promoted`](sync-standby-not-promoted.md) | Mended |
 | [`loop-in-system-calls`](loop-in-system-calls.md) | Mended |
-| [`cannot-save-keeps-shards`](cannot-save-keeps-shards.md) | Open |
-| [`offered-to-the-blind`](offered-to-the-blind.md) | Open |
-| [`misses-the-opening`](misses-the-opening.md) | Open |
+| [`cannot-save-keeps-shards`](cannot-save-keeps-shards.md) | Mended |
+| [`offered-to-the-blind`](offered-to-the-blind.md) | Mended |
+| [`misses-the-opening`](misses-the-opening.md) | Mended |
 | [`restore-without-store`](restore-without-store.md) | Mended |
 | [`stop-while-starting`](stop-while-starting.md) | Mended |
 | [`two-quick-kills`](two-quick-kills.md) | Mended |
 | [`rotten-row-bars-backup`](rotten-row-bars-backup.md) | Mended |
 | [`restore-stops-at-bad-row`](restore-stops-at-bad-row.md) | Mended |
-| [`nested-prefix`](nested-prefix.md) | Open |
-| [`new-etcd-members-unseen`](new-etcd-members-unseen.md) | Open |
+| [`nested-prefix`](nested-prefix.md) | Mended |
+| [`new-etcd-members-unseen`](new-etcd-members-unseen.md) | Mended |
 | [`view-forgets-servers`](view-forgets-servers.md) | Mended |
 | [`silent-websocket`](silent-websocket.md) | Mended |
 | [`stale-relay-url`](stale-relay-url.md) | Mended |
@@ -194,7 +194,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`blocked-log-bars-exit`](blocked-log-bars-exit.md) | Mended |
 | [`lab-never-ends`](lab-never-ends.md) | Mended |
 | [`up-ignores-ctrl-c`](up-ignores-ctrl-c.md) | Mended |
-| [`etcd-login-cannot-roll-in`](etcd-login-cannot-roll-in.md) | Open |
+| [`etcd-login-cannot-roll-in`](etcd-login-cannot-roll-in.md) | Mended |
 | [`upgrade-cannot-go-back`](upgrade-cannot-go-back.md) | Mended |
 | [`tie-bars-restart`](tie-bars-restart.md) | Open |
 | [`slow-leader-keeps-shards`](slow-leader-keeps-shards.md) | Open |
@@ -214,9 +214,9 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`reserve-for-second-crash`](reserve-for-second-crash.md) | Open |
 | [`zones-one-by-one`](zones-one-by-one.md) | Open |
 | [`rival-refuses-logins`](rival-refuses-logins.md) | Open |
-| [`slow-disk-keeps-shards`](slow-disk-keeps-shards.md) | Open |
-| [`deserted-with-a-spare`](deserted-with-a-spare.md) | Open |
-| [`long-probation`](long-probation.md) | Open |
+| [`slow-disk-keeps-shards`](slow-disk-keeps-shards.md) | Mended |
+| [`deserted-with-a-spare`](deserted-with-a-spare.md) | Mended |
+| [`long-probation`](long-probation.md) | Mended |
 | [`restarted-relay-stays-dead`](restarted-relay-stays-dead.md) | Mended |
 | [`cold-spare-relay`](cold-spare-relay.md) | Mended |
 | [`expired-token-not-carried`](expired-token-not-carried.md) | Open |
@@ -224,7 +224,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`far-link-drops-inputs`](far-link-drops-inputs.md) | Open |
 | [`lag-jump-corrects`](lag-jump-corrects.md) | Open |
 | [`full-relay-says-nothing`](full-relay-says-nothing.md) | Open |
-| [`far-follower-never-joins`](far-follower-never-joins.md) | Open |
+| [`far-follower-never-joins`](far-follower-never-joins.md) | Mended |
 | [`longer-path-is-overload`](longer-path-is-overload.md) | Open |
 | [`page-drawn-late`](page-drawn-late.md) | Open |
 | [`goodbye-drops-inputs`](goodbye-drops-inputs.md) | Mended |
