@@ -62,6 +62,10 @@ impl EventsLayout {
             count += u64::from(is_in_state && !emit.is_own);
             newest_first.extend((is_in_state || emit.is_own).then(|| emit.bytes.clone()));
         }
+        // Rules in C may clear their ring and keep its count.
+        while first != had && own.iter().any(|it| Some(it.nth) == first.checked_sub(1)) {
+            first -= 1;
+        }
         // Any that are unaccounted for came from another thread, or were too many to keep.
         if first != had && heard.own == own.len() as u64 {
             let checkpoint = self.checkpoint(old, new, first);
@@ -222,6 +226,25 @@ mod tests {
         for last in [1, 2, 255, 256] {
             assert_eq!(inferred_of(last, |it| it[3] = 1_000 / it[1]), None);
         }
+    }
+
+    #[test]
+    fn an_event_whose_ring_is_then_cleared_is_given_once() {
+        let wipe = |it: &mut State| {
+            it.emit(1);
+            bytes_of_mut(it)[size_of::<u64>()..].fill(0);
+        };
+        assert_eq!(emitted_by(wipe), (0, vec![1], false));
+    }
+
+    #[test]
+    #[should_panic(expected = "tried-spawn-makes-gap")]
+    fn a_spawn_that_is_thrown_away_makes_no_gap_although_the_step_fills_the_ring() {
+        let step = |it: &mut State| {
+            spawn();
+            (1..=2).for_each(|event| it.emit(event));
+        };
+        assert_eq!(emitted_by(step).0, 0, "tried-spawn-makes-gap");
     }
 
     #[test]
