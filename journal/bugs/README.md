@@ -105,6 +105,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`evicted-kick-stays-hidden`](evicted-kick-stays-hidden.md) | Mended |
 | [`tally-hides-fillers`](tally-hides-fillers.md) | Open |
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
+| [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Open |
 
 ### Tools that mislead
 
@@ -291,6 +292,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`patch-mixes-settings`](patch-mixes-settings.md) | Mended |
 | [`c-commands-have-16-bytes`](c-commands-have-16-bytes.md) | Mended |
 | [`round-differs-on-windows`](round-differs-on-windows.md) | Mended |
+| [`wiped-ring-invents-event`](wiped-ring-invents-event.md) | Mended |
 
 ## Found before `9f52cbd2`
 
