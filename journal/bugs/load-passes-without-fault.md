@@ -22,6 +22,10 @@ Runs that showed it: 3 of 3, and 0 of 2 with `--control`.
 
 `Unseen` (`testing/lab/src/unseen.rs`) holds each kill, stop, restart and pause of 2 s or more, until the status shows its server going away. One that is left at the end "never struck", as in a trial. For other faults the report warns that nothing shows them.
 
+## A first try
+
+It looked for a restart only among servers that were up. A tester, a model, saw it fail a real restart, whose new process first showed as down. `a_restart_is_seen_though_the_new_process_first_shows_as_down` covers that.
+
 ## Tests
 
 `a_load_fails_if_its_kill_never_struck_and_passes_if_it_did`, in `testing/end-to-end/lab/commands.rs`.

@@ -110,6 +110,11 @@ test('a page that is sent to a view server which it has no URL for asks for a ti
     await onmessage({ data: ['renew', { error: 'try again' }] });
     await wait(3000);
     assert.ok(reportError.mock.callCount() === 1 && openTo('moved').length);
+
+    // At one view a second, a view server is silent in between.
+    const [slow, made] = [openTo('moved').at(-1), madeTo('moved').length];
+    for (let second = 0; second < 5; second++, await wait(1000)) slow.onmessage({ data: [] });
+    assert.equal(madeTo('moved').length, made);
   }));
 
 async function keepSending(link, ms, afterEach = () => {}) {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use surefoot_load::Scenario;
 use surefoot_load::scenario::{Action, Fault, Target};
 use surefoot_node::status::{Condition, ServerStatus};
-use surefoot_server::api::ClusterStatus;
 
 /// A shorter pause can fall between two looks at the status.
 const SURE_TO_SHOW: Duration = Duration::from_secs(2);
@@ -46,19 +45,20 @@ impl Unseen {
         &mut self,
         (scenario, struck): (&Scenario, &[(String, u16)]),
         now: Duration,
-        [before, after]: [&ClusterStatus; 2],
+        [before, after]: [&[ServerStatus]; 2],
     ) {
         let is_up = |it: &&ServerStatus| it.loads.iter().any(|it| it.condition != Condition::Down);
         let process = |it: &ServerStatus| (it.member.id.0, it.member.incarnation);
-        let still_up = Vec::from_iter(after.servers.iter().filter(is_up).map(process));
-        let were_up = before.servers.iter().filter(is_up).map(process);
+        let still_up = Vec::from_iter(after.iter().filter(is_up).map(process));
+        let were_up = before.iter().filter(is_up).map(process);
         for (server, _) in were_up.filter(|it| !still_up.contains(it)) {
             self.bear_out((scenario, struck), now, server, |_| true);
         }
         let has_restarted = |(server, incarnation): &(u16, _)| {
-            before.servers.iter().map(process).any(|it| it.0 == *server && it.1 != *incarnation)
+            before.iter().map(process).any(|it| it.0 == *server && it.1 != *incarnation)
         };
-        for (server, _) in still_up.into_iter().filter(has_restarted) {
+        // The map can name a new process before gossip says that it is up.
+        for (server, _) in after.iter().map(process).filter(has_restarted) {
             self.bear_out((scenario, struck), now, server, |it| it.action == Action::Restart);
         }
     }
@@ -76,5 +76,36 @@ impl Unseen {
             let may_hit = named.peek().is_none() || named.any(|(_, it)| *it == server);
             !(may_hit && fits(fault) && fault.at() <= now + SLACK)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use surefoot_node::map::{Incarnation, Member, ServerId};
+    use surefoot_node::status::Load;
+
+    use super::*;
+
+    #[test]
+    fn a_restart_is_seen_though_the_new_process_first_shows_as_down() {
+        let faults = "[{ at_s = 1, action = 'kill' }, { at_s = 9, action = 'restart' }]";
+        let scenario: Scenario = format!("duration_s = 20\nfault = {faults}").parse().unwrap();
+        let server = |incarnation, condition| {
+            let (id, incarnation) = (ServerId(1), Incarnation(incarnation));
+            let (zone, admin, workers) = (String::new(), ([127, 0, 0, 1], 1).into(), vec![]);
+            let member = Member { id, incarnation, zone, admin, workers };
+            [ServerStatus {
+                member,
+                loads: vec![Load { condition, ..Load::default() }],
+                rounds: vec![],
+            }]
+        };
+        let (mut unseen, mut before) = (Unseen::of(&scenario), server(1, Condition::Fit));
+        for (second, incarnation, left) in [(1, 1, &[1][..]), (9, 1, &[1]), (9, 2, &[])] {
+            let after = server(incarnation, Condition::Down);
+            unseen.look((&scenario, &[]), Duration::from_secs(second), [&before, &after]);
+            assert_eq!(unseen.0, left);
+            before = after;
+        }
     }
 }
