@@ -293,6 +293,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`c-commands-have-16-bytes`](c-commands-have-16-bytes.md) | Mended |
 | [`round-differs-on-windows`](round-differs-on-windows.md) | Mended |
 | [`wiped-ring-invents-event`](wiped-ring-invents-event.md) | Mended |
+| [`slow-views-reconnect`](slow-views-reconnect.md) | Mended |
 
 ## Found before `9f52cbd2`
 
