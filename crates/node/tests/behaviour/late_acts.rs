@@ -101,3 +101,15 @@ fn a_late_copy_of_a_release_drops_no_later_command_even_at_a_follower_that_came_
         );
     }
 }
+
+#[test]
+fn a_kick_that_is_repeated_after_a_loss_acts_again_whatever_its_key() {
+    let mut cluster = Cluster::playing();
+    let (session, act) = (SessionId(0), Act::Kick { asked_unix_ms: u64::MAX });
+    let bars = [(); 2].map(|()| {
+        crate::restores::enter_new_era(&mut cluster);
+        assert_eq!(answer(&mut cluster, Request::Once { session, key: 1, act }), Response::Done);
+        crate::restores::read(&mut cluster, session).unwrap().barred_before_unix_ms
+    });
+    assert!(bars[0] < bars[1]);
+}
