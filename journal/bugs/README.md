@@ -164,6 +164,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`bots-release-the-poison`](bots-release-the-poison.md) | Mended |
 | [`ignored-file-ends-all`](ignored-file-ends-all.md) | Mended |
 | [`facts-thread-panics-at-stop`](facts-thread-panics-at-stop.md) | Mended |
+| [`altered-event-overruns-table`](altered-event-overruns-table.md) | Open |
 
 ### Hangs
 
@@ -229,6 +230,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`longer-path-is-overload`](longer-path-is-overload.md) | Open |
 | [`page-drawn-late`](page-drawn-late.md) | Open |
 | [`goodbye-drops-inputs`](goodbye-drops-inputs.md) | Mended |
+| [`waiting-reads-bar-others`](waiting-reads-bar-others.md) | Open |
 
 ### The demo and the tutorial
 
@@ -294,6 +296,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`round-differs-on-windows`](round-differs-on-windows.md) | Mended |
 | [`wiped-ring-invents-event`](wiped-ring-invents-event.md) | Mended |
 | [`slow-views-reconnect`](slow-views-reconnect.md) | Mended |
+| [`lost-kick-keeps-its-key`](lost-kick-keeps-its-key.md) | Mended |
+| [`quarantine-list-asks-one`](quarantine-list-asks-one.md) | Mended |
 
 ## Found before `9f52cbd2`
 
