@@ -38,3 +38,10 @@ None of these was built, so they have no numbers.
 ## The simulator
 
 It had never told a worker that it lacks the coordinator, so no seed could have met these ranks. It now does, after 3 s, as a real server notices.
+
+| The same 1,000 seeds | Before | After |
+| --- | --- | --- |
+| Seeds that failed | 0 | 0 |
+| From a crash to a new leader, at the median and at most | 243 and 419 ms | 236 and 438 ms |
+| The worst pause within the promise | 919 ms | 828 ms |
+| An idle worker's datagrams a second, at the median | 91 | 92 |
