@@ -20,7 +20,7 @@ Only a change that is made leaves a receipt: `Keeper::try_changes` (crates/serve
 
 ## Fix
 
-A 409 or 412 of a request with a key now commits a receipt whose name has the status. A copy gets that status again.
+A 409 or 412 of a request with a key now commits a receipt whose name has the status. A copy gets that status again, and the first reason if that still holds. A second tester found that the first version gave no reason.
 
 ## Elsewhere
 

@@ -20,8 +20,8 @@ Runs that showed it: 3 of 3, and 0 of 1 with `--control`, which restarts that se
 
 ## Fix
 
-The first change in each run of the store begins with a marker, which says where the log had ended. Its writer has asked the witnesses, so nothing between that position and the marker was confirmed.
-A mirror whose own log ends in such a gap gives up what it holds and reads the store anew, as after an accepted loss. It is lent everything, too.
+The first change in each run of the store begins with a marker, which says where the log had ended.
+A mirror whose own log ends in such a gap gives up what it holds and reads the store anew, as after an accepted loss. That is [unless its server was a witness](gap-drops-confirmed-change.md).
 
 We first thought to infer the gap, from a store that both has news and lacks something. That is unsound: a store that flips back to the copy with the unconfirmed change looks the same, and mirrors would drop confirmed ones.
 

@@ -30,6 +30,8 @@ const VOTES_FOR: Duration = Duration::from_millis(1_500);
 const LEAST_JUMP_MS: u64 = 600;
 /// In each vote. That is 1% of the time, which clients follow without a pause.
 const SLEW_MS: u64 = 1;
+/// After a greater rise the players' time has jumped too, so it does not make up for a later fall.
+const MOST_WANDER_MS: u64 = 50;
 
 /// What a worker tells a peer of the time, in Unix milliseconds.
 #[derive(Clone, Copy)]
@@ -76,6 +78,8 @@ pub(crate) struct WallClock {
     began_at: Time,
     /// When the machine's clock was last set back, as the others' may have been too.
     fell_at: Option<Time>,
+    /// How far the date has risen since it was lowest. A fall back from there is no drift.
+    risen_ms: u64,
 }
 
 impl WallClock {
@@ -88,6 +92,7 @@ impl WallClock {
             readings: BTreeMap::new(),
             began_at: now,
             fell_at: None,
+            risen_ms: 0,
         }
     }
 
@@ -163,8 +168,14 @@ impl WallClock {
             let (own, agreed) = (self.tell(now).own, self.unix_ms(now));
             tracing::warn!(own, agreed, "most servers disagree with this one's wall clock");
         }
-        let fall = before.zip(self.agreed).map(|(before, after)| before.saturating_sub(after));
-        Duration::from_millis(fall.filter(|it| *it == SLEW_MS).unwrap_or(0))
+        before.zip(self.agreed).map_or(Duration::ZERO, |(from, to)| self.drift(from, to))
+    }
+
+    /// How much of a move of the offset is a slew to below where it has lately been.
+    fn drift(&mut self, from: u64, to: u64) -> Duration {
+        let is_drift = from.saturating_sub(to) == SLEW_MS && self.risen_ms < SLEW_MS;
+        self.risen_ms = self.risen_ms.saturating_add(to).saturating_sub(from).min(MOST_WANDER_MS);
+        Duration::from_millis(if is_drift { SLEW_MS } else { 0 })
     }
 
     /// How often the other servers must be asked for their clocks.

@@ -93,6 +93,17 @@ fn a_starting_server_takes_the_date_of_a_peer_whose_clock_is_a_little_slow() {
 }
 
 #[test]
+fn a_clock_that_flickers_does_not_pass_for_one_that_runs_fast() {
+    let mut clock = WallClock::new(Time(0), DATE);
+    let vote = |nth: u64| {
+        let now = Time::from(Duration::from_millis(100 * nth));
+        clock.set(now, DATE + now.millis() + nth % 2);
+        clock.vote(now, Electorate { members: 1, up: 1, quorum: 1 })
+    };
+    assert_eq!((0..1_000).map(vote).sum::<Duration>(), Duration::ZERO);
+}
+
+#[test]
 fn a_servers_start_ends_a_provisional_date_and_no_firm_one() {
     for (members, left) in [(5, None), (3, Some(DATE))] {
         let mut voter = Voter::new(DATE, members);

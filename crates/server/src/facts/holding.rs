@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
@@ -59,11 +60,13 @@ impl Holding {
         self.mirror.renewal(cluster)
     }
 
-    pub fn take_page(&mut self, page: Page) {
+    pub fn take_page(&mut self, page: Page, hub: &Hub) {
+        self.mirror.vouch(hub.facts.vouched.load(Relaxed));
         self.unplaced.extend(self.mirror.take(page));
     }
 
-    pub fn take_loan(&mut self, loan: Loan) {
+    pub fn take_loan(&mut self, loan: Loan, hub: &Hub) {
+        self.mirror.vouch(hub.facts.vouched.load(Relaxed));
         self.unplaced.extend(self.mirror.take_loan(loan));
     }
 
@@ -151,7 +154,12 @@ impl Holding {
             && edits.iter().all(|it| !names.contains(&it.name))
         {
             verdicts.push(match receipts::find(&self.mirror, edits) {
-                Some(verdict) => verdict.map(Some),
+                Some(Ok(revision)) => Ok(Some(revision)),
+                // A receipt has no room for the reason, but that mostly still holds.
+                Some(Err(first)) => {
+                    let now = self.try_edits(hub, edits, sketch.clone(), names.len()).err();
+                    Err(now.filter(|it| it.0 == first.0).unwrap_or(first))
+                }
                 None => self.try_edits(hub, edits, sketch.clone(), names.len()).map(|changed| {
                     names.extend(edits.iter().map(|it| &it.name));
                     sketch = changed;

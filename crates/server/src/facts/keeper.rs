@@ -171,7 +171,7 @@ impl Keeper {
             let mut holding = self.hub.facts.holding();
             // A loan may have replaced the mirror meanwhile.
             if holding.mirror().position() == after {
-                holding.take_page(page);
+                holding.take_page(page, &self.hub);
             }
             if holding.mirror().is_current() {
                 return Ok(holding.mirror().head().run);
@@ -258,7 +258,7 @@ impl Keeper {
         let (Append { expected, head, records, .. }, mut holding) =
             (append, self.hub.facts.holding());
         ensure!(holding.mirror().head() == expected, "the store was slow to answer");
-        holding.take_page(Page { head, records });
+        holding.take_page(Page { head, records }, &self.hub);
         // Players keep what they know, rather than learn facts that are known to be old.
         if self.hub.facts.has_published() || head.position >= self.hub.facts.position.load(Relaxed)
         {

@@ -56,7 +56,7 @@ pub async fn borrow_from_best(hub: Arc<Hub>, peers: Vec<ServerId>) -> Option<()>
     let (runtime, hub) = (&hub.for_batches, hub.clone());
     let take = move || {
         let (loan, mut holding) = (postcard::from_bytes(&bytes).ok()?, hub.facts.holding());
-        holding.take_loan(loan);
+        holding.take_loan(loan, &hub);
         holding.publish(&hub).ok()
     };
     runtime.spawn_blocking(take).await.ok()?

@@ -83,6 +83,8 @@ pub struct Handle {
     saver: OnceLock<std::thread::Thread>,
     /// The position up to which this server has found witnesses.
     witnessed: tokio::sync::Mutex<u64>,
+    /// The furthest that may have been confirmed with its help, as the writer or as a witness.
+    vouched: AtomicU64,
     /// The position up to which it holds the facts themselves, once it has any for its workers.
     held: watch::Sender<Option<u64>>,
     /// See [`seen::get_informed`].
@@ -103,6 +105,7 @@ pub fn queue() -> (Handle, mpsc::Receiver<Job>) {
         saved,
         saver,
         witnessed,
+        vouched: AtomicU64::new(0),
         held,
         informed_in,
         trouble,

@@ -3,6 +3,7 @@
 //! So it reaches the players whichever machine crashes, and a store that loses it is not believed.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -27,6 +28,7 @@ pub async fn gather(hub: &Hub, position: u64) -> Answer<()> {
         if *witnessed < position {
             let latest = hub.facts.held.borrow().unwrap_or(0).max(position);
             find_enough(hub, latest).await;
+            hub.facts.vouched.fetch_max(latest, Relaxed);
             *witnessed = latest;
         }
     });
@@ -79,14 +81,21 @@ fn are_enough(witnesses: usize, up: usize, members: usize) -> bool {
 
 async fn ask(hub: &Hub, server: ServerId, position: u64) -> Option<ServerId> {
     if server == hub.me.id {
-        return witness(hub, position).await.ok().map(|()| server);
+        return note(hub, position).await.ok().map(|()| server);
     }
     let call = hub.call(Method::POST, server, WITNESS_PATH)?.timeout(SEEN_WITHIN);
     call.json(&position).send().await.ok()?.status().is_success().then_some(server)
 }
 
-/// Succeeds once this server holds the facts up to `position`, and its disk says so.
+/// Becomes a witness for another server, which may then confirm the change.
 pub async fn witness(hub: &Hub, position: u64) -> Answer<()> {
+    note(hub, position).await?;
+    hub.facts.vouched.fetch_max(position, Relaxed);
+    Ok(())
+}
+
+/// Succeeds once this server holds the facts up to `position`, and its disk says so.
+async fn note(hub: &Hub, position: u64) -> Answer<()> {
     hub.facts.hurry_to(position);
     let held =
         async { hub.facts.held.subscribe().wait_for(|it| *it >= Some(position)).await.is_ok() };

@@ -23,7 +23,7 @@ pub(super) fn fence_prefix(cluster: u64) -> String {
 }
 
 /// The first change in each run of the store begins with a marker of this name, then the run, and then
-/// where the log had ended. No change between that position and the marker was ever confirmed.
+/// where the log had ended. Its writer knew of no change between that position and the marker.
 pub(super) const GAP: &str = "\tgap ";
 
 pub(super) fn is_marker(name: &str) -> bool {

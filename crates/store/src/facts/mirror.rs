@@ -35,6 +35,8 @@ pub struct Mirror {
     extent: Extent,
     /// Every fact up to this name has been renewed since the accepted loss of this revision.
     renewed: (u64, String),
+    /// The changes up to this position may have been confirmed.
+    vouched: u64,
 }
 
 /// What one mirror holds, for another that cannot get it from the store.
@@ -116,17 +118,25 @@ impl Mirror {
         held.map_while(move |(name, it)| Some((name.strip_prefix(&prefix)?, it.record.revision)))
     }
 
-    /// The marker that must go before a change, if that is the first in this run of the store. The
-    /// caller must know that the store has every change that was confirmed.
+    /// The marker that must go before a change, if that is the first in this run of the store.
     pub fn gap_marker(&self) -> Option<String> {
         let prefix = format!("{GAP}{:016x} ", self.head.run.0);
         let is_first = self.markers(prefix.clone()).next().is_none();
         is_first.then(|| format!("{prefix}{}", self.head.position))
     }
 
-    /// Whether a mirror that has got to `position` holds changes that the log has gone on without.
-    fn is_in_gap(&self, position: u64) -> bool {
-        self.markers(GAP.into()).any(|(name, revision)| gap_contains(name, revision, position))
+    /// Its server has been a witness up to `position`. Whoever marked a gap there had not heard that.
+    pub fn vouch(&mut self, position: u64) {
+        self.vouched = position;
+    }
+
+    /// Whether the record marks a gap in which this mirror's log ends, with no change that may be confirmed.
+    fn is_cut_off_by(&self, record: &Record) -> bool {
+        let ended_at =
+            record.name.strip_prefix(GAP).and_then(|it| it.rsplit(' ').next()?.parse().ok());
+        ended_at.is_some_and(|it: u64| {
+            self.vouched <= it && (it + 1..record.revision).contains(&self.furthest())
+        })
     }
 
     fn last_loss(&self) -> u64 {
@@ -148,7 +158,7 @@ impl Mirror {
     /// may have missed a deletion of which no record is left, or may hold what has been given up.
     pub fn lend_after(&self, position: u64) -> Loan {
         let is_old = position < self.extent.purged.max(self.marker(ACCEPTED_LOSS));
-        let after = if is_old || self.is_in_gap(position) { 0 } else { position };
+        let after = if is_old { 0 } else { position };
         // A merge appends records whose revisions are old.
         let is_later = |it: &&Held| it.record.revision > after || it.position > Some(after);
         let records = self.by_name.values().filter(is_later).map(|it| &it.record);
@@ -164,7 +174,9 @@ impl Mirror {
     /// Takes a later mirror's changes, which count as lost until the store shows them too. Returns
     /// the names of the facts that may have changed.
     pub fn take_loan(&mut self, loan: Loan) -> Vec<String> {
-        if loan.extent.position < self.extent.position {
+        // Only the store can say what the facts were before the changes that must be given up.
+        let is_cut_off = loan.after > 0 && loan.records.iter().any(|it| self.is_cut_off_by(it));
+        if loan.extent.position < self.extent.position || is_cut_off {
             return Vec::new();
         }
         if loan.after == 0 {
@@ -258,9 +270,9 @@ impl Mirror {
     /// The revision of a marker among the records which gives up changes that the mirror may hold: an
     /// accepted loss that it has not heard of, or a gap in which its own log ends.
     fn new_loss(&self, records: &[(u64, Record)]) -> Option<u64> {
-        let gives_up = |it: &Record| match it.name.strip_prefix(GAP) {
-            Some(name) => gap_contains(name, it.revision, self.furthest()),
-            None => it.name == ACCEPTED_LOSS && it.revision > self.marker(ACCEPTED_LOSS),
+        let gives_up = |it: &Record| {
+            self.is_cut_off_by(it)
+                || it.name == ACCEPTED_LOSS && it.revision > self.marker(ACCEPTED_LOSS)
         };
         records.iter().rfind(|(_, it)| gives_up(it)).map(|(_, it)| it.revision)
     }
@@ -356,10 +368,4 @@ impl Mirror {
         removed.extend(records.iter().filter_map(|(_, it)| self.by_name.get(&it.name)?.position));
         Append { cluster, expected, head: Head { position, purged, ..expected }, records, removed }
     }
-}
-
-/// `name` is that of a [`GAP`] marker with this `revision`.
-fn gap_contains(name: &str, revision: u64, position: u64) -> bool {
-    let ended_at = name.rsplit(' ').next().and_then(|it| it.parse::<u64>().ok());
-    ended_at.is_some_and(|it| it < position && position < revision)
 }

@@ -105,6 +105,21 @@ fn a_server_that_comes_back_puts_back_no_part_of_a_change_that_the_log_has_gone_
     }
 }
 
+#[test]
+fn but_a_witness_does_put_back_what_may_have_been_confirmed() {
+    for borrows in [false, true] {
+        let store = Copy::old();
+        let marker = store.mirror.gap_marker().unwrap();
+        let store = store.with(6, &[(&marker, None), ("ice", Some(3))]);
+        let mut mirror = Copy::old().with(2, &[("gate", Some(2))]).mirror;
+        mirror.vouch(mirror.furthest());
+        if borrows {
+            mirror.take_loan(store.mirror.lend_after(mirror.furthest()));
+        }
+        Copy { mirror, ..store }.settled().must_hold(&[("bridge", 1), ("gate", 2), ("ice", 3)]);
+    }
+}
+
 /// Earlier builds recorded a loss under the empty name.
 #[test]
 fn a_loss_with_no_renewal_is_kept_by_a_merge_into_its_copy_and_bars_one_from_it() {

@@ -122,11 +122,14 @@ fn a_late_copy_of_a_refused_change_is_refused_too() {
         let request = request.bearer_auth(secrets.admin[0].reveal()).header("Idempotency-Key", key);
         let (point, hex) = ([0; 3], "00".repeat(size_of::<OpenDoor>()));
         let fact = json!({ "min_mm": point, "max_mm": point, "hex": hex, "if_revision": 0 });
-        request.json(&fact).send().unwrap().status()
+        let answer = request.json(&fact).send().unwrap();
+        (answer.status(), answer.text().unwrap())
     };
     admin.change_facts([door("flag", OpenDoor::region(), WorldTime(1))]).unwrap();
-    assert_eq!(claim(0, "first"), 412);
+    let first = claim(0, "first");
+    assert_eq!(first.0, 412);
+    assert_eq!(claim(1, "first"), first);
     admin.change_facts([("flag".into(), None)]).unwrap();
-    assert_eq!(claim(1, "first"), 412);
-    assert_eq!(claim(1, "second"), 200);
+    assert_eq!(claim(1, "first").0, 412);
+    assert_eq!(claim(1, "second").0, 200);
 }
