@@ -106,6 +106,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`tally-hides-fillers`](tally-hides-fillers.md) | Open |
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
 | [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Open |
+| [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Open |
 
 ### Tools that mislead
 
@@ -298,6 +299,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`slow-views-reconnect`](slow-views-reconnect.md) | Mended |
 | [`lost-kick-keeps-its-key`](lost-kick-keeps-its-key.md) | Mended |
 | [`quarantine-list-asks-one`](quarantine-list-asks-one.md) | Mended |
+| [`gap-drops-confirmed-change`](gap-drops-confirmed-change.md) | Mended |
+| [`middle-clock-loses-time`](middle-clock-loses-time.md) | Mended |
 
 ## Found before `9f52cbd2`
 
