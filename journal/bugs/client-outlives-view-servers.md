@@ -20,7 +20,7 @@ A watcher learns of a view server only when its own tile moves there, and never 
 
 ## Fix
 
-A client that has long had no view [asks for a fresh ticket](ticket-without-views.md).
+A client that has long had no view [asks for a fresh ticket](ticket-without-views.md). Outside a browser, the game must check `needs_views` for that.
 
 ## Tests
 

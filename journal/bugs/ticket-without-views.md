@@ -21,7 +21,10 @@ V4: "Each client gets its nearest 32 ten times a second". F4: clients get figure
 
 ## Fix
 
-`Player::needs_token` is also set once a playing client has had no view for 5 to 10 s, by its ID. Each ticket that brings no view doubles that wait, up to 128 times.
+`Player::needs_views` is set once a playing client has had no view for 5 to 10 s, by its ID. Each ticket that brings no view doubles that wait, up to 128 times.
+A page then renews its ticket by itself. A game in Rust, C or C# must ask, and one that does not stays blind, as before.
+
+The first mend set `needs_token`, which needed no change in a game. But [the earlier example took that for the end](old-example-quits.md).
 
 ## Elsewhere
 
@@ -33,4 +36,4 @@ Every binding is built on `Player`, and it does not matter why the ticket lacked
 
 ## Cost
 
-A client cannot tell a game without view servers from one whose view servers are away. So it fetches about nine more tickets in its first hour. A C client that never names view servers asks for none.
+A client cannot tell a game without view servers from one whose view servers are away. So a page fetches about nine more tickets in its first hour.

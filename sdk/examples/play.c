@@ -88,9 +88,7 @@ int main(int count, char **arguments) {
 #endif
         view = frame(client, now, input);
         neighbours = draw_neighbours(client, now, others);
-        /* A real game fetches a token when it needs one, and passes its views on too. */
-        bool is_shut_out = view.needs_token && view.status != SUREFOOT_STATUS_PLAYING;
-        if (view.status == SUREFOOT_STATUS_ENDED || is_shut_out) break;
+        if (view.status == SUREFOOT_STATUS_ENDED || view.needs_token) break;
         if (now - confirmed_at > longest_pause) longest_pause = now - confirmed_at;
         if (view.confirmed_tick > confirmed) confirmed_at = now;
         nanosleep(&(struct timespec){.tv_nsec = 4000000}, NULL);

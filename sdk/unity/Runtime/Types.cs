@@ -115,7 +115,7 @@ namespace Surefoot
 
         /// <summary>Whether there is a state yet. Until then, the ticks and the position are 0.</summary>
         public bool HasState => hasState != 0;
-        /// <summary>Whether to fetch a fresh token: the last has been refused for good, or has brought no state for 10 s. In that case the client goes on trying meanwhile. It is also set while a playing client has long had no view. Pass on the views that come with the token.</summary>
+        /// <summary>Whether to fetch a fresh token: the last has been refused for good, or has brought no state for 10 s. In that case the client goes on trying meanwhile.</summary>
         public bool NeedsToken => needsToken != 0;
         /// <summary>Whether the cluster has other rules, another world or another protocol, as after a patch.</summary>
         public bool NeedsUpdate => needsUpdate != 0;

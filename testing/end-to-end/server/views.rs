@@ -207,11 +207,12 @@ fn a_player_whose_ticket_names_no_view_server_that_runs_asks_for_another() {
             crowd.play(1, |_| {});
             let now = crowd.now();
             for (member, id) in crowd.members.iter_mut().zip(0..) {
-                if member.player.needs_token(now) {
+                if member.player.needs_views(now) {
+                    assert!(!member.player.needs_token(now));
                     let issued = admin.token(&TokenRequest::new(SessionId(id))).unwrap();
                     member.player.set_token(now, issued.token.parse().unwrap()).unwrap();
                     member.player.set_view_servers(issued.views);
-                    assert!(!member.player.needs_token(now));
+                    assert!(!member.player.needs_views(now));
                 }
             }
             crowd.members.iter_mut().all(|it| it.player.neighbours(now).count() == count)
