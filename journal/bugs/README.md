@@ -301,6 +301,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`quarantine-list-asks-one`](quarantine-list-asks-one.md) | Mended |
 | [`gap-drops-confirmed-change`](gap-drops-confirmed-change.md) | Mended |
 | [`middle-clock-loses-time`](middle-clock-loses-time.md) | Mended |
+| [`old-example-quits`](old-example-quits.md) | Mended |
 
 ## Found before `9f52cbd2`
 
