@@ -22,13 +22,48 @@ Three servers with 3,000 players could each receive 80% of their usual bytes. Th
 
 ## Cause
 
-The cause is a loop of feedback. This is what the counters show; no patched build has tested it.
+The cause is a loop of feedback. The tester read this much from the counters.
 
 - The log backs off at each loss (`Progress::note_acked`, node/src/replica/progress.rs). Commits stall, and leaders drop inputs as `uncommitted`: 8,600 a second on one server.
 - Clients then hear nothing, and send more. They probe every replica with their oldest inputs each 100 to 150 ms for ever (`PROBE_EVERY`, client/src/connection.rs). They repeat Joins each 120 to 180 ms, since `resumes.is_some()` never lets them slow down (`Login::poll_transmit`, client/src/login.rs). They sent 20.2 MB/s, against 17.7 in ordinary play and 11.6 in the control. The links took 22.4.
 - Followers carry those packets over the same full links, whatever their level (`Carried::carry`, `leader_within_reach`, node/src/carrier.rs): 7,800 a second on one server.
 
 So only the log yields, and it is the only traffic that could end the silence.
+
+Traces showed two more parts of the loop.
+
+- A silent client that had not been told to slow down, or had a new connection, sent all of its 235 inputs in each packet.
+- A leader took probes for a sign of a cut, and invited those clients to followers. With 200 players, one server changed 135 addresses a second, and carried 1,038 packets. Their replies then crossed the servers' links too.
+
+## Attempt
+
+Four rules were built together, and left the log's pacing as it was. They ended the collapse in three real cases of four, which shows that the other traffic is the cause.
+
+- A client that has been slowed down probes later, and less often.
+- Once an input has waited for 2 s, a silent client sends only that one, five times a second.
+- A login that has found its leader asks twice a second after its first 3 s.
+- A leader offers a carrier only after ten times the queue to that follower, or a second. Its own stalls do not count.
+
+They are not in the code. With them, seed 21 of `a_cluster_behind_policers_slows_down_and_moves_no_shard` moved a shard, and that was not traced.
+
+Three real servers and their players shared four cores. Each cell is one run, on links at 80%, and has the inputs applied from 8 s after the trigger.
+
+| Players | Trigger | Before | After | Applied in the first seconds, after |
+| --- | --- | --- | --- | --- |
+| 600 | 10% for 6 s | 23% | All | 30, 69, 114% |
+| 600 | The players' packets are lost for 3 s | 29% | All | 29, 27, 45, 77, 113% |
+| 1,900 | 15% for 6 s | 17% | All | 15, 32, 78, 87, 95, 107% |
+| 3,000 | 25% for 6 s | 0% | 23% | |
+
+The first two rows ran before probes were slowed. In the last, the cores were far too few: even before the trigger only 80% were applied.
+
+| The simulator, with 2 to 40% of the links and then 80% or 110% | Fix switched off | On |
+| --- | --- | --- |
+| Skyreach, seeds that failed | 1 of 12, for late protection | 0 of 12 |
+| The game `heavy` | 4 of 4 | 3 of 8 |
+
+Slower probes for every silent client were built and undone. A leader offers a carrier only while complaints come within 200 ms of each other.
+Priority for the log was not tried. It needs a queue that heeds a mark, which is the network's to give.
 
 ## Proposed cure
 
