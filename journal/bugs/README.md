@@ -103,7 +103,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`repeat-refused-after-patch`](repeat-refused-after-patch.md) | Mended |
 | [`figure-in-two-places`](figure-in-two-places.md) | Mended |
 | [`evicted-kick-stays-hidden`](evicted-kick-stays-hidden.md) | Mended |
-| [`tally-hides-fillers`](tally-hides-fillers.md) | Open |
+| [`tally-hides-fillers`](tally-hides-fillers.md) | Mended |
 | [`unknown-after-a-loss`](unknown-after-a-loss.md) | Open |
 | [`tried-spawn-makes-gap`](tried-spawn-makes-gap.md) | Open |
 | [`later-copy-makes-half-a-change`](later-copy-makes-half-a-change.md) | Open |
@@ -188,10 +188,10 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`view-forgets-servers`](view-forgets-servers.md) | Mended |
 | [`silent-websocket`](silent-websocket.md) | Mended |
 | [`stale-relay-url`](stale-relay-url.md) | Mended |
-| [`client-loops-in-new-world`](client-loops-in-new-world.md) | Open |
-| [`xdp-keeps-dead-link`](xdp-keeps-dead-link.md) | Open |
-| [`nonlocal-bind-mutes-server`](nonlocal-bind-mutes-server.md) | Open |
-| [`relay-keeps-first-family`](relay-keeps-first-family.md) | Open |
+| [`client-loops-in-new-world`](client-loops-in-new-world.md) | Mended |
+| [`xdp-keeps-dead-link`](xdp-keeps-dead-link.md) | Mended |
+| [`nonlocal-bind-mutes-server`](nonlocal-bind-mutes-server.md) | Mended |
+| [`relay-keeps-first-family`](relay-keeps-first-family.md) | Mended |
 | [`failed-read-hangs-store`](failed-read-hangs-store.md) | Mended |
 | [`killed-at-first-start`](killed-at-first-start.md) | Mended |
 | [`blocked-log-bars-exit`](blocked-log-bars-exit.md) | Mended |
@@ -228,7 +228,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`lag-jump-corrects`](lag-jump-corrects.md) | Open |
 | [`full-relay-says-nothing`](full-relay-says-nothing.md) | Open |
 | [`far-follower-never-joins`](far-follower-never-joins.md) | Mended |
-| [`longer-path-is-overload`](longer-path-is-overload.md) | Open |
+| [`longer-path-is-overload`](longer-path-is-overload.md) | Mended |
 | [`page-drawn-late`](page-drawn-late.md) | Open |
 | [`goodbye-drops-inputs`](goodbye-drops-inputs.md) | Mended |
 | [`waiting-reads-bar-others`](waiting-reads-bar-others.md) | Open |
@@ -302,6 +302,7 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`gap-drops-confirmed-change`](gap-drops-confirmed-change.md) | Mended |
 | [`middle-clock-loses-time`](middle-clock-loses-time.md) | Mended |
 | [`old-example-quits`](old-example-quits.md) | Mended |
+| [`goodbye-never-ends`](goodbye-never-ends.md) | Mended |
 
 ## Found before `9f52cbd2`
 
