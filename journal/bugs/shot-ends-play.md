@@ -20,7 +20,7 @@ The bots fail only "if they saw a promise broken" (`Bots::supervise`, crates/ser
 
 ## Fix
 
-Under `load`, and in a trial with `--backend`, the checker takes a marked command that the lab has not issued for the backend's, and replays it. The player's list must then have it at that place, once, and under a key that is not the lab's.
+Under `load --endless`, which is how `up` runs its bots, or `--beside-backend`, and in a trial with `--backend`, the checker takes a marked command that the lab has not issued for the backend's, and replays it. The player's list must then have it at that place, once, and under a key that is not the lab's.
 So a command that no list has, one that no reply marks, and one that is applied twice are still caught. Any other run takes no foreign command at all.
 
 ## Other ways
