@@ -2,7 +2,7 @@
 
 One entry for each key decision: the problem, the options and their numbers, the choice, and what we got wrong.
 An entry tells what was true when it was written. Its status says whether a later decision has replaced it.
-[The bugs](bugs/README.md) and [the reviews of changed tests](test-reviews/README.md) have indexes of their own.
+[The bugs](bugs/README.md) and [the reviews of changed tests](test-reviews/README.md) have indexes of their own. [The suspected losses](suspects.md) have one page.
 
 | The design | About | Status |
 | --- | --- | --- |

@@ -205,8 +205,8 @@ An open bug's page describes the code in which it was found. Its paths may leave
 | [`renewal-takes-minutes`](renewal-takes-minutes.md) | Open |
 | [`upgrade-without-store`](upgrade-without-store.md) | Mended |
 | [`deaf-zone-bars-facts`](deaf-zone-bars-facts.md) | Mended |
-| [`ticket-without-views`](ticket-without-views.md) | Mended |
-| [`client-outlives-view-servers`](client-outlives-view-servers.md) | Mended |
+| [`ticket-without-views`](ticket-without-views.md) | Open |
+| [`client-outlives-view-servers`](client-outlives-view-servers.md) | Open |
 | [`strafing-stops-views`](strafing-stops-views.md) | Mended |
 
 ### Broken promises of time

@@ -1,6 +1,6 @@
 # `client-outlives-view-servers`
 
-Mended. Once all the view servers in its ticket were replaced, a player might see nobody.
+Partly mended. In a native game that ignores `needs_views`, a player may see nobody once all the view servers in its ticket are replaced.
 
 A tester, a model, found it with real processes. It takes an operator's act, with no fault.
 

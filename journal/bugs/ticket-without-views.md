@@ -1,6 +1,6 @@
 # `ticket-without-views`
 
-Mended. A player whose token was issued while no view server was heard saw nobody for its whole session.
+Partly mended. In a native game that ignores `needs_views`, a player whose token was issued while no view server was heard sees nobody for its whole session.
 
 A tester, a model, found it with real processes. It takes a login while the server that issues the token has heard no view server for 600 ms.
 

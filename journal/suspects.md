@@ -1,0 +1,70 @@
+# Suspected losses and wrong answers
+
+Each of these came from a tester or a reader, all of them models. "By reading" means that nothing was run.
+
+## Reproduced and mended
+
+| Suspicion | Page |
+| --- | --- |
+| An operator's word takes a silent store for no objection | [`silent-store-vouches`](bugs/silent-store-vouches.md) |
+| A loan publishes half of a batch | [`facts-read-for-ever`](bugs/facts-read-for-ever.md), [`loan-undoes-half-a-loss`](bugs/loan-undoes-half-a-loss.md) |
+| A late copy of a forwarded request acts again | [`late-copies`](bugs/late-copies.md). A backend's own kick [needs a key](bugs/kick-held-in-transit.md) |
+| A change of facts lands after its refusal | [`refused-change-made-by-repeat`](bugs/refused-change-made-by-repeat.md). One that has only timed out may still land, unless it has `if_revision` |
+| A stop, a backup or an adoption gives up unread events in silence | [`events-left-in-silence`](bugs/events-left-in-silence.md). They are now reported, and still not carried over |
+| One player or shard fails a whole list | [`one-fails-the-list`](bugs/one-fails-the-list.md) |
+| A rewind with a radius near the whole range misses a player | [`rewind-misses-arrival`](bugs/rewind-misses-arrival.md), which names one remainder |
+| `/v1/near` omits a silent shard | [`near-says-nobody`](bugs/near-says-nobody.md) |
+| A moving shard is in no local feed | [`local-feed-loses-shard`](bugs/local-feed-loses-shard.md) |
+| Rules in C take commands of the wrong size | [`c-commands-have-16-bytes`](bugs/c-commands-have-16-bytes.md) |
+| An empty `--cluster` names a host | [`blank-address-names-a-host`](bugs/blank-address-names-a-host.md) |
+| The lab leaves a population out | [`population-never-joins`](bugs/population-never-joins.md) |
+
+## Reproduced, and open
+
+| Suspicion | State |
+| --- | --- |
+| A later copy of the store brings part of an unconfirmed change | [`later-copy-makes-half-a-change`](bugs/later-copy-makes-half-a-change.md) |
+| Outcomes after a list of 4,096 commands has overflowed | [`unknown-after-a-loss`](bugs/unknown-after-a-loss.md). Nobody has looked for false ones |
+| `protected` follows a fault by 1.5 s | `surefoot status` now looks for dead servers first. Plain `/v1/status`, and cuts, still lag |
+| Views lack neighbours in a partial partition | They still do. `/v1/near` and rewinds refuse there |
+
+## Mended by reading
+
+| Suspicion | Change |
+| --- | --- |
+| `patch` mixes in the settings of a `.surefoot` directory | [`patch-mixes-settings`](bugs/patch-mixes-settings.md) |
+| A server that starts without the store misses a patch that etcd has forgotten | It checks once the store answers. The test is in `testing/end-to-end/server/patched_stores.rs` |
+| `save-disks` hangs on rules that loop | It has a watchdog, and a test in `sdk/host/tests/tally/failures.rs` |
+| After a crash of the game without etcd, a disk is sealed only after 10 s | It is sealed after 100 ms. No test |
+| `resume` says "nothing was done" after it has moved shards | It refuses only before that. No test |
+| systemd hides exit code 4 by a restart | The unit has `RestartPreventExitStatus=4`. No test |
+
+## Refuted
+
+| Suspicion | How |
+| --- | --- |
+| A whole change of facts comes back after its loss was accepted | In eight runs, it came back [only if nothing had been accepted](bugs/loan-undoes-half-a-loss.md#when-the-whole-change-comes-back) |
+| One damaged record fails every read of facts | By reading it does, with an error, and no wrong fact is given |
+| A login does not check expiry again after a wait for the store | By reading: the token was good when its Join came |
+| A login's cookie of 48 bits can be guessed | By a second reading: a guess needs the token's key, at 500 a second |
+| A view server drops bars at its limit | By reading: `may_see` is then asked again, so nobody hidden is shown |
+| `AdminClient::feed` takes an error for the end | By reading: a feed has no normal end, and a cut frame is never given |
+
+## Not settled
+
+One trial of a zone's loss failed, and its output was not kept. Ten repeats lost nothing. The six that shared their cores all failed to spread the shards within 25 s, which is the likely cause. Two of those paused players for over 12 s, which is not traced.
+
+## Not reached
+
+- The 731 unanswered sessions of [the overloaded million](../reports/million.md).
+- Corrections, and a fact that was known 0.45 s after its deletion, [among 100,000 facts](../reports/world.md).
+- More evidence for `word-at-a-heard-version`, `twin-starts`, `told-only-once` and `spared-shard`.
+- `adopt-store`, when both its clock and the store's are wrong. A kick after most clocks have fallen by over an hour. A player's time after most were ahead.
+- A server of `9f52cbd2` that is cut off during the upgrade, and stores a fact.
+- A late copy of a command that got 410.
+- The dry run leaves out the pending commands of online and deleted players, which is so by reading.
+- A client that is told that it has replaced itself, or that sleeps through its quarantine and release.
+- A backup that is overwritten in place during its restore. A restored player's old inputs in the quarantine's list.
+- A row that gets ten minutes old across a failover in a backlog.
+- An event whose step has zeroed the surroundings, and which gets the time 0.
+- The liveness probe of Kubernetes during a slow patch.
