@@ -20,10 +20,10 @@ Runs that showed it: 3 of 3, and 0 of 2 without the restart.
 
 ## Fix
 
-The player adds up by how much the owner's count rises from one state to a later one, and counts from 0 in a new era. The count in its first state is of earlier visits, and is left out.
+The player adds up by how much the owner's count rises from one state to a later one, and counts from 0 in a new era. The count in its first state is kept, as before, though it may include earlier visits. Leaving it out hid the filler of the login, and failed `sdk/tests/new-game.test.js`.
 
 Fillers that come after an era's last state to reach the client are still not counted. No state tells of them.
 
 ## Test
 
-`fillers_are_counted_from_the_first_state_and_across_eras`, in `sdk/player/src/player.rs`.
+`fillers_are_counted_across_eras`, in `sdk/player/src/player.rs`.
