@@ -215,7 +215,7 @@ impl Keys {
 
     /// Goes through a file, so that the server's own reader judges `set`.
     fn configure(&self) -> Result<Config> {
-        let mut config = Config::new(ServerId(0), "");
+        let mut config = Config::new(ServerId(0), "unused");
         config.coordinator = CoordinatorConfig::embedded("unused");
         (config.workers, config.cluster.shards) = (self.workers, Some(self.shards));
         (config.node.mtu, config.node.founding_servers) = (self.mtu, self.servers.into());
